@@ -1,0 +1,24 @@
+//! The vocabulary every layer shares: blocks, objects, versions, checksums and time.
+//!
+//! Invariant: nothing here does I/O or knows of drives, networks or guests.
+
+mod checksum;
+mod content;
+mod ids;
+mod object;
+mod time;
+mod version;
+
+pub use checksum::{Checksum, ChecksumKey};
+pub use content::{Block, Content, Payload};
+pub use ids::{ClusterId, DriveId, GroupId, LayerId, VolumeId};
+pub use object::{BlockSet, Extent, ObjectKey};
+pub use time::Time;
+pub use version::{Epoch, Version};
+
+/// The unit of atomicity, checksumming and allocation.
+pub const BLOCK_BYTES: usize = 4096;
+/// Blocks in an object, the unit of striping and of block maps.
+pub const OBJECT_BLOCKS: u16 = 256;
+/// 1 MiB.
+pub const OBJECT_BYTES: usize = BLOCK_BYTES * OBJECT_BLOCKS as usize;

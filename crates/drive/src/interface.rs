@@ -1,0 +1,69 @@
+//! Invariant: every request gets exactly one completion, in any order, unless power or the
+//! process is lost. Addresses and lengths are in 4 KiB blocks, so nothing can be unaligned.
+
+use std::os::fd::BorrowedFd;
+
+use holdfast_block::Time;
+
+use crate::Buffer;
+
+#[derive(Debug)]
+pub struct Request {
+    /// Returned in the completion. The drive gives it no meaning.
+    pub tag: u64,
+    pub operation: Operation,
+}
+
+#[derive(Debug)]
+pub enum Operation {
+    /// Fills `buffer` from `block` on.
+    Read { block: u64, buffer: Buffer },
+    /// Must not overlap any other request in flight. With `fua`, this write alone is durable when
+    /// it completes.
+    Write { block: u64, buffer: Buffer, fua: bool },
+    /// Makes durable the writes that completed before this was submitted.
+    Barrier,
+}
+
+#[derive(Debug)]
+pub struct Completion {
+    pub tag: u64,
+    /// The request's buffer; empty for a barrier.
+    pub buffer: Buffer,
+    pub result: Result<(), DriveError>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DriveError {
+    #[error("{}", std::io::Error::from_raw_os_error(*errno))]
+    Os { errno: i32 },
+    #[error("only {done} of {wanted} bytes were transferred")]
+    Short { done: usize, wanted: usize },
+    #[error("the request reaches past the end of the drive")]
+    OutOfRange,
+}
+
+/// A drive that never blocks its caller.
+pub trait Drive {
+    /// The capacity in blocks.
+    fn blocks(&self) -> u64;
+
+    /// Queues a request. It may not start until [`Drive::kick`].
+    fn submit(&mut self, now: Time, request: Request);
+
+    /// Starts everything queued, so that a batch costs one system call.
+    fn kick(&mut self) {}
+
+    /// A finished request, if there is one.
+    fn poll(&mut self, now: Time) -> Option<Completion>;
+
+    /// Becomes readable when `poll` may have something. Call `poll` until it returns `None`.
+    fn wake_fd(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+
+    /// When `poll` will have something without `wake_fd` saying so.
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+}

@@ -1,0 +1,193 @@
+//! What callers hand to the store and get back.
+//!
+//! Invariant: only a successful barrier on this drive can make a [`Durable`] cover a [`Ticket`].
+
+use bytes::Bytes;
+use holdfast_block::{
+    Block, BlockSet, ChecksumKey, ClusterId, DriveId, Extent, GroupId, LayerId, ObjectKey, Payload,
+    Version, VolumeId,
+};
+use holdfast_drive::DriveError;
+
+/// Whose drive this is. Fixed by the format.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub cluster: ClusterId,
+    pub drive: DriveId,
+    pub key: ChecksumKey,
+}
+
+/// One step in a group's state on this drive. It survives a crash whole or not at all.
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub group: GroupId,
+    pub change: Change,
+    /// If given, becomes the group's head together with the change. It may move backwards.
+    pub head: Option<Version>,
+}
+
+/// The store applies changes in order and never compares their versions.
+#[derive(Clone, Debug)]
+pub enum Change {
+    Write {
+        extent: Extent,
+        version: Version,
+        payload: Payload,
+    },
+    /// Frees the data and leaves a versioned marker in each block.
+    Zero {
+        extent: Extent,
+        version: Version,
+    },
+    /// Sets these blocks (indices ascending) to exactly what another copy holds, which may be
+    /// older than what is here. An object whose blocks are all absent ceases to exist.
+    Restore {
+        object: ObjectKey,
+        blocks: Vec<(u16, Block)>,
+    },
+    /// Removes the group's objects of one layer, or with `None` of the whole volume.
+    Delete {
+        volume: VolumeId,
+        layer: Option<LayerId>,
+    },
+    /// Sets or removes a small value, of at most [`MAX_NOTE_BYTES`], that the caller keeps with the
+    /// group. A group may have thousands.
+    Note {
+        name: u64,
+        value: Option<Bytes>,
+    },
+    /// Removes the group's objects, notes and head.
+    DropGroup,
+}
+
+pub const MAX_NOTE_BYTES: usize = 96;
+
+/// A submitted change's place in the store's order. Meaningless after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub(crate) u64);
+
+/// Proof that a prefix of the submitted changes will survive a power cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Durable {
+    pub(crate) through: u64,
+}
+
+impl Durable {
+    /// Borrows the proof, so one waiter cannot consume what another is waiting for.
+    pub fn covers(&self, ticket: Ticket) -> bool {
+        ticket.0 <= self.through
+    }
+}
+
+/// Why a change was not accepted. The store is as it was.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the drive is full; delete or trim data, or add drives")]
+    Full,
+    #[error("the change is malformed or its data does not match its checksums")]
+    Invalid,
+    #[error("the drive has failed")]
+    Failed,
+}
+
+/// Room for more data, in blocks, after all that has been submitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    /// The data that an empty store can take.
+    pub capacity: u64,
+    /// Data that the store holds, counting overwritten blocks until it has noticed them.
+    pub used: u64,
+    /// This many more data blocks will be accepted, however they are scattered. The store's own
+    /// reserve for maps, checkpoints and compaction is already taken off.
+    pub writable: u64,
+    /// Whether background work that may raise `writable` is still to finish. The store hurries
+    /// that work when `writable` is low, so "low and not reclaiming" means really full.
+    pub reclaiming: bool,
+}
+
+/// Reads blocks as they are at the call, whatever is submitted afterwards.
+#[derive(Clone, Copy, Debug)]
+pub struct Read {
+    pub token: u64,
+    pub group: GroupId,
+    pub object: ObjectKey,
+    pub blocks: BlockSet,
+    /// If false, only the map is read and every `Content::Data` comes back with empty bytes.
+    pub with_data: bool,
+}
+
+/// Lists, in key order, a group's objects that hold a block newer than `newer_than`.
+///
+/// It may list more than that, never fewer. With a recent version it must be cheap even for a huge
+/// group, because failover waits for it.
+#[derive(Clone, Copy, Debug)]
+pub struct List {
+    pub token: u64,
+    pub group: GroupId,
+    pub after: Option<ObjectKey>,
+    pub newer_than: Version,
+    pub limit: usize,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// One block for each index asked for, ascending. Data has been verified; a block that fails,
+    /// or whose map does, is `Content::Lost` and stays so until it is written or restored.
+    Read { token: u64, blocks: Vec<Block> },
+    /// `more` says that the listing stopped early, after the last of `objects`.
+    Listed { token: u64, objects: Vec<ObjectKey>, more: bool },
+    /// Background work met damage in this object. Another copy can restore it.
+    Damaged { group: GroupId, object: ObjectKey },
+    /// The store does nothing more. Reads in flight are never answered.
+    Failed(Failure),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error(
+        "a flush failed ({0}); recent writes may be lost on this copy, so the drive is offline. \
+         Check the kernel log, then replace it"
+    )]
+    Barrier(DriveError),
+    #[error(
+        "writing block {block} failed ({source}), so the drive is offline. Check the kernel log, \
+         then replace it"
+    )]
+    Write { block: u64, source: DriveError },
+    #[error("every copy of {what} is damaged, so the drive is offline. Format or replace it")]
+    Metadata { what: String },
+}
+
+/// Why a drive could not be opened. Nothing has been written to it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    #[error("the drive is blank; format it with `holdfast drive format`")]
+    Blank,
+    #[error("the drive holds something that is not a Holdfast store; check the path")]
+    Foreign,
+    #[error("the drive has format {found} and this program reads up to {supported}; upgrade it")]
+    NewerFormat { found: u32, supported: u32 },
+    #[error("the drive belongs to cluster {found}, not {expected}; check the path")]
+    OtherCluster { found: ClusterId, expected: ClusterId },
+    #[error("the drive has {found} blocks and needs at least {needed}")]
+    TooSmall { found: u64, needed: u64 },
+    #[error(
+        "durable changes are missing because {what} is damaged; other copies must restore them"
+    )]
+    HistoryLost { what: String },
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}
+
+/// How to open a store.
+#[derive(Clone, Debug, Default)]
+pub struct OpenOptions {
+    /// Refuse a drive of any other cluster.
+    pub cluster: Option<ClusterId>,
+    /// Instead of [`OpenError::HistoryLost`], open with the longest intact prefix of the changes
+    /// and with [`Store::starts`](crate::Store::starts) durably reset to 0, which marks the drive
+    /// as outdated.
+    pub salvage: bool,
+    /// Fresh randomness for each opening, since the store has no source of its own.
+    pub entropy: u64,
+}

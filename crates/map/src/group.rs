@@ -1,0 +1,177 @@
+//! Which drives hold a group, and which of them count.
+//!
+//! Invariant: every change to a [`GroupRecord`] raises `config` by one and is a compare-and-swap
+//! in etcd. At least [`MIN_COUNTED`] members are counted, and the primary is one of them.
+
+use std::net::SocketAddr;
+
+use holdfast_block::{DriveId, GroupId};
+use serde::{Deserialize, Serialize};
+
+use crate::ShardId;
+
+pub const MIN_COUNTED: usize = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRecord {
+    pub id: GroupId,
+    pub config: u32,
+    pub primary: DriveId,
+    /// Three, or more while a copy moves. The first leads whenever it is counted and healthy.
+    pub members: Vec<Member>,
+    /// The config in which the group was founded, or in which an operator last accepted a loss.
+    /// What anyone remembers from before it is no longer promised.
+    pub history_from: u32,
+    /// Set together with `history_from`: the best copy that answers is taken as the truth. The
+    /// group serves only after its primary has had this cleared.
+    pub open_vote: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub drive: DriveId,
+    /// The config since which every write has waited for this copy. It votes only once it has
+    /// activated an epoch of that config or a later one.
+    pub counted_since: Option<u32>,
+}
+
+/// A copy's request to change who leads and who counts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub group: GroupId,
+    /// The config that the proposer judged. The proposal is void in any other.
+    pub config: u32,
+    pub primary: DriveId,
+    pub counted: Vec<DriveId>,
+    /// Every one of `counted` has activated an epoch of this config, so an open vote can end.
+    pub close_vote: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("the group has changed since")]
+    Outdated,
+    #[error("it must count at least two members, the primary among them")]
+    Malformed,
+}
+
+impl GroupRecord {
+    /// A new, empty group, led by the first of `drives`.
+    pub fn found(id: GroupId, drives: &[DriveId]) -> Self {
+        assert!(drives.len() >= MIN_COUNTED);
+        let members =
+            drives.iter().map(|&drive| Member { drive, counted_since: Some(1) }).collect();
+        Self { id, config: 1, primary: drives[0], members, history_from: 1, open_vote: true }
+    }
+
+    pub fn member(&self, drive: DriveId) -> Option<&Member> {
+        self.members.iter().find(|member| member.drive == drive)
+    }
+
+    pub fn counted(&self) -> impl Iterator<Item = DriveId> + '_ {
+        self.members.iter().filter(|member| member.counted_since.is_some()).map(|m| m.drive)
+    }
+
+    pub fn counts(&self, drive: DriveId) -> bool {
+        self.counted().any(|counted| counted == drive)
+    }
+
+    /// The record that follows if `proposal` is accepted.
+    pub fn after(&self, proposal: &Proposal) -> Result<Self, Rejection> {
+        if proposal.group != self.id || proposal.config != self.config {
+            return Err(Rejection::Outdated);
+        }
+        let next = self.recounted(proposal.primary, &proposal.counted)?;
+        Ok(Self { open_vote: self.open_vote && !proposal.close_vote, ..next })
+    }
+
+    /// The record that follows an operator's decision to go on with the best of `survivors`.
+    pub fn after_accepting_loss(&self, survivors: &[DriveId]) -> Result<Self, Rejection> {
+        let primary = *survivors.first().ok_or(Rejection::Malformed)?;
+        let mut next = self.recounted(primary, survivors)?;
+        for member in &mut next.members {
+            member.counted_since = member.counted_since.and(Some(next.config));
+        }
+        Ok(Self { history_from: next.config, open_vote: true, ..next })
+    }
+
+    fn recounted(&self, primary: DriveId, counted: &[DriveId]) -> Result<Self, Rejection> {
+        let mut next = Self { config: self.config + 1, primary, ..self.clone() };
+        for member in &mut next.members {
+            let since = member.counted_since.unwrap_or(next.config);
+            member.counted_since = counted.contains(&member.drive).then_some(since);
+        }
+        let count = next.counted().count();
+        let sound = count == counted.len() && count >= MIN_COUNTED && next.counts(primary);
+        sound.then_some(next).ok_or(Rejection::Malformed)
+    }
+}
+
+/// Where a drive can be reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    pub drive: DriveId,
+    pub shard: ShardId,
+    pub address: SocketAddr,
+}
+
+/// All that anyone needs to talk to one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub record: GroupRecord,
+    /// One for each member.
+    pub sites: Vec<Site>,
+    /// Rises whenever a site changes. It only orders routes of the same config.
+    pub sites_revision: u64,
+}
+
+impl Route {
+    pub fn site(&self, drive: DriveId) -> Option<&Site> {
+        self.sites.iter().find(|site| site.drive == drive)
+    }
+
+    /// A route replaces another only if this is higher, so a map that goes backwards is refused.
+    pub fn freshness(&self) -> (u32, u64) {
+        (self.record.config, self.sites_revision)
+    }
+
+    /// Whether a route from outside the process keeps this module's invariant.
+    pub fn is_sound(&self) -> bool {
+        let record = &self.record;
+        record.counted().count() >= MIN_COUNTED
+            && record.counts(record.primary)
+            && record.members.iter().all(|member| self.site(member.drive).is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: DriveId = DriveId(1);
+    const B: DriveId = DriveId(2);
+    const C: DriveId = DriveId(3);
+
+    fn proposal(config: u32, primary: DriveId, counted: &[DriveId]) -> Proposal {
+        Proposal { group: GroupId(0), config, primary, counted: counted.into(), close_vote: true }
+    }
+
+    #[test]
+    fn a_copy_that_rejoins_counts_only_from_then() {
+        let record = GroupRecord::found(GroupId(0), &[A, B, C]);
+        let record = record.after(&proposal(1, A, &[A, B])).unwrap();
+        let record = record.after(&proposal(2, A, &[A, B, C])).unwrap();
+        let since: Vec<_> = record.members.iter().map(|member| member.counted_since).collect();
+        assert_eq!(since, [Some(1), Some(1), Some(3)]);
+    }
+
+    #[test]
+    fn unsound_proposals_are_rejected() {
+        let record = GroupRecord::found(GroupId(0), &[A, B, C]);
+        assert_eq!(record.after(&proposal(2, A, &[A, B])), Err(Rejection::Outdated));
+        for (primary, counted) in [(A, &[A][..]), (A, &[A, A]), (C, &[A, B]), (A, &[A, DriveId(9)])]
+        {
+            assert_eq!(record.after(&proposal(1, primary, counted)), Err(Rejection::Malformed));
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! Identifiers of processes, the cluster map and volume records.
+//!
+//! Invariant: these are plain values. Managers keep them in etcd; servers and gateways only ever
+//! see the few [`Route`]s and [`Grant`]s that concern them.
+
+mod endpoint;
+mod group;
+mod volume;
+
+pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, ServerId, ShardId};
+pub use group::{GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Route, Site};
+pub use volume::{CacheMode, Claim, Grant, VolumeSpec};

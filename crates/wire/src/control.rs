@@ -1,0 +1,212 @@
+//! Between managers and the shards and lanes that they steer. Never on the I/O path.
+//!
+//! Invariant: every request can be repeated, to any manager, and the asker repeats it until it
+//! sees the effect. Managers keep nothing that matters outside etcd.
+
+use std::net::SocketAddr;
+
+use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_map::{Grant, Proposal, Route};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToManager {
+    Enrol(Enrolment),
+    /// From each shard to every manager, each second and soon after a change.
+    Report(Report),
+    /// The outcome arrives as routes in `Orders`: pushed to every member's shard if a proposal is
+    /// accepted, and sent to the proposer if it is outdated. Guests are waiting for this.
+    Propose(Vec<Proposal>),
+    /// The group has durably fenced the volume out and dropped its data.
+    Purged {
+        group: GroupId,
+        volume: VolumeId,
+    },
+    /// A lane has started and needs its `start`.
+    StartLane {
+        nonce: u64,
+        gateway: GatewayInfo,
+    },
+    /// From each lane to every manager, each second and soon after a change.
+    LaneReport(LaneReport),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromManager {
+    /// Sent only after an etcd transaction that began after the request arrived, and built from a
+    /// map at least that new, so that a restarted drive never acts on an old config.
+    Enrolled {
+        nonce: u64,
+        drive: DriveId,
+        /// The highest `starts` that the drive has ever enrolled with, this time included.
+        starts: u64,
+        /// Of the groups that list the drive, and of those that it said it holds.
+        routes: Vec<Route>,
+    },
+    Orders(Orders),
+    /// `start` is higher than any that this gateway's lanes were given before the request.
+    LaneStarted {
+        nonce: u64,
+        start: u64,
+    },
+    /// All of the lane's volumes, pushed on a change and in answer to a report that is behind.
+    /// Only a higher `revision` replaces an earlier list.
+    Grants {
+        revision: u64,
+        grants: Vec<Grant>,
+        routes: Vec<Route>,
+    },
+}
+
+/// A drive presents itself twice at each start: with the `starts` it found, and again after it has
+/// durably raised it. If the managers know a higher one, the drive is an old image of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrolment {
+    pub nonce: u64,
+    pub server: String,
+    pub rack: String,
+    pub address: SocketAddr,
+    pub drive: DriveId,
+    /// The drive's path. A new drive in a known slot replaces the old one without a grace period.
+    pub slot: String,
+    pub capacity_blocks: u64,
+    pub starts: u64,
+    pub groups: Vec<GroupId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Orders {
+    /// Routes that changed, or that a report showed to be missing or behind. A copy is erased only
+    /// on seeing a newer route that leaves it out.
+    pub routes: Vec<Route>,
+    /// Deleted volumes, for the groups that the shard leads.
+    pub purges: Vec<(GroupId, VolumeId)>,
+    /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
+    pub scrub_round: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub server: String,
+    pub drives: Vec<DriveReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveReport {
+    pub slot: String,
+    /// Unknown until the store has opened.
+    pub drive: Option<DriveId>,
+    pub state: DriveState,
+    pub capacity_blocks: u64,
+    pub used_blocks: u64,
+    /// New writes are being refused.
+    pub full: bool,
+    pub copies: Vec<CopyReport>,
+    /// The last round of `holdfast scrub` that the drive finished, repairs included.
+    pub scrubbed_round: u64,
+    /// Blocks that no other copy could restore, up to a bound.
+    pub losses: Vec<Loss>,
+    pub counters: DriveCounters,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DriveState {
+    Starting,
+    Up,
+    /// It has requests that it has not finished for a long time.
+    Hung,
+    /// Out of service until its server restarts. The text says why and what to do.
+    Failed(String),
+}
+
+/// Since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveCounters {
+    pub reads: u64,
+    pub writes: u64,
+    pub barriers: u64,
+    /// Data received from other copies to catch up.
+    pub caught_up_blocks: u64,
+    pub repaired_blocks: u64,
+    pub scrubbed_blocks: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub group: GroupId,
+    /// [`Route::freshness`] of the route that the copy acts on; zeros if it has none.
+    pub route: (u32, u64),
+    pub state: CopyState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyState {
+    /// It leads, and every counted copy of the reported config is activated and following.
+    Serving,
+    Following,
+    CatchingUp,
+    /// Between epochs, which normally takes milliseconds.
+    Peering,
+    Stalled(Stall),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stall {
+    /// Too few copies with a trustworthy history answer. One of `missing` must return, or an
+    /// operator must accept a possible loss.
+    TooFewVotes { voters: Vec<DriveId>, outdated: Vec<DriveId>, missing: Vec<DriveId> },
+    /// The history is safe, but there is no second drive to write to.
+    NoSecondCopy { missing: Vec<DriveId> },
+    /// A change of membership has been proposed, and no manager has answered.
+    NeedsManager,
+    /// A gateway was told of saved writes that no answering copy has.
+    BehindGateway,
+    /// The route is older than an epoch that this copy has been in.
+    MapWentBackwards,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Loss {
+    pub group: GroupId,
+    pub volume: VolumeId,
+    /// The block's number within the volume.
+    pub block: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayInfo {
+    pub name: String,
+    /// A volume is served by lane `volume id % lanes`.
+    pub lanes: u16,
+    /// Where guests connect, with `{name}` for the volume's name.
+    pub uri_template: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneReport {
+    /// Of the last `Grants` applied; 0 before the first.
+    pub revision: u64,
+    pub volumes: Vec<VolumeReport>,
+    /// Groups that the lane cannot find. Answered with `Grants`, for the routes in it.
+    pub lost_groups: Vec<GroupId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeReport {
+    pub volume: VolumeId,
+    pub generation: u64,
+    pub size_bytes: u64,
+    pub state: VolumeState,
+    pub clients: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VolumeState {
+    /// Guests can connect, but some group has not yet been fenced, or is not serving.
+    Waiting,
+    Serving,
+    /// Every write is durable and no more will be taken, so a detach can finish.
+    Released,
+    /// Its guests get errors. The text says why and what to do.
+    Failed(String),
+}

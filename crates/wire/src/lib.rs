@@ -1,0 +1,35 @@
+//! Versioned, checksummed messages between Holdfast's processes. docs/protocol.md explains them.
+//!
+//! Invariant: safety never depends on delivery. Any message may be lost, delayed or repeated.
+
+pub mod control;
+mod node;
+pub mod peer;
+pub mod stream;
+
+use holdfast_block::Time;
+use serde::{Deserialize, Serialize};
+
+pub use node::{Node, Outgoing};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Shards and managers answer with a `Pong` that echoes the sender's [`Time`].
+    Ping {
+        sent: u64,
+    },
+    Pong {
+        sent: u64,
+    },
+    ToPrimary(stream::ToPrimary),
+    ToLane(stream::ToLane),
+    Peer(peer::Envelope),
+    ToManager(control::ToManager),
+    FromManager(control::FromManager),
+}
+
+impl Message {
+    pub fn ping(now: Time) -> Self {
+        Self::Ping { sent: now.0 }
+    }
+}

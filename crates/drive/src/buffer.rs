@@ -18,8 +18,48 @@ impl Buffer {
         Self(vec![Page([0; BLOCK_BYTES]); blocks])
     }
 
+    /// Empty, with room to grow to `blocks` without moving.
+    pub fn with_capacity(blocks: usize) -> Self {
+        Self(Vec::with_capacity(blocks))
+    }
+
+    /// A copy of `bytes`, padded with zeros to a whole block.
+    pub fn copy_of(bytes: &[u8]) -> Self {
+        let mut buffer = Self::with_capacity(bytes.len().div_ceil(BLOCK_BYTES));
+        buffer.append(bytes);
+        buffer
+    }
+
+    /// Adds a copy of `bytes`, padded with zeros to a whole block. Nothing is written twice.
+    pub fn append(&mut self, bytes: &[u8]) {
+        let (whole, rest) = bytes.as_chunks::<BLOCK_BYTES>();
+        self.0.extend(whole.iter().map(|block| Page(*block)));
+        if !rest.is_empty() {
+            let mut last = Page([0; BLOCK_BYTES]);
+            last.0[..rest.len()].copy_from_slice(rest);
+            self.0.push(last);
+        }
+    }
+
+    /// Keeps the memory for reuse. Only blocks that are added get zeroed.
+    pub fn resize(&mut self, blocks: usize) {
+        self.0.resize_with(blocks, || Page([0; BLOCK_BYTES]));
+    }
+
     pub fn blocks(&self) -> usize {
         self.0.len()
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.0.capacity()
+    }
+
+    pub fn block(&self, index: usize) -> &[u8; BLOCK_BYTES] {
+        &self.0[index].0
+    }
+
+    pub fn block_mut(&mut self, index: usize) -> &mut [u8; BLOCK_BYTES] {
+        &mut self.0[index].0
     }
 }
 

@@ -1,6 +1,7 @@
 //! Invariant: every request gets exactly one completion, in any order, unless power or the
 //! process is lost. Addresses and lengths are in 4 KiB blocks, so nothing can be unaligned.
 
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
 use holdfast_block::Time;
@@ -25,6 +26,29 @@ pub enum Operation {
     Barrier,
 }
 
+impl Operation {
+    /// The blocks read or written; none for a barrier.
+    pub fn range(&self) -> Range<u64> {
+        match self {
+            Self::Read { block, buffer } | Self::Write { block, buffer, .. } => {
+                *block..block.saturating_add(buffer.blocks() as u64)
+            }
+            Self::Barrier => 0..0,
+        }
+    }
+}
+
+impl Request {
+    /// Consumes the request, so that it cannot complete twice.
+    pub(crate) fn complete(self, result: Result<(), DriveError>) -> Completion {
+        let buffer = match self.operation {
+            Operation::Read { buffer, .. } | Operation::Write { buffer, .. } => buffer,
+            Operation::Barrier => Buffer::default(),
+        };
+        Completion { tag: self.tag, buffer, result }
+    }
+}
+
 #[derive(Debug)]
 pub struct Completion {
     pub tag: u64,
@@ -41,6 +65,17 @@ pub enum DriveError {
     Short { done: usize, wanted: usize },
     #[error("the request reaches past the end of the drive")]
     OutOfRange,
+}
+
+impl DriveError {
+    /// What a drive says when it cannot do what was asked.
+    pub const IO: Self = Self::Os { errno: rustix::io::Errno::IO.raw_os_error() };
+}
+
+impl From<std::io::Error> for DriveError {
+    fn from(error: std::io::Error) -> Self {
+        error.raw_os_error().map_or(Self::IO, |errno| Self::Os { errno })
+    }
 }
 
 /// A drive that never blocks its caller.

@@ -1,0 +1,177 @@
+//! What a power cut does to a volatile cache.
+//!
+//! Invariant: only sectors that a volatile write was aimed at can change, and none goes back
+//! beyond its last durable contents.
+
+use std::io;
+use std::ops::AddAssign;
+
+use holdfast_block::BLOCK_BYTES;
+use rand::{Rng, RngCore};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::Random;
+use super::image::Page;
+use super::medium::{Cached, Medium};
+
+/// The unit that a power cut cannot tear.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Sector {
+    #[default]
+    Bytes512,
+    Bytes4096,
+}
+
+impl Sector {
+    fn bytes(self) -> usize {
+        match self {
+            Self::Bytes512 => 512,
+            Self::Bytes4096 => BLOCK_BYTES,
+        }
+    }
+}
+
+/// What became of the writes that were cached or in flight.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutReport {
+    pub kept: u64,
+    pub dropped: u64,
+    pub torn: u64,
+}
+
+impl AddAssign for CutReport {
+    fn add_assign(&mut self, other: Self) {
+        self.kept += other.kept;
+        self.dropped += other.dropped;
+        self.torn += other.torn;
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Kept,
+    Dropped,
+    Torn,
+}
+
+/// One block of a volatile write, with the contents on either side of it.
+#[derive(Clone)]
+pub(super) struct Step {
+    pub cached: Cached,
+    pub after: Page,
+}
+
+/// The volatile blocks, oldest first, each with what was written to it.
+pub(super) fn steps(cached: Vec<Cached>, mut current: impl FnMut(u64) -> Page) -> Vec<Step> {
+    let mut later = FxHashMap::default();
+    let mut steps: Vec<Step> = (cached.into_iter().rev())
+        .map(|cached| {
+            let after = later.insert(cached.block, cached.before.clone());
+            Step { after: after.unwrap_or_else(|| current(cached.block)), cached }
+        })
+        .collect();
+    steps.reverse();
+    steps
+}
+
+/// Keeps, drops or tears each volatile write, and leaves the cache empty.
+pub(super) fn lose_cache(
+    medium: &mut impl Medium,
+    sector: Sector,
+    random: &mut Random,
+) -> io::Result<CutReport> {
+    let mut unreadable = Ok(());
+    let steps = steps(medium.cached()?, |block| {
+        let mut bytes = [0; BLOCK_BYTES];
+        if let Err(error) = medium.read(block, &mut bytes) {
+            unreadable = Err(error);
+        }
+        Page::new(&bytes)
+    });
+    unreadable?;
+
+    let writes: Vec<&[Step]> = steps.chunk_by(|_, next| !next.cached.first).collect();
+    let mut report = CutReport::default();
+    let mut outcome = FxHashMap::default();
+    for (write, fate) in writes.iter().zip(draw_fates(writes.len(), random)) {
+        let forced = write[0].cached.forced;
+        let fate = match fate {
+            _ if forced => Fate::Kept,
+            Fate::Torn if write.len() == 1 && sector == Sector::Bytes4096 => Fate::Dropped,
+            fate => fate,
+        };
+        match fate {
+            Fate::Kept => report.kept += u64::from(!forced),
+            Fate::Dropped => report.dropped += 1,
+            Fate::Torn => report.torn += 1,
+        }
+        let tear = (fate == Fate::Torn).then(|| Tear::draw(random));
+        for Step { cached, after } in *write {
+            let page = outcome.entry(cached.block).or_insert_with(|| cached.before.clone());
+            match &tear {
+                Some(tear) => *page = tear.mix(page, after, sector, random),
+                None if fate == Fate::Kept => *page = after.clone(),
+                None => {}
+            }
+        }
+    }
+    for step in steps.iter().rev() {
+        if let Some(page) = outcome.remove(&step.cached.block).filter(|page| *page != step.after) {
+            medium.overwrite(step.cached.block, page.bytes())?;
+        }
+    }
+    medium.flush(medium.mark())?;
+    Ok(report)
+}
+
+/// Independent coin flips would almost never lose everything, nothing, or exactly one write of
+/// many, and those are the outcomes that expose a missing barrier.
+fn draw_fates(writes: usize, random: &mut Random) -> Vec<Fate> {
+    let harm = |random: &mut Random| match random.random_ratio(1, 3) {
+        true => Fate::Torn,
+        false => Fate::Dropped,
+    };
+    let mut fates = vec![Fate::Kept; writes];
+    match random.random_range(0..16) {
+        _ if writes == 0 => {}
+        0 => {}
+        1..=2 => fates.fill(Fate::Dropped),
+        3..=6 => fates[random.random_range(0..writes)] = harm(random),
+        7..=8 => {
+            fates.fill(Fate::Dropped);
+            fates[random.random_range(0..writes)] = Fate::Kept;
+        }
+        _ => {
+            let harmed = random.random_range(0.1..0.9);
+            fates.fill_with(|| if random.random_bool(harmed) { harm(random) } else { Fate::Kept });
+        }
+    }
+    fates
+}
+
+/// How one write is torn: any subset of its sectors lands, and some may hold garbage.
+struct Tear {
+    lands: f64,
+    garbage: f64,
+}
+
+impl Tear {
+    fn draw(random: &mut Random) -> Self {
+        let garbage = if random.random_ratio(1, 4) { 0.1 } else { 0.0 };
+        Self { lands: random.random_range(0.3..0.95), garbage }
+    }
+
+    fn mix(&self, old: &Page, new: &Page, sector: Sector, random: &mut Random) -> Page {
+        let mut mixed = *old.bytes();
+        let sectors = mixed.chunks_mut(sector.bytes()).zip(new.bytes().chunks(sector.bytes()));
+        for (old, new) in sectors {
+            if random.random_bool(self.garbage) {
+                random.fill_bytes(old);
+            } else if random.random_bool(self.lands) {
+                old.copy_from_slice(new);
+            }
+        }
+        Page::new(&mixed)
+    }
+}

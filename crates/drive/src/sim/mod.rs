@@ -1,0 +1,24 @@
+//! The simulated drive: as bad as the standards allow, and on request as bad as real ones get.
+//!
+//! Invariant: all that it does follows from its seed and the calls made on it.
+//!
+//! [`SimDrive`] decides when requests complete and which go wrong. A [`Medium`] under it holds the
+//! contents and remembers which of them are still volatile. `docs/drives.md` has the reasons.
+
+mod cut;
+mod drive;
+mod faults;
+mod image;
+mod latency;
+mod medium;
+mod memory;
+
+pub use cut::{CutReport, Sector};
+pub use drive::{SimConfig, SimDrive};
+pub use faults::{Counters, Faults};
+pub use image::Image;
+pub use latency::{Latency, Span};
+pub use medium::Medium;
+pub use memory::{Memory, Volatile};
+
+type Random = rand_xoshiro::Xoshiro256PlusPlus;

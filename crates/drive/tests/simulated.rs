@@ -1,0 +1,232 @@
+//! The simulated drive is the judge in most other tests, so it is judged here: it must do every
+//! bad thing that it claims, and nothing that a correct drive may not.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use holdfast_block::{BLOCK_BYTES, Time};
+use holdfast_drive::blocking::{execute, wait};
+use holdfast_drive::sim::{Faults, Image, Latency, Sector, SimConfig, SimDrive};
+use holdfast_drive::{Buffer, Drive, DriveError, Operation, Request};
+
+struct Rig {
+    drive: SimDrive,
+    now: Time,
+}
+
+fn write(block: u64, byte: u8, fua: bool) -> Operation {
+    Operation::Write { block, buffer: Buffer::copy_of(&[byte; BLOCK_BYTES]), fua }
+}
+
+fn read(block: u64) -> Operation {
+    Operation::Read { block, buffer: Buffer::zeroed(1) }
+}
+
+impl Rig {
+    fn new(seed: u64, sector: Sector) -> Self {
+        let config = SimConfig { seed, sector, latency: Latency::ERRATIC, ..SimConfig::default() };
+        Self { drive: SimDrive::new(256, config), now: Time(0) }
+    }
+
+    fn run(&mut self, operation: Operation) -> Result<Buffer, DriveError> {
+        execute(&mut self.drive, &mut self.now, operation)
+    }
+
+    fn run_all(&mut self, operations: impl IntoIterator<Item = Operation>) {
+        operations.into_iter().for_each(|operation| drop(self.run(operation).unwrap()));
+    }
+
+    fn start(&mut self, operation: Operation) {
+        self.drive.submit(self.now, Request { tag: 0, operation });
+    }
+
+    fn drain(&mut self) {
+        while wait(&mut self.drive, &mut self.now).is_some() {}
+    }
+}
+
+fn first_bytes<const N: usize>(image: &Image) -> [u8; N] {
+    std::array::from_fn(|block| image.block(block as u64)[0])
+}
+
+/// The first byte of the first blocks after `script` and a cut, over many seeds. The exhaustive
+/// enumeration must agree with the seeded cuts.
+fn outcomes<const N: usize>(script: impl Fn(&mut Rig)) -> Vec<[u8; N]> {
+    let (mut seeded, mut enumerated) = (BTreeSet::new(), BTreeSet::new());
+    for seed in 0..500 {
+        let mut rig = Rig::new(seed, Sector::Bytes4096);
+        script(&mut rig);
+        enumerated.extend(rig.drive.volatile().every_outcome().map(|image| first_bytes(&image)));
+        rig.drive.power_cut();
+        seeded.insert(first_bytes(rig.drive.image()));
+    }
+    assert_eq!(seeded, enumerated);
+    seeded.into_iter().collect()
+}
+
+#[test]
+fn a_cut_keeps_any_subset_of_the_cache_and_all_that_was_flushed() {
+    let seen = outcomes(|rig| {
+        rig.run_all([write(0, 1, false), Operation::Barrier]);
+        rig.run_all([write(1, 2, false), write(1, 3, false)]);
+        rig.start(write(2, 4, true));
+    });
+    assert_eq!(seen, [[1, 0, 0], [1, 0, 4], [1, 2, 0], [1, 2, 4], [1, 3, 0], [1, 3, 4]]);
+}
+
+#[test]
+fn a_barrier_does_not_cover_a_write_that_was_in_flight() {
+    let seen = outcomes(|rig| {
+        rig.start(write(0, 1, false));
+        rig.start(Operation::Barrier);
+        rig.drain();
+    });
+    assert_eq!(seen, [[0], [1]]);
+}
+
+#[test]
+fn fua_saves_its_own_write_only() {
+    let script = || [write(0, 1, false), write(1, 2, false), write(1, 3, true)];
+    assert_eq!(outcomes(|rig| rig.run_all(script())), [[0, 3], [1, 3]]);
+}
+
+#[test]
+fn a_kill_keeps_the_cache_and_a_later_cut_loses_it() {
+    let seen = outcomes(|rig| {
+        rig.run_all([write(0, 1, false)]);
+        rig.start(write(1, 2, false));
+        rig.drive.kill();
+        assert_eq!(rig.drive.wake_at(), None);
+        assert_eq!(rig.run(read(0)).unwrap()[0], 1);
+    });
+    assert_eq!(seen, [[0, 0], [0, 2], [1, 0], [1, 2]]);
+}
+
+#[test]
+fn an_ignored_barrier_saves_nothing() {
+    let seen = outcomes(|rig| {
+        rig.drive.set_faults(Faults { ignored_barrier: 1.0, ..Faults::default() });
+        rig.run_all([write(0, 1, true), Operation::Barrier]);
+        assert_eq!(rig.drive.counters().ignored_barriers, 2);
+    });
+    assert_eq!(seen, [[0], [1]]);
+}
+
+#[test]
+fn power_loss_protection_saves_the_cache() {
+    for seed in 0..100 {
+        let config = SimConfig { seed, power_loss_protection: true, ..SimConfig::default() };
+        let mut drive = SimDrive::new(1, config);
+        execute(&mut drive, &mut Time(0), write(0, 1, false)).unwrap();
+        drive.power_cut();
+        assert_eq!(drive.image().block(0), &[1; BLOCK_BYTES]);
+    }
+}
+
+#[test]
+fn small_sectors_tear_anywhere_and_spare_the_neighbours() {
+    let (mut not_a_prefix, mut garbage) = (0, 0);
+    for seed in 0..1000 {
+        let mut rig = Rig::new(seed, Sector::Bytes512);
+        rig.start(write(1, 1, false));
+        let report = rig.drive.power_cut();
+        assert!(rig.drive.image().written().iter().all(|block| *block == 1));
+        let sectors: Vec<_> = rig.drive.image().block(1).chunks(512).collect();
+        assert!(report.torn == 1 || sectors.iter().all(|sector| *sector == sectors[0]));
+        not_a_prefix += u32::from(sectors[0] == [0; 512] && sectors[7] == [1; 512]);
+        garbage += u32::from(sectors[0] != [0; 512] && sectors[0] != [1; 512]);
+    }
+    assert!(not_a_prefix > 0 && garbage > 0);
+}
+
+#[test]
+fn a_failed_barrier_can_lose_data_that_the_next_one_vouches_for() {
+    let seen = outcomes(|rig| {
+        rig.run_all([write(0, 1, false)]);
+        rig.drive.set_faults(Faults::dead());
+        assert_eq!(rig.run(Operation::Barrier).unwrap_err(), DriveError::IO);
+        rig.drive.set_faults(Faults::default());
+        rig.run_all([Operation::Barrier]);
+    });
+    assert_eq!(seen, [[0], [1]]);
+}
+
+#[test]
+fn silent_faults_are_delivered_and_counted() {
+    let mut rig = Rig::new(1, Sector::Bytes512);
+    rig.drive.set_faults(Faults { lost_write: 1.0, ..Faults::default() });
+    rig.run_all([write(9, 1, false)]);
+    assert_eq!(rig.drive.image().written(), []);
+    rig.drive.set_faults(Faults { misdirected_write: 1.0, bit_rot: 1.0, ..Faults::default() });
+    rig.run_all([write(9, 1, false)]);
+    assert!(matches!(rig.drive.image().written()[..], [block] if block != 9));
+    assert_eq!(rig.run(read(9)).unwrap().iter().map(|byte| byte.count_ones()).sum::<u32>(), 1);
+    let counters = rig.drive.counters();
+    assert_eq!((counters.lost_writes, counters.misdirected_writes), (1, 1));
+    assert_eq!(counters.rotted_blocks, 1);
+}
+
+#[test]
+fn a_bad_sector_fails_until_it_is_rewritten() {
+    let mut rig = Rig::new(1, Sector::Bytes512);
+    rig.drive.make_unreadable(3);
+    assert!(rig.run(read(3)).is_err() && rig.run(read(4)).is_ok());
+    rig.run_all([write(3, 1, false), read(3)]);
+    assert_eq!(rig.run(read(256)).unwrap_err(), DriveError::OutOfRange);
+}
+
+#[test]
+fn a_hung_drive_answers_once_it_recovers() {
+    let mut rig = Rig::new(1, Sector::Bytes512);
+    rig.drive.set_faults(Faults::hung());
+    rig.start(read(0));
+    assert!(wait(&mut rig.drive, &mut rig.now).is_none());
+    rig.drive.set_faults(Faults::slow(Duration::from_secs(5)));
+    assert!(wait(&mut rig.drive, &mut rig.now).is_some());
+    rig.run_all([read(0)]);
+    assert!(rig.now - Time(0) > Duration::from_secs(5));
+}
+
+#[test]
+fn barriers_that_wait_share_the_next_flush() {
+    let config = SimConfig { latency: "2ms".parse().unwrap(), ..SimConfig::default() };
+    let (mut drive, mut now) = (SimDrive::new(1, config), Time(1));
+    (0..3).for_each(|tag| drive.submit(now, Request { tag, operation: Operation::Barrier }));
+    let times = [(); 3].map(|()| wait(&mut drive, &mut now).map(|_| (now - Time(1)).as_millis()));
+    assert_eq!(times, [Some(2), Some(4), Some(4)]);
+}
+
+#[test]
+#[should_panic(expected = "overlaps a request in flight at block 7")]
+fn a_write_over_a_read_in_flight_is_caught() {
+    let mut rig = Rig::new(1, Sector::Bytes512);
+    rig.start(read(7));
+    rig.start(read(7));
+    wait(&mut rig.drive, &mut rig.now);
+    rig.start(write(7, 1, false));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = |seed| {
+        let mut rig = Rig::new(seed, Sector::Bytes512);
+        (0..100).for_each(|block| rig.start(write(block, 1, false)));
+        rig.drain();
+        assert!(rig.drive.counters().reordered > 0);
+        rig.drive.power_cut();
+        (rig.drive.image().clone(), rig.drive.counters(), rig.now)
+    };
+    assert_eq!(run(5), run(5));
+    assert_ne!(run(5), run(6));
+}
+
+#[test]
+fn a_huge_drive_is_sparse_and_rolls_back() {
+    let blocks = 15_000_000_000_000 / BLOCK_BYTES as u64;
+    let mut rig = Rig { drive: SimDrive::new(blocks, SimConfig::default()), now: Time(0) };
+    rig.run_all([write(blocks - 1, 1, true)]);
+    let snapshot = rig.drive.image().clone();
+    rig.run_all([write(blocks - 1, 2, true)]);
+    rig.drive.restore(snapshot);
+    assert_eq!(rig.run(read(blocks - 1)).unwrap()[0], 1);
+}

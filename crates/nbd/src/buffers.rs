@@ -1,0 +1,140 @@
+//! The byte queues on either side of a socket.
+//!
+//! Invariant: a payload is shared rather than copied, except for the part of a message that had
+//! already arrived when its buffer ran out.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, Write};
+
+use bytes::{Buf, Bytes, BytesMut};
+
+/// Small messages share one allocation, so a payload that is kept pins at most this much besides
+/// itself. It is below the size at which the allocator turns to `mmap`.
+const INBOX_BYTES: usize = 120 << 10;
+const SLICES_PER_WRITE: usize = 64;
+
+/// Bytes received and not yet parsed.
+#[derive(Default)]
+pub struct Inbox {
+    /// Received bytes, then zeroed room for more.
+    buffer: BytesMut,
+    filled: usize,
+    /// How many bytes the parser last found that it needs before it can go on.
+    wanted: usize,
+}
+
+impl Inbox {
+    /// Room to receive into. It is never empty, and the awaited message will end up contiguous.
+    pub fn room(&mut self) -> &mut [u8] {
+        let needed = self.wanted.max(self.filled + 1);
+        if self.buffer.len() < needed {
+            let mut fresh = BytesMut::zeroed(needed.max(INBOX_BYTES));
+            fresh[..self.filled].copy_from_slice(&self.buffer[..self.filled]);
+            self.buffer = fresh;
+        }
+        &mut self.buffer[self.filled..]
+    }
+
+    pub fn received(&mut self, bytes: usize) {
+        self.filled += bytes;
+        assert!(self.filled <= self.buffer.len(), "received more than there was room for");
+    }
+
+    /// The next `length` bytes, or `None` until they have all arrived.
+    pub fn peek(&mut self, length: usize) -> Option<&[u8]> {
+        self.wanted = length;
+        self.buffer[..self.filled].get(..length)
+    }
+
+    /// Whether the parser is stuck until more arrives.
+    pub fn is_starved(&self) -> bool {
+        self.filled < self.wanted.max(1)
+    }
+
+    pub fn take(&mut self, length: usize) -> Option<Bytes> {
+        self.peek(length)?;
+        self.filled -= length;
+        self.wanted = 0;
+        Some(self.buffer.split_to(length).freeze())
+    }
+
+    /// Drops up to `length` bytes and says how many it dropped.
+    pub fn skip(&mut self, length: usize) -> usize {
+        let skipped = length.min(self.filled);
+        self.buffer.advance(skipped);
+        self.filled -= skipped;
+        self.wanted = 0;
+        skipped
+    }
+}
+
+/// Bytes waiting to be sent: `sealed` in order, then `open`.
+#[derive(Default)]
+pub struct Outbox {
+    sealed: VecDeque<Bytes>,
+    sealed_bytes: usize,
+    open: BytesMut,
+}
+
+impl Outbox {
+    /// Where headers go. Neighbouring ones end up in a single slice.
+    pub fn header(&mut self) -> &mut BytesMut {
+        if self.open.capacity() - self.open.len() < 64 {
+            self.open.reserve(4096);
+        }
+        &mut self.open
+    }
+
+    pub fn share(&mut self, payload: Bytes) {
+        for bytes in [self.open.split().freeze(), payload] {
+            if !bytes.is_empty() {
+                self.sealed_bytes += bytes.len();
+                self.sealed.push_back(bytes);
+            }
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.sealed_bytes + self.open.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Fills the start of `slices` with what comes next, and says how many it filled.
+    pub fn slices<'a>(&'a self, slices: &mut [IoSlice<'a>]) -> usize {
+        let open = Some(&self.open[..]).filter(|open| !open.is_empty());
+        let waiting = self.sealed.iter().map(|bytes| &bytes[..]).chain(open);
+        slices.iter_mut().zip(waiting).map(|(slice, bytes)| *slice = IoSlice::new(bytes)).count()
+    }
+
+    pub fn sent(&mut self, mut bytes: usize) {
+        while let Some(front) = self.sealed.front_mut() {
+            let part = bytes.min(front.len());
+            self.sealed_bytes -= part;
+            bytes -= part;
+            if part < front.len() {
+                return front.advance(part);
+            }
+            self.sealed.pop_front();
+        }
+        self.open.advance(bytes);
+    }
+
+    /// Writes until nothing is left (`true`) or the socket is full (`false`).
+    pub fn write_to(&mut self, socket: &mut impl Write) -> io::Result<bool> {
+        while !self.is_empty() {
+            let mut slices = [IoSlice::new(&[]); SLICES_PER_WRITE];
+            let count = self.slices(&mut slices);
+            match socket.write_vectored(&slices[..count]) {
+                Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Ok(bytes) => self.sent(bytes),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,56 @@
+//! What a server offers. Invariant: an export's flags promise only what its owner must honour:
+//! flush and FUA across all connections, and zeroing that is cheaper than writing.
+
+use crate::BASE_ALLOCATION;
+use crate::protocol::export_flag as flag;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Export {
+    pub name: String,
+    pub size: u64,
+    pub read_only: bool,
+    /// The metadata contexts that block status can answer, such as `qemu:dirty-bitmap:NAME`.
+    pub contexts: Vec<String>,
+}
+
+impl Export {
+    /// A writable export that can tell data from holes.
+    pub fn new(name: impl Into<String>, size: u64) -> Self {
+        Self { name: name.into(), size, read_only: false, contexts: vec![BASE_ALLOCATION.into()] }
+    }
+
+    pub(super) fn flags(&self) -> u16 {
+        let changes = match self.read_only {
+            true => flag::READ_ONLY,
+            false => flag::TRIM | flag::WRITE_ZEROES | flag::FAST_ZERO,
+        };
+        flag::HAS_FLAGS | flag::FLUSH | flag::FUA | flag::MULTI_CONN | changes
+    }
+}
+
+/// The exports behind one listening socket. It is consulted only during the handshake.
+pub trait Exports {
+    fn find(&self, name: &str) -> Option<Export>;
+    fn names(&self) -> Vec<String>;
+}
+
+/// A socket with one export, which is also its default.
+impl Exports for Export {
+    fn find(&self, name: &str) -> Option<Export> {
+        (name.is_empty() || name == self.name).then(|| self.clone())
+    }
+
+    fn names(&self) -> Vec<String> {
+        vec![self.name.clone()]
+    }
+}
+
+impl Exports for [Export] {
+    fn find(&self, name: &str) -> Option<Export> {
+        self.iter().find(|export| export.name == name).cloned()
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.iter().map(|export| export.name.clone()).collect()
+    }
+}

@@ -1,0 +1,332 @@
+//! The record of one volume: what its clients sent, what they got back, and the faults that change
+//! what they may expect.
+//!
+//! Invariant: the order of the calls that build a history is the order of events. Record a request
+//! before sending it and an answer after receiving it. Times serve only promise 5's delay and the
+//! explanations, so equal times are fine.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::pattern::{self, Seen};
+use crate::{Extent, Request, SECTOR};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OpId(pub(crate) u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ConnectionId(u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutageId(usize);
+
+/// The part of a volume that a fault concerns.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Scope {
+    Volume,
+    Extents(Vec<Extent>),
+}
+
+impl Scope {
+    pub(crate) fn touches(&self, extent: Extent) -> bool {
+        match self {
+            Self::Volume => true,
+            Self::Extents(extents) => extents.iter().any(|part| part.overlaps(extent)),
+        }
+    }
+}
+
+/// A place in the order of events.
+pub(crate) type Step = u64;
+
+/// Precedes every event: when the contents that a guest finds were put there.
+pub(crate) const ORIGIN: Step = 1;
+pub(crate) const NEVER: Step = Step::MAX;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    pub step: Step,
+    nanos: u64,
+}
+
+impl Moment {
+    pub fn time(self) -> Duration {
+        Duration::from_nanos(self.nanos)
+    }
+}
+
+/// Consecutive sectors of a read that hold the same thing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub end_sector: u64,
+    pub seen: Seen,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Unanswered,
+    Failed(Moment),
+    Succeeded(Moment),
+    Returned(Moment, SmallVec<[Run; 1]>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Op {
+    pub connection: ConnectionId,
+    pub request: Request,
+    pub sent: Moment,
+    pub outcome: Outcome,
+}
+
+impl Op {
+    pub fn success(&self) -> Option<Moment> {
+        match self.outcome {
+            Outcome::Succeeded(at) | Outcome::Returned(at, _) => Some(at),
+            Outcome::Unanswered | Outcome::Failed(_) => None,
+        }
+    }
+
+    pub fn answer(&self) -> Option<Moment> {
+        match self.outcome {
+            Outcome::Failed(at) => Some(at),
+            _ => self.success(),
+        }
+    }
+
+    pub fn covers(&self, sector: u64) -> bool {
+        self.request.extent().is_some_and(|extent| extent.sectors().contains(&sector))
+    }
+
+    pub fn runs(&self) -> &[Run] {
+        match &self.outcome {
+            Outcome::Returned(_, runs) => runs,
+            _ => &[],
+        }
+    }
+
+    /// What a successful read found in `sector`, which it must cover.
+    pub fn seen(&self, sector: u64) -> Seen {
+        let runs = self.runs();
+        runs[runs.partition_point(|run| run.end_sector <= sector)].seen
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Connection {
+    guest: u32,
+    lost: Step,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Outage {
+    pub scope: Scope,
+    pub began: Moment,
+    pub ended: Step,
+}
+
+/// The record of one volume, which starts out as zeros.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct History {
+    name: String,
+    key: u64,
+    write_through: bool,
+    last_step: Step,
+    connections: Vec<Connection>,
+    /// When each guest but the current one was given up for dead.
+    pub(crate) guest_deaths: Vec<Step>,
+    pub(crate) ops: Vec<Op>,
+    pub(crate) outages: Vec<Outage>,
+    pub(crate) damage: Vec<(Step, Scope)>,
+}
+
+impl History {
+    /// `key` goes into every sector written. Give each volume, in each run, its own.
+    pub fn new(name: impl Into<String>, key: u64) -> Self {
+        Self {
+            name: name.into(),
+            key,
+            write_through: false,
+            last_step: ORIGIN,
+            connections: Vec::new(),
+            guest_deaths: Vec::new(),
+            ops: Vec::new(),
+            outages: Vec::new(),
+            damage: Vec::new(),
+        }
+    }
+
+    /// Declares that every successful write is saved at once, as if it had FUA.
+    pub fn write_through(self, write_through: bool) -> Self {
+        Self { write_through, ..self }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// A new connection of the current guest. Both ends of a live migration are one guest.
+    pub fn connect(&mut self) -> ConnectionId {
+        let guest = self.guest_deaths.len() as u32;
+        self.connections.push(Connection { guest, lost: NEVER });
+        ConnectionId(self.connections.len() as u32 - 1)
+    }
+
+    /// The disk's end of the connection is gone. Its unanswered writes may or may not have landed,
+    /// but none may land after a request that is sent from now on. To resend one, `send` it anew.
+    pub fn connection_lost(&mut self, connection: ConnectionId) {
+        let step = self.step();
+        let lost = &mut self.connections[connection.0 as usize].lost;
+        *lost = step.min(*lost);
+    }
+
+    /// The guest's host died, or a forced takeover is about to begin. Writes that are not saved
+    /// may be lost, and later connections belong to a new guest. Should the old guest live on, its
+    /// requests may fail, but it may neither read stale data nor overwrite the new guest's.
+    pub fn guest_died(&mut self) {
+        let step = self.step();
+        self.guest_deaths.push(step);
+    }
+
+    pub fn send(&mut self, now: Duration, connection: ConnectionId, request: Request) -> OpId {
+        assert!(request.extent().is_none_or(Extent::is_well_formed), "cannot judge a {request}");
+        let id = OpId(u32::try_from(self.ops.len()).expect("a history holds 2^32 requests"));
+        let sent = self.moment(now);
+        self.ops.push(Op { connection, request, sent, outcome: Outcome::Unanswered });
+        id
+    }
+
+    /// Produces the payload of a write that was recorded with `send`.
+    pub fn fill(&self, write: OpId, payload: &mut [u8]) {
+        let Request::Write { extent, .. } = self.op(write).request else {
+            panic!("only a write has a payload");
+        };
+        assert_eq!(payload.len() as u64, extent.length);
+        pattern::fill(self.key, extent.sectors().start, write, payload);
+    }
+
+    /// A write, a zeroing or a flush succeeded.
+    pub fn succeeded(&mut self, now: Duration, op: OpId) {
+        assert!(!matches!(self.op(op).request, Request::Read(_)), "a read returns data");
+        let at = self.moment(now);
+        self.conclude(op, Outcome::Succeeded(at));
+    }
+
+    /// A read succeeded.
+    pub fn returned(&mut self, now: Duration, read: OpId, data: &[u8]) {
+        let Request::Read(extent) = self.op(read).request else {
+            panic!("only a read returns data");
+        };
+        assert_eq!(data.len() as u64, extent.length, "the read returned the wrong length");
+        let mut runs = SmallVec::<[Run; 1]>::new();
+        for (bytes, sector) in data.chunks_exact(SECTOR as usize).zip(extent.sectors()) {
+            let seen = pattern::identify(self.key, sector, bytes);
+            match runs.last_mut() {
+                Some(run) if run.seen == seen => run.end_sector += 1,
+                _ => runs.push(Run { end_sector: sector + 1, seen }),
+            }
+        }
+        let at = self.moment(now);
+        self.conclude(read, Outcome::Returned(at, runs));
+    }
+
+    /// The request was answered with an error. Each block of a failed write may or may not have
+    /// landed, but none may land after a request that the same guest sends from now on.
+    pub fn failed(&mut self, now: Duration, op: OpId) {
+        let at = self.moment(now);
+        self.conclude(op, Outcome::Failed(at));
+    }
+
+    /// Too few copies of `scope` are reachable. Call this once the fault is surely in force.
+    pub fn outage_began(&mut self, now: Duration, scope: Scope) -> OutageId {
+        let began = self.moment(now);
+        self.outages.push(Outage { scope, began, ended: NEVER });
+        OutageId(self.outages.len() - 1)
+    }
+
+    /// Call this before starting to undo the fault.
+    pub fn outage_ended(&mut self, outage: OutageId) {
+        self.outages[outage.0].ended = self.step();
+    }
+
+    /// `scope` may have lost its last good copy, so from now on reads that touch it may fail.
+    pub fn damaged(&mut self, scope: Scope) {
+        let step = self.step();
+        self.damage.push((step, scope));
+    }
+
+    /// Whether a history that was loaded from elsewhere can be judged.
+    pub fn is_well_formed(&self) -> bool {
+        let has_its_data = |op: &Op| match (op.request, &op.outcome) {
+            (Request::Read(extent), Outcome::Returned(_, runs)) => {
+                runs.is_sorted_by(|a, b| a.end_sector < b.end_sector)
+                    && runs.last().is_some_and(|run| run.end_sector == extent.sectors().end)
+                    && runs[0].end_sector > extent.sectors().start
+            }
+            (Request::Read(_), Outcome::Succeeded(_)) | (_, Outcome::Returned(..)) => false,
+            _ => true,
+        };
+        self.connections.iter().all(|each| each.guest as usize <= self.guest_deaths.len())
+            && self.ops.is_sorted_by_key(|op| op.sent.step)
+            && self.ops.iter().all(|op| {
+                (op.connection.0 as usize) < self.connections.len()
+                    && op.request.extent().is_none_or(Extent::is_well_formed)
+                    && has_its_data(op)
+            })
+    }
+
+    pub(crate) fn op(&self, id: OpId) -> &Op {
+        &self.ops[id.0 as usize]
+    }
+
+    pub(crate) fn ops(&self) -> impl Iterator<Item = (OpId, &Op)> {
+        (0..).map(OpId).zip(&self.ops)
+    }
+
+    pub(crate) fn guest(&self, op: &Op) -> u32 {
+        self.connections[op.connection.0 as usize].guest
+    }
+
+    /// The step by which `op` has taken effect, if it ever does.
+    pub(crate) fn deadline(&self, op: &Op) -> Step {
+        let lost = self.connections[op.connection.0 as usize].lost;
+        op.answer().map_or(if lost > op.sent.step { lost } else { NEVER }, |at| at.step)
+    }
+
+    pub(crate) fn needs_no_flush(&self, op: &Op) -> bool {
+        self.write_through || op.request.is_fua()
+    }
+
+    /// One request in words, for explanations.
+    pub(crate) fn describe(&self, id: OpId) -> String {
+        let op = self.op(id);
+        let outcome = match op.outcome {
+            Outcome::Unanswered => "never answered".to_owned(),
+            Outcome::Failed(at) => format!("failed at {:.6?}", at.time()),
+            Outcome::Succeeded(at) | Outcome::Returned(at, _) => {
+                format!("succeeded at {:.6?}", at.time())
+            }
+        };
+        let (guest, connection, sent) = (self.guest(op), op.connection.0, op.sent.time());
+        format!(
+            "#{} [{}, guest {guest}, connection {connection}, sent at {sent:.6?}, {outcome}]",
+            id.0, op.request
+        )
+    }
+
+    fn conclude(&mut self, id: OpId, outcome: Outcome) {
+        let op = &mut self.ops[id.0 as usize];
+        assert!(op.answer().is_none(), "a {} was answered twice", op.request);
+        op.outcome = outcome;
+    }
+
+    fn step(&mut self) -> Step {
+        self.last_step += 1;
+        self.last_step
+    }
+
+    fn moment(&mut self, now: Duration) -> Moment {
+        Moment { step: self.step(), nanos: now.as_nanos() as u64 }
+    }
+}

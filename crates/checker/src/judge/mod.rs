@@ -1,0 +1,71 @@
+//! The judge: one module for each kind of evidence.
+//!
+//! Invariant: judging takes O(n log n) in the number of blocks that requests touch, however many
+//! requests overlap. Nothing here searches through possible orders.
+
+mod contents;
+mod flushes;
+mod order;
+mod outages;
+mod places;
+mod takeover;
+
+use std::time::Duration;
+
+use crate::history::Outcome;
+use crate::{History, Promise, Request, Verdict, Violation};
+
+/// How long a flush with nothing new to save may go on succeeding once too few copies are
+/// reachable. The defaults are the promised figures; add slack where clocks or schedulers need it.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Counted from the start of the outage.
+    pub silence: Duration,
+    /// Counted from the sending of a write that is still unanswered.
+    pub unanswered: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { silence: Duration::from_secs(1), unanswered: Duration::from_millis(50) }
+    }
+}
+
+impl Limits {
+    pub fn with_slack(self, slack: Duration) -> Self {
+        Self { silence: self.silence + slack, unanswered: self.unanswered + slack }
+    }
+}
+
+/// A violation that has yet to be told its volume and place.
+struct Finding {
+    promise: Promise,
+    explanation: String,
+}
+
+impl Finding {
+    fn report(self, history: &History, offset: Option<u64>, verdict: &mut Verdict) {
+        let Self { promise, explanation } = self;
+        verdict.add(Violation { promise, volume: history.name().to_owned(), offset, explanation });
+    }
+}
+
+/// Judges one volume's history against all five promises.
+pub fn judge(history: &History, limits: &Limits) -> Verdict {
+    let mut verdict = Verdict::default();
+    let counts = &mut verdict.counts;
+    counts.guest_deaths = history.guest_deaths.len() as u64;
+    for op in &history.ops {
+        *match (&op.outcome, op.request) {
+            (Outcome::Unanswered, _) => &mut counts.unanswered,
+            (Outcome::Failed(_), _) => &mut counts.failed,
+            (_, Request::Read(_)) => &mut counts.reads,
+            (_, Request::Flush) => &mut counts.flushes,
+            _ => &mut counts.writes,
+        } += 1;
+    }
+    contents::judge(history, &mut verdict);
+    places::judge(history, &mut verdict);
+    outages::judge(history, limits, &mut verdict);
+    verdict
+}

@@ -1,0 +1,148 @@
+//! What operators ask of a manager. The HTTP API and the commands are thin layers over this.
+//!
+//! Invariant: every request can be repeated, to any manager, and is judged against a map at least
+//! as new as the request. None waits for a gateway: the caller watches [`VolumeInfo::state`].
+
+mod status;
+
+use holdfast_block::{GroupId, VolumeId};
+use holdfast_map::CacheMode;
+use serde::{Deserialize, Serialize};
+
+pub use status::{DriveCondition, DriveStatus, GroupCounts, LostBlock, Problem, Severity, Status};
+
+/// Chosen by the caller, to match a response to its request.
+pub type CallId = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    Create(NewVolume),
+    List,
+    Show {
+        name: String,
+    },
+    /// A volume can only grow.
+    Resize {
+        name: String,
+        size_bytes: u64,
+    },
+    /// Refused while the volume is attached. With `id`, a repeat succeeds, and cannot delete a
+    /// later volume of the same name.
+    Delete {
+        name: String,
+        id: Option<VolumeId>,
+    },
+    Attach {
+        name: String,
+        how: Attach,
+    },
+    /// Asks the gateway to make its writes durable and let go. With `force` it is not asked.
+    Detach {
+        name: String,
+        force: bool,
+    },
+    /// With `fresh`, only reports that servers sent after this request count, which takes about a
+    /// second.
+    Status {
+        fresh: bool,
+    },
+    /// Starts a round of scrubbing on every drive.
+    Scrub,
+    /// Lets a group that has lost its vote go on with the best copy that is left.
+    AcceptLoss {
+        group: GroupId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewVolume {
+    pub name: String,
+    pub size_bytes: u64,
+    #[serde(default)]
+    pub cache: CacheMode,
+    /// Random. A repeat with the same token succeeds instead of finding the name taken.
+    pub token: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Attach {
+    /// May be left out if the cluster has only one.
+    pub gateway: Option<String>,
+    /// Take the volume from another gateway, whose unflushed writes are lost.
+    pub force: bool,
+    /// Changes the volume's cache mode.
+    pub cache: Option<CacheMode>,
+}
+
+/// Serialises as its contents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum Response {
+    Volume(VolumeInfo),
+    Volumes(Vec<VolumeInfo>),
+    Status(Box<Status>),
+    Scrub(ScrubRound),
+    Done {},
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubRound {
+    pub round: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeInfo {
+    pub id: VolumeId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub cache: CacheMode,
+    pub groups: Vec<GroupId>,
+    /// Rises with every attach.
+    pub generation: u64,
+    pub gateway: Option<String>,
+    pub uri: Option<String>,
+    pub state: VolumeState,
+    pub clients: u32,
+    /// Why the state is [`VolumeState::Failed`].
+    pub failure: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum VolumeState {
+    Detached,
+    /// Its gateway has not confirmed this attachment and size, or is down.
+    Unconfirmed,
+    /// Guests can connect, but some of its groups are not serving yet.
+    Waiting,
+    Serving,
+    Detaching,
+    Failed,
+}
+
+/// The message says what happened and what to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ErrorKind {
+    Invalid,
+    Unauthorized,
+    NotFound,
+    Conflict,
+    /// Try again, here or at another manager. The request may or may not have taken effect.
+    Unavailable,
+}
+
+impl ErrorKind {
+    pub fn because(self, message: impl Into<String>) -> Error {
+        Error { kind: self, message: message.into() }
+    }
+}

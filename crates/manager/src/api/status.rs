@@ -1,0 +1,94 @@
+//! The cluster's condition, as `holdfast status` shows it.
+//!
+//! Invariant: whenever `healthy` is false, `problems` says why.
+
+use holdfast_block::GroupId;
+use holdfast_wire::control::DriveCounters;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Every group serves with exactly three copies, all counted and all on drives that are up.
+    /// There may still be problems: a full drive, a lost block, a gateway that is down.
+    pub healthy: bool,
+    /// The worst first.
+    pub problems: Vec<Problem>,
+    /// The revision of the map that this was judged from.
+    pub revision: u64,
+    /// Whether that map is known to be the current one.
+    pub map_current: bool,
+    pub groups: GroupCounts,
+    /// The groups that only `holdfast accept-loss`, or a missing drive's return, can restart.
+    pub stalled_groups: Vec<GroupId>,
+    pub volumes: usize,
+    pub attached_volumes: usize,
+    /// The sum of the volumes' sizes.
+    pub provisioned_bytes: u64,
+    /// Deleted volumes whose space is still being given back.
+    pub purging_volumes: usize,
+    pub scrub_round: u64,
+    pub lost_blocks: Vec<LostBlock>,
+    pub drives: Vec<DriveStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupCounts {
+    pub total: usize,
+    pub healthy: usize,
+    /// Serving, but a copy is missing, catching up or surplus.
+    pub degraded: usize,
+    pub not_serving: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    pub severity: Severity,
+    pub what: String,
+    pub remedy: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Severity {
+    /// Guests are stalled or getting errors.
+    Critical,
+    Warning,
+}
+
+/// A block that no copy could restore. Reading it gives an error until it is written again.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LostBlock {
+    pub volume: String,
+    pub offset_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveStatus {
+    /// Absent if the drive could not be opened.
+    pub id: Option<String>,
+    pub rack: String,
+    pub server: String,
+    pub slot: String,
+    pub condition: DriveCondition,
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    pub full: bool,
+    /// The groups that list it.
+    pub groups: usize,
+    pub leading: usize,
+    pub scrubbed_round: u64,
+    pub counters: DriveCounters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DriveCondition {
+    Up,
+    Starting,
+    Hung,
+    Failed,
+    /// Its server is not reporting it.
+    Silent,
+    /// Another drive is in its slot.
+    Replaced,
+}

@@ -1,0 +1,35 @@
+//! A manager's settings. Invariant: none of them bears on safety, so managers may disagree.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a drive may be away before its copies are rebuilt elsewhere.
+    pub rebuild_grace: Duration,
+    /// The same, for a group that cannot take writes until it has another copy.
+    pub urgent_grace: Duration,
+    /// How long no new drive must have appeared before groups are founded.
+    pub settle: Duration,
+    /// The most groups to aim for on a drive. A cluster of fewer drives than this aims for as
+    /// many groups on each as it has drives.
+    pub groups_per_drive: usize,
+    pub groups_per_volume: usize,
+    /// How often an idle manager checks that etcd answers.
+    pub probe_period: Duration,
+    /// At most etcd's `--max-txn-ops`, less a few for the operations inside each swap.
+    pub swaps_per_transaction: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            rebuild_grace: Duration::from_secs(600),
+            urgent_grace: Duration::from_secs(10),
+            settle: Duration::from_secs(1),
+            groups_per_drive: 32,
+            groups_per_volume: 16,
+            probe_period: Duration::from_millis(200),
+            swaps_per_transaction: 120,
+        }
+    }
+}

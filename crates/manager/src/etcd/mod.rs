@@ -1,0 +1,64 @@
+//! What a manager needs from etcd, and no more.
+//!
+//! Invariant: a manager is never told whether a swap took effect. It is told a revision, waits
+//! until its mirror has reached it, and looks. So a transaction may be lost, applied late or
+//! applied twice, and the runtime may send it to several members at once.
+
+/// etcd's revision: it rises by one with each transaction that changes something.
+pub type Revision = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Read every key, linearizably, and answer with [`Event::Snapshot`]. From then on send an
+    /// [`Event::Changed`] for every later revision. It supersedes any earlier `Load`.
+    Load { id: u64 },
+    /// Apply each swap whose guards hold, all in one revision. No key is in two of the swaps.
+    /// With no swaps it is a linearizable read of the revision.
+    Transact { id: u64, swaps: Vec<Swap> },
+}
+
+/// One compare-and-swap. Every key that it writes is also guarded.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Swap {
+    /// Each key must have been last modified at this revision, or be absent if that is 0.
+    pub guards: Vec<(String, Revision)>,
+    pub writes: Vec<Change>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    pub key: String,
+    /// `None` deletes the key.
+    pub value: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub key: String,
+    pub value: Vec<u8>,
+    pub modified: Revision,
+}
+
+/// Any of these may be late, repeated or lost: the manager has its own timeouts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    Snapshot {
+        id: u64,
+        revision: Revision,
+        entries: Vec<Entry>,
+    },
+    /// All that one revision changed.
+    Changed {
+        revision: Revision,
+        changes: Vec<Change>,
+    },
+    /// The transaction has been evaluated, and this was etcd's revision afterwards.
+    Done {
+        id: u64,
+        revision: Revision,
+    },
+    /// The load or transaction failed or timed out. A transaction may still take effect.
+    Failed {
+        id: u64,
+    },
+}

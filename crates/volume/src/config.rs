@@ -1,0 +1,82 @@
+//! A lane's identity, its patience and its bounds.
+//!
+//! Invariant: no promise but the fifth depends on a value here.
+
+use std::time::Duration;
+
+use holdfast_block::ChecksumKey;
+use holdfast_map::{LaneId, ManagerId};
+use holdfast_wire::control::GatewayInfo;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub id: LaneId,
+    pub gateway: GatewayInfo,
+    pub key: ChecksumKey,
+    /// Not empty.
+    pub managers: Vec<ManagerId>,
+    pub timing: Timing,
+    pub limits: Limits,
+    /// Fresh randomness for each start.
+    pub entropy: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// How often each primary's shard is pinged.
+    pub ping: Duration,
+    /// A stream that owes an answer and gives none for this long holds up flushes, and its
+    /// group's other copies are asked who leads.
+    pub doubt: Duration,
+    /// A flush waits until every primary has echoed a ping sent at most this long before it. This
+    /// is the delay in promise 5.
+    pub silence: Duration,
+    /// A stream or link that gives no answer for this long is started afresh.
+    pub give_up: Duration,
+    /// How often managers hear from the lane when nothing changes.
+    pub report: Duration,
+    /// A volume unused for this long gives back its memory.
+    pub idle: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            ping: Duration::from_millis(200),
+            doubt: Duration::from_millis(50),
+            silence: Duration::from_millis(900),
+            give_up: Duration::from_secs(2),
+            report: Duration::from_secs(1),
+            idle: Duration::from_secs(10),
+        }
+    }
+}
+
+/// How long to wait before trying again, when the trouble began `elapsed` ago. Retrying thus adds
+/// at most an eighth to any stall, and a long outage causes little traffic.
+pub(crate) fn pause_after(elapsed: Duration) -> Duration {
+    (elapsed / 8).clamp(Duration::from_millis(5), Duration::from_millis(500))
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Shared memory for one volume. Writes that do not fit are acknowledged only when durable.
+    pub retained_bytes: usize,
+    /// Memory for one volume's unanswered requests and its writes that are not yet durable.
+    pub volume_bytes: usize,
+    /// The same for all of a lane's volumes together.
+    pub lane_bytes: usize,
+    /// A volume may use this much even when others have used up `lane_bytes`.
+    pub guaranteed_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            retained_bytes: 8 << 20,
+            volume_bytes: 32 << 20,
+            lane_bytes: 256 << 20,
+            guaranteed_bytes: 1 << 20,
+        }
+    }
+}

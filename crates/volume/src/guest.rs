@@ -1,0 +1,108 @@
+//! What guests ask of a volume, and what they are told.
+//!
+//! Invariant: every submitted request gets exactly one completion, unless its client disconnects.
+
+use bytes::Bytes;
+use holdfast_block::VolumeId;
+use holdfast_map::VolumeSpec;
+
+/// Offsets and lengths are multiples of this.
+pub const SECTOR_BYTES: u64 = 512;
+/// The longest read or write, and the most that one status request describes.
+pub const MAX_DATA_BYTES: u32 = 32 << 20;
+
+/// One connection. The caller chooses it, and never uses it twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// Whoever remembers that a write was acknowledged: in practice, one process. It stays the same
+/// over that guest's reconnections and over restarts of the gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GuestId(pub u64);
+
+/// Where a client runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// It dies with this host, so this host's memory may stand in for the drives' caches.
+    Local(GuestId),
+    /// It could outlive this host, so it is shown nothing that is not durable.
+    Remote,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    Read {
+        offset: u64,
+        length: u32,
+    },
+    Write {
+        offset: u64,
+        data: Bytes,
+        fua: bool,
+    },
+    /// Trims too: a trimmed range reads as zeros, so that every copy agrees.
+    Zero {
+        offset: u64,
+        length: u32,
+        fua: bool,
+    },
+    Flush,
+    /// Which parts hold data. The answer covers at most [`MAX_DATA_BYTES`].
+    Status {
+        offset: u64,
+        length: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Completion {
+    pub client: ClientId,
+    pub tag: u64,
+    pub result: Result<Answer, Error>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Done,
+    Data(Bytes),
+    Status(Vec<Span>),
+}
+
+/// Consecutive bytes that either hold data, or take no space and read as zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    pub length: u32,
+    pub hole: bool,
+}
+
+/// A write that fails with `NoSpace` or `Damaged` has changed some of its blocks or none, and will
+/// change no more. One that fails with `Revoked` may still take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("the request is empty, longer than 32 MiB, or not aligned to 512 bytes")]
+    Malformed,
+    #[error("the request reaches past the end of the volume")]
+    OutOfRange,
+    #[error("a drive is full; delete or trim something, or add drives")]
+    NoSpace,
+    #[error("no intact copy of a block is left; see `holdfast status`, and overwrite the block")]
+    Damaged,
+    #[error("the volume is being detached and takes no more writes")]
+    Releasing,
+    #[error("this gateway no longer serves the volume; see `holdfast volume show`")]
+    Revoked,
+    #[error("unflushed writes of this guest were lost in a forced detach; restart the guest")]
+    WritesLost,
+}
+
+/// A change in what guests can connect to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    Attached(VolumeSpec),
+    Grown(VolumeSpec),
+    /// Its clients' requests have all been answered, and any more will fail.
+    Detached {
+        volume: VolumeId,
+        name: String,
+    },
+}

@@ -1,0 +1,45 @@
+//! What a lane needs from the machine it runs on.
+//!
+//! Invariant: all that a [`Host`] keeps outlives the gateway's process, and dies only together
+//! with the machine's guests.
+
+mod simulated;
+
+use std::io;
+
+use holdfast_block::VolumeId;
+
+use crate::GuestId;
+pub use simulated::SimulatedHost;
+
+pub trait Host {
+    /// The volumes that have a region, on any lane.
+    fn regions(&self) -> Vec<VolumeId>;
+
+    /// The volume's region as it was left, or a new one of length zero.
+    fn open(&mut self, volume: VolumeId) -> io::Result<Box<dyn Region>>;
+
+    fn remove(&mut self, volume: VolumeId);
+
+    /// Remembers, for as long as `guest` runs, that it has lost writes to the volume of this name.
+    fn bar(&mut self, guest: GuestId, name: &str) -> io::Result<()>;
+
+    fn is_barred(&self, guest: GuestId, name: &str) -> bool;
+}
+
+/// Bytes in memory. The process can be killed between any two calls, or part way through `write`.
+pub trait Region {
+    fn length(&self) -> usize;
+
+    /// New bytes are zero, and once this succeeds storing to them cannot fail. The length is at
+    /// most [`Limits::retained_bytes`](crate::Limits::retained_bytes).
+    fn resize(&mut self, length: usize) -> io::Result<()>;
+
+    fn read(&self, offset: usize, into: &mut [u8]);
+
+    fn write(&mut self, offset: usize, bytes: &[u8]);
+
+    /// Stores an aligned little-endian word whole or not at all, after every earlier store and
+    /// before every later one.
+    fn commit(&mut self, offset: usize, word: u64);
+}

@@ -1,0 +1,143 @@
+//! A host in ordinary memory, for tests and the simulator.
+//!
+//! Invariant: once the chosen store has been reached, nothing changes until [`SimulatedHost::revive`].
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::rc::Rc;
+
+use holdfast_block::VolumeId;
+
+use super::{Host, Region};
+use crate::GuestId;
+
+/// Clones share their contents: give a restarted lane a clone, and a rebooted machine a new one.
+#[derive(Clone, Default)]
+pub struct SimulatedHost(Rc<RefCell<Machine>>);
+
+#[derive(Default)]
+struct Machine {
+    regions: BTreeMap<VolumeId, Vec<u8>>,
+    barred: BTreeSet<(GuestId, String)>,
+    full: bool,
+    stores_left: Option<u64>,
+    /// The contents as they were at the kill. The doomed process goes on with the originals.
+    at_kill: Option<Box<Machine>>,
+}
+
+impl Machine {
+    /// Counts one store that is about to happen.
+    fn step(&mut self) {
+        if self.stores_left == Some(0) {
+            let (regions, barred) = (self.regions.clone(), self.barred.clone());
+            self.at_kill = Some(Box::new(Self { regions, barred, ..Self::default() }));
+        }
+        self.stores_left = self.stores_left.and_then(|left| left.checked_sub(1));
+    }
+}
+
+impl SimulatedHost {
+    /// Lets `stores` more stores through and kills the process at the next.
+    pub fn kill_after(&self, stores: u64) {
+        self.0.borrow_mut().stores_left = Some(stores);
+    }
+
+    /// Check this after every call into the lane. If it is true, drop the lane with whatever it has
+    /// not yet put out, and call [`Self::revive`].
+    pub fn is_killed(&self) -> bool {
+        self.0.borrow().at_kill.is_some()
+    }
+
+    /// Readies the host for a new process, and calls off a kill that has not happened.
+    pub fn revive(&self) {
+        let mut machine = self.0.borrow_mut();
+        if let Some(at_kill) = machine.at_kill.take() {
+            (machine.regions, machine.barred) = (at_kill.regions, at_kill.barred);
+        }
+        machine.stores_left = None;
+    }
+
+    /// While the memory is full, no region can grow.
+    pub fn set_full(&self, full: bool) {
+        self.0.borrow_mut().full = full;
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.0.borrow().regions.values().map(Vec::len).sum()
+    }
+}
+
+impl Host for SimulatedHost {
+    fn regions(&self) -> Vec<VolumeId> {
+        self.0.borrow().regions.keys().copied().collect()
+    }
+
+    fn open(&mut self, volume: VolumeId) -> io::Result<Box<dyn Region>> {
+        self.0.borrow_mut().regions.entry(volume).or_default();
+        Ok(Box::new(SimulatedRegion { host: self.clone(), volume }))
+    }
+
+    fn remove(&mut self, volume: VolumeId) {
+        let mut machine = self.0.borrow_mut();
+        machine.step();
+        machine.regions.remove(&volume);
+    }
+
+    fn bar(&mut self, guest: GuestId, name: &str) -> io::Result<()> {
+        let mut machine = self.0.borrow_mut();
+        machine.step();
+        machine.barred.insert((guest, name.to_owned()));
+        Ok(())
+    }
+
+    fn is_barred(&self, guest: GuestId, name: &str) -> bool {
+        self.0.borrow().barred.contains(&(guest, name.to_owned()))
+    }
+}
+
+struct SimulatedRegion {
+    host: SimulatedHost,
+    volume: VolumeId,
+}
+
+impl SimulatedRegion {
+    fn change(&mut self, change: impl FnOnce(&mut Vec<u8>)) {
+        let mut machine = self.host.0.borrow_mut();
+        machine.step();
+        change(machine.regions.get_mut(&self.volume).expect("a removed region is not used"));
+    }
+
+    fn store(&mut self, offset: usize, bytes: &[u8]) {
+        self.change(|region| region[offset..][..bytes.len()].copy_from_slice(bytes));
+    }
+}
+
+impl Region for SimulatedRegion {
+    fn length(&self) -> usize {
+        self.host.0.borrow().regions[&self.volume].len()
+    }
+
+    fn resize(&mut self, length: usize) -> io::Result<()> {
+        if length > self.length() && self.host.0.borrow().full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.change(|region| region.resize(length, 0));
+        Ok(())
+    }
+
+    fn read(&self, offset: usize, into: &mut [u8]) {
+        into.copy_from_slice(&self.host.0.borrow().regions[&self.volume][offset..][..into.len()]);
+    }
+
+    /// In two halves, the later first, so that a kill can tear it.
+    fn write(&mut self, offset: usize, bytes: &[u8]) {
+        let (early, late) = bytes.split_at(bytes.len() / 2);
+        self.store(offset + early.len(), late);
+        self.store(offset, early);
+    }
+
+    fn commit(&mut self, offset: usize, word: u64) {
+        self.store(offset, &word.to_le_bytes());
+    }
+}

@@ -156,7 +156,7 @@ fn silent_faults_are_delivered_and_counted() {
     let mut rig = Rig::new(1, Sector::Bytes512);
     rig.drive.set_faults(Faults { lost_write: 1.0, ..Faults::default() });
     rig.run_all([write(9, 1, false)]);
-    assert_eq!(rig.drive.image().written(), []);
+    assert!(rig.drive.image().written().is_empty());
     rig.drive.set_faults(Faults { misdirected_write: 1.0, bit_rot: 1.0, ..Faults::default() });
     rig.run_all([write(9, 1, false)]);
     assert!(matches!(rig.drive.image().written()[..], [block] if block != 9));

@@ -8,10 +8,12 @@
 mod cut;
 mod drive;
 mod faults;
+mod files;
 mod image;
 mod latency;
 mod medium;
 mod memory;
+mod process;
 
 pub use cut::{CutReport, Sector};
 pub use drive::{SimConfig, SimDrive};
@@ -20,5 +22,7 @@ pub use image::Image;
 pub use latency::{Latency, Span};
 pub use medium::Medium;
 pub use memory::{Memory, Volatile};
+pub(crate) use process::FileDrive;
+pub use process::{counters, power_cut, set_faults};
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;

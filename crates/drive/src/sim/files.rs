@@ -1,0 +1,164 @@
+//! A medium that outlives its process: the drive file, and an undo log beside it.
+//!
+//! Invariant: a block's old contents are in the log before the drive file changes, so a kill at any
+//! moment leaves the two consistent. The drive file alone is a complete image, and a log that does
+//! not describe it is ignored. Nothing is ever synced: the machine's own power is not simulated.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use holdfast_block::BLOCK_BYTES;
+use rustc_hash::FxHashSet;
+use twox_hash::XxHash3_64;
+use zerocopy::little_endian::U64;
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use super::image::{BlockBytes, Page};
+use super::medium::{Cached, Medium};
+use crate::access::{self, AccessError, Locked};
+
+/// 32 MiB. Beyond that the oldest writes become durable unasked, as on a real drive.
+const CACHE_BLOCKS: u64 = 8192;
+/// The log opens with the number of the oldest volatile record.
+const HEADER_BYTES: u64 = 8;
+
+#[derive(Clone, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Record {
+    /// Of all that follows.
+    checksum: U64,
+    number: U64,
+    block: U64,
+    after_checksum: U64,
+    first: u8,
+    forced: u8,
+    before: BlockBytes,
+}
+
+impl Record {
+    fn checksum(&self) -> u64 {
+        XxHash3_64::oneshot(&self.as_bytes()[size_of::<U64>()..])
+    }
+
+    fn offset(number: u64) -> u64 {
+        HEADER_BYTES + number % CACHE_BLOCKS * size_of::<Self>() as u64
+    }
+}
+
+pub(super) struct Files {
+    drive: Locked,
+    log: File,
+    /// The volatile records are those numbered from `flushed` up to `next`.
+    flushed: u64,
+    next: u64,
+}
+
+impl Files {
+    pub fn open(path: &Path) -> Result<Self, AccessError> {
+        let drive = access::lock(path)?;
+        let log_path = access::beside(path, ".cache");
+        let failed = AccessError::during("use", &log_path);
+        let mut options = File::options();
+        let log = options.read(true).write(true).create(true).open(&log_path).map_err(&failed)?;
+        let mut files = Self { drive, log, flushed: 0, next: 0 };
+        files.resume().map_err(&failed)?;
+        if files.next == files.flushed || !files.log_describes_drive().map_err(&failed)? {
+            files.log.set_len(0).map_err(&failed)?;
+            (files.flushed, files.next) = (0, 0);
+        }
+        Ok(files)
+    }
+
+    fn resume(&mut self) -> io::Result<()> {
+        let mut flushed = U64::ZERO;
+        self.log.read_at(flushed.as_mut_bytes(), 0)?;
+        (self.flushed, self.next) = (flushed.get(), flushed.get());
+        while self.record(self.next)?.is_some() {
+            self.next += 1;
+        }
+        Ok(())
+    }
+
+    /// Whether each logged block holds its newest write or, had the kill come first, what that
+    /// replaced. If not, someone changed the drive file while no process had it.
+    fn log_describes_drive(&self) -> io::Result<bool> {
+        let mut seen = FxHashSet::default();
+        let mut current = [0; BLOCK_BYTES];
+        for record in self.records()?.iter().rev().filter(|record| seen.insert(record.block)) {
+            if record.block.get() >= self.drive.blocks {
+                return Ok(false);
+            }
+            self.read(record.block.get(), &mut current)?;
+            if current != record.before && record.after_checksum != XxHash3_64::oneshot(&current) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn record(&self, number: u64) -> io::Result<Option<Record>> {
+        let mut record = Record::new_zeroed();
+        self.log.read_at(record.as_mut_bytes(), Record::offset(number))?;
+        Ok((record.number == number && record.checksum == record.checksum()).then_some(record))
+    }
+
+    fn records(&self) -> io::Result<Vec<Record>> {
+        (self.flushed..self.next).filter_map(|number| self.record(number).transpose()).collect()
+    }
+}
+
+impl Medium for Files {
+    fn blocks(&self) -> u64 {
+        self.drive.blocks
+    }
+
+    fn read(&self, block: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.drive.file.read_exact_at(bytes, block * BLOCK_BYTES as u64)
+    }
+
+    fn write(&mut self, start: u64, bytes: &[u8], fua: bool) -> io::Result<()> {
+        let mut record = Record::new_zeroed();
+        for (block, after) in (start..).zip(bytes.chunks_exact(BLOCK_BYTES)) {
+            if self.next - self.flushed == CACHE_BLOCKS {
+                self.flush(self.flushed + CACHE_BLOCKS / 8)?;
+            }
+            self.read(block, &mut record.before)?;
+            record.number = self.next.into();
+            record.block = block.into();
+            record.after_checksum = XxHash3_64::oneshot(after).into();
+            (record.first, record.forced) = ((block == start).into(), fua.into());
+            record.checksum = record.checksum().into();
+            self.log.write_all_at(record.as_bytes(), Record::offset(self.next))?;
+            self.next += 1;
+        }
+        self.drive.file.write_all_at(bytes, start * BLOCK_BYTES as u64)
+    }
+
+    fn overwrite(&mut self, block: u64, bytes: &BlockBytes) -> io::Result<()> {
+        self.drive.file.write_all_at(bytes, block * BLOCK_BYTES as u64)
+    }
+
+    fn mark(&self) -> u64 {
+        self.next
+    }
+
+    fn flush(&mut self, mark: u64) -> io::Result<()> {
+        if mark > self.flushed {
+            self.log.write_all_at(&mark.to_le_bytes(), 0)?;
+            self.flushed = mark;
+        }
+        Ok(())
+    }
+
+    fn cached(&self) -> io::Result<Vec<Cached>> {
+        let cached = self.records()?.into_iter().map(|record| Cached {
+            block: record.block.get(),
+            before: Page::new(&record.before),
+            first: record.first != 0,
+            forced: record.forced != 0,
+        });
+        Ok(cached.collect())
+    }
+}

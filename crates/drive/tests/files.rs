@@ -1,0 +1,170 @@
+//! Drives on real files: every engine behaves alike, and the simulated cache outlives its process.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use holdfast_block::{BLOCK_BYTES, Time};
+use holdfast_drive::blocking::{execute, wait};
+use holdfast_drive::real::{self, Engine};
+use holdfast_drive::sim::{self, CutReport, Faults, Latency};
+use holdfast_drive::{
+    AccessError, Buffer, Drive, DriveError, Kind, Operation, Request, create, open,
+};
+use tempfile::TempDir;
+
+const BLOCKS: u64 = 2048;
+const BYTES: u64 = BLOCKS * BLOCK_BYTES as u64;
+const SIM: Kind = Kind::Sim(Latency::INSTANT);
+
+fn drive_file(kind: Kind) -> (TempDir, PathBuf) {
+    let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let path = directory.path().join("drive");
+    create(&path, BYTES, kind).unwrap();
+    (directory, path)
+}
+
+fn write(block: u64, byte: u8, fua: bool) -> Operation {
+    Operation::Write { block, buffer: Buffer::copy_of(&[byte; BLOCK_BYTES]), fua }
+}
+
+fn read(block: u64, blocks: usize) -> Operation {
+    Operation::Read { block, buffer: Buffer::zeroed(blocks) }
+}
+
+/// Ends as a killed process would: the simulated drive does nothing when it is dropped.
+fn run_and_die(path: &Path, operations: impl IntoIterator<Item = Operation>) {
+    let (mut drive, mut now) = (open(path, SIM).unwrap(), Time(0));
+    for operation in operations {
+        execute(&mut *drive, &mut now, operation).unwrap();
+    }
+}
+
+fn each_engine(test: impl Fn(&Path, &mut dyn Drive)) {
+    for engine in [None, Some(Engine::Ring), Some(Engine::Threads), Some(Engine::Inline)] {
+        let (_directory, path) = drive_file(Kind::File);
+        test(&path, &mut *real::open(&path, engine).unwrap());
+    }
+}
+
+fn thousands_of_requests_each_complete_once(path: &Path, drive: &mut dyn Drive) {
+    let now = &mut Time(0);
+    assert_eq!(drive.blocks(), BLOCKS);
+    for tag in 0..BLOCKS {
+        drive.submit(*now, Request { tag, operation: write(tag, tag as u8, tag % 500 == 0) });
+    }
+    drive.submit(*now, Request { tag: BLOCKS, operation: Operation::Barrier });
+    let completions = (0..=BLOCKS).map(|_| wait(drive, now).unwrap());
+    let tags: BTreeSet<_> = completions.filter(|c| c.result.is_ok()).map(|c| c.tag).collect();
+    assert_eq!(tags.len() as u64, BLOCKS + 1);
+    assert!(drive.poll(*now).is_none());
+
+    let expected: Vec<u8> = (0..BLOCKS).flat_map(|block| [block as u8; BLOCK_BYTES]).collect();
+    assert!(execute(drive, now, read(0, BLOCKS as usize)).unwrap()[..] == expected);
+    assert!(fs::read(path).unwrap() == expected);
+    for beyond in [read(BLOCKS - 1, 2), write(BLOCKS, 1, false), write(u64::MAX, 1, false)] {
+        assert_eq!(execute(drive, now, beyond).unwrap_err(), DriveError::OutOfRange);
+    }
+}
+
+#[test]
+fn every_engine_completes_each_request_once() {
+    each_engine(thousands_of_requests_each_complete_once);
+    let (_directory, path) = drive_file(SIM);
+    let mut drive = open(&path, Kind::Sim(Latency::ERRATIC)).unwrap();
+    thousands_of_requests_each_complete_once(&path, &mut *drive);
+}
+
+#[test]
+fn a_short_read_is_an_error() {
+    each_engine(|path, drive| {
+        fs::File::options().write(true).open(path).unwrap().set_len(4096).unwrap();
+        let error = execute(drive, &mut Time(0), read(0, 2)).unwrap_err();
+        assert_eq!(error, DriveError::Short { done: 4096, wanted: 8192 });
+    });
+}
+
+#[test]
+fn a_drive_has_one_user_and_the_next_waits_for_it() {
+    let (_directory, path) = drive_file(Kind::File);
+    let first = open(&path, Kind::File).unwrap();
+    assert!(matches!(open(&path, Kind::File), Err(AccessError::Locked { .. })));
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(50));
+        drop(first);
+    });
+    open(&path, SIM).unwrap();
+}
+
+#[test]
+fn wrong_paths_are_refused() {
+    let (directory, path) = drive_file(Kind::File);
+    assert!(matches!(create(&path, 4096, SIM), Err(AccessError::Exists { .. })));
+    assert_eq!(fs::metadata(&path).unwrap().len(), BYTES);
+    assert!(matches!(open(directory.path(), SIM), Err(AccessError::NotADrive { .. })));
+    assert!(matches!(open(&directory.path().join("no"), SIM), Err(AccessError::Missing { .. })));
+}
+
+#[test]
+fn the_cache_survives_kills_and_not_a_cut() {
+    let (mut seen, mut report) = (BTreeSet::new(), CutReport::default());
+    for seed in 0..200 {
+        let (_directory, path) = drive_file(SIM);
+        run_and_die(&path, [write(0, 1, false), Operation::Barrier, write(1, 2, false)]);
+        run_and_die(&path, [write(1, 3, false), write(2, 4, false), write(2, 5, true)]);
+        assert_eq!(fs::read(&path).unwrap()[BLOCK_BYTES], 3);
+        let cut = sim::power_cut(&path, seed).unwrap();
+        report += cut;
+        let image = fs::read(&path).unwrap();
+        assert!(image[..BLOCK_BYTES] == [1; BLOCK_BYTES]);
+        assert!(image[2 * BLOCK_BYTES..][..BLOCK_BYTES] == [5; BLOCK_BYTES]);
+        seen.extend((cut.torn == 0).then_some(image[BLOCK_BYTES]));
+        assert_eq!(sim::power_cut(&path, seed).unwrap(), CutReport::default());
+    }
+    assert_eq!(seen, [0, 2, 3].into());
+    assert!(report.kept > 0 && report.dropped > 0 && report.torn > 0);
+}
+
+#[test]
+fn a_full_cache_writes_back_its_oldest_blocks() {
+    let (_directory, path) = drive_file(SIM);
+    let fill = |byte| {
+        let buffer = Buffer::copy_of(&vec![byte; BYTES as usize - BLOCK_BYTES]);
+        Operation::Write { block: 1, buffer, fua: false }
+    };
+    run_and_die(&path, [write(0, 9, false)].into_iter().chain((1..=6).map(fill)));
+    let report = sim::power_cut(&path, 1).unwrap();
+    assert!((4..=5).contains(&(report.kept + report.dropped + report.torn)));
+    assert_eq!(fs::read(&path).unwrap()[0], 9);
+}
+
+#[test]
+fn a_replaced_drive_file_is_not_touched_by_the_old_cache() {
+    for (seed, replacement) in (0..20).zip([0, 7].into_iter().cycle()) {
+        let (_directory, path) = drive_file(SIM);
+        run_and_die(&path, [write(0, 1, false), Operation::Barrier, write(0, 2, false)]);
+        fs::write(&path, vec![replacement; 2 * BLOCK_BYTES]).unwrap();
+        assert_eq!(sim::power_cut(&path, seed).unwrap(), CutReport::default());
+        assert!(fs::read(&path).unwrap().iter().all(|byte| *byte == replacement));
+    }
+}
+
+#[test]
+fn a_running_drive_can_be_watched_hung_and_failed_from_outside() {
+    let (_directory, path) = drive_file(SIM);
+    let mut drive = open(&path, SIM).unwrap();
+    let mut now = Time(0);
+    execute(&mut *drive, &mut now, write(0, 1, false)).unwrap();
+    assert_eq!(sim::counters(&path).unwrap().writes, 1);
+
+    sim::set_faults(&path, Faults::hung()).unwrap();
+    now = now + Duration::from_secs(1);
+    drive.submit(now, Request { tag: 0, operation: Operation::Barrier });
+    now = now + Duration::from_secs(1);
+    assert!(drive.poll(now).is_none());
+
+    sim::set_faults(&path, Faults::dead()).unwrap();
+    assert_eq!(wait(&mut *drive, &mut now).unwrap().result, Err(DriveError::IO));
+    assert_eq!(sim::counters(&path).unwrap().barrier_errors, 1);
+}

@@ -3,6 +3,8 @@
 //! Invariant: safety never depends on delivery. Any message may be lost, delayed or repeated.
 
 pub mod control;
+pub mod frame;
+pub mod handshake;
 mod node;
 pub mod peer;
 pub mod stream;
@@ -11,6 +13,9 @@ use holdfast_block::Time;
 use serde::{Deserialize, Serialize};
 
 pub use node::{Node, Outgoing};
+
+/// Raised by any change to the handshake, the frames or the encoding of a [`Message`].
+pub const PROTOCOL_VERSION: u16 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {

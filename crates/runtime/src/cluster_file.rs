@@ -1,0 +1,202 @@
+//! The one file that every process and command of a cluster shares.
+//!
+//! Invariant: it holds secrets, so only its owner can read it, and neither logs nor errors quote it.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use holdfast_block::{ChecksumKey, ClusterId};
+use holdfast_map::ManagerId;
+use serde::{Deserialize, Serialize};
+
+/// Where `scripts/up` keeps its cluster, from the top of the clone.
+const CLONE_CLUSTER: &str = ".local/cluster/cluster.toml";
+const INSTALLED_CLUSTER: &str = "/etc/holdfast/cluster.toml";
+const MIN_TOKEN_BYTES: usize = 16;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+pub struct ClusterFile {
+    #[serde(with = "hex_id")]
+    pub id: ClusterId,
+    /// The name of this machine's gateway.
+    pub gateway: Option<String>,
+    /// A manager's id is its position here.
+    pub managers: Vec<ManagerAddress>,
+    pub etcd: EtcdAccess,
+    pub secrets: Secrets,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ManagerAddress {
+    pub wire: SocketAddr,
+    pub http: SocketAddr,
+}
+
+/// The files are PEM, and only managers' machines have them. In the file, paths may be relative
+/// to it; once it is loaded they are absolute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdAccess {
+    /// Such as `https://10.0.0.1:2379`.
+    pub endpoints: Vec<String>,
+    pub ca: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+pub struct Secrets {
+    /// Proves membership on every connection between the processes.
+    #[serde(with = "hex")]
+    pub wire: [u8; 32],
+    /// Keys the checksums on the drives, which cannot be read without it.
+    #[serde(with = "hex")]
+    pub checksum: [u8; 32],
+    pub api_token: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterFileError {
+    #[error(
+        "no cluster is named; pass --cluster FILE, set HOLDFAST_CLUSTER, or start one with \
+         scripts/up"
+    )]
+    Unnamed,
+    #[error("cannot read the cluster file {path}: {cause}; check --cluster and HOLDFAST_CLUSTER")]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("the cluster file {path} is not valid: {reason}")]
+    Invalid { path: PathBuf, reason: String },
+    #[error("cannot write the cluster file {path}: {cause}")]
+    Unwritable { path: PathBuf, cause: io::Error },
+}
+
+impl ClusterFile {
+    /// A new cluster, with fresh credentials.
+    pub fn generate(managers: Vec<ManagerAddress>, etcd_endpoints: Vec<String>) -> Self {
+        let [ca, certificate, key] =
+            ["ca.pem", "certificate.pem", "key.pem"].map(|name| Path::new("etcd-tls").join(name));
+        let etcd = EtcdAccess { endpoints: etcd_endpoints, ca, certificate, key };
+        let api_token = hex::encode(rand::random::<[u8; 24]>());
+        let secrets = Secrets { wire: rand::random(), checksum: rand::random(), api_token };
+        Self { id: ClusterId(rand::random()), gateway: None, managers, etcd, secrets }
+    }
+
+    pub fn find(named: Option<&Path>) -> Result<Self, ClusterFileError> {
+        Self::load(&Self::locate(named)?)
+    }
+
+    /// The file that was named; else that of `scripts/up` in the clone that holds the working
+    /// directory or the program; else the machine's own.
+    pub fn locate(named: Option<&Path>) -> Result<PathBuf, ClusterFileError> {
+        if let Some(path) = named {
+            return Ok(path.into());
+        }
+        let starts = [std::env::current_dir(), std::env::current_exe()];
+        let folders = starts.iter().flatten().flat_map(|start| start.ancestors());
+        let in_clones = folders.map(|folder| folder.join(CLONE_CLUSTER));
+        let mut candidates = in_clones.chain([INSTALLED_CLUSTER.into()]);
+        candidates.find(|path| path.exists()).ok_or(ClusterFileError::Unnamed)
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ClusterFileError> {
+        let unreadable = |cause| ClusterFileError::Unreadable { path: path.into(), cause };
+        let text = fs::read_to_string(path).map_err(unreadable)?;
+        let mut file = Self::parse(&text)
+            .map_err(|reason| ClusterFileError::Invalid { path: path.into(), reason })?;
+        let folder = std::path::absolute(path).map_err(unreadable)?.with_file_name("");
+        for pem in [&mut file.etcd.ca, &mut file.etcd.certificate, &mut file.etcd.key] {
+            *pem = folder.join(&pem);
+        }
+        Ok(file)
+    }
+
+    fn parse(text: &str) -> Result<Self, String> {
+        let file: Self = toml::from_str(text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            format!("line {}: {}", before.matches('\n').count() + 1, error.message())
+        })?;
+        if !(1..=usize::from(u16::MAX)).contains(&file.managers.len()) {
+            return Err("it must list at least one manager".into());
+        }
+        if file.secrets.api_token.len() < MIN_TOKEN_BYTES {
+            return Err(format!("api-token must be at least {MIN_TOKEN_BYTES} characters long"));
+        }
+        Ok(file)
+    }
+
+    /// Writes it durably. An existing file is never replaced: its checksum key may be the only one.
+    pub fn create(&self, path: &Path) -> Result<(), ClusterFileError> {
+        let text = toml::to_string(self).expect("a cluster file is plain TOML");
+        let write = || {
+            let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+            write!(file, "# Keep this secret, and keep a copy: the drives need its key.\n{text}")?;
+            file.sync_all()?;
+            std::path::absolute(path)?.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+        };
+        write().map_err(|cause| ClusterFileError::Unwritable { path: path.into(), cause })
+    }
+
+    pub fn checksum_key(&self) -> ChecksumKey {
+        ChecksumKey::new(self.secrets.checksum)
+    }
+
+    pub fn manager_ids(&self) -> Vec<ManagerId> {
+        (0..).map(ManagerId).take(self.managers.len()).collect()
+    }
+}
+
+/// TOML's integers are signed, and logs show the id in hexadecimal.
+mod hex_id {
+    use holdfast_block::ClusterId;
+    use serde::{Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(id: &ClusterId, serializer: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(id.0.to_be_bytes(), serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ClusterId, D::Error> {
+        hex::deserialize(deserializer).map(u64::from_be_bytes).map(ClusterId)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn example() -> ClusterFile {
+        let address = "127.0.0.1:1".parse().unwrap();
+        ClusterFile::generate(vec![ManagerAddress { wire: address, http: address }], Vec::new())
+    }
+
+    #[test]
+    fn it_is_private_and_never_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, first) = (dir.path().join("cluster.toml"), example());
+        first.create(&path).unwrap();
+        assert!(example().create(&path).is_err());
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        let loaded = ClusterFile::load(&path).unwrap();
+        assert_eq!((loaded.id, loaded.checksum_key()), (first.id, first.checksum_key()));
+    }
+
+    #[test]
+    fn mistakes_are_named_without_quoting_secrets() {
+        let file = example();
+        let text = toml::to_string(&file).unwrap();
+        let secret = hex::encode(file.secrets.wire);
+        let complaint = |text: String| ClusterFile::parse(&text).err().unwrap();
+        assert!(
+            complaint(format!("gatway = 1\n{text}")).contains("line 1: unknown field `gatway`")
+        );
+        assert!(complaint(text.replace(&file.secrets.api_token, "")).contains("api-token"));
+        assert!(!complaint(text.replace(&secret, &secret[2..])).contains(&secret[2..]));
+    }
+}

@@ -1,0 +1,47 @@
+//! What every long-running process does first.
+//!
+//! Invariant: a process that has panicked in any thread is gone, so that its peers see a death
+//! and not a half-working machine.
+
+use std::{io, panic, process};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+/// The operator's request to stop, once it comes.
+pub struct Termination(Signals);
+
+impl Termination {
+    /// From now on SIGTERM and SIGINT no longer end the process by themselves.
+    pub fn catch() -> io::Result<Self> {
+        Signals::new([SIGTERM, SIGINT]).map(Self)
+    }
+
+    pub fn wait(mut self) {
+        self.0.forever().next();
+    }
+
+    pub fn requested(&mut self) -> bool {
+        self.0.pending().next().is_some()
+    }
+}
+
+/// Makes panics abort, allows as many connections as the system does, and catches SIGTERM.
+pub fn become_daemon() -> io::Result<Termination> {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!("could not raise the limit on open files: {error}");
+    }
+    Termination::catch()
+}
+
+/// A number that no earlier start has drawn.
+pub fn entropy() -> u64 {
+    rand::random()
+}

@@ -1,0 +1,16 @@
+//! Real sockets, clocks and files around the cores. docs/transport.md explains the connections.
+//!
+//! Invariant: nothing here decides anything about data. It carries messages, completions and time
+//! to the same cores that the simulator runs.
+
+mod clock;
+mod cluster_file;
+mod daemon;
+mod reactor;
+mod transport;
+
+pub use clock::now;
+pub use cluster_file::{ClusterFile, ClusterFileError, EtcdAccess, ManagerAddress, Secrets};
+pub use daemon::{Termination, become_daemon, entropy};
+pub use reactor::{FIRST_RESERVED_TOKEN, Reactor};
+pub use transport::{Incoming, listen};

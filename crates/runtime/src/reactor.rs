@@ -1,0 +1,113 @@
+//! One thread's event loop: its transport, its timer, and whatever else it registers.
+//!
+//! Invariant: the thread blocks only in [`Reactor::wait`], and only when nothing is left to do.
+
+use std::io;
+use std::net::TcpListener;
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_map::Endpoint;
+use holdfast_wire::{Node, Outgoing};
+use mio::event::Event;
+use mio::{Events, Poll, Registry, Token};
+
+use crate::clock::{Alarm, now};
+use crate::transport::Transport;
+use crate::{ClusterFile, Incoming};
+
+/// The owner may register its own sources under any lower token.
+pub const FIRST_RESERVED_TOKEN: usize = 1 << 62;
+const ALARM: Token = Token(FIRST_RESERVED_TOKEN);
+const EVENTS_PER_TURN: usize = 1024;
+
+/// Each turn is [`wait`](Self::wait), [`deliver`](Self::deliver), the owner's own
+/// [`events`](Self::events), the node's `advance`, and [`dispatch`](Self::dispatch).
+pub struct Reactor {
+    poll: Poll,
+    events: Events,
+    alarm: Alarm,
+    transport: Transport,
+}
+
+impl Reactor {
+    pub fn new(
+        own: Endpoint,
+        cluster: &ClusterFile,
+        listener: Option<TcpListener>,
+    ) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let alarm = Alarm::new(poll.registry(), ALARM)?;
+        let registry = poll.registry().try_clone()?;
+        let transport = Transport::new(own, cluster, listener, registry, Token(ALARM.0 + 1))?;
+        Ok(Self { poll, events: Events::with_capacity(EVENTS_PER_TURN), alarm, transport })
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Blocks until something happens or `wake_at` has come, and perhaps not as long. Returns the
+    /// time after the sockets were read.
+    pub fn wait(&mut self, wake_at: Option<Time>) -> io::Result<Time> {
+        let deadline = wake_at.into_iter().chain(self.transport.wake_at()).min();
+        let timeout = match deadline {
+            Some(deadline) if deadline <= now() => Some(Duration::ZERO),
+            Some(deadline) => self.alarm.ring_by(deadline).map(|()| None)?,
+            None => None,
+        };
+        // Resuming a stopped process interrupts the call. Returning then would show the owner a
+        // long silence while its peers' messages lie unread.
+        while let Err(error) = self.poll.poll(&mut self.events, timeout) {
+            if error.kind() != io::ErrorKind::Interrupted {
+                return Err(error);
+            }
+        }
+        for event in &self.events {
+            match event.token() {
+                ALARM => self.alarm.handle_ring(),
+                token if token > ALARM => self.transport.handle_event(event),
+                _ => {}
+            }
+        }
+        self.transport.advance(now());
+        Ok(now())
+    }
+
+    /// What the last wait saw of the owner's own sources. They are edge-triggered.
+    pub fn events(&self) -> impl Iterator<Item = &Event> {
+        self.events.iter().filter(|event| event.token() < ALARM)
+    }
+
+    pub fn receive(&mut self) -> Option<Incoming> {
+        self.transport.receive()
+    }
+
+    /// Gives `node` everything that has been received.
+    pub fn deliver(&mut self, now: Time, node: &mut impl Node) {
+        while let Some(incoming) = self.receive() {
+            match incoming {
+                Incoming::Message(from, message) => node.handle_message(now, from, message),
+                Incoming::LinkDown(peer) => node.handle_link_down(now, peer),
+            }
+        }
+    }
+
+    /// Queues a message until the next [`flush`](Self::flush).
+    pub fn send(&mut self, outgoing: Outgoing) {
+        self.transport.send(outgoing);
+    }
+
+    /// Writes once to each connection that has something queued, and dials where there is none.
+    pub fn flush(&mut self) {
+        self.transport.flush();
+    }
+
+    /// Sends everything that `node` has to say.
+    pub fn dispatch(&mut self, node: &mut impl Node) {
+        while let Some(outgoing) = node.poll_message() {
+            self.send(outgoing);
+        }
+        self.flush();
+    }
+}

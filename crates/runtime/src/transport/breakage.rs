@@ -1,0 +1,65 @@
+//! Why connections end, and the log of it.
+//!
+//! Invariant: neither a stranger nor a dead peer can flood the log, or crowd the other out of it.
+
+use std::fmt::Display;
+use std::io;
+use std::mem::{Discriminant, discriminant};
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_wire::frame::FrameError;
+use holdfast_wire::handshake::HandshakeError;
+use rustc_hash::FxHashMap;
+
+const REPEAT_AFTER: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Breakage {
+    #[error("the other end closed it")]
+    Closed,
+    #[error("the other end has started a new one")]
+    Replaced,
+    #[error("no answer came in time")]
+    TimedOut,
+    #[error("the other end takes messages more slowly than they are queued")]
+    Overflow,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Handshake(#[from] HandshakeError),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+}
+
+type Kind = (Discriminant<Breakage>, Option<Discriminant<HandshakeError>>);
+
+/// Logs each kind of breakage at most once in a while.
+#[derive(Default)]
+pub(super) struct BreakageLog {
+    /// When each may be logged again, and how many have been passed over.
+    kinds: FxHashMap<Kind, (Time, u64)>,
+}
+
+impl BreakageLog {
+    pub fn record(&mut self, now: Time, connection: impl Display, breakage: &Breakage) {
+        let detail = match breakage {
+            Breakage::Handshake(error) => Some(discriminant(error)),
+            _ => None,
+        };
+        let (quiet_until, skipped) =
+            self.kinds.entry((discriminant(breakage), detail)).or_default();
+        if now < *quiet_until {
+            *skipped += 1;
+            return tracing::debug!("connection {connection}: {breakage}");
+        }
+        *quiet_until = now + REPEAT_AFTER;
+        let similar = Some(std::mem::take(skipped)).filter(|&count| count > 0);
+        match breakage {
+            Breakage::Handshake(_) | Breakage::Frame(_) | Breakage::Overflow => {
+                tracing::warn!(similar, "closed the connection {connection}: {breakage}");
+            }
+            _ => tracing::info!(similar, "connection {connection}: {breakage}"),
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Messages between endpoints, over one TCP connection for each pair.
+//!
+//! Invariant: messages from a peer arrive once and in order between two reports that its link went
+//! down, and a sender whose messages may have been lost gets such a report.
+
+mod breakage;
+mod connection;
+mod dialling;
+mod link;
+mod opening;
+mod socket;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+use std::{io, mem};
+
+use holdfast_block::Time;
+use holdfast_map::Endpoint;
+use holdfast_wire::handshake::Credentials;
+use holdfast_wire::{Message, Outgoing};
+use mio::event::Event;
+use mio::net::TcpListener;
+use mio::{Interest, Registry, Token};
+use rustc_hash::FxHashMap;
+
+use self::breakage::{Breakage, BreakageLog};
+use self::connection::Connection;
+use self::link::{Link, State};
+use self::opening::Opening;
+pub use self::socket::listen;
+use crate::{ClusterFile, now};
+
+/// The cores bound what they have outstanding well below this, so only a stuck peer reaches it.
+const MAX_UNSENT_BYTES: usize = 256 << 20;
+/// The most that one connection can bring in a turn, so that a busy one cannot starve the rest.
+const READ_BYTES: usize = 1 << 20;
+const TIDY_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Incoming {
+    Message(Endpoint, Message),
+    LinkDown(Endpoint),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Dial(Endpoint),
+    GiveUp(Token),
+    Accept,
+    Tidy,
+}
+
+pub(crate) struct Transport {
+    own: Credentials,
+    managers: Vec<SocketAddr>,
+    registry: Registry,
+    listener: Option<TcpListener>,
+    listener_token: Token,
+    /// Tokens are never reused, so a late event or timer finds nothing.
+    last_token: Token,
+    links: FxHashMap<Endpoint, Link>,
+    /// Oldest first.
+    openings: BTreeMap<Token, Opening>,
+    connections: FxHashMap<Token, Connection>,
+    to_read: Vec<Token>,
+    to_flush: Vec<Endpoint>,
+    inbox: VecDeque<Incoming>,
+    timers: BinaryHeap<Reverse<(Time, Timer)>>,
+    scratch: Vec<u8>,
+    log: BreakageLog,
+}
+
+impl Transport {
+    /// It uses `first_token` and all above.
+    pub fn new(
+        endpoint: Endpoint,
+        cluster: &ClusterFile,
+        listener: Option<std::net::TcpListener>,
+        registry: Registry,
+        first_token: Token,
+    ) -> io::Result<Self> {
+        let register = |listener: std::net::TcpListener| {
+            listener.set_nonblocking(true)?;
+            let mut listener = TcpListener::from_std(listener);
+            registry.register(&mut listener, first_token, Interest::READABLE).map(|()| listener)
+        };
+        Ok(Self {
+            own: Credentials { cluster: cluster.id, secret: cluster.secrets.wire, endpoint },
+            managers: cluster.managers.iter().map(|manager| manager.wire).collect(),
+            listener: listener.map(register).transpose()?,
+            registry,
+            listener_token: first_token,
+            last_token: first_token,
+            links: FxHashMap::default(),
+            openings: BTreeMap::new(),
+            connections: FxHashMap::default(),
+            to_read: Vec::new(),
+            to_flush: Vec::new(),
+            inbox: VecDeque::new(),
+            timers: [Reverse((now() + TIDY_EVERY, Timer::Tidy))].into(),
+            scratch: vec![0; READ_BYTES],
+            log: BreakageLog::default(),
+        })
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        if self.inbox.is_empty() && self.to_read.is_empty() && self.to_flush.is_empty() {
+            return self.timers.peek().map(|&Reverse((at, _))| at);
+        }
+        Some(Time(0))
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        let token = event.token();
+        if token == self.listener_token {
+            return self.accept();
+        }
+        if self.openings.contains_key(&token) {
+            self.continue_opening(token);
+        }
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        if connection.handle_event(event) && !self.to_read.contains(&token) {
+            self.to_read.push(token);
+        }
+        let peer = connection.peer;
+        self.list_for_flush(peer);
+    }
+
+    /// Reads the sockets, runs the timers, and writes to sockets that have room again.
+    pub fn advance(&mut self, now: Time) {
+        let mut to_read = mem::take(&mut self.to_read);
+        to_read.retain(|&token| self.read(token));
+        self.to_read = to_read;
+        while let Some(&Reverse((at, timer))) = self.timers.peek()
+            && at <= now
+        {
+            self.timers.pop();
+            match timer {
+                Timer::Dial(peer) => self.end_pause(peer),
+                Timer::GiveUp(token) => self.check_deadline(now, token),
+                Timer::Accept => self.accept(),
+                Timer::Tidy => self.tidy(now),
+            }
+        }
+        self.flush();
+    }
+
+    pub fn receive(&mut self) -> Option<Incoming> {
+        self.inbox.pop_front()
+    }
+
+    pub fn send(&mut self, Outgoing { to, address, message }: Outgoing) {
+        if to == self.own.endpoint {
+            return self.inbox.push_back(Incoming::Message(to, message));
+        }
+        let address = match to {
+            Endpoint::Manager(manager) => self.managers.get(usize::from(manager.0)).copied(),
+            _ => address,
+        };
+        let link = self.links.entry(to).or_default();
+        address.into_iter().for_each(|address| link.suggest(address));
+        if !link.is_reachable() {
+            return;
+        }
+        match link.outbox.push(&message) {
+            Err(error) => self.break_link(to, error.into()),
+            Ok(()) if link.outbox.unsent_bytes() > MAX_UNSENT_BYTES => {
+                self.break_link(to, Breakage::Overflow);
+            }
+            Ok(()) => self.list_for_flush(to),
+        }
+    }
+
+    pub fn flush(&mut self) {
+        let mut to_flush = mem::take(&mut self.to_flush);
+        for peer in to_flush.drain(..) {
+            let Some(link) = self.links.get_mut(&peer) else { continue };
+            link.listed = false;
+            match link.state {
+                State::Up { token, .. } => {
+                    let connection = self.connections.get_mut(&token).expect("the link is up");
+                    if let Err(breakage) = connection.write(&mut link.outbox) {
+                        self.break_link(peer, breakage);
+                    }
+                }
+                State::Idle if link.outbox.unsent_bytes() > 0 => self.dial(peer),
+                _ => {}
+            }
+        }
+        self.to_flush = to_flush;
+    }
+
+    fn list_for_flush(&mut self, peer: Endpoint) {
+        if let Some(link) = self.links.get_mut(&peer)
+            && link.outbox.unsent_bytes() > 0
+            && !mem::replace(&mut link.listed, true)
+        {
+            self.to_flush.push(peer);
+        }
+    }
+
+    /// Returns whether there may be more to read.
+    fn read(&mut self, token: Token) -> bool {
+        let Some(connection) = self.connections.get_mut(&token) else { return false };
+        let peer = connection.peer;
+        let accept = |message| self.inbox.push_back(Incoming::Message(peer, message));
+        connection.read(&mut self.scratch, accept).unwrap_or_else(|breakage| {
+            self.break_link(peer, breakage);
+            false
+        })
+    }
+
+    fn break_link(&mut self, peer: Endpoint, breakage: Breakage) {
+        let link = self.links.entry(peer).or_default();
+        match link.state {
+            State::Up { token, .. } => drop(self.connections.remove(&token)),
+            State::Dialling(token) => drop(self.openings.remove(&token)),
+            State::Idle | State::Pausing => {}
+        }
+        let now = now();
+        link.reset(now);
+        self.log.record(now, format_args!("with {peer:?}{}", link.whereabouts()), &breakage);
+        self.inbox.push_back(Incoming::LinkDown(peer));
+    }
+
+    fn set_timer(&mut self, at: Time, timer: Timer) {
+        self.timers.push(Reverse((at, timer)));
+    }
+
+    /// Forgets the peers that have gone, and frees the buffers that bursts have grown.
+    fn tidy(&mut self, now: Time) {
+        self.links.retain(|_, link| {
+            link.outbox.shrink();
+            link.state != State::Idle || link.listed || now - link.dial_from < TIDY_EVERY
+        });
+        self.connections.values_mut().for_each(Connection::shrink);
+        self.set_timer(now + TIDY_EVERY, Timer::Tidy);
+    }
+}

@@ -1,0 +1,85 @@
+//! The group protocol of docs/protocol.md, checked in every interleaving at small bounds.
+//!
+//! Invariant: the model shares no code with the implementation, so it judges the rules themselves.
+//! The simulator judges the code.
+//!
+//! There are three copies of one block, one gateway and one record in etcd. A message and its
+//! answer are one step, taken at any later time or never, which covers delay, loss and silence.
+//! A message from a process that has since died needs no step of its own, because it could as well
+//! have arrived just before the death. Leases, fences, room and damage are left to the simulator.
+
+mod peering;
+mod properties;
+mod rules;
+mod state;
+mod steps;
+mod writing;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+pub use rules::{Bounds, Rule, Start};
+pub use state::State;
+pub use steps::Step;
+
+#[derive(Clone, Debug)]
+pub struct Protocol {
+    pub bounds: Bounds,
+    /// A rule to leave out, to show that it is needed.
+    pub without: Option<Rule>,
+}
+
+#[derive(Debug)]
+pub struct Verdict {
+    pub states: usize,
+    /// A broken property, and a way to break it.
+    pub violation: Option<(&'static str, Vec<Step>)>,
+    /// The situations of interest that some run got into.
+    pub reached: Vec<&'static str>,
+}
+
+impl Protocol {
+    fn obeys(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    /// Visits every state within the bounds, or stops at the first violation.
+    pub fn check(self, threads: usize) -> Verdict {
+        let checker = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+        let checker = checker.spawn_bfs().join();
+        let found = |name| checker.discovery(name).map(|path| (name, path.into_actions()));
+        Verdict {
+            states: checker.unique_state_count(),
+            violation: properties::ALWAYS.iter().find_map(|(name, _)| found(*name)),
+            reached: properties::SOMETIMES
+                .iter()
+                .filter_map(|(name, _)| Some(found(*name)?.0))
+                .collect(),
+        }
+    }
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new(&self.bounds)]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        self.candidates(state, steps);
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = *state;
+        self.take(&mut next, step)?;
+        next.forget_what_cannot_matter(&self.bounds);
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let always = properties::ALWAYS.map(|(name, holds)| Property::always(name, holds));
+        let sometimes = properties::SOMETIMES.map(|(name, holds)| Property::sometimes(name, holds));
+        always.into_iter().chain(sometimes).collect()
+    }
+}

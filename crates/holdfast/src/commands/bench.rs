@@ -1,0 +1,176 @@
+//! `holdfast bench`. Invariant: figures are printed only after the read-back has passed.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use holdfast_load::{Bench, Bound, Report, Setup, Shape, WatchedProcess, Workload, highest_rate};
+use holdfast_nbd::client::Uri;
+use humantime::parse_duration;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::json;
+
+use crate::units::{format_size, parse_size};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The volumes to OVERWRITE, on any NBD server. `{n}` stands for 0, 1, ... up to --volumes.
+    #[arg(value_name = "URI", required = true)]
+    uris: Vec<String>,
+    /// How many volumes a URI with `{n}` stands for.
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
+    volumes: u16,
+    /// Print JSON, which adds each volume's figures and a time series.
+    #[arg(long)]
+    json: bool,
+    /// Overwrite volumes even if they hold data that no benchmark wrote.
+    #[arg(long)]
+    force: bool,
+
+    /// `uniform` or `skewed` commits of 4 KiB, or a `database`'s log, checkpoints and reads.
+    #[arg(long, default_value = "skewed", help_heading = "Workload")]
+    shape: Shape,
+    /// Commits due per second, over all volumes. A search starts from it.
+    #[arg(long, default_value_t = 2000.0, help_heading = "Workload")]
+    rate: f64,
+    /// Reads for each commit [default: 0.1, or 0.5 for a database].
+    #[arg(long, help_heading = "Workload")]
+    reads: Option<f64>,
+    /// How often per second each volume flushes, if it has nothing to flush.
+    #[arg(long, default_value_t = 20.0, value_name = "RATE", help_heading = "Workload")]
+    clean_flushes: f64,
+    /// The most that a volume has outstanding. Further work waits, with its clock running.
+    #[arg(long, default_value_t = 128, help_heading = "Workload")]
+    depth: usize,
+    /// The most bytes to use of each volume.
+    #[arg(long, default_value = "1G", value_parser = parse_size, help_heading = "Workload")]
+    span: u64,
+    /// Do not write the whole span first. Reads then go to what the run itself wrote.
+    #[arg(long, help_heading = "Workload")]
+    no_fill: bool,
+    /// Fixes the due times. The data is new in every run regardless.
+    #[arg(long, default_value_t = 1, help_heading = "Workload")]
+    seed: u64,
+
+    /// How long to measure (each trial of a search).
+    #[arg(long, default_value = "10s", value_parser = parse_duration, help_heading = "Measuring")]
+    duration: Duration,
+    /// How long to run before measuring.
+    #[arg(long, default_value = "1s", value_parser = parse_duration, help_heading = "Measuring")]
+    warmup: Duration,
+    /// Search for the highest rate whose commit p99 is within this, such as 1ms.
+    #[arg(long, value_name = "WAIT", value_parser = parse_duration, help_heading = "Measuring")]
+    max_p99: Option<Duration>,
+    /// Hold the worst volume to --max-p99, rather than all commits together.
+    #[arg(long, requires = "max_p99", help_heading = "Measuring")]
+    per_volume: bool,
+    /// The width of a point in the time series [default: 100ms, or a thousandth of a long run].
+    #[arg(long, value_parser = parse_duration, help_heading = "Measuring")]
+    interval: Option<Duration>,
+    /// Also report this process's CPU per write. Repeat it; those that share a name are summed.
+    #[arg(long, value_name = "[NAME=]PID", help_heading = "Measuring")]
+    pid: Vec<WatchedProcess>,
+    /// Generator threads [default: one per 10,000 commits/s, up to a quarter of the cores].
+    #[arg(long, help_heading = "Measuring")]
+    threads: Option<usize>,
+    /// Poll instead of sleeping: more punctual, but each thread takes a whole core.
+    #[arg(long, help_heading = "Measuring")]
+    spin: bool,
+    /// Fail if a request goes unanswered for this long, reconnections included.
+    #[arg(long, default_value = "120s", value_parser = parse_duration, help_heading = "Measuring")]
+    patience: Duration,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let setup = Setup {
+        span: args.span,
+        threads: args.threads,
+        spin: args.spin,
+        patience: args.patience,
+        force: args.force,
+        watched: args.pid.clone(),
+    };
+    args.workload(args.rate).check()?;
+    let mut bench = Bench::open(args.expand_uris()?, setup)?;
+    if !args.no_fill {
+        bench.fill(progress("filling", bench.span()))?;
+    }
+    let mut trials = Vec::new();
+    let report = match args.max_p99 {
+        Some(p99) => search(&mut bench, &args, p99, &mut trials)?,
+        None => {
+            eprintln!("running for {:?}", args.warmup + args.duration);
+            Some(bench.run(&args.workload(args.rate))?)
+        }
+    };
+    let checked = bench.read_back(progress("reading back", bench.span()))?;
+    let report = report.context("no rate that was tried met the bound; raise --max-p99")?;
+    if args.json {
+        let mut json = serde_json::to_value(&report)?;
+        json["read_back_bytes"] = checked.into();
+        json["trials"] = trials.into();
+        println!("{json}");
+    } else {
+        println!("{report}\nread back       {}, all correct", format_size(checked));
+    }
+    Ok(())
+}
+
+fn search(
+    bench: &mut Bench,
+    args: &Args,
+    p99: Duration,
+    trials: &mut Vec<serde_json::Value>,
+) -> anyhow::Result<Option<Report>> {
+    let bound = Bound { p99, per_volume: args.per_volume };
+    highest_rate(args.rate, |rate| {
+        let report = bench.run(&args.workload(rate))?;
+        let (met, worst_p99_us) = (bound.is_met_by(&report), report.worst_volume.commit.p99_us);
+        eprintln!(
+            "{rate:>9.0} commits/s: p99 {} µs, on the worst volume {worst_p99_us} µs: {}",
+            report.commit.p99_us,
+            if met { "within the bound" } else { "too slow" },
+        );
+        trials.push(json!({
+            "offered_commits_s": rate,
+            "commits_s": report.commits_s,
+            "commit": report.commit,
+            "worst_volume_p99_us": worst_p99_us,
+            "lateness": report.lateness,
+            "met": met,
+        }));
+        Ok(met.then_some(report))
+    })
+}
+
+impl Args {
+    fn expand_uris(&self) -> anyhow::Result<Vec<Uri>> {
+        let mut uris = Vec::new();
+        for text in &self.uris {
+            for n in 0..if text.contains("{n}") { self.volumes } else { 1 } {
+                uris.push(text.replace("{n}", &n.to_string()).parse()?);
+            }
+        }
+        Ok(uris)
+    }
+
+    fn workload(&self, rate: f64) -> Workload {
+        Workload {
+            shape: self.shape,
+            rate,
+            reads_per_commit: self.reads.unwrap_or(if self.shape == Shape::Database { 0.5 } else { 0.1 }),
+            clean_flush_rate: self.clean_flushes,
+            depth: self.depth,
+            warmup: self.warmup,
+            duration: self.duration,
+            interval: self.interval.unwrap_or(Duration::from_millis(100).max(self.duration / 1000)),
+            seed: self.seed,
+        }
+    }
+}
+
+fn progress(doing: &'static str, bytes: u64) -> impl FnMut(u64) {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {binary_bytes}/{binary_total_bytes}");
+    let bar = ProgressBar::new(bytes).with_style(style.expect("the template is valid"));
+    let bar = bar.with_message(doing).with_finish(ProgressFinish::AndClear);
+    move |done| bar.set_position(done)
+}

@@ -97,8 +97,8 @@ impl Bench {
         workload.check()?;
         let threads = self.threads((workload.rate / COMMITS_S_PER_THREAD).ceil() as usize);
         let guests = self.ledgers.iter_mut().zip(workload.shares(self.uris.len())).enumerate();
-        let guests =
-            guests.map(|(index, (ledger, share))| (Guest::new(index, ledger, workload, share), share));
+        let guests = guests
+            .map(|(index, (ledger, share))| (Guest::new(index, ledger, workload, share), share));
         let mut crews = assign(&self.uris, guests, threads, || Tally::new(workload))?;
 
         let window = workload.window();
@@ -121,7 +121,10 @@ impl Bench {
             shape: workload.shape,
             threads,
             duration_s: seconds,
-            start_unix_s: start.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs_f64(),
+            start_unix_s: start
+                .duration_since(SystemTime::UNIX_EPOCH)
+                .unwrap_or_default()
+                .as_secs_f64(),
             offered_commits_s: workload.rate,
             commits_s: series.iter().map(|point| point.commits_ended).sum::<u64>() as f64 / seconds,
             writes_s: tally.writes as f64 / seconds,

@@ -44,9 +44,14 @@ impl CpuSample {
     }
 
     pub fn per_write_since(&self, before: &Self, writes: u64) -> CpuPerWrite {
-        let each = |after: f64, before: f64| ((after - before) * 1e7 / writes.max(1) as f64).round() / 10.0;
+        let each = |after: f64, before: f64| {
+            ((after - before) * 1e7 / writes.max(1) as f64).round() / 10.0
+        };
         let process = |(name, after): (&String, &Option<f64>)| {
-            (name.clone(), after.zip(before.processes[name]).map(|(after, before)| each(after, before)))
+            (
+                name.clone(),
+                after.zip(before.processes[name]).map(|(after, before)| each(after, before)),
+            )
         };
         CpuPerWrite {
             machine: each(self.machine, before.machine),

@@ -18,7 +18,9 @@ pub enum Error {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Problem {
-    #[error("WRONG DATA at offset {offset}: write {expected} was acknowledged, but it holds {found}")]
+    #[error(
+        "WRONG DATA at offset {offset}: write {expected} was acknowledged, but it holds {found}"
+    )]
     WrongData { offset: u64, expected: u32, found: String },
     #[error("it holds data that the benchmark would destroy. Use --force if it is expendable")]
     HoldsData,

@@ -31,12 +31,18 @@ const CHECKPOINT_DEPTH: usize = 32;
 #[derive(Clone, Copy)]
 pub enum Purpose {
     /// A write to one page, and then its flush.
-    Commit { due: Nanos },
+    Commit {
+        due: Nanos,
+    },
     /// A write to the log, and then its flush.
     Append,
     Checkpoint,
-    Read { due: Nanos },
-    CleanFlush { due: Nanos },
+    Read {
+        due: Nanos,
+    },
+    CleanFlush {
+        due: Nanos,
+    },
 }
 
 /// A Poisson process that stops at the end of the run.
@@ -152,7 +158,8 @@ impl<'a> Guest<'a> {
     fn continue_checkpoint(&mut self, now: Nanos, link: &mut Link<Purpose>) {
         let checkpoint = &mut self.checkpoint;
         if checkpoint.due <= now {
-            checkpoint.pages_left += std::mem::take(&mut checkpoint.commits_since) / COMMITS_PER_DIRTY_PAGE;
+            checkpoint.pages_left +=
+                std::mem::take(&mut checkpoint.commits_since) / COMMITS_PER_DIRTY_PAGE;
             checkpoint.due += CHECKPOINT_PERIOD;
             if checkpoint.due >= self.end {
                 checkpoint.due = NEVER;
@@ -171,7 +178,14 @@ impl<'a> Guest<'a> {
         self.write(now, purpose, offset, self.pages.page_bytes, link);
     }
 
-    fn write(&mut self, now: Nanos, tag: Purpose, offset: u64, length: u32, link: &mut Link<Purpose>) {
+    fn write(
+        &mut self,
+        now: Nanos,
+        tag: Purpose,
+        offset: u64,
+        length: u32,
+        link: &mut Link<Purpose>,
+    ) {
         self.unsettled += 1;
         let data = self.ledger.write(offset, length);
         link.submit(now, tag, Command::Write { offset, data, fua: false });
@@ -195,7 +209,8 @@ impl<'a> Guest<'a> {
         match (purpose, &mut self.log) {
             (Purpose::Commit { due }, _) => tally.committed(due, now, &mut self.commit_waits),
             (Purpose::Append, Some(log)) => {
-                log.finish_append().for_each(|due| tally.committed(due, now, &mut self.commit_waits));
+                log.finish_append()
+                    .for_each(|due| tally.committed(due, now, &mut self.commit_waits));
             }
             _ => {}
         }
@@ -277,6 +292,7 @@ impl Traffic for Guest<'_> {
     }
 
     fn is_exhausted(&self) -> bool {
-        [self.commits.due, self.reads.due, self.clean_flushes.due, self.checkpoint.due] == [NEVER; 4]
+        [self.commits.due, self.reads.due, self.clean_flushes.due, self.checkpoint.due]
+            == [NEVER; 4]
     }
 }

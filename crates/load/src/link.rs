@@ -23,7 +23,10 @@ pub struct Outstanding<Tag> {
 }
 
 enum State {
-    Up { client: Box<Client>, interest: EventFlags },
+    Up {
+        client: Box<Client>,
+        interest: EventFlags,
+    },
     /// A thread dials until it fills this slot, or finds that nobody else holds it.
     Dialling(Arc<Mutex<Option<Client>>>),
 }
@@ -70,7 +73,9 @@ impl<Tag> Link<Tag> {
         let wanted = if full { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
         match std::mem::replace(interest, wanted) {
             had if had == wanted => Ok(()),
-            had if had.is_empty() => epoll::add(poller, &**client, EventData::new_u64(token), wanted),
+            had if had.is_empty() => {
+                epoll::add(poller, &**client, EventData::new_u64(token), wanted)
+            }
             _ => epoll::modify(poller, &**client, EventData::new_u64(token), wanted),
         }
     }

@@ -94,7 +94,11 @@ impl fmt::Display for Report {
             "{:.0} commits/s of {:.0} offered; {:.0} writes/s, {:.1} MiB/s\n",
             self.commits_s, self.offered_commits_s, self.writes_s, self.written_mib_s
         )?;
-        writeln!(out, "{:20}{:>10}{:>11}{:>11}{:>11}{:>11}", "", "count", "p50", "p99", "p99.9", "max")?;
+        writeln!(
+            out,
+            "{:20}{:>10}{:>11}{:>11}{:>11}{:>11}",
+            "", "count", "p50", "p99", "p99.9", "max"
+        )?;
         for (name, waits) in [
             ("commit", self.commit),
             ("  on worst volume", self.worst_volume.commit),
@@ -121,7 +125,10 @@ impl fmt::Display for Report {
         }
         if self.abandoned_commits > 0 {
             let count = self.abandoned_commits;
-            write!(out, "\noverloaded      {count} commits never started, so the true waits are longer")?;
+            write!(
+                out,
+                "\noverloaded      {count} commits never started, so the true waits are longer"
+            )?;
         }
         if self.generator_was_late() {
             let advice = "try --spin, more --threads or a quieter machine";

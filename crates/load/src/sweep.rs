@@ -51,7 +51,9 @@ impl Traffic for Sweep<'_> {
 
     fn advance(&mut self, now: Nanos, link: &mut Link<u32>, _: &mut u64) -> Nanos {
         let start = self.next;
-        while !self.is_exhausted() && link.in_flight() < DEPTH && self.bytes_in_flight < BYTES_IN_FLIGHT
+        while !self.is_exhausted()
+            && link.in_flight() < DEPTH
+            && self.bytes_in_flight < BYTES_IN_FLIGHT
         {
             let (offset, mut length) = (self.next, 0);
             while length < LONGEST_REQUEST && self.wants(offset + u64::from(length)) {
@@ -60,7 +62,9 @@ impl Traffic for Sweep<'_> {
             self.next += u64::from(length.max(BLOCK));
             let command = match self.pass {
                 _ if length == 0 => continue,
-                Pass::Fill => Command::Write { offset, data: self.ledger.write(offset, length), fua: false },
+                Pass::Fill => {
+                    Command::Write { offset, data: self.ledger.write(offset, length), fua: false }
+                }
                 Pass::ReadBack => Command::Read { offset, length },
             };
             self.bytes_in_flight += length;

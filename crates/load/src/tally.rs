@@ -28,7 +28,8 @@ impl Histogram {
     }
 
     pub fn summary(&self) -> Waits {
-        let [p50_us, p99_us, p999_us] = [0.5, 0.99, 0.999].map(|part| self.0.value_at_quantile(part));
+        let [p50_us, p99_us, p999_us] =
+            [0.5, 0.99, 0.999].map(|part| self.0.value_at_quantile(part));
         Waits { count: self.0.len(), p50_us, p99_us, p999_us, max_us: self.0.max() }
     }
 }
@@ -71,7 +72,9 @@ impl Tally {
 
     fn slice(&mut self, at: Nanos) -> Option<&mut Slice> {
         let Range { start, end } = self.window;
-        (start..end).contains(&at).then(|| &mut self.slices[((at - start) / self.interval) as usize])
+        (start..end)
+            .contains(&at)
+            .then(|| &mut self.slices[((at - start) / self.interval) as usize])
     }
 
     fn commit_waited(&mut self, due: Nanos, now: Nanos, of_volume: &mut Histogram) {

@@ -24,7 +24,8 @@ pub trait Traffic {
     type Tally;
 
     /// Submits all that is due and has room. Says when to call again, even if nothing is answered.
-    fn advance(&mut self, now: Nanos, link: &mut Link<Self::Tag>, tally: &mut Self::Tally) -> Nanos;
+    fn advance(&mut self, now: Nanos, link: &mut Link<Self::Tag>, tally: &mut Self::Tally)
+    -> Nanos;
 
     fn answered(
         &mut self,
@@ -58,7 +59,11 @@ impl Phase {
         nanos(self.start.elapsed())
     }
 
-    pub fn drive<T: Traffic>(&self, lanes: &mut [Lane<T>], tally: &mut T::Tally) -> Result<(), Error> {
+    pub fn drive<T: Traffic>(
+        &self,
+        lanes: &mut [Lane<T>],
+        tally: &mut T::Tally,
+    ) -> Result<(), Error> {
         self.run(lanes, tally).inspect_err(|_| self.failed.store(true, Relaxed))
     }
 

@@ -62,7 +62,8 @@ impl Workload {
             "there must be between 0 and 1,000,000 clean flushes a second"
         } else if !(1..=1024).contains(&self.depth) {
             "the depth must be between 1 and 1,024"
-        } else if self.duration.is_zero() || self.duration.max(self.warmup).as_secs() > 365 * 86400 {
+        } else if self.duration.is_zero() || self.duration.max(self.warmup).as_secs() > 365 * 86400
+        {
             "a run must last more than no time and less than a year"
         } else if self.duration.div_duration_f64(self.interval) > 10_000.0 {
             "the time series would have over 10,000 points; choose a longer interval"

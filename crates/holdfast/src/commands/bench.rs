@@ -157,7 +157,11 @@ impl Args {
         Workload {
             shape: self.shape,
             rate,
-            reads_per_commit: self.reads.unwrap_or(if self.shape == Shape::Database { 0.5 } else { 0.1 }),
+            reads_per_commit: self.reads.unwrap_or(if self.shape == Shape::Database {
+                0.5
+            } else {
+                0.1
+            }),
             clean_flush_rate: self.clean_flushes,
             depth: self.depth,
             warmup: self.warmup,
@@ -169,7 +173,8 @@ impl Args {
 }
 
 fn progress(doing: &'static str, bytes: u64) -> impl FnMut(u64) {
-    let style = ProgressStyle::with_template("{msg} {wide_bar} {binary_bytes}/{binary_total_bytes}");
+    let style =
+        ProgressStyle::with_template("{msg} {wide_bar} {binary_bytes}/{binary_total_bytes}");
     let bar = ProgressBar::new(bytes).with_style(style.expect("the template is valid"));
     let bar = bar.with_message(doing).with_finish(ProgressFinish::AndClear);
     move |done| bar.set_position(done)

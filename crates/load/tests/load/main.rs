@@ -14,7 +14,14 @@ const SECOND: Duration = Duration::from_secs(1);
 
 fn setup() -> Setup {
     let watched = vec![format!("test={}", std::process::id()).parse().unwrap()];
-    Setup { span: SIZE, threads: Some(2), spin: false, patience: 300 * SECOND, force: false, watched }
+    Setup {
+        span: SIZE,
+        threads: Some(2),
+        spin: false,
+        patience: 300 * SECOND,
+        force: false,
+        watched,
+    }
 }
 
 fn open(servers: &[Server]) -> Bench {
@@ -54,13 +61,17 @@ fn an_honest_server_passes_every_shape() {
         assert!((650..850).contains(&report.read.count), "{report}");
         assert!(report.clean_flush.count > 0 && report.reconnects == 0, "{report}");
         assert!(report.cpu_us_per_write.processes["test"].is_some());
-        assert_eq!(report.series.iter().map(|at| at.commit.count).sum::<u64>(), report.commit.count);
+        assert_eq!(
+            report.series.iter().map(|at| at.commit.count).sum::<u64>(),
+            report.commit.count
+        );
         let skewed = report.volumes[0].commit.count > 2 * report.volumes[3].commit.count;
         assert_eq!(skewed, shape != Shape::Uniform);
     }
     assert_eq!(bench.read_back(drop).unwrap(), 4 * SIZE);
     let disks = servers.each_ref().map(Server::disk);
-    let noise: HashSet<_> = disks.iter().flat_map(|disk| disk.data.chunks(512)).map(|s| &s[32..]).collect();
+    let noise: HashSet<_> =
+        disks.iter().flat_map(|disk| disk.data.chunks(512)).map(|s| &s[32..]).collect();
     assert_eq!(noise.len() as u64, 4 * SIZE / 512, "every sector's contents are new");
 }
 
@@ -82,7 +93,8 @@ fn a_database_appends_checkpoints_and_writes_small() {
     bench.run(&Workload { duration: 5 * SECOND, ..workload(Shape::Database) }).unwrap();
     assert!(bench.read_back(drop).unwrap() > 0);
     let writes = servers[0].disk().writes.clone();
-    let (log, pages): (Vec<_>, Vec<_>) = writes.into_iter().partition(|(at, _)| *at >= SIZE / 8 * 7);
+    let (log, pages): (Vec<_>, Vec<_>) =
+        writes.into_iter().partition(|(at, _)| *at >= SIZE / 8 * 7);
     assert!(log.windows(2).any(|pair| pair[1].0 + 4096 == pair[0].0 + pair[0].1 as u64));
     assert!(pages.iter().any(|(_, length)| *length < 4096));
     assert!(pages.windows(32).any(|burst| burst.iter().all(|(_, length)| *length == 8192)));
@@ -101,8 +113,12 @@ fn one_flipped_bit_in_a_read_ends_the_run() {
 fn the_read_back_finds_one_lost_write() {
     // The same seed twice over: the first benchmark's data must not stand in for the second's.
     let servers = [Server::start(Fault::None)];
-    let writes_only =
-        Workload { rate: 10.0, reads_per_commit: 0.0, duration: SECOND, ..workload(Shape::Uniform) };
+    let writes_only = Workload {
+        rate: 10.0,
+        reads_per_commit: 0.0,
+        duration: SECOND,
+        ..workload(Shape::Uniform)
+    };
     open(&servers).run(&writes_only).unwrap();
     let written = servers[0].disk().writes.len();
     servers[0].disk().fault = Fault::LoseWrite(written + 1);
@@ -154,7 +170,8 @@ fn a_server_that_goes_away_is_a_stall_and_loses_nothing() {
 #[test]
 fn a_server_that_never_returns_is_an_error() {
     let server = Server::start(Fault::Vanish(1, 3600 * SECOND));
-    let mut bench = Bench::open(vec![server.uri.clone()], Setup { patience: SECOND, ..setup() }).unwrap();
+    let mut bench =
+        Bench::open(vec![server.uri.clone()], Setup { patience: SECOND, ..setup() }).unwrap();
     assert!(matches!(problem(bench.run(&workload(Shape::Skewed))), Problem::Stuck(_)));
 }
 

@@ -116,7 +116,9 @@ fn bad_requests_get_their_error_and_the_stream_stays_in_step() {
         assert!(guest.requests.is_empty(), "{what}");
     }
     guest.session.grow(2 * SIZE);
-    guest.send(&[write(SIZE, 512), request(6, 1 | 2 | 16, 0, 512), request(3, 1, 0, 0)].concat()).unwrap();
+    guest
+        .send(&[write(SIZE, 512), request(6, 1 | 2 | 16, 0, 512), request(3, 1, 0, 0)].concat())
+        .unwrap();
     let commands: Vec<_> = guest.requests.drain(..).map(|request| request.command).collect();
     let expected = [
         Command::Write { offset: SIZE, data: vec![9; 512].into(), fua: false },

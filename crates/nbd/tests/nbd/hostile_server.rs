@@ -13,7 +13,8 @@ fn read_answered_by(reply: Vec<u8>) -> Result<Bytes, Error> {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let uri = format!("nbd://{}", listener.local_addr().unwrap()).parse().unwrap();
     std::thread::spawn(move || {
-        let (mut socket, mut session) = (listener.accept().unwrap().0, Session::new(Limits::default()));
+        let (mut socket, mut session) =
+            (listener.accept().unwrap().0, Session::new(Limits::default()));
         while !matches!(session.poll(&Export::new("", 4096)).unwrap(), Some(Event::Opened(_))) {
             session.write_to(&mut socket).unwrap();
             session.read_from(&mut socket).unwrap();

@@ -1,0 +1,125 @@
+//! What a lane's volumes and streams share.
+//!
+//! Invariant: an alarm is only a reminder to look. Its owner decides from its own state what is
+//! due, so a stale or repeated alarm is harmless.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use holdfast_block::{Time, VolumeId};
+use holdfast_map::{Endpoint, ShardId, Site};
+use holdfast_wire::stream::{Request, StreamId, ToPrimary};
+use holdfast_wire::{Message, Outgoing};
+
+use crate::routes::Routes;
+use crate::{Completion, Config, Host};
+
+pub struct Context {
+    pub now: Time,
+    pub config: Config,
+    pub host: Box<dyn Host>,
+    pub routes: Routes,
+    pub agenda: Agenda,
+    pub completions: VecDeque<Completion>,
+    pub streams_opened: u64,
+    /// Something has changed that a manager may be waiting to hear.
+    pub has_news: bool,
+    pub rare: RareCounts,
+}
+
+/// One volume's stream to the group at one position in its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamKey {
+    pub volume: VolumeId,
+    pub stripe: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sleeper {
+    Stream(StreamKey),
+    Link(ShardId),
+}
+
+/// When its owner will next be woken, if ever.
+#[derive(Default)]
+pub struct Alarm(Option<Time>);
+
+impl Alarm {
+    /// Whether the alarm that rang for `at` is this one, rather than one that it replaced.
+    pub fn take(&mut self, at: Time) -> bool {
+        self.0.take_if(|due| *due == at).is_some()
+    }
+}
+
+/// Messages to send, and alarms to ring.
+#[derive(Default)]
+pub struct Agenda {
+    pub messages: VecDeque<Outgoing>,
+    alarms: BinaryHeap<Reverse<(Time, Sleeper)>>,
+}
+
+impl Agenda {
+    pub fn ask(&mut self, site: &Site, stream: StreamId, request: Request) {
+        self.messages.push_back(Outgoing {
+            to: Endpoint::Shard(site.shard),
+            address: Some(site.address),
+            message: Message::ToPrimary(ToPrimary { drive: site.drive, stream, request }),
+        });
+    }
+
+    /// Free when an earlier alarm is set, so a busy stream touches the heap once per alarm, not
+    /// once per request.
+    pub fn wake_by(&mut self, at: Time, sleeper: Sleeper, alarm: &mut Alarm) {
+        if alarm.0.is_none_or(|due| at < due) {
+            alarm.0 = Some(at);
+            self.alarms.push(Reverse((at, sleeper)));
+        }
+    }
+
+    pub fn next_alarm(&self) -> Option<Time> {
+        self.alarms.peek().map(|Reverse((at, _))| *at)
+    }
+
+    pub fn pop_due(&mut self, now: Time) -> Option<(Time, Sleeper)> {
+        self.next_alarm().filter(|&at| at <= now)?;
+        self.alarms.pop().map(|Reverse(alarm)| alarm)
+    }
+}
+
+macro_rules! rare_paths {
+    ($($variant:ident => $name:literal,)*) => {
+        /// Paths that ordinary runs seldom take. The simulator shows that it reaches them.
+        #[derive(Clone, Copy)]
+        pub enum Rare { $($variant),* }
+
+        const RARE_NAMES: &[&str] = &[$($name),*];
+    };
+}
+
+rare_paths! {
+    AcknowledgedWriteResent => "gateway: acknowledged write resent",
+    UnansweredWriteResent => "gateway: unanswered write resent",
+    WriteRecovered => "gateway: retained write recovered after a restart",
+    WritesDiscarded => "gateway: retained writes discarded",
+    RetentionFull => "gateway: no room to retain",
+    WriteRefused => "gateway: write refused for lack of space",
+    BlockMerged => "gateway: partial block merged",
+    BlockLost => "gateway: lost block reported",
+    FlushDoubted => "gateway: flush held by doubt",
+    PrimaryMoved => "gateway: primary moved",
+    GaveUp => "gateway: silent stream or link restarted",
+    Fenced => "gateway: fenced",
+}
+
+#[derive(Default)]
+pub struct RareCounts([u64; RARE_NAMES.len()]);
+
+impl RareCounts {
+    pub fn count(&mut self, path: Rare) {
+        self.0[path as usize] += 1;
+    }
+
+    pub fn named(&self) -> Vec<(&'static str, u64)> {
+        RARE_NAMES.iter().copied().zip(self.0).collect()
+    }
+}

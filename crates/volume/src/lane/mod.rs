@@ -1,0 +1,252 @@
+//! One thread's share of a gateway: its volumes, their clients, and the inputs that reach them.
+//!
+//! Invariant: a client belongs to one attachment of one volume, and gets only errors once that has
+//! ended. The work for one request or reply does not grow with the number of volumes.
+
+mod steering;
+
+use std::collections::VecDeque;
+
+use holdfast_block::{Time, VolumeId};
+use holdfast_map::{Endpoint, Route, ShardId, VolumeSpec};
+use holdfast_wire::stream::{Closure, Reply, ToLane};
+use holdfast_wire::{Message, Node, Outgoing};
+use rustc_hash::FxHashMap;
+
+use crate::context::{Context, Rare, Sleeper, StreamKey};
+use crate::stream::Revocation;
+use crate::volume::{Caller, Volume};
+use crate::{ClientId, Completion, Config, Error, Event, Host, Origin, Request};
+use steering::Steering;
+
+pub struct Lane {
+    cx: Context,
+    steering: Steering,
+    volumes: FxHashMap<VolumeId, Volume>,
+    clients: FxHashMap<ClientId, Client>,
+    events: VecDeque<Event>,
+    /// The sum over `volumes`.
+    used_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Client {
+    volume: VolumeId,
+    generation: u64,
+    origin: Origin,
+    barred: bool,
+}
+
+impl Lane {
+    pub fn new(now: Time, config: Config, host: Box<dyn Host>) -> Self {
+        assert!(!config.managers.is_empty() && config.id.index < config.gateway.lanes);
+        let mut cx = Context {
+            now,
+            config,
+            host,
+            routes: Default::default(),
+            agenda: Default::default(),
+            completions: VecDeque::new(),
+            streams_opened: 0,
+            has_news: false,
+            rare: Default::default(),
+        };
+        Self {
+            steering: Steering::new(&mut cx),
+            cx,
+            volumes: FxHashMap::default(),
+            clients: FxHashMap::default(),
+            events: VecDeque::new(),
+            used_bytes: 0,
+        }
+    }
+
+    pub fn volume(&self, volume: VolumeId) -> Option<&VolumeSpec> {
+        self.volumes.get(&volume).map(Volume::spec)
+    }
+
+    /// Fails with `Revoked` unless the volume is attached here.
+    pub fn connect(&mut self, id: ClientId, volume: VolumeId, origin: Origin) -> Result<(), Error> {
+        let attached = self.volumes.get_mut(&volume).ok_or(Error::Revoked)?;
+        attached.clients += 1;
+        let barred = match origin {
+            Origin::Local(guest) => self.cx.host.is_barred(guest, &attached.spec().name),
+            Origin::Remote => false,
+        };
+        let client = Client { volume, generation: attached.grant.generation, origin, barred };
+        assert!(self.clients.insert(id, client).is_none(), "{id:?} is already connected");
+        self.cx.has_news = true;
+        Ok(())
+    }
+
+    /// Its writes still take effect in order; their completions are dropped.
+    pub fn disconnect(&mut self, id: ClientId) {
+        if let Some(client) = self.clients.remove(&id)
+            && let Some(volume) = self.volumes.get_mut(&client.volume)
+            && volume.grant.generation == client.generation
+        {
+            volume.clients -= 1;
+            self.cx.has_news = true;
+        }
+    }
+
+    /// Submit only while this holds, and memory stays bounded.
+    pub fn has_room(&self, id: ClientId) -> bool {
+        let volume = self.clients.get(&id).and_then(|client| self.volumes.get(&client.volume));
+        let (used_bytes, limits) = (volume.map_or(0, Volume::used_bytes), &self.cx.config.limits);
+        used_bytes < limits.guaranteed_bytes
+            || (used_bytes < limits.volume_bytes && self.used_bytes < limits.lane_bytes)
+    }
+
+    pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
+        self.cx.now = now;
+        let Some(&client) = self.clients.get(&id) else { return };
+        let caller = Caller { client: id, tag };
+        let refusal = self.with_volume(client.volume, |volume, cx| {
+            if client.barred {
+                return Some(Error::WritesLost);
+            } else if volume.grant.generation != client.generation {
+                return Some(Error::Revoked);
+            }
+            volume.submit(cx, caller, client.origin, request);
+            None
+        });
+        if let Some(error) = refusal.unwrap_or(Some(Error::Revoked)) {
+            caller.answer(&mut self.cx, Err(error));
+        }
+    }
+
+    /// Drain it after `advance`.
+    pub fn poll_completion(&mut self) -> Option<Completion> {
+        std::iter::from_fn(|| self.cx.completions.pop_front())
+            .find(|completion| self.clients.contains_key(&completion.client))
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// No request is unanswered and every write is durable.
+    pub fn is_drained(&self) -> bool {
+        self.volumes.values().all(Volume::is_drained)
+    }
+
+    /// How often each rare path has run, by name.
+    pub fn rare_paths(&self) -> Vec<(&'static str, u64)> {
+        self.cx.rare.named()
+    }
+
+    /// The only way to change what a volume holds, so that `used_bytes` stays true.
+    fn with_volume<T>(
+        &mut self,
+        id: VolumeId,
+        act: impl FnOnce(&mut Volume, &mut Context) -> T,
+    ) -> Option<T> {
+        let volume = self.volumes.get_mut(&id)?;
+        self.used_bytes -= volume.used_bytes();
+        let outcome = act(volume, &mut self.cx);
+        self.used_bytes += volume.used_bytes();
+        Some(outcome)
+    }
+
+    fn reopen(&mut self, streams: Vec<StreamKey>) {
+        for key in streams {
+            self.with_volume(key.volume, |volume, cx| {
+                volume.with_stream(cx, key.stripe, |stream, cx, _| stream.reopen(cx));
+            });
+        }
+    }
+
+    fn adopt(&mut self, route: Route) -> bool {
+        let moved = self.cx.routes.adopt(self.cx.now, route, &mut self.cx.agenda);
+        let has_moved = !moved.is_empty();
+        self.reopen(moved);
+        has_moved
+    }
+
+    fn handle_reply(&mut self, ToLane { stream: id, mut reply }: ToLane) {
+        let route = match &mut reply {
+            Reply::Located(route) => Some(route.clone()),
+            Reply::Closed(Closure::NotPrimary(route)) => route.take(),
+            _ => None,
+        };
+        if route.is_some_and(|route| self.adopt(route)) {
+            return self.cx.rare.count(Rare::PrimaryMoved);
+        }
+        self.with_volume(id.volume, |volume, cx| {
+            let stripe = volume.stripe_in(id.group)?;
+            let Revocation(why) = volume.with_stream(cx, stripe, |stream, cx, ledger| {
+                stream.handle_reply(cx, ledger, id, reply)
+            })?;
+            volume.revoke(cx, why);
+            Some(())
+        });
+    }
+
+    fn handle_pong(&mut self, shard: ShardId, sent: Time) {
+        // An echo from the future was meant for an earlier process.
+        if sent <= self.cx.now {
+            let (streams, listeners) = self.cx.routes.echo(shard, sent);
+            self.reopen(streams);
+            for id in listeners {
+                self.with_volume(id, Volume::answer_flushes);
+            }
+        }
+    }
+
+    fn cut(&mut self, shard: ShardId) {
+        let streams = self.cx.routes.link_down(self.cx.now, shard, &mut self.cx.agenda);
+        self.reopen(streams);
+    }
+}
+
+impl Node for Lane {
+    fn handle_message(&mut self, now: Time, from: Endpoint, message: Message) {
+        self.cx.now = now;
+        match (from, message) {
+            (Endpoint::Shard(_), Message::ToLane(reply)) => self.handle_reply(reply),
+            (Endpoint::Shard(shard), Message::Pong { sent }) => self.handle_pong(shard, Time(sent)),
+            (Endpoint::Manager(_), Message::FromManager(message)) => self.handle_manager(message),
+            _ => {}
+        }
+    }
+
+    fn handle_link_down(&mut self, now: Time, peer: Endpoint) {
+        self.cx.now = now;
+        match peer {
+            Endpoint::Shard(shard) => self.cut(shard),
+            Endpoint::Manager(_) => self.handle_manager_down(),
+            Endpoint::Lane(_) => {}
+        }
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.cx.now = now;
+        while let Some((at, sleeper)) = self.cx.agenda.pop_due(now) {
+            match sleeper {
+                Sleeper::Stream(key) => {
+                    self.with_volume(key.volume, |volume, cx| {
+                        volume.with_stream(cx, key.stripe, |stream, cx, _| stream.ring(cx, at));
+                    });
+                }
+                Sleeper::Link(shard) => {
+                    let Context { routes, config, agenda, .. } = &mut self.cx;
+                    if routes.ring((now, at), shard, &config.timing, agenda) {
+                        self.cx.rare.count(Rare::GaveUp);
+                        self.cut(shard);
+                    }
+                }
+            }
+        }
+        self.steer();
+    }
+
+    fn poll_message(&mut self) -> Option<Outgoing> {
+        self.cx.agenda.messages.pop_front()
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        let steer_at = self.steer_at();
+        Some(self.cx.agenda.next_alarm().map_or(steer_at, |at| at.min(steer_at)))
+    }
+}

@@ -1,0 +1,222 @@
+//! A lane's dealings with the managers: getting its start, taking its grants, and reporting.
+//!
+//! Invariant: nothing here is needed to keep an attached volume working, and a list of grants
+//! older than one that this host has acted on attaches, detaches and discards nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::{BLOCK_BYTES, GroupId, OBJECT_BYTES, Time, VolumeId};
+use holdfast_map::{Endpoint, Grant, ManagerId};
+use holdfast_plant::planted;
+use holdfast_wire::control::{FromManager, LaneReport, ToManager};
+use holdfast_wire::{Message, Outgoing};
+
+use super::Lane;
+use crate::Event;
+use crate::config::pause_after;
+use crate::context::Context;
+use crate::retention::Remains;
+use crate::volume::Volume;
+
+/// The least time for which a manager is given the chance to answer `StartLane`.
+const START_PATIENCE: Duration = Duration::from_millis(100);
+/// News is reported at most this often, and less often by a lane with very many volumes.
+const NEWS_GAP: Duration = Duration::from_millis(5);
+const NEWS_GAP_PER_VOLUME: Duration = Duration::from_micros(10);
+
+pub struct Steering {
+    born_at: Time,
+    /// The second half of every claim.
+    start: Option<u64>,
+    /// Of the grants in force.
+    revision: Option<u64>,
+    /// What earlier processes left. The first grants decide its fate.
+    remains: BTreeMap<VolumeId, Remains>,
+    starts_asked: usize,
+    spoke_at: Option<Time>,
+    speak_at: Time,
+    tidy_at: Time,
+    lost_groups: Vec<GroupId>,
+}
+
+impl Steering {
+    pub fn new(cx: &mut Context) -> Self {
+        let (lanes, index) = (u32::from(cx.config.gateway.lanes), u32::from(cx.config.id.index));
+        let mine = cx.host.regions().into_iter().filter(|volume| volume.0 % lanes == index);
+        Self {
+            born_at: cx.now,
+            start: None,
+            revision: None,
+            remains: mine.map(|volume| (volume, Remains::read(cx, volume))).collect(),
+            starts_asked: 0,
+            spoke_at: None,
+            speak_at: cx.now,
+            tidy_at: cx.now,
+            lost_groups: Vec::new(),
+        }
+    }
+}
+
+/// Whether a grant from outside the process can be served without a panic.
+fn is_sound(grant: &Grant) -> bool {
+    let volume = &grant.volume;
+    let mut groups = volume.groups.iter().enumerate();
+    !volume.groups.is_empty()
+        && groups.all(|(position, group)| !volume.groups[..position].contains(group))
+        && volume.size_bytes.is_multiple_of(BLOCK_BYTES as u64)
+        && volume.size_bytes / OBJECT_BYTES as u64 <= u32::MAX.into()
+}
+
+impl Lane {
+    /// Whether a manager has said which volumes the lane serves.
+    pub fn knows_its_volumes(&self) -> bool {
+        self.steering.revision.is_some()
+    }
+
+    pub fn report(&self) -> LaneReport {
+        let mut volumes: Vec<_> = self.volumes.values().map(Volume::report).collect();
+        volumes.sort_unstable_by_key(|report| report.volume);
+        let lost_groups = self.steering.lost_groups.clone();
+        LaneReport { revision: self.steering.revision.unwrap_or(0), volumes, lost_groups }
+    }
+
+    pub(super) fn steer_at(&self) -> Time {
+        let Steering { speak_at, spoke_at, start, .. } = self.steering;
+        let gap = NEWS_GAP + NEWS_GAP_PER_VOLUME * self.volumes.len() as u32;
+        match spoke_at {
+            Some(spoke_at) if self.cx.has_news && start.is_some() => speak_at.min(spoke_at + gap),
+            _ => speak_at,
+        }
+    }
+
+    pub(super) fn steer(&mut self) {
+        let now = self.cx.now;
+        if now < self.steer_at() {
+            return;
+        }
+        self.steering.spoke_at = Some(now);
+        let pause = pause_after(now - self.steering.born_at).max(START_PATIENCE);
+        if self.steering.start.is_none() {
+            self.steering.speak_at = now + pause;
+            return self.ask_for_start();
+        }
+        let period = self.cx.config.timing.report;
+        if now >= self.steering.tidy_at {
+            self.steering.tidy_at = now + period;
+            self.steering.lost_groups = self.cx.routes.take_lost();
+            self.volumes.values_mut().for_each(|volume| volume.tidy(&self.cx));
+        }
+        let report = self.report();
+        self.steering.lost_groups.clear();
+        for manager in self.cx.config.managers.clone() {
+            self.tell(manager, ToManager::LaneReport(report.clone()));
+        }
+        self.cx.has_news = false;
+        self.steering.speak_at =
+            if self.knows_its_volumes() { self.steering.tidy_at } else { now + pause };
+    }
+
+    fn ask_for_start(&mut self) {
+        let config = &self.cx.config;
+        let turn = config.entropy as u16 as usize + self.steering.starts_asked;
+        self.steering.starts_asked += 1;
+        let request =
+            ToManager::StartLane { nonce: config.entropy, gateway: config.gateway.clone() };
+        self.tell(config.managers[turn % config.managers.len()], request);
+    }
+
+    fn tell(&mut self, manager: ManagerId, message: ToManager) {
+        let (to, message) = (Endpoint::Manager(manager), Message::ToManager(message));
+        self.cx.agenda.messages.push_back(Outgoing { to, address: None, message });
+    }
+
+    /// A starting lane does not wait out its patience with a manager that is plainly down.
+    pub(super) fn handle_manager_down(&mut self) {
+        if self.steering.start.is_none() {
+            let soon = self.cx.now + pause_after(self.cx.now - self.steering.born_at);
+            self.steering.speak_at = self.steering.speak_at.min(soon);
+        }
+    }
+
+    pub(super) fn handle_manager(&mut self, message: FromManager) {
+        match (message, self.steering.start) {
+            (FromManager::LaneStarted { nonce, start }, None)
+                if nonce == self.cx.config.entropy =>
+            {
+                self.steering.start = Some(start);
+                self.steering.speak_at = self.cx.now;
+            }
+            (FromManager::Grants { revision, grants, routes }, Some(start)) => {
+                let is_news = match self.steering.revision {
+                    Some(in_force) => revision > in_force,
+                    None if planted("stale-grants-obeyed") => true,
+                    None => self.steering.remains.values().all(|left| left.revision() <= revision),
+                };
+                if is_news {
+                    self.apply_grants(start, revision, grants);
+                }
+                for route in routes {
+                    self.adopt(route);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn apply_grants(&mut self, start: u64, revision: u64, grants: Vec<Grant>) {
+        self.steering.revision = Some(revision);
+        self.cx.has_news = true;
+        let grants: BTreeMap<_, _> =
+            grants.into_iter().filter(is_sound).map(|grant| (grant.volume.id, grant)).collect();
+        let generation_of = |id: &VolumeId| grants.get(id).map(|grant| grant.generation);
+
+        // Endings come first: they bar guests, and may free a name that is about to be reused.
+        let attached = self.volumes.iter().map(|(&id, volume)| (id, volume.grant.generation));
+        let mut ended: Vec<_> =
+            attached.filter(|(id, old)| generation_of(id) != Some(*old)).collect();
+        ended.sort_unstable();
+        ended.into_iter().for_each(|(id, _)| self.detach(id));
+
+        let mut inherited = BTreeMap::new();
+        for (id, remains) in std::mem::take(&mut self.steering.remains) {
+            let is_ours = match remains.generation() {
+                Some(_) if planted("retained-writes-cross-generations") => true,
+                Some(generation) => generation_of(&id) == Some(generation),
+                // It could belong to any attachment, so it must fail the present one.
+                None => remains.flaw.is_some(),
+            };
+            if is_ours && grants.contains_key(&id) {
+                inherited.insert(id, remains);
+            } else {
+                remains.discard(&mut self.cx, id);
+            }
+        }
+
+        for (id, grant) in grants {
+            match self.volumes.get_mut(&id) {
+                Some(volume) => {
+                    let old = &mut volume.grant;
+                    (old.releasing, old.volume.cache) = (grant.releasing, grant.volume.cache);
+                    if grant.volume.size_bytes > old.volume.size_bytes {
+                        old.volume.size_bytes = grant.volume.size_bytes;
+                        self.events.push_back(Event::Grown(old.volume.clone()));
+                    }
+                }
+                None => {
+                    self.events.push_back(Event::Attached(grant.volume.clone()));
+                    self.volumes.insert(id, Volume::attach(&mut self.cx, grant, start, revision));
+                    if let Some(remains) = inherited.remove(&id) {
+                        self.with_volume(id, |volume, cx| volume.inherit(cx, remains));
+                    }
+                }
+            }
+        }
+    }
+
+    fn detach(&mut self, id: VolumeId) {
+        self.with_volume(id, |volume, cx| volume.revoke(cx, "it has been detached"));
+        let volume = self.volumes.remove(&id).expect("only attached volumes are detached");
+        self.events.push_back(Event::Detached { volume: id, name: volume.grant.volume.name });
+    }
+}

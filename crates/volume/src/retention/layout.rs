@@ -1,0 +1,112 @@
+//! The bytes of a region: chunks of one page of descriptors and fifteen pages of data.
+//!
+//! Invariant: the label and each descriptor begin with a word that is zero until all the rest has
+//! been stored, so one committed word brings each to life and one ends it.
+
+use holdfast_block::{BLOCK_BYTES, ChecksumKey};
+use zerocopy::little_endian::{U16, U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::Region;
+
+/// The last byte is the format's version.
+pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\x01");
+pub const CHUNK_SLOTS: usize = 15;
+pub const CHUNK_BYTES: usize = (CHUNK_SLOTS + 1) * BLOCK_BYTES;
+/// The label comes before the first chunk's descriptors. Other chunks leave that space unused.
+const LABEL_BYTES: usize = 1024;
+const DESCRIPTOR_BYTES: usize = 64;
+const WORD_BYTES: usize = 8;
+
+/// Whose writes the region holds. Its word is [`MAGIC`], and it never changes.
+#[derive(Clone, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Label {
+    pub volume: U32,
+    pub generation: U64,
+    /// Of the grants that attached the volume. An older list cannot show that it was detached.
+    pub revision: U64,
+    /// Padded with zeros.
+    pub name: [u8; 256],
+}
+
+impl Label {
+    pub fn name(&self) -> String {
+        String::from_utf8_lossy(&self.name).trim_end_matches('\0').to_owned()
+    }
+}
+
+/// One block of data, or one run of zeros. Its word is a ticket, which rises in stream order.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Descriptor {
+    pub guest: U64,
+    /// The block's own checksum, made when the guest handed it over.
+    pub checksum: U64,
+    pub object: U32,
+    pub layer: U32,
+    pub first: U16,
+    /// How many blocks to zero, or 0 if the slot holds data.
+    pub zeros: U16,
+}
+
+/// Where one descriptor and its block live.
+#[derive(Clone, Copy, Debug)]
+pub struct Slot(pub u32);
+
+impl Slot {
+    fn place(self) -> (usize, usize) {
+        let slot = self.0 as usize;
+        (slot / CHUNK_SLOTS * CHUNK_BYTES, slot % CHUNK_SLOTS)
+    }
+
+    pub fn descriptor_offset(self) -> usize {
+        let (chunk, index) = self.place();
+        chunk + LABEL_BYTES + index * DESCRIPTOR_BYTES
+    }
+
+    pub fn data_offset(self) -> usize {
+        let (chunk, index) = self.place();
+        chunk + (index + 1) * BLOCK_BYTES
+    }
+}
+
+/// The record's checksum is wrong. Kills cannot cause that, but a stray writer or bad RAM can.
+pub struct Garbled;
+
+/// Stores a record as `word`, checksum, `body`, with the word last.
+pub fn store<T>(region: &mut dyn Region, key: &ChecksumKey, offset: usize, word: u64, body: &T)
+where
+    T: IntoBytes + Immutable,
+{
+    let checksum = key.of_bytes(body.as_bytes()).0 ^ word;
+    region.write(offset + 2 * WORD_BYTES, body.as_bytes());
+    region.commit(offset + WORD_BYTES, checksum);
+    region.commit(offset, word);
+}
+
+pub fn load<T>(
+    region: &dyn Region,
+    key: &ChecksumKey,
+    offset: usize,
+) -> Result<Option<(u64, T)>, Garbled>
+where
+    T: FromBytes + IntoBytes + Immutable,
+{
+    let mut words = [U64::ZERO; 2];
+    region.read(offset, words.as_mut_bytes());
+    let [word, checksum] = words.map(U64::get);
+    if word == 0 {
+        return Ok(None);
+    }
+    let mut body = T::new_zeroed();
+    region.read(offset + 2 * WORD_BYTES, body.as_mut_bytes());
+    let intact = key.of_bytes(body.as_bytes()).0 ^ word == checksum;
+    if intact { Ok(Some((word, body))) } else { Err(Garbled) }
+}
+
+const _: () = {
+    assert!(2 * WORD_BYTES + size_of::<Label>() <= LABEL_BYTES);
+    assert!(2 * WORD_BYTES + size_of::<Descriptor>() <= DESCRIPTOR_BYTES);
+    assert!(LABEL_BYTES + CHUNK_SLOTS * DESCRIPTOR_BYTES <= BLOCK_BYTES);
+};

@@ -1,0 +1,230 @@
+//! Acknowledged writes that are not yet durable, kept where the next process will find them.
+//!
+//! Invariant: a write is in the region before its guest is told of it, and out of it before any
+//! flush or later write that it precedes is answered. Streams keep and release in stream order, so
+//! wherever the process dies, replaying the region by ticket takes no block back past a write that
+//! was acknowledged.
+
+mod layout;
+mod recovery;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use holdfast_block::{BLOCK_BYTES, Extent, Payload, VolumeId};
+use holdfast_map::Grant;
+use holdfast_plant::planted;
+use smallvec::{SmallVec, smallvec};
+
+use crate::context::{Context, Rare};
+use crate::{GuestId, Region};
+use layout::{CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Label, MAGIC, Slot};
+pub use recovery::Remains;
+
+/// One volume's retained writes. The region is made by the first write that needs it.
+pub struct Retention {
+    volume: VolumeId,
+    name: String,
+    generation: u64,
+    revision: u64,
+    region: Option<Box<dyn Region>>,
+    slots: usize,
+    /// The slot released last is taken first, while it is still in the processor's cache.
+    free: Vec<Slot>,
+    /// By the ticket of each write's first slot.
+    kept: BTreeMap<u64, GuestId>,
+    next_ticket: u64,
+    /// The host refused more memory, and is not asked again until [`Self::tidy`].
+    starved: bool,
+}
+
+/// Proof that a write is retained. Only [`Retention::release`] uses it up.
+#[must_use]
+pub struct Kept {
+    ticket: u64,
+    slots: SmallVec<[Slot; 4]>,
+}
+
+/// Stands for all the writes retained before some moment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Mark(u64);
+
+pub struct Recovered {
+    pub extent: Extent,
+    pub payload: Option<Payload>,
+    pub kept: Kept,
+}
+
+impl Retention {
+    pub fn new(grant: &Grant, revision: u64) -> Self {
+        Self {
+            volume: grant.volume.id,
+            name: grant.volume.name.clone(),
+            generation: grant.generation,
+            revision,
+            region: None,
+            slots: 0,
+            free: Vec::new(),
+            kept: BTreeMap::new(),
+            next_ticket: 1,
+            starved: false,
+        }
+    }
+
+    /// Takes over the region of an earlier process. Returns its writes, oldest first.
+    pub fn inherit(&mut self, remains: Remains) -> Vec<Recovered> {
+        self.slots = remains.region.as_ref().map_or(0, |r| r.length() / CHUNK_BYTES * CHUNK_SLOTS);
+        self.region = remains.region;
+        let taken: BTreeSet<u32> = remains.writes.iter().map(|write| write.slot.0).collect();
+        let slots = (0..self.slots as u32).rev();
+        self.free = slots.filter(|slot| !taken.contains(slot)).map(Slot).collect();
+        let recovered = remains.writes.into_iter().map(|write| {
+            self.kept.insert(write.ticket, write.guest);
+            self.next_ticket = write.ticket + 1;
+            let kept = Kept { ticket: write.ticket, slots: smallvec![write.slot] };
+            Recovered { extent: write.extent, payload: write.payload, kept }
+        });
+        recovered.collect()
+    }
+
+    /// `None` means that there is no room, so the write must not be acknowledged until durable.
+    pub fn keep(
+        &mut self,
+        cx: &mut Context,
+        guest: GuestId,
+        extent: Extent,
+        payload: Option<&Payload>,
+    ) -> Option<Kept> {
+        let needed = payload.map_or(1, |payload| payload.checksums.len());
+        if self.free.len() < needed && !self.grow(cx, needed) {
+            cx.rare.count(Rare::RetentionFull);
+            return None;
+        }
+        let region = self.region.as_deref_mut().expect("free slots are in a region");
+        let slots = self.free.drain(self.free.len() - needed..).collect();
+        let kept = Kept { ticket: self.next_ticket, slots };
+        for (block, (&slot, index)) in kept.slots.iter().zip(extent.indices()).enumerate() {
+            let descriptor = Descriptor {
+                guest: guest.0.into(),
+                checksum: payload.map_or(0, |payload| payload.checksums[block].0).into(),
+                object: extent.object.index.into(),
+                layer: extent.object.layer.0.into(),
+                first: index.into(),
+                zeros: if payload.is_some() { 0 } else { extent.count }.into(),
+            };
+            let (at, ticket) = (slot.descriptor_offset(), self.next_ticket);
+            if planted("retained-before-stored") {
+                layout::store(region, &cx.config.key, at, ticket, &descriptor);
+            }
+            if let Some(Payload { bytes, .. }) = payload {
+                region.write(slot.data_offset(), &bytes[block * BLOCK_BYTES..][..BLOCK_BYTES]);
+            }
+            layout::store(region, &cx.config.key, at, ticket, &descriptor);
+            self.next_ticket += 1;
+        }
+        self.kept.insert(kept.ticket, guest);
+        Some(kept)
+    }
+
+    pub fn release(&mut self, kept: Kept) {
+        let region = self.region.as_deref_mut().expect("kept writes are in a region");
+        if !planted("flush-returns-before-release") {
+            kept.slots.iter().for_each(|slot| region.commit(slot.descriptor_offset(), 0));
+        }
+        self.free.extend(kept.slots);
+        self.kept.remove(&kept.ticket);
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark(self.next_ticket)
+    }
+
+    pub fn has_released(&self, mark: Mark) -> bool {
+        self.kept.first_key_value().is_none_or(|(&oldest, _)| oldest >= mark.0)
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        (self.slots - self.free.len()) * BLOCK_BYTES
+    }
+
+    /// Makes `needed` slots free, at least doubling the region so that this is rare.
+    fn grow(&mut self, cx: &mut Context, needed: usize) -> bool {
+        let least = (self.slots - self.free.len() + needed).div_ceil(CHUNK_SLOTS);
+        let most = cx.config.limits.retained_bytes / CHUNK_BYTES;
+        if self.starved || least > most {
+            return false;
+        }
+        let chunks = (2 * self.slots / CHUNK_SLOTS).clamp(least, most);
+        if let Err(error) = self.resize(cx, chunks * CHUNK_BYTES) {
+            let volume = &self.name;
+            tracing::warn!(volume, %error, "no shared memory; some writes will wait until durable");
+            self.starved = true;
+            return false;
+        }
+        let added = self.slots as u32..(chunks * CHUNK_SLOTS) as u32;
+        self.free.splice(..0, added.rev().map(Slot));
+        self.slots = chunks * CHUNK_SLOTS;
+        true
+    }
+
+    fn resize(&mut self, cx: &mut Context, length: usize) -> io::Result<()> {
+        let region = match &mut self.region {
+            Some(region) => region,
+            none => none.insert(cx.host.open(self.volume)?),
+        };
+        if self.slots > 0 {
+            return region.resize(length);
+        }
+        // Whatever is here has been dealt with, but its removal may have failed.
+        region.resize(0)?;
+        region.resize(length)?;
+        let mut name = [0; 256];
+        name.iter_mut().zip(self.name.bytes()).for_each(|(to, from)| *to = from);
+        let label = Label {
+            volume: self.volume.0.into(),
+            generation: self.generation.into(),
+            revision: self.revision.into(),
+            name,
+        };
+        layout::store(&mut **region, &cx.config.key, 0, MAGIC, &label);
+        Ok(())
+    }
+
+    /// Called now and then. An idle volume keeps one chunk, so that its next write finds it ready.
+    pub fn tidy(&mut self, idle: bool) {
+        self.starved = false;
+        if idle
+            && self.slots > CHUNK_SLOTS
+            && self.kept.is_empty()
+            && self.region.as_mut().is_some_and(|region| region.resize(CHUNK_BYTES).is_ok())
+        {
+            self.slots = CHUNK_SLOTS;
+            self.free = (0..CHUNK_SLOTS as u32).rev().map(Slot).collect();
+        }
+    }
+
+    /// Ends the attachment's claim on the host, and throws away any writes still kept.
+    pub fn discard(&mut self, cx: &mut Context) {
+        let guests = std::mem::take(&mut self.kept).into_values().collect();
+        (self.region, self.slots, self.free) = (None, 0, Vec::new());
+        bar_and_remove(cx, self.volume, &self.name, guests);
+    }
+}
+
+/// The guests are barred first, so that a kill in between leaves the evidence against them.
+fn bar_and_remove(cx: &mut Context, volume: VolumeId, name: &str, guests: BTreeSet<GuestId>) {
+    if !guests.is_empty() {
+        cx.rare.count(Rare::WritesDiscarded);
+        tracing::error!(
+            volume = name,
+            "taken from this gateway with unflushed writes, which are lost; the guests that made \
+             them get I/O errors until they restart"
+        );
+    }
+    for guest in guests.into_iter().filter(|_| !planted("discarded-writes-unreported")) {
+        if let Err(error) = cx.host.bar(guest, name) {
+            tracing::error!(volume = name, ?guest, %error, "cannot record the loss; stop the guest");
+        }
+    }
+    cx.host.remove(volume);
+}

@@ -1,0 +1,116 @@
+//! Reading what an earlier process left in a region.
+//!
+//! Invariant: recovery changes nothing, and never passes over a write in silence: a region that it
+//! cannot read in full is marked as such.
+
+use std::collections::BTreeSet;
+
+use holdfast_block::{BLOCK_BYTES, Checksum, Extent, LayerId, ObjectKey, Payload, VolumeId};
+
+use super::layout::{self, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Garbled, Label, MAGIC, Slot};
+use crate::context::Context;
+use crate::{GuestId, Region};
+
+/// The contents of a region.
+#[derive(Default)]
+pub struct Remains {
+    pub(super) region: Option<Box<dyn Region>>,
+    pub(super) label: Option<Label>,
+    /// Oldest first.
+    pub(super) writes: Vec<Remnant>,
+    /// Why some of the region could not be read.
+    pub flaw: Option<String>,
+}
+
+pub(super) struct Remnant {
+    pub ticket: u64,
+    pub slot: Slot,
+    pub guest: GuestId,
+    pub extent: Extent,
+    pub payload: Option<Payload>,
+}
+
+impl Remains {
+    pub fn read(cx: &mut Context, volume: VolumeId) -> Self {
+        let mut remains = Self::default();
+        match cx.host.open(volume) {
+            Ok(region) => {
+                if remains.scan(cx, volume, &*region).is_err() {
+                    remains.flaw = Some("it is damaged, or from a newer version".to_owned());
+                }
+                remains.region = Some(region);
+            }
+            Err(error) => remains.flaw = Some(error.to_string()),
+        }
+        remains.writes.sort_by_key(|write| write.ticket);
+        remains
+    }
+
+    fn scan(&mut self, cx: &Context, volume: VolumeId, region: &dyn Region) -> Result<(), Garbled> {
+        let key = &cx.config.key;
+        if region.length() == 0 {
+            return Ok(());
+        } else if region.length() < CHUNK_BYTES {
+            return Err(Garbled);
+        }
+        self.label = match layout::load::<Label>(region, key, 0)? {
+            None => return Ok(()),
+            Some((MAGIC, label)) if label.volume.get() == volume.0 => Some(label),
+            Some(_) => return Err(Garbled),
+        };
+        let mut outcome = Ok(());
+        for slot in (0..).map(Slot).take(region.length() / CHUNK_BYTES * CHUNK_SLOTS) {
+            match layout::load(region, key, slot.descriptor_offset()) {
+                Ok(None) => {}
+                Ok(Some((ticket, descriptor))) => {
+                    let write = Remnant::read(region, volume, ticket, slot, &descriptor);
+                    let intact = |payload: &Payload| payload.verifies(key, write.extent);
+                    if !write.extent.is_valid() || !write.payload.as_ref().is_none_or(intact) {
+                        outcome = Err(Garbled);
+                    }
+                    self.writes.push(write);
+                }
+                Err(Garbled) => outcome = Err(Garbled),
+            }
+        }
+        outcome
+    }
+
+    /// The attachment that the writes belong to, if the label could be read.
+    pub fn generation(&self) -> Option<u64> {
+        self.label.as_ref().map(|label| label.generation.get())
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.label.as_ref().map_or(0, |label| label.revision.get())
+    }
+
+    /// Throws the writes away, because their attachment has ended.
+    pub fn discard(self, cx: &mut Context, volume: VolumeId) {
+        let guests: BTreeSet<_> = self.writes.iter().map(|write| write.guest).collect();
+        let name = self.label.as_ref().map(Label::name).unwrap_or_default();
+        drop(self.region);
+        super::bar_and_remove(cx, volume, &name, guests);
+    }
+}
+
+impl Remnant {
+    fn read(
+        region: &dyn Region,
+        volume: VolumeId,
+        ticket: u64,
+        slot: Slot,
+        descriptor: &Descriptor,
+    ) -> Self {
+        let layer = LayerId(descriptor.layer.get());
+        let object = ObjectKey { volume, index: descriptor.object.get(), layer };
+        let zeros = descriptor.zeros.get();
+        let extent = Extent { object, first: descriptor.first.get(), count: zeros.max(1) };
+        let payload = (zeros == 0).then(|| {
+            let mut bytes = vec![0; BLOCK_BYTES];
+            region.read(slot.data_offset(), &mut bytes);
+            Payload { checksums: vec![Checksum(descriptor.checksum.get())], bytes: bytes.into() }
+        });
+        Self { ticket, slot, guest: GuestId(descriptor.guest.get()), extent, payload }
+    }
+}

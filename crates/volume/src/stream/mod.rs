@@ -1,0 +1,278 @@
+//! One volume's conversation with one group, through any number of streams and primaries.
+//!
+//! Invariant: only the newest stream is believed, only in the epoch it opened in, and it never
+//! opens in an epoch below one that the lane has seen.
+
+mod piece;
+mod pipeline;
+mod writes;
+
+use holdfast_block::{Epoch, GroupId, Time};
+use holdfast_map::{Claim, Site};
+use holdfast_plant::planted;
+use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
+
+use crate::config::pause_after;
+use crate::context::{Alarm, Context, Rare, Sleeper, StreamKey};
+use crate::retention::Recovered;
+use crate::volume::Ledger;
+pub use piece::{Ack, Piece, Work};
+use pipeline::Pipeline;
+use writes::OutOfStep;
+
+/// Patience doubles each time it runs out, up to this many times, so that an overloaded primary is
+/// not buried in resends.
+const MAX_STRIKES: u32 = 3;
+
+pub struct Stream {
+    key: StreamKey,
+    /// Of the newest stream.
+    id: StreamId,
+    state: State,
+    pipeline: Pipeline,
+    /// When the primary last answered, or began to owe an answer.
+    quiet_since: Time,
+    /// When the first stream ended, of those that have ended without getting anything done.
+    troubled_since: Option<Time>,
+    strikes: u32,
+    alarm: Alarm,
+}
+
+enum State {
+    /// Until its alarm rings, its primary's link comes up or its route changes.
+    Closed,
+    Opening {
+        site: Site,
+        asked_at: Time,
+    },
+    Open(Channel),
+}
+
+/// The means to send reads and writes, which only an open stream has.
+struct Channel {
+    site: Site,
+    id: StreamId,
+    epoch: Epoch,
+}
+
+impl Channel {
+    fn ask(&self, cx: &mut Context, request: Request) {
+        cx.agenda.ask(&self.site, self.id, request);
+    }
+}
+
+/// The group will never serve this attachment again, for this reason.
+pub struct Revocation(pub &'static str);
+
+impl Stream {
+    pub fn new(cx: &mut Context, key: StreamKey, group: GroupId, claim: Claim) -> Self {
+        cx.routes.join(group, key, claim);
+        let mut alarm = Alarm::default();
+        cx.agenda.wake_by(cx.now, Sleeper::Stream(key), &mut alarm);
+        Self {
+            key,
+            id: StreamId { group, volume: key.volume, claim, number: 0 },
+            state: State::Closed,
+            pipeline: Pipeline::default(),
+            quiet_since: cx.now,
+            troubled_since: None,
+            strikes: 0,
+            alarm,
+        }
+    }
+
+    pub fn end(self, cx: &mut Context) {
+        cx.routes.leave(self.id.group, self.key);
+    }
+
+    pub fn inherit(&mut self, write: Recovered) {
+        self.pipeline.inherit(write);
+    }
+
+    pub fn enqueue(&mut self, cx: &mut Context, piece: Piece) {
+        self.pipeline.push(piece);
+        if let State::Open(channel) = &self.state {
+            if self.pipeline.oldest_sent_at().is_none() {
+                self.quiet_since = cx.now;
+            }
+            self.pipeline.dispatch(cx, channel);
+            self.wake_by(cx, cx.now + cx.config.timing.doubt);
+        }
+    }
+
+    fn wake_by(&mut self, cx: &mut Context, at: Time) {
+        cx.agenda.wake_by(at, Sleeper::Stream(self.key), &mut self.alarm);
+    }
+
+    /// Ends the present stream, if there is one, and opens another if the primary can be reached.
+    pub fn reopen(&mut self, cx: &mut Context) {
+        self.close(cx);
+        let Some(site) = cx.routes.reachable_primary(self.id.group) else { return };
+        cx.streams_opened += 1;
+        self.id.number = cx.streams_opened;
+        self.ask_to_open(cx, site);
+    }
+
+    fn close(&mut self, cx: &Context) {
+        self.state = State::Closed;
+        self.pipeline.rewind();
+        self.troubled_since.get_or_insert(cx.now);
+    }
+
+    fn ask_to_open(&mut self, cx: &mut Context, site: Site) {
+        let saved = cx.routes.group(self.id.group).saved;
+        cx.agenda.ask(&site, self.id, Request::Open { saved });
+        self.state = State::Opening { site, asked_at: cx.now };
+        self.wake_by(cx, cx.now + cx.config.timing.doubt);
+    }
+
+    /// Reopens at once the first time, and after a pause when that has not helped.
+    fn retry(&mut self, cx: &mut Context) {
+        let Some(since) = self.troubled_since else { return self.reopen(cx) };
+        self.close(cx);
+        cx.routes.search(cx.now, self.id.group, cx.now - since, &mut cx.agenda);
+        self.wake_by(cx, cx.now + pause_after(cx.now - since));
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        id: StreamId,
+        reply: Reply,
+    ) -> Option<Revocation> {
+        let is_current = id == self.id || planted("old-stream-believed");
+        match (reply, &self.state) {
+            // The claim is void whichever of its streams found that out.
+            (Reply::Closed(Closure::Fenced), _) if id.claim == self.id.claim => {
+                cx.rare.count(Rare::Fenced);
+                return Some(Revocation(
+                    "another gateway has taken the volume over. Stop the guest on this host",
+                ));
+            }
+            (Reply::Closed(Closure::Deleted), _) => {
+                return Some(Revocation("the volume has been deleted. Stop the guest"));
+            }
+            _ if !is_current => {}
+            (_, State::Closed) => {}
+            (Reply::Closed(_), _) => self.retry(cx),
+            (Reply::Opened { epoch }, &State::Opening { site, .. }) => {
+                self.handle_opened(cx, ledger, Channel { site, id: self.id, epoch });
+            }
+            (_, State::Opening { .. }) => {}
+            // A repeated `Open` has reached a later epoch, so ours has ended.
+            (Reply::Opened { epoch }, State::Open(channel)) if epoch > channel.epoch => {
+                self.retry(cx);
+            }
+            (reply, &State::Open(Channel { epoch, .. })) => {
+                if self.handle_answer(cx, ledger, epoch, reply).is_err() {
+                    self.retry(cx);
+                }
+            }
+        }
+        None
+    }
+
+    fn handle_opened(&mut self, cx: &mut Context, ledger: &mut Ledger, channel: Channel) {
+        let group = cx.routes.group(self.id.group);
+        if channel.epoch < group.epoch && !planted("accept-older-epoch") {
+            return self.retry(cx);
+        }
+        group.epoch = channel.epoch;
+        self.state = State::Open(channel);
+        cx.has_news = true;
+        self.resume(cx, ledger);
+    }
+
+    fn handle_answer(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        open_in: Epoch,
+        reply: Reply,
+    ) -> Result<(), OutOfStep> {
+        match reply {
+            Reply::Progress(report) if report.epoch == open_in => {
+                self.pipeline.progress(cx, ledger, &report)?;
+                let group = cx.routes.group(self.id.group);
+                group.saved = group.saved.max(report.saved);
+            }
+            Reply::NoSpace { epoch, number } if epoch == open_in => {
+                self.pipeline.refuse(cx, ledger, number)?;
+            }
+            Reply::Blocks { epoch, id, blocks } if epoch == open_in => {
+                self.pipeline.deliver(cx, ledger, id, &blocks)?;
+            }
+            _ => return Ok(()),
+        }
+        self.troubled_since = None;
+        self.resume(cx, ledger);
+        Ok(())
+    }
+
+    /// The primary has just spoken.
+    fn resume(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+        let State::Open(channel) = &self.state else { return };
+        self.quiet_since = cx.now;
+        self.pipeline.resume(cx, channel, ledger);
+        if self.pipeline.oldest_sent_at().is_some() {
+            self.wake_by(cx, cx.now + cx.config.timing.doubt);
+        } else {
+            (self.troubled_since, self.strikes) = (None, 0);
+        }
+    }
+
+    pub fn ring(&mut self, cx: &mut Context, at: Time) {
+        if !self.alarm.take(at) {
+            return;
+        }
+        let timing = cx.config.timing;
+        let since = match self.state {
+            State::Closed => return self.reopen(cx),
+            State::Opening { site, asked_at } => {
+                if cx.now - asked_at >= timing.give_up / 4 {
+                    self.ask_to_open(cx, site);
+                }
+                self.troubled_since.unwrap_or(asked_at)
+            }
+            State::Open(_) => {
+                let Some(sent_at) = self.pipeline.oldest_sent_at() else { return };
+                if cx.now - sent_at >= timing.give_up * (1 << self.strikes) {
+                    cx.rare.count(Rare::GaveUp);
+                    self.strikes = (self.strikes + 1).min(MAX_STRIKES);
+                    return self.reopen(cx);
+                }
+                self.quiet_since
+            }
+        };
+        let trouble = cx.now - since;
+        if trouble < timing.doubt {
+            return self.wake_by(cx, since + timing.doubt);
+        }
+        cx.routes.search(cx.now, self.id.group, trouble, &mut cx.agenda);
+        self.wake_by(cx, cx.now + pause_after(trouble));
+    }
+
+    /// Whether there was no reason to doubt the group at `asked_at`, or any has since been removed.
+    /// Judging by that moment, and not by the present, keeps later trouble from starving a flush.
+    pub fn vouches_for(&self, cx: &mut Context, asked_at: Time) -> bool {
+        let State::Open(channel) = &self.state else { return false };
+        let timing = &cx.config.timing;
+        let overdue =
+            asked_at - self.quiet_since >= timing.doubt && self.pipeline.oldest_sent_at().is_some();
+        !overdue
+            && cx.routes.was_alive(channel.site.shard, asked_at, timing.silence, self.key.volume)
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open(_))
+    }
+
+    pub fn has_writes(&self) -> bool {
+        self.pipeline.has_writes()
+    }
+
+    pub fn shrink(&mut self) {
+        self.pipeline.shrink();
+    }
+}

@@ -1,0 +1,99 @@
+//! The part of a guest's request that one message can carry.
+//!
+//! Invariant: a piece lies within one object, and a patch within one block.
+
+use bytes::Bytes;
+use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, Extent};
+use holdfast_plant::planted;
+
+use crate::GuestId;
+use crate::volume::RequestKey;
+
+pub struct Piece {
+    pub request: RequestKey,
+    pub extent: Extent,
+    pub work: Work,
+    /// How many answers to it have failed their checksums.
+    pub bad_answers: u8,
+    /// It began as a patch.
+    pub merged: bool,
+}
+
+#[derive(Clone)]
+pub enum Work {
+    Read {
+        with_data: bool,
+        durable_only: bool,
+    },
+    /// Whole blocks. Without data, zeros.
+    Write {
+        data: Option<Bytes>,
+        ack: Ack,
+    },
+    /// Less than a block. It reads the block, and then becomes a write.
+    Patch {
+        at: usize,
+        data: Bytes,
+        ack: Ack,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ack {
+    /// Once every counted copy holds it and it has been retained for this guest.
+    WhenHeld(GuestId),
+    WhenDurable,
+}
+
+impl Work {
+    pub fn moves_data(&self) -> bool {
+        !matches!(self, Self::Read { with_data: false, .. } | Self::Write { data: None, .. })
+    }
+}
+
+pub fn overlap(a: Extent, b: Extent) -> bool {
+    a.object.index == b.object.index && a.first < b.first + b.count && b.first < a.first + a.count
+}
+
+impl Piece {
+    pub fn new(request: RequestKey, extent: Extent, work: Work) -> Self {
+        Self { request, extent, work, bad_answers: 0, merged: false }
+    }
+
+    pub fn is_read(&self) -> bool {
+        matches!(self.work, Work::Read { .. })
+    }
+
+    /// Whether it matters which of the two goes first.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        overlap(self.extent, other.extent) && !(self.is_read() && other.is_read())
+    }
+
+    /// Its share of the stream's window.
+    pub fn window_blocks(&self) -> u32 {
+        if self.work.moves_data() { self.extent.count.into() } else { 1 }
+    }
+
+    /// Whether `blocks` is an intact answer to this read or patch.
+    pub fn accepts(&self, key: &ChecksumKey, blocks: &[Block]) -> bool {
+        let intact = |(index, block): (u16, &Block)| match &block.content {
+            Content::Data { checksum, bytes } if self.work.moves_data() => {
+                bytes.len() == BLOCK_BYTES
+                    && (key.of_block(self.extent.object, index, bytes) == *checksum
+                        || planted("read-not-verified"))
+            }
+            _ => true,
+        };
+        blocks.len() == usize::from(self.extent.count)
+            && self.extent.indices().zip(blocks).all(intact)
+    }
+
+    /// Turns a patch into a write of the whole block. No `base` means zeros.
+    pub fn merge(&mut self, base: Option<&Bytes>) {
+        let Work::Patch { at, data, ack } = &self.work else { unreachable!("only patches merge") };
+        let mut block = base.map_or_else(|| vec![0; BLOCK_BYTES], |base| base.to_vec());
+        block[*at..][..data.len()].copy_from_slice(data);
+        self.work = Work::Write { data: Some(block.into()), ack: *ack };
+        self.merged = true;
+    }
+}

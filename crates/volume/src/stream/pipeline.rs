@@ -1,0 +1,219 @@
+//! The order of a stream's work.
+//!
+//! Invariant: overlapping pieces take effect in the order in which they arrived, whoever sent them.
+//! A write may follow a write straight away, since the primary keeps a stream's writes in order. A
+//! read never shares the wire with an overlapping write that could still vanish.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use holdfast_block::{Block, Content, Extent, Payload, Time};
+use holdfast_plant::planted;
+use holdfast_wire::stream::{Progress, Request, WINDOW_BLOCKS};
+
+use super::Channel;
+use super::piece::{Piece, Work, overlap};
+use super::writes::{OutOfStep, Writes};
+use crate::Error;
+use crate::context::{Context, Rare};
+use crate::retention::Recovered;
+use crate::volume::Ledger;
+
+/// A piece may overtake this many that have to wait. The bound keeps each dispatch cheap.
+const MAX_OVERTAKEN: usize = 32;
+/// A read whose answers keep failing their checksums ends in an error, not in an endless stall.
+const MAX_BAD_ANSWERS: u8 = 8;
+
+struct Reading {
+    id: u64,
+    sent_at: Time,
+    piece: Piece,
+}
+
+#[derive(Default)]
+pub struct Pipeline {
+    waiting: VecDeque<Piece>,
+    writes: Writes,
+    /// Oldest first.
+    readings: VecDeque<Reading>,
+    reading_blocks: u32,
+    last_read_id: u64,
+    /// The block that was patched last, as that left it. A log with small records patches the same
+    /// block again and again, and need not read it each time.
+    patched: Option<(Extent, Bytes)>,
+}
+
+impl Pipeline {
+    pub fn inherit(&mut self, write: Recovered) {
+        self.writes.inherit(write);
+    }
+
+    pub fn push(&mut self, piece: Piece) {
+        self.waiting.push_back(piece);
+    }
+
+    /// Prepares to start again on a new stream.
+    pub fn rewind(&mut self) {
+        self.writes.rewind();
+        self.reading_blocks = 0;
+        self.readings.drain(..).rev().for_each(|reading| self.waiting.push_front(reading.piece));
+    }
+
+    /// Sends all that can go, resends first.
+    pub fn resume(&mut self, cx: &mut Context, channel: &Channel, ledger: &mut Ledger) {
+        if self.writes.resend(cx, channel, ledger) {
+            self.dispatch(cx, channel);
+        }
+    }
+
+    pub fn dispatch(&mut self, cx: &mut Context, channel: &Channel) {
+        let mut passed = 0;
+        while passed < self.waiting.len().min(MAX_OVERTAKEN) && self.writes.all_sent() {
+            if self.must_wait(passed) {
+                passed += 1;
+            } else {
+                let piece = self.waiting.remove(passed).expect("within the queue");
+                self.send(cx, channel, piece);
+            }
+        }
+    }
+
+    fn must_wait(&self, position: usize) -> bool {
+        let piece = &self.waiting[position];
+        let blocks = piece.window_blocks();
+        let can_read = self.reading_blocks + blocks <= WINDOW_BLOCKS;
+        // Nothing overtakes a piece of its own kind that lacks room, or large ones would starve.
+        let yields_to = |earlier: &Piece| {
+            let crowded_out = match earlier.work {
+                Work::Write { .. } => !self.writes.has_room(earlier.window_blocks()),
+                _ => self.reading_blocks + earlier.window_blocks() > WINDOW_BLOCKS,
+            };
+            earlier.conflicts_with(piece) || (crowded_out && earlier.is_read() == piece.is_read())
+        };
+        let is_being_read = || {
+            self.readings.iter().any(|reading| reading.piece.conflicts_with(piece))
+                && !planted("write-overtakes-read")
+        };
+        let is_obscured = |durable_only| {
+            self.writes.obscure(piece.extent, durable_only) && !planted("read-overtakes-write")
+        };
+        let unready = match piece.work {
+            Work::Read { durable_only, .. } => !can_read || is_obscured(durable_only),
+            Work::Write { .. } => !self.writes.has_room(blocks),
+            Work::Patch { .. } => !can_read || !self.writes.has_room(blocks) || is_obscured(false),
+        };
+        unready || self.waiting.range(..position).any(yields_to) || is_being_read()
+    }
+
+    fn send(&mut self, cx: &mut Context, channel: &Channel, mut piece: Piece) {
+        let extent = piece.extent;
+        if let (Work::Patch { .. }, Some((known, block))) = (&piece.work, &self.patched)
+            && *known == extent
+        {
+            piece.merge(Some(block));
+        }
+        match piece.work {
+            Work::Write { data, ack } => {
+                if piece.merged {
+                    cx.rare.count(Rare::BlockMerged);
+                    self.patched = data.clone().map(|block| (extent, block));
+                } else {
+                    self.forget_patched(extent);
+                }
+                let payload = data.map(|data| Payload::seal(&cx.config.key, extent, data));
+                self.writes.send(cx, channel, extent, payload, (piece.request, ack));
+            }
+            Work::Read { .. } | Work::Patch { .. } => {
+                self.last_read_id += 1;
+                self.reading_blocks += piece.window_blocks();
+                let (id, with_data) = (self.last_read_id, piece.work.moves_data());
+                channel.ask(cx, Request::Read { epoch: channel.epoch, id, extent, with_data });
+                self.readings.push_back(Reading { id, sent_at: cx.now, piece });
+            }
+        }
+    }
+
+    fn forget_patched(&mut self, changed: Extent) {
+        self.patched.take_if(|(known, _)| overlap(*known, changed));
+    }
+
+    pub fn progress(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        report: &Progress,
+    ) -> Result<(), OutOfStep> {
+        let durable = if planted("held-taken-for-durable") { report.held } else { report.durable };
+        self.writes.progress(cx, ledger, (report.held, durable), report.refused)
+    }
+
+    pub fn refuse(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        number: u64,
+    ) -> Result<(), OutOfStep> {
+        let refused = self.writes.refuse(cx, ledger, number)?;
+        if let Some(extent) = refused.filter(|_| !planted("refused-patch-remembered")) {
+            self.forget_patched(extent);
+        }
+        Ok(())
+    }
+
+    /// Takes the answer to a read. One that fails its checksums is asked again on a new stream.
+    pub fn deliver(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        id: u64,
+        blocks: &[Block],
+    ) -> Result<(), OutOfStep> {
+        let Ok(position) = self.readings.binary_search_by_key(&id, |reading| reading.id) else {
+            return Ok(());
+        };
+        let piece = &mut self.readings[position].piece;
+        let intact = piece.accepts(&cx.config.key, blocks);
+        if !intact {
+            tracing::warn!(extent = ?piece.extent, "a primary's answer failed its checksums");
+            piece.bad_answers += 1;
+            if piece.bad_answers < MAX_BAD_ANSWERS {
+                return Err(OutOfStep);
+            }
+        }
+        let mut piece = self.readings.remove(position).expect("just found").piece;
+        self.reading_blocks -= piece.window_blocks();
+        if intact && piece.is_read() {
+            ledger.requests.finish_read(cx, piece.request, piece.extent, blocks);
+            return Ok(());
+        }
+        match blocks.first().filter(|_| intact).map(|block| &block.content) {
+            Some(Content::Data { bytes, .. }) => piece.merge(Some(bytes)),
+            Some(Content::Absent | Content::Zero) => piece.merge(None),
+            Some(Content::Lost) | None => {
+                ledger.requests.finish(cx, piece.request, Err(Error::Damaged));
+                return Ok(());
+            }
+        }
+        // Whatever overlaps it has been waiting for it.
+        self.waiting.push_front(piece);
+        Ok(())
+    }
+
+    /// When the oldest request that the primary still owes something for was sent.
+    pub fn oldest_sent_at(&self) -> Option<Time> {
+        let reading = self.readings.front().map(|reading| reading.sent_at);
+        [self.writes.oldest_sent_at(), reading].into_iter().flatten().min()
+    }
+
+    pub fn has_writes(&self) -> bool {
+        let reading = self.readings.iter().map(|reading| &reading.piece);
+        !self.writes.is_empty() || self.waiting.iter().chain(reading).any(|piece| !piece.is_read())
+    }
+
+    pub fn shrink(&mut self) {
+        self.waiting.shrink_to_fit();
+        self.readings.shrink_to_fit();
+        self.writes.shrink();
+        self.patched = None;
+    }
+}

@@ -1,0 +1,229 @@
+//! A stream's writes, from when they are first sent until they are durable.
+//!
+//! Invariant: they stay in the order in which they were first sent, and every new stream replays
+//! all of them in that order before any other write. They are retained in that order, and released
+//! in it too.
+
+use std::collections::VecDeque;
+
+use holdfast_block::{Extent, Payload, Time};
+use holdfast_plant::planted;
+use holdfast_wire::stream::{Request, WINDOW_BLOCKS, Write};
+
+use super::Channel;
+use super::piece::{Ack, overlap};
+use crate::Error;
+use crate::context::{Context, Rare};
+use crate::retention::{Kept, Recovered};
+use crate::volume::{Ledger, RequestKey};
+
+struct Unsaved {
+    extent: Extent,
+    payload: Option<Payload>,
+    debt: Debt,
+    /// These three are of its latest sending.
+    number: u64,
+    sent_at: Time,
+    resent: bool,
+}
+
+/// What the gateway owes for a write.
+enum Debt {
+    Answer(RequestKey, Ack),
+    Durability(Kept),
+}
+
+#[derive(Default)]
+pub struct Writes {
+    queue: VecDeque<Unsaved>,
+    /// The first this many have been sent on the present stream...
+    sent: usize,
+    /// ...and the first this many have been reported held on it.
+    held: usize,
+    window_blocks: u32,
+    last_number: u64,
+    refusals: u64,
+}
+
+/// The primary said something that cannot be squared with what the lane has seen.
+pub struct OutOfStep;
+
+impl Unsaved {
+    fn window_blocks(&self) -> u32 {
+        if self.payload.is_some() { self.extent.count.into() } else { 1 }
+    }
+}
+
+impl Writes {
+    pub fn inherit(&mut self, Recovered { extent, payload, kept }: Recovered) {
+        self.push(extent, payload, Debt::Durability(kept));
+    }
+
+    fn push(&mut self, extent: Extent, payload: Option<Payload>, debt: Debt) {
+        let write = Unsaved { extent, payload, debt, number: 0, sent_at: Time(0), resent: false };
+        self.queue.push_back(write);
+    }
+
+    /// Forgets all that the last stream said.
+    pub fn rewind(&mut self) {
+        *self = Self { queue: std::mem::take(&mut self.queue), ..Self::default() };
+    }
+
+    /// Sends what earlier streams left unsaved, as far as the window allows. Returns whether that
+    /// is now all sent.
+    pub fn resend(&mut self, cx: &mut Context, channel: &Channel, ledger: &mut Ledger) -> bool {
+        while let Some(write) = self.queue.get(self.sent) {
+            if !self.has_room(write.window_blocks()) {
+                return false;
+            }
+            match write.debt {
+                Debt::Durability(_) if planted("retained-writes-not-resent") => {
+                    let write = self.queue.remove(self.sent).expect("just seen");
+                    Self::settle(cx, ledger, write.debt);
+                    continue;
+                }
+                Debt::Durability(_) => cx.rare.count(Rare::AcknowledgedWriteResent),
+                Debt::Answer(..) => cx.rare.count(Rare::UnansweredWriteResent),
+            }
+            self.transmit(cx, channel, true);
+        }
+        true
+    }
+
+    pub fn all_sent(&self) -> bool {
+        self.sent == self.queue.len()
+    }
+
+    pub fn has_room(&self, blocks: u32) -> bool {
+        self.window_blocks + blocks <= WINDOW_BLOCKS
+    }
+
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        channel: &Channel,
+        extent: Extent,
+        payload: Option<Payload>,
+        (request, ack): (RequestKey, Ack),
+    ) {
+        assert!(self.all_sent(), "a new write must not overtake a resend");
+        self.push(extent, payload, Debt::Answer(request, ack));
+        self.transmit(cx, channel, false);
+    }
+
+    fn transmit(&mut self, cx: &mut Context, channel: &Channel, resend: bool) {
+        let write = &mut self.queue[self.sent];
+        self.sent += 1;
+        self.last_number += 1;
+        self.window_blocks += write.window_blocks();
+        (write.number, write.sent_at, write.resent) = (self.last_number, cx.now, resend);
+        let message = Write {
+            epoch: channel.epoch,
+            number: write.number,
+            extent: write.extent,
+            payload: write.payload.clone(),
+            resend,
+            report_held: !matches!(write.debt, Debt::Answer(_, Ack::WhenDurable)),
+        };
+        channel.ask(cx, Request::Write(message));
+    }
+
+    /// Applies a report that the writes up to `held` are held, and those up to `durable` durable.
+    pub fn progress(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        (held, durable): (u64, u64),
+        refusals: u64,
+    ) -> Result<(), OutOfStep> {
+        let missed_refusal = refusals > self.refusals && !planted("missed-refusal-believed");
+        if missed_refusal || held.max(durable) > self.last_number {
+            return Err(OutOfStep);
+        }
+        let is_durable = |write: &&Unsaved| write.number <= durable;
+        let count = self.queue.range(..self.sent).take_while(is_durable).count();
+        if planted("released-newest-first") {
+            self.queue.make_contiguous()[..count].reverse();
+        }
+        for write in self.queue.drain(..count) {
+            self.window_blocks -= write.window_blocks();
+            Self::settle(cx, ledger, write.debt);
+        }
+        self.sent -= count;
+        self.held = self.held.saturating_sub(count);
+
+        // A write that is durable by the time it is reported held is thus never copied at all.
+        while self.held < self.sent && self.queue[self.held].number <= held {
+            Self::acknowledge(cx, ledger, &mut self.queue[self.held]);
+            self.held += 1;
+        }
+        Ok(())
+    }
+
+    fn settle(cx: &mut Context, ledger: &mut Ledger, debt: Debt) {
+        match debt {
+            Debt::Answer(request, _) => ledger.requests.finish(cx, request, Ok(())),
+            Debt::Durability(kept) => ledger.retention.release(kept),
+        }
+    }
+
+    fn acknowledge(cx: &mut Context, ledger: &mut Ledger, write: &mut Unsaved) {
+        let Debt::Answer(request, Ack::WhenHeld(guest)) = write.debt else { return };
+        match ledger.retention.keep(cx, guest, write.extent, write.payload.as_ref()) {
+            Some(kept) => {
+                write.debt = Debt::Durability(kept);
+                ledger.requests.finish(cx, request, Ok(()));
+            }
+            // For good: retained later, it would be replayed over the writes that follow it.
+            None => write.debt = Debt::Answer(request, Ack::WhenDurable),
+        }
+    }
+
+    /// Fails a write that the primary refused, and returns where it would have gone. It was never
+    /// retained, so it has displaced nothing.
+    pub fn refuse(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        number: u64,
+    ) -> Result<Option<Extent>, OutOfStep> {
+        let sent = self.queue.range(..self.sent);
+        let Some(position) = sent.map(|write| write.number).position(|sent| sent == number) else {
+            return Ok(None);
+        };
+        let write = &self.queue[position];
+        let Debt::Answer(request, _) = write.debt else { return Err(OutOfStep) };
+        if write.resent || position < self.held {
+            return Err(OutOfStep);
+        }
+        let extent = write.extent;
+        self.window_blocks -= write.window_blocks();
+        self.queue.remove(position);
+        self.sent -= 1;
+        self.refusals += 1;
+        cx.rare.count(Rare::WriteRefused);
+        ledger.requests.finish(cx, request, Err(Error::NoSpace));
+        Ok(Some(extent))
+    }
+
+    /// Whether a read of `extent` must wait: it could miss a write that has been acknowledged, or
+    /// see one that might yet vanish.
+    pub fn obscure(&self, extent: Extent, durable_only: bool) -> bool {
+        self.queue.iter().enumerate().any(|(position, write)| {
+            let readable = position < self.held && matches!(write.debt, Debt::Durability(_));
+            overlap(write.extent, extent) && (durable_only || !readable)
+        })
+    }
+
+    pub fn oldest_sent_at(&self) -> Option<Time> {
+        self.queue.front().filter(|_| self.sent > 0).map(|write| write.sent_at)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn shrink(&mut self) {
+        self.queue.shrink_to_fit();
+    }
+}

@@ -1,0 +1,252 @@
+//! One attachment of one volume.
+//!
+//! Invariant: a volume that has failed has no streams and no requests, and never serves again; a
+//! new attachment is a new `Volume`.
+
+mod flushes;
+mod requests;
+mod split;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use holdfast_block::{Extent, GroupId, Time};
+use holdfast_map::{CacheMode, Claim, Grant, VolumeSpec};
+use holdfast_plant::planted;
+use holdfast_wire::control::{VolumeReport, VolumeState};
+
+use crate::context::{Context, Rare, StreamKey};
+use crate::retention::{Remains, Retention};
+use crate::stream::{Ack, Piece, Stream, Work};
+use crate::{Error, MAX_DATA_BYTES, Origin, Request, SECTOR_BYTES};
+use flushes::Flushes;
+pub use requests::{Caller, RequestKey};
+use requests::{Gathered, Requests};
+
+pub struct Volume {
+    pub grant: Grant,
+    pub clients: u32,
+    /// In the order of the record's groups.
+    streams: Vec<Stream>,
+    ledger: Ledger,
+    flushes: Flushes,
+    failure: Option<String>,
+    used_at: Time,
+}
+
+/// What a volume owes its guests. Its streams settle it.
+pub struct Ledger {
+    pub requests: Requests,
+    pub retention: Retention,
+}
+
+impl Volume {
+    /// Its streams open when their routes are known.
+    pub fn attach(cx: &mut Context, grant: Grant, start: u64, revision: u64) -> Self {
+        let claim = Claim { generation: grant.generation, start };
+        let streams = grant.volume.groups.iter().enumerate().map(|(stripe, &group)| {
+            Stream::new(cx, StreamKey { volume: grant.volume.id, stripe }, group, claim)
+        });
+        let retention = Retention::new(&grant, revision);
+        Self {
+            streams: streams.collect(),
+            grant,
+            clients: 0,
+            ledger: Ledger { requests: Requests::default(), retention },
+            flushes: Flushes::default(),
+            failure: None,
+            used_at: cx.now,
+        }
+    }
+
+    /// Takes on the writes that an earlier process retained for this same attachment.
+    pub fn inherit(&mut self, cx: &mut Context, mut remains: Remains) {
+        let flaw = remains.flaw.take();
+        let writes = self.ledger.retention.inherit(remains);
+        if let Some(flaw) = flaw {
+            return self.stop(
+                cx,
+                format!(
+                    "the gateway cannot read its file of unflushed writes ({flaw}), so they may be \
+                 lost. Stop the guest, then detach the volume by force and attach it again"
+                ),
+            );
+        }
+        for write in writes {
+            cx.rare.count(Rare::WriteRecovered);
+            if planted("retained-writes-not-recovered") {
+                self.ledger.retention.release(write.kept);
+                continue;
+            }
+            self.streams[self.grant.volume.stripe_of(write.extent.object.index)].inherit(write);
+        }
+    }
+
+    pub fn spec(&self) -> &VolumeSpec {
+        &self.grant.volume
+    }
+
+    pub fn submit(&mut self, cx: &mut Context, caller: Caller, origin: Origin, request: Request) {
+        self.used_at = cx.now;
+        let accepted = match request {
+            _ if self.failure.is_some() => Err(Error::Revoked),
+            Request::Flush => {
+                self.flushes.push(cx, caller, &self.ledger.retention);
+                self.answer_flushes(cx);
+                Ok(())
+            }
+            Request::Read { offset, length } => self
+                .range(offset, length as usize, MAX_DATA_BYTES)
+                .map(|range| self.read(cx, caller, origin, range, true)),
+            Request::Status { offset, length } => self
+                .range(offset, length as usize, u32::MAX)
+                .map(|range| offset..range.end.min(offset + u64::from(MAX_DATA_BYTES)))
+                .map(|range| self.read(cx, caller, origin, range, false)),
+            _ if self.grant.releasing => Err(Error::Releasing),
+            Request::Write { offset, data, fua } => self
+                .range(offset, data.len(), MAX_DATA_BYTES)
+                .map(|range| self.write(cx, caller, self.ack(origin, fua), range, Some(data))),
+            Request::Zero { offset, length, fua } => self
+                .range(offset, length as usize, u32::MAX)
+                .map(|range| self.write(cx, caller, self.ack(origin, fua), range, None)),
+        };
+        if let Err(error) = accepted {
+            caller.answer(cx, Err(error));
+        }
+    }
+
+    fn range(&self, offset: u64, length: usize, limit: u32) -> Result<Range<u64>, Error> {
+        let length = length as u64;
+        if length == 0 || length > limit.into() || !(offset | length).is_multiple_of(SECTOR_BYTES) {
+            return Err(Error::Malformed);
+        }
+        let end = offset.checked_add(length).filter(|&end| end <= self.spec().size_bytes);
+        Ok(offset..end.ok_or(Error::OutOfRange)?)
+    }
+
+    fn ack(&self, origin: Origin, fua: bool) -> Ack {
+        let fua = fua && !planted("fua-ignored");
+        match (origin, self.spec().cache) {
+            (Origin::Local(guest), CacheMode::WriteBack) if !fua => Ack::WhenHeld(guest),
+            _ => Ack::WhenDurable,
+        }
+    }
+
+    fn read(
+        &mut self,
+        cx: &mut Context,
+        to: Caller,
+        origin: Origin,
+        range: Range<u64>,
+        data: bool,
+    ) {
+        let gathered = if data { Gathered::for_data(&range) } else { Gathered::for_status(&range) };
+        let request = self.ledger.requests.begin(to, range.clone(), gathered);
+        let work = Work::Read { with_data: data, durable_only: origin == Origin::Remote };
+        let spec = &self.grant.volume;
+        let pieces = split::read(spec, range).map(|extent| (extent, work.clone()));
+        Self::enqueue(cx, spec, &mut self.streams, &mut self.ledger, request, pieces);
+    }
+
+    fn write(
+        &mut self,
+        cx: &mut Context,
+        to: Caller,
+        ack: Ack,
+        at: Range<u64>,
+        data: Option<Bytes>,
+    ) {
+        let request = self.ledger.requests.begin(to, at.clone(), Gathered::Nothing);
+        let spec = &self.grant.volume;
+        let pieces = split::write(spec, at, data, ack);
+        Self::enqueue(cx, spec, &mut self.streams, &mut self.ledger, request, pieces);
+    }
+
+    fn enqueue(
+        cx: &mut Context,
+        spec: &VolumeSpec,
+        streams: &mut [Stream],
+        ledger: &mut Ledger,
+        request: RequestKey,
+        pieces: impl Iterator<Item = (Extent, Work)>,
+    ) {
+        for (extent, work) in pieces {
+            ledger.requests.add_piece(request, if work.moves_data() { extent.count } else { 0 });
+            let piece = Piece::new(request, extent, work);
+            streams[spec.stripe_of(extent.object.index)].enqueue(cx, piece);
+        }
+    }
+
+    pub fn stripe_in(&self, group: GroupId) -> Option<usize> {
+        self.spec().groups.iter().position(|&id| id == group)
+    }
+
+    /// Runs `act` on one stream, and then whatever that may have made possible.
+    pub fn with_stream<T: Default>(
+        &mut self,
+        cx: &mut Context,
+        stripe: usize,
+        act: impl FnOnce(&mut Stream, &mut Context, &mut Ledger) -> T,
+    ) -> T {
+        let Some(stream) = self.streams.get_mut(stripe) else { return T::default() };
+        let outcome = act(stream, cx, &mut self.ledger);
+        self.answer_flushes(cx);
+        cx.has_news |= self.grant.releasing && self.is_saved();
+        outcome
+    }
+
+    pub fn answer_flushes(&mut self, cx: &mut Context) {
+        self.flushes.answer_ready(cx, &self.ledger.retention, &self.streams);
+    }
+
+    /// Fails every request, now and from now on, and gives up what is retained.
+    pub fn revoke(&mut self, cx: &mut Context, why: &str) {
+        self.ledger.retention.discard(cx);
+        self.stop(cx, why.to_owned());
+    }
+
+    fn stop(&mut self, cx: &mut Context, why: String) {
+        std::mem::take(&mut self.streams).into_iter().for_each(|stream| stream.end(cx));
+        self.ledger.requests.fail_all(cx, Error::Revoked);
+        self.flushes.fail_all(cx, Error::Revoked);
+        tracing::info!(volume = self.spec().name, "no longer served: {why}");
+        self.failure.get_or_insert(why);
+        cx.has_news = true;
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        let Ledger { requests, retention } = &self.ledger;
+        requests.used_bytes() + retention.used_bytes() + self.flushes.used_bytes()
+    }
+
+    fn is_saved(&self) -> bool {
+        planted("released-before-durable") || !self.streams.iter().any(Stream::has_writes)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.ledger.requests.is_empty() && self.flushes.used_bytes() == 0 && self.is_saved()
+    }
+
+    /// Called about once a second.
+    pub fn tidy(&mut self, cx: &Context) {
+        let idle = cx.now - self.used_at >= cx.config.timing.idle;
+        self.ledger.retention.tidy(idle);
+        if idle {
+            self.ledger.requests.shrink();
+            self.flushes.shrink();
+            self.streams.iter_mut().for_each(Stream::shrink);
+        }
+    }
+
+    pub fn report(&self) -> VolumeReport {
+        let state = match &self.failure {
+            Some(why) => VolumeState::Failed(why.clone()),
+            None if self.grant.releasing && self.is_saved() => VolumeState::Released,
+            None if self.streams.iter().all(Stream::is_open) => VolumeState::Serving,
+            None => VolumeState::Waiting,
+        };
+        let VolumeSpec { id: volume, size_bytes, .. } = *self.spec();
+        let (generation, clients) = (self.grant.generation, self.clients);
+        VolumeReport { volume, generation, size_bytes, state, clients }
+    }
+}

@@ -1,0 +1,192 @@
+//! Guests' reads and writes that are waiting for their pieces.
+//!
+//! Invariant: a request is answered once, after all its pieces, and with the first error if any
+//! piece had one.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use holdfast_block::{BLOCK_BYTES, Block, Content, Extent};
+use holdfast_plant::planted;
+use slab::Slab;
+
+use crate::context::{Context, Rare};
+use crate::{Answer, ClientId, Completion, Error, Span};
+
+/// What a piece costs beyond its data, generously.
+const PIECE_BYTES: usize = 1024;
+
+#[derive(Clone, Copy)]
+pub struct RequestKey(usize);
+
+/// Whom to answer.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub client: ClientId,
+    pub tag: u64,
+}
+
+impl Caller {
+    pub fn answer(self, cx: &mut Context, result: Result<Answer, Error>) {
+        cx.completions.push_back(Completion { client: self.client, tag: self.tag, result });
+    }
+}
+
+/// What has been gathered for the answer so far.
+pub enum Gathered {
+    Nothing,
+    /// Of a read within one block, which needs no copy.
+    Slice(Option<Bytes>),
+    Buffer(Vec<u8>),
+    /// For each block that the range touches.
+    Holes(Vec<bool>),
+}
+
+impl Gathered {
+    pub fn for_data(range: &Range<u64>) -> Self {
+        match blocks_touched(range) {
+            1 => Self::Slice(None),
+            _ => Self::Buffer(vec![0; (range.end - range.start) as usize]),
+        }
+    }
+
+    pub fn for_status(range: &Range<u64>) -> Self {
+        Self::Holes(vec![false; blocks_touched(range)])
+    }
+}
+
+fn blocks_touched(range: &Range<u64>) -> usize {
+    (range.end.div_ceil(BLOCK_BYTES as u64) - range.start / BLOCK_BYTES as u64) as usize
+}
+
+struct Pending {
+    caller: Caller,
+    range: Range<u64>,
+    pieces_left: usize,
+    gathered: Gathered,
+    error: Option<Error>,
+    cost_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Requests {
+    pending: Slab<Pending>,
+    used_bytes: usize,
+}
+
+impl Requests {
+    pub fn begin(&mut self, caller: Caller, range: Range<u64>, gathered: Gathered) -> RequestKey {
+        let pending =
+            Pending { caller, range, pieces_left: 0, gathered, error: None, cost_bytes: 0 };
+        RequestKey(self.pending.insert(pending))
+    }
+
+    /// Every piece must be added before any is finished.
+    pub fn add_piece(&mut self, key: RequestKey, data_blocks: u16) {
+        let pending = &mut self.pending[key.0];
+        let cost_bytes = PIECE_BYTES + usize::from(data_blocks) * BLOCK_BYTES;
+        pending.pieces_left += 1;
+        pending.cost_bytes += cost_bytes;
+        self.used_bytes += cost_bytes;
+    }
+
+    /// Finishes a piece of a read or status request. The blocks have been verified.
+    pub fn finish_read(&mut self, cx: &mut Context, key: RequestKey, at: Extent, blocks: &[Block]) {
+        let pending = &mut self.pending[key.0];
+        let mut result = Ok(());
+        for (index, block) in at.indices().zip(blocks) {
+            result = result.and(pending.gather(at.object.volume_block(index), &block.content));
+        }
+        if result.is_err() {
+            cx.rare.count(Rare::BlockLost);
+        }
+        self.finish(cx, key, result);
+    }
+
+    pub fn finish(&mut self, cx: &mut Context, key: RequestKey, result: Result<(), Error>) {
+        let pending = &mut self.pending[key.0];
+        let earlier = pending.error.filter(|_| !planted("later-success-hides-error"));
+        pending.error = earlier.or(result.err());
+        pending.pieces_left -= 1;
+        if pending.pieces_left == 0 {
+            let pending = self.pending.remove(key.0);
+            self.used_bytes -= pending.cost_bytes;
+            pending.caller.answer(cx, pending.into_result());
+        }
+    }
+
+    /// The caller must also forget every piece.
+    pub fn fail_all(&mut self, cx: &mut Context, error: Error) {
+        for (_, pending) in std::mem::take(self).pending {
+            pending.caller.answer(cx, Err(error));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes
+    }
+
+    pub fn shrink(&mut self) {
+        self.pending.shrink_to_fit();
+    }
+}
+
+impl Pending {
+    /// The part of `block` that the request covers, in bytes from the start of the volume.
+    fn overlap(&self, block: u64) -> Range<u64> {
+        let start = block * BLOCK_BYTES as u64;
+        start.max(self.range.start)..(start + BLOCK_BYTES as u64).min(self.range.end)
+    }
+
+    fn gather(&mut self, block: u64, content: &Content) -> Result<(), Error> {
+        let overlap = self.overlap(block);
+        let length = (overlap.end - overlap.start) as usize;
+        let from = (overlap.start % BLOCK_BYTES as u64) as usize;
+        match (&mut self.gathered, content) {
+            (Gathered::Holes(holes), _) => {
+                let position = (block - self.range.start / BLOCK_BYTES as u64) as usize;
+                holes[position] = matches!(content, Content::Absent | Content::Zero);
+            }
+            (_, Content::Lost) if !planted("lost-block-reads-as-zeros") => {
+                return Err(Error::Damaged);
+            }
+            (Gathered::Slice(slice), Content::Data { bytes, .. }) => {
+                *slice = Some(bytes.slice(from..from + length));
+            }
+            (Gathered::Buffer(buffer), Content::Data { bytes, .. }) => {
+                let to = (overlap.start - self.range.start) as usize;
+                buffer[to..][..length].copy_from_slice(&bytes[from..][..length]);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn into_result(self) -> Result<Answer, Error> {
+        self.error.map_or(Ok(()), Err)?;
+        let zeros = || vec![0; (self.range.end - self.range.start) as usize].into();
+        Ok(match self.gathered {
+            Gathered::Nothing => Answer::Done,
+            Gathered::Slice(slice) => Answer::Data(slice.unwrap_or_else(zeros)),
+            Gathered::Buffer(buffer) => Answer::Data(buffer.into()),
+            Gathered::Holes(ref holes) => Answer::Status(self.spans(holes)),
+        })
+    }
+
+    fn spans(&self, holes: &[bool]) -> Vec<Span> {
+        let mut spans: Vec<Span> = Vec::new();
+        for (block, &hole) in (self.range.start / BLOCK_BYTES as u64..).zip(holes) {
+            let overlap = self.overlap(block);
+            let length = (overlap.end - overlap.start) as u32;
+            match spans.last_mut() {
+                Some(last) if last.hole == hole => last.length += length,
+                _ => spans.push(Span { length, hole }),
+            }
+        }
+        spans
+    }
+}

@@ -4,6 +4,10 @@
 //! until its mirror has reached it, and looks. So a transaction may be lost, applied late or
 //! applied twice, and the runtime may send it to several members at once.
 
+mod session;
+
+pub(crate) use session::{Priority, Session};
+
 /// etcd's revision: it rises by one with each transaction that changes something.
 pub type Revision = u64;
 

@@ -1,0 +1,28 @@
+//! Pure functions from the map and the reports to the next edit.
+//!
+//! Invariant: each looks only at the state, never at how its last edit fared, so it can be asked
+//! again after any outcome. It is finished when the map shows what it wanted.
+
+pub mod founding;
+pub mod loss;
+pub mod placement;
+pub mod rebuild;
+pub mod starts;
+pub mod volumes;
+
+use crate::mirror::Edit;
+
+pub enum Step<T> {
+    /// Try this, then ask again.
+    Edit(Edit),
+    Done(T),
+}
+
+impl<T> Step<T> {
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Step<U> {
+        match self {
+            Self::Edit(edit) => Step::Edit(edit),
+            Self::Done(value) => Step::Done(convert(value)),
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Counts the starts of drives and of gateways' lanes.
+//!
+//! Invariant: a count never falls, and is in etcd before anyone is told it.
+
+use std::collections::BTreeMap;
+
+use holdfast_map::{LaneId, ShardId};
+use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo};
+
+use super::Step;
+use crate::mirror::{DriveRecord, GatewayRecord, LaneStart, Mirror, Record};
+
+pub fn enrol(map: &Mirror, shard: ShardId, enrolment: &Enrolment) -> Step<FromManager> {
+    let known = map.drives.get(&enrolment.drive);
+    let moved = |known: &DriveRecord| (known.shard, known.address) != (shard, enrolment.address);
+    let record = DriveRecord {
+        rack: enrolment.rack.clone(),
+        server: enrolment.server.clone(),
+        slot: enrolment.slot.clone(),
+        shard,
+        address: enrolment.address,
+        moves: known.map_or(0, |known| known.moves + u64::from(moved(known))),
+        capacity_blocks: enrolment.capacity_blocks,
+        starts: enrolment.starts,
+    };
+    // Only a new start may move the drive, so a late message cannot move it back.
+    let Some(known) = known.filter(|known| known.starts >= record.starts) else {
+        return Step::Edit(map.put(Record::Drive(enrolment.drive, record)));
+    };
+    let groups = map.groups_on(enrolment.drive).chain(enrolment.groups.iter().copied());
+    Step::Done(FromManager::Enrolled {
+        nonce: enrolment.nonce,
+        drive: enrolment.drive,
+        starts: known.starts,
+        routes: map.routes(groups.collect()),
+    })
+}
+
+pub fn start_lane(map: &Mirror, lane: LaneId, nonce: u64, info: &GatewayInfo) -> Step<FromManager> {
+    let known = map.gateways.get(&lane.gateway);
+    let mut starts = known.map_or(BTreeMap::new(), |gateway| gateway.starts.clone());
+    if let Some(given) = starts.get(&lane.index).filter(|given| given.nonce == nonce) {
+        return Step::Done(FromManager::LaneStarted { nonce, start: given.start });
+    }
+    let start = starts.values().map(|given| given.start).max().unwrap_or(0) + 1;
+    starts.insert(lane.index, LaneStart { nonce, start });
+    Step::Edit(map.put(Record::Gateway(GatewayRecord { info: info.clone(), starts })))
+}

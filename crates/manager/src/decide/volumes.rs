@@ -1,0 +1,224 @@
+//! The life of a volume: create, grow, attach, detach, delete, purge.
+//!
+//! Invariant: an id is never reused, and every attachment has a higher generation than the last.
+//! Only force takes a volume from a gateway that has not said its writes are durable.
+
+use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, VolumeId};
+use holdfast_map::{GatewayId, VolumeSpec};
+use holdfast_wire::control;
+
+use super::Step;
+use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
+use crate::fleet::View;
+use crate::mirror::{Attachment, Edit, GatewayRecord, Key, Mirror, Record, VolumeRecord};
+
+/// A name becomes part of a socket's path, which Linux limits to 107 bytes.
+const LONGEST_NAME: usize = 48;
+const LARGEST_BYTES: u64 = 256 << 40;
+
+type Outcome<'a> = Result<Step<&'a VolumeRecord>, Error>;
+
+pub fn find<'a>(map: &'a Mirror, name: &str) -> Result<&'a VolumeRecord, Error> {
+    map.volume_named(name).ok_or_else(|| {
+        ErrorKind::NotFound
+            .because(format!("there is no volume named {name:?}; see `holdfast volume list`"))
+    })
+}
+
+pub fn create<'a>(map: &'a Mirror, new: &NewVolume, token: u64, stripes: usize) -> Outcome<'a> {
+    check_name(&new.name)?;
+    check_size(new.size_bytes)?;
+    if let Some(volume) = map.volume_named(&new.name) {
+        let taken = format!("a volume named {:?} already exists; choose another name", new.name);
+        let ours = volume.token == token;
+        return ours.then_some(Step::Done(volume)).ok_or(ErrorKind::Conflict.because(taken));
+    }
+    let groups: Vec<_> = map.emptiest_groups().take(stripes.max(1)).collect();
+    if groups.is_empty() {
+        return Err(ErrorKind::Unavailable
+            .because("the cluster has no groups yet; start servers in at least three racks"));
+    }
+    let id = map.last_volume.0.checked_add(1).map(VolumeId);
+    let id = id.ok_or(ErrorKind::Conflict.because("this cluster has used every volume id"))?;
+    let spec = VolumeSpec {
+        id,
+        name: new.name.clone(),
+        size_bytes: new.size_bytes,
+        groups,
+        layer: LayerId(0),
+        cache: new.cache,
+    };
+    let volume = VolumeRecord { spec, token, generation: 0, attachment: None };
+    Ok(Step::Edit(map.put(Record::LastVolume(id)).and(map.put(Record::Volume(volume)))))
+}
+
+pub fn resize<'a>(map: &'a Mirror, name: &str, size_bytes: u64) -> Outcome<'a> {
+    check_size(size_bytes)?;
+    let volume = find(map, name)?;
+    if size_bytes < volume.spec.size_bytes {
+        return Err(ErrorKind::Invalid.because(format!(
+            "{name} has {} bytes and can only grow; to shrink it, copy it to a smaller volume",
+            volume.spec.size_bytes
+        )));
+    }
+    let spec = VolumeSpec { size_bytes, ..volume.spec.clone() };
+    Ok(change(map, volume, VolumeRecord { spec, ..volume.clone() }))
+}
+
+pub fn attach<'a>(map: &'a Mirror, name: &str, how: &Attach) -> Outcome<'a> {
+    let volume = find(map, name)?;
+    let gateway = find_gateway(map, how.gateway.as_deref())?.id();
+    let spec = VolumeSpec { cache: how.cache.unwrap_or(volume.spec.cache), ..volume.spec.clone() };
+    let wanted = Attachment { gateway, releasing: false };
+    let conflict = |why: String| Err(ErrorKind::Conflict.because(why));
+    match volume.attachment {
+        Some(held) if held == wanted && spec == volume.spec => Ok(Step::Done(volume)),
+        Some(held) if held == wanted => {
+            conflict(format!("{name} is attached; detach it before changing its cache mode"))
+        }
+        Some(held) if !how.force => conflict(format!(
+            "{name} is {} gateway {}; detach it there first, or take it over with --force, which \
+             loses writes that were not flushed",
+            if held.releasing { "still being detached from" } else { "attached to" },
+            gateway_name(map, volume),
+        )),
+        _ => {
+            let (generation, attachment) = (volume.generation + 1, Some(wanted));
+            Ok(change(map, volume, VolumeRecord { spec, generation, attachment, ..*volume }))
+        }
+    }
+}
+
+/// `generation` remembers the attachment that this request found, so that it spares a later one.
+pub fn detach<'a>(
+    map: &'a Mirror,
+    name: &str,
+    force: bool,
+    generation: &mut Option<u64>,
+) -> Outcome<'a> {
+    let volume = find(map, name)?;
+    if *generation.get_or_insert(volume.generation) != volume.generation {
+        return Ok(Step::Done(volume));
+    }
+    let held = volume.attachment.filter(|_| !force);
+    let attachment = held.map(|held| Attachment { releasing: true, ..held });
+    Ok(change(map, volume, VolumeRecord { attachment, ..volume.clone() }))
+}
+
+/// Ends a detach, now that the gateway has let go of this generation.
+pub fn release(map: &Mirror, id: VolumeId, generation: u64) -> Option<Edit> {
+    let volume = map.volumes.get(&id).filter(|volume| volume.generation == generation)?;
+    let detached = VolumeRecord { attachment: None, ..volume.clone() };
+    volume.attachment?.releasing.then(|| map.put(Record::Volume(detached)))
+}
+
+/// `id` is the volume that was meant, once that is known.
+pub fn delete(map: &Mirror, name: &str, id: &mut Option<VolumeId>) -> Result<Step<()>, Error> {
+    if id.is_some_and(|id| map.volume_named(name).is_none_or(|volume| volume.spec.id != id)) {
+        return Ok(Step::Done(()));
+    }
+    let volume = find(map, name)?;
+    if volume.attachment.is_some() {
+        let gateway = gateway_name(map, volume);
+        return Err(ErrorKind::Conflict
+            .because(format!("{name} is attached to gateway {gateway}; detach it first")));
+    }
+    let id = *id.insert(volume.spec.id);
+    let purge = Record::Purge(id, volume.spec.groups.clone());
+    Ok(Step::Edit(map.delete(Key::Volume(id)).and(map.put(purge))))
+}
+
+/// Strikes a group from those that still hold a deleted volume's data.
+pub fn purged(map: &Mirror, id: VolumeId, group: GroupId) -> Option<Edit> {
+    let mut groups = map.purges.get(&id).filter(|groups| groups.contains(&group))?.clone();
+    groups.retain(|&other| other != group);
+    let last = groups.is_empty();
+    Some(if last { map.delete(Key::Purge(id)) } else { map.put(Record::Purge(id, groups)) })
+}
+
+pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
+    let spec = &volume.spec;
+    let gateway = view.map.gateway_of(volume).map(|gateway| &gateway.info);
+    let (state, report) = state(view, volume);
+    VolumeInfo {
+        id: spec.id,
+        name: spec.name.clone(),
+        size_bytes: spec.size_bytes,
+        cache: spec.cache,
+        groups: spec.groups.clone(),
+        generation: volume.generation,
+        gateway: gateway.map(|info| info.name.clone()),
+        uri: gateway.map(|info| info.uri_template.replace("{name}", &spec.name)),
+        state,
+        clients: report.map_or(0, |report| report.clients),
+        failure: match report.map(|report| &report.state) {
+            Some(control::VolumeState::Failed(why)) => Some(why.clone()),
+            _ => None,
+        },
+    }
+}
+
+/// The volume's state, and its gateway's report of this generation.
+pub fn state<'a>(
+    view: View<'a>,
+    volume: &VolumeRecord,
+) -> (VolumeState, Option<&'a control::VolumeReport>) {
+    let Some(attachment) = volume.attachment else { return (VolumeState::Detached, None) };
+    let report = (view.map.lane_of(volume))
+        .and_then(|lane| view.lane(lane)?.get(&volume.spec.id))
+        .filter(|report| report.generation == volume.generation);
+    let sized = report.is_some_and(|report| report.size_bytes >= volume.spec.size_bytes);
+    let state = match report.map(|report| &report.state) {
+        Some(control::VolumeState::Failed(_)) => VolumeState::Failed,
+        _ if attachment.releasing => VolumeState::Detaching,
+        Some(control::VolumeState::Waiting) if sized => VolumeState::Waiting,
+        Some(control::VolumeState::Serving) if sized => VolumeState::Serving,
+        _ => VolumeState::Unconfirmed,
+    };
+    (state, report)
+}
+
+pub fn gateway_name<'a>(map: &'a Mirror, volume: &VolumeRecord) -> &'a str {
+    map.gateway_of(volume).map_or("?", |gateway| &gateway.info.name)
+}
+
+fn change<'a>(map: &Mirror, old: &'a VolumeRecord, new: VolumeRecord) -> Step<&'a VolumeRecord> {
+    if *old == new { Step::Done(old) } else { Step::Edit(map.put(Record::Volume(new))) }
+}
+
+fn find_gateway<'a>(map: &'a Mirror, name: Option<&str>) -> Result<&'a GatewayRecord, Error> {
+    match (name, map.gateways.len()) {
+        (_, 0) => Err(ErrorKind::Unavailable.because("no gateway has started yet; start one")),
+        (None, 1) => Ok(map.gateways.values().next().expect("there is one")),
+        (None, _) => {
+            Err(ErrorKind::Invalid
+                .because("the cluster has several gateways; name one with --gateway"))
+        }
+        (Some(name), _) => map.gateways.get(&GatewayId::named(name)).ok_or_else(|| {
+            ErrorKind::NotFound
+                .because(format!("no gateway named {name:?} has started; check the name"))
+        }),
+    }
+}
+
+fn check_name(name: &str) -> Result<(), Error> {
+    let sound = name.len() <= LONGEST_NAME
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
+    sound.then_some(()).ok_or_else(|| {
+        ErrorKind::Invalid.because(format!(
+            "{name:?} cannot name a volume; use up to {LONGEST_NAME} letters, digits, `-`, `_` \
+             and `.`, beginning with a letter or digit"
+        ))
+    })
+}
+
+fn check_size(bytes: u64) -> Result<(), Error> {
+    let sound = (1..=LARGEST_BYTES).contains(&bytes) && bytes.is_multiple_of(BLOCK_BYTES as u64);
+    sound.then_some(()).ok_or_else(|| {
+        ErrorKind::Invalid.because(format!(
+            "a volume cannot have {bytes} bytes; give a multiple of 4K from 4K to {}T",
+            LARGEST_BYTES >> 40
+        ))
+    })
+}

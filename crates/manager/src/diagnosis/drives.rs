@@ -1,0 +1,104 @@
+//! Lists the drives and their troubles.
+//!
+//! Invariant: a drive is listed while a group names it or a server reports it, and no longer.
+
+use std::collections::BTreeSet;
+
+use holdfast_block::{BLOCK_BYTES, DriveId};
+use holdfast_wire::control::{DriveReport, DriveState};
+
+use super::some;
+use crate::Config;
+use crate::api::{DriveCondition, DriveStatus, Status};
+use crate::fleet::View;
+
+pub fn examine(view: View, config: &Config, status: &mut Status) {
+    let mut listed = BTreeSet::new();
+    for (&id, record) in &view.map.drives {
+        let bay = view.bay(id).filter(|bay| bay.drive == Some(id));
+        if bay.is_none() && view.map.load(id) == 0 {
+            continue;
+        }
+        listed.insert((&record.server, &record.slot));
+        let leads = |group: &_| view.map.groups[group].primary == id;
+        status.drives.push(DriveStatus {
+            rack: record.rack.clone(),
+            capacity_bytes: bytes(record.capacity_blocks),
+            groups: view.map.load(id),
+            leading: view.map.groups_on(id).filter(leads).count(),
+            ..row(Some(id), &record.server, &record.slot, view.condition(id), bay)
+        });
+    }
+    for (_, report) in view.reports() {
+        for bay in &report.drives {
+            let mut condition = DriveCondition::Starting;
+            if let DriveState::Failed(why) = &bay.state {
+                condition = DriveCondition::Failed;
+                status.warn(format!("Drive {}:{} has failed.", report.server, bay.slot), why);
+            }
+            if !listed.contains(&(&report.server, &bay.slot)) {
+                status.drives.push(row(bay.drive, &report.server, &bay.slot, condition, Some(bay)));
+            }
+        }
+    }
+    status.drives.sort_by_cached_key(|d| (d.rack.clone(), d.server.clone(), d.slot.clone()));
+    explain(config, status);
+}
+
+fn explain(config: &Config, status: &mut Status) {
+    let those = |wanted: &dyn Fn(&DriveStatus) -> bool| {
+        let drives = status.drives.iter().filter(|drive| wanted(drive));
+        let names: Vec<_> =
+            drives.map(|drive| format!("{}:{}", drive.server, drive.slot)).collect();
+        (!names.is_empty()).then(|| some("drive", &names))
+    };
+    let full = those(&|drive| drive.full);
+    let hung = those(&|drive| drive.condition == DriveCondition::Hung);
+    let silent = those(&|drive| drive.condition == DriveCondition::Silent);
+    let later = format!("After {} s away, a rebuild begins.", config.rebuild_grace.as_secs());
+    if let Some(drives) = full {
+        status.critical(
+            format!("No space is left on {drives}. New writes there fail with ENOSPC."),
+            "Delete volumes, or trim them from their guests.",
+        );
+    }
+    if let Some(drives) = hung {
+        status.warn(
+            format!("Requests are not finishing on {drives}."),
+            format!("Check the kernel's log. {later}"),
+        );
+    }
+    if let Some(drives) = silent {
+        status.warn(
+            format!("There is no word of {drives}."),
+            format!("Start the server, or check its network. {later}"),
+        );
+    }
+}
+
+fn row(
+    id: Option<DriveId>,
+    server: &str,
+    slot: &str,
+    condition: DriveCondition,
+    bay: Option<&DriveReport>,
+) -> DriveStatus {
+    DriveStatus {
+        id: id.map(|id| id.to_string()),
+        rack: String::new(),
+        server: server.to_owned(),
+        slot: slot.to_owned(),
+        condition,
+        capacity_bytes: bay.map_or(0, |bay| bytes(bay.capacity_blocks)),
+        used_bytes: bay.map_or(0, |bay| bytes(bay.used_blocks)),
+        full: bay.is_some_and(|bay| bay.full),
+        groups: 0,
+        leading: 0,
+        scrubbed_round: bay.map_or(0, |bay| bay.scrubbed_round),
+        counters: bay.map(|bay| bay.counters).unwrap_or_default(),
+    }
+}
+
+fn bytes(blocks: u64) -> u64 {
+    blocks.saturating_mul(BLOCK_BYTES as u64)
+}

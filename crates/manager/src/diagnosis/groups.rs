@@ -1,0 +1,159 @@
+//! Sorts the groups by what ails them. Invariant: each has exactly one verdict.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{DriveId, GroupId};
+use holdfast_map::GroupRecord;
+use holdfast_wire::control::{CopyState, Stall};
+
+use super::some;
+use crate::COPIES;
+use crate::api::Status;
+use crate::decide::{loss, rebuild};
+use crate::fleet::View;
+
+/// The worst first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    BehindGateway,
+    TooFewVotes,
+    Unheard,
+    MapWentBackwards,
+    NoSecondCopy,
+    NeedsManager,
+    Peering,
+    CopyMissing,
+    CatchingUp,
+    Unsettled,
+    Healthy,
+}
+
+/// Whether all of them are healthy.
+pub fn examine(view: View, status: &mut Status) -> bool {
+    let mut ailing = BTreeMap::<_, Vec<_>>::new();
+    status.groups.total = view.map.groups.len();
+    for group in view.map.groups.values() {
+        let verdict = judge(view, group);
+        if verdict == Verdict::Healthy {
+            status.groups.healthy += 1;
+            continue;
+        }
+        ailing.entry(verdict).or_default().push(group.id);
+        if verdict > Verdict::Peering {
+            status.groups.degraded += 1;
+        } else {
+            status.groups.not_serving += 1;
+            status.stalled_groups.extend(loss::has_lost_its_vote(view, group).then_some(group.id));
+        }
+    }
+    for (&verdict, groups) in &ailing {
+        explain(view, verdict, groups, status);
+    }
+    ailing.is_empty()
+}
+
+fn judge(view: View, group: &GroupRecord) -> Verdict {
+    if !view.is_serving(group) {
+        return match view.stall(group.id) {
+            _ if !group.counted().any(|drive| view.is_up(drive)) => Verdict::Unheard,
+            Some(Stall::BehindGateway) => Verdict::BehindGateway,
+            Some(Stall::TooFewVotes { .. }) => Verdict::TooFewVotes,
+            Some(Stall::MapWentBackwards) => Verdict::MapWentBackwards,
+            Some(Stall::NoSecondCopy { .. }) => Verdict::NoSecondCopy,
+            Some(Stall::NeedsManager) => Verdict::NeedsManager,
+            None => Verdict::Peering,
+        };
+    }
+    let mut followers = group.counted().filter(|&drive| drive != group.primary);
+    let following = followers.all(|drive| view.copy(group, drive) == Some(&CopyState::Following));
+    if following && rebuild::is_regular(view, group) && !group.open_vote {
+        return Verdict::Healthy;
+    }
+    let up = || group.members.iter().map(|member| member.drive).filter(|&drive| view.is_up(drive));
+    if rebuild::racks(view, up()).len() < COPIES {
+        Verdict::CopyMissing
+    } else if up().any(|drive| !group.counts(drive)) {
+        Verdict::CatchingUp
+    } else {
+        Verdict::Unsettled
+    }
+}
+
+fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status) {
+    let named = some("group", groups);
+    let stalled = |why: &str| format!("No service from {named}: {why}.{}", victims(view, groups));
+    let bring_back = || match missing(view, groups).as_slice() {
+        [] => "Check the network between the servers.".to_owned(),
+        drives => format!("Bring back {}.", some("drive", drives)),
+    };
+    let or_accept = || {
+        let last_resort = "If the data is gone for good, `holdfast accept-loss` goes on with what \
+                           is left, which may undo saved writes.";
+        format!("{} {last_resort}", bring_back())
+    };
+    match verdict {
+        Verdict::BehindGateway => status.critical(
+            stalled("a gateway was told of saved writes that no answering copy has"),
+            or_accept(),
+        ),
+        Verdict::TooFewVotes => status.critical(
+            stalled("too few copies answer to prove that they have every saved write"),
+            or_accept(),
+        ),
+        Verdict::Unheard => status.critical(stalled("no counted copy is reporting"), or_accept()),
+        Verdict::MapWentBackwards => status.critical(
+            stalled("the map is older than the drives"),
+            "Start etcd on its newest data.",
+        ),
+        Verdict::NoSecondCopy => status.critical(
+            stalled("the data is safe, but there is no second copy to write to"),
+            format!("{} Or add a drive in a rack other than the survivor's.", bring_back()),
+        ),
+        Verdict::NeedsManager => status.critical(
+            stalled("a change of members is waiting for a manager"),
+            "Check that the servers reach a manager, and that it reaches etcd.",
+        ),
+        Verdict::Peering => status.warn(
+            format!("The copies of {named} are agreeing on a new epoch."),
+            "This should take well under a second. If it lasts, read the servers' logs.",
+        ),
+        Verdict::CopyMissing => status.warn(
+            format!("A copy is missing from {named}. Guests are served."),
+            format!("{} Or it is rebuilt, if a third rack has a drive with room.", bring_back()),
+        ),
+        Verdict::CatchingUp => status.warn(
+            format!("A copy is catching up in {named}. Guests are served."),
+            "Wait. If it makes no progress, check that its drive has room and can be reached.",
+        ),
+        Verdict::Unsettled => {
+            status.warn(format!("A change of members is finishing in {named}."), "Wait.");
+        }
+        Verdict::Healthy => {}
+    }
+}
+
+/// The members that are not up, or that their group cannot reach.
+fn missing(view: View, groups: &[GroupId]) -> Vec<String> {
+    let mut drives = BTreeSet::<DriveId>::new();
+    for id in groups {
+        let members = view.map.groups[id].members.iter().map(|member| member.drive);
+        drives.extend(members.filter(|&drive| !view.is_up(drive)));
+        if let Some(Stall::TooFewVotes { missing, .. } | Stall::NoSecondCopy { missing }) =
+            view.stall(*id)
+        {
+            drives.extend(missing);
+        }
+    }
+    let records = drives.iter().filter_map(|id| Some((id, view.map.drives.get(id)?)));
+    records.map(|(id, drive)| format!("{id} ({}:{})", drive.server, drive.slot)).collect()
+}
+
+/// `groups` is in order.
+fn victims(view: View, groups: &[GroupId]) -> String {
+    let specs = view.map.volumes_by_name().map(|volume| &volume.spec);
+    let hit = specs.filter(|spec| spec.groups.iter().any(|id| groups.binary_search(id).is_ok()));
+    match hit.map(|spec| &spec.name).collect::<Vec<_>>().as_slice() {
+        [] => String::new(),
+        names => format!(" This stalls {}.", some("volume", names)),
+    }
+}

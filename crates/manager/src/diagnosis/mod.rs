@@ -1,0 +1,143 @@
+//! Says in plain words what is wrong and what to do. It alone looks at the whole map, and only
+//! when asked.
+//!
+//! Invariant: nothing is presumed well. Health needs a report from every copy of every group.
+
+mod drives;
+mod groups;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+
+use holdfast_block::BLOCK_BYTES;
+use holdfast_wire::control;
+
+use crate::api::{LostBlock, Problem, Severity, Status, VolumeState};
+use crate::decide::founding::Founder;
+use crate::decide::volumes;
+use crate::fleet::View;
+use crate::mirror::Refusal;
+use crate::{COPIES, Config};
+
+/// A sentence names this many things, and counts the rest.
+const MOST_NAMED: usize = 6;
+
+/// `current` is whether etcd has just confirmed the map.
+pub fn status(view: View, config: &Config, current: bool, refusal: Option<&Refusal>) -> Status {
+    let map = view.map;
+    let mut status = Status {
+        revision: map.revision,
+        map_current: current,
+        volumes: map.volumes.len(),
+        purging_volumes: map.purges.len(),
+        scrub_round: map.scrub_round,
+        ..Status::default()
+    };
+    if let Some(refusal) = refusal {
+        status.critical(format!("This manager refuses to act: {refusal}."), refusal.remedy());
+    } else if !current {
+        status.critical(
+            "etcd does not answer. Attached volumes keep working until a copy fails.",
+            "Start etcd: most of its members must run and reach each other.",
+        );
+    }
+    let groups_well = groups::examine(view, &mut status);
+    drives::examine(view, config, &mut status);
+    let settled = current && examine_growth(view, config, &mut status);
+    examine_volumes(view, &mut status);
+    examine_losses(view, &mut status);
+    status.healthy = settled && groups_well;
+    status.problems.sort_by_key(|problem| problem.severity);
+    status
+}
+
+/// Whether the cluster has all the groups that it is going to have.
+fn examine_growth(view: View, config: &Config, status: &mut Status) -> bool {
+    let starting =
+        view.starting_bays().map(|(report, bay)| format!("{}:{}", report.server, bay.slot));
+    let starting: Vec<_> = starting.collect();
+    if !starting.is_empty() {
+        status.warn(format!("Starting: {}.", some("drive", &starting)), "Wait.");
+    } else if Founder::new(view, config.groups_per_drive).is_due() {
+        status.warn("New drives are about to be given groups.", "Wait.");
+    } else if view.map.groups.is_empty() {
+        let up = view.map.drives.iter().filter(|(id, _)| view.is_up(**id));
+        let racks = up.map(|(_, drive)| &drive.rack).collect::<BTreeSet<_>>().len();
+        status.critical(
+            format!(
+                "There are no groups yet: drives are up in {racks} of the {COPIES} racks needed."
+            ),
+            "Start servers in more racks.",
+        );
+    } else {
+        return true;
+    }
+    false
+}
+
+fn examine_volumes(view: View, status: &mut Status) {
+    let mut unheard = BTreeMap::<_, Vec<_>>::new();
+    let mut failed = BTreeMap::<_, Vec<_>>::new();
+    for volume in view.map.volumes_by_name() {
+        let name = &volume.spec.name;
+        status.provisioned_bytes = status.provisioned_bytes.saturating_add(volume.spec.size_bytes);
+        let (state, report) = volumes::state(view, volume);
+        status.attached_volumes += usize::from(state != VolumeState::Detached);
+        if let Some(control::VolumeState::Failed(why)) = report.map(|report| &report.state) {
+            failed.entry(why).or_default().push(name);
+        } else if view.map.lane_of(volume).is_some_and(|lane| view.lane(lane).is_none()) {
+            unheard.entry(volumes::gateway_name(view.map, volume)).or_default().push(name);
+        }
+    }
+    for (why, names) in failed {
+        status.critical(format!("The guests of {} get errors.", some("volume", &names)), why);
+    }
+    for (gateway, names) in unheard {
+        status.warn(
+            format!("Gateway {gateway} is not reporting. It holds {}.", some("volume", &names)),
+            "Start it, or move its volumes with `holdfast volume attach --force`.",
+        );
+    }
+}
+
+fn examine_losses(view: View, status: &mut Status) {
+    let losses = view.reports().flat_map(|(_, report)| &report.drives).flat_map(|bay| &bay.losses);
+    let mut by_volume = BTreeMap::<_, BTreeSet<_>>::new();
+    for loss in losses {
+        if let Some(volume) = view.map.volumes.get(&loss.volume) {
+            let offset = loss.block.saturating_mul(BLOCK_BYTES as u64);
+            by_volume.entry(&volume.spec.name).or_default().insert(offset);
+        }
+    }
+    for (volume, offsets) in by_volume {
+        let offsets: Vec<_> = offsets.into_iter().collect();
+        status.critical(
+            format!("Volume {volume} has no good copy of the 4K at {}.", some("offset", &offsets)),
+            "Reading there gives an error. Write there again, from a backup if you have one.",
+        );
+        let lost = |offset_bytes| LostBlock { volume: volume.clone(), offset_bytes };
+        status.lost_blocks.extend(offsets.into_iter().map(lost));
+    }
+}
+
+/// `group g1`, `groups g1, g2`, or `groups g1, ... and 94 more`.
+fn some(noun: &str, things: &[impl Display]) -> String {
+    let named: Vec<_> = things.iter().take(MOST_NAMED).map(ToString::to_string).collect();
+    let text = format!("{noun}{} {}", if things.len() == 1 { "" } else { "s" }, named.join(", "));
+    match things.len() - named.len() {
+        0 => text,
+        more => format!("{text} and {more} more"),
+    }
+}
+
+impl Status {
+    fn critical(&mut self, what: impl Into<String>, remedy: impl Into<String>) {
+        let (what, remedy) = (what.into(), remedy.into());
+        self.problems.push(Problem { severity: Severity::Critical, what, remedy });
+    }
+
+    fn warn(&mut self, what: impl Into<String>, remedy: impl Into<String>) {
+        let (what, remedy) = (what.into(), remedy.into());
+        self.problems.push(Problem { severity: Severity::Warning, what, remedy });
+    }
+}

@@ -1,0 +1,315 @@
+//! One manager's conversation with etcd: it feeds the mirror, and batches tasks' edits.
+//!
+//! Invariant: a task comes back as current only once the mirror has reached the revision of a
+//! transaction that was sent after the task was handed in. At most one edit of a key is under way.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_plant::planted;
+use rustc_hash::FxHashMap;
+
+use super::{Change, Entry, Event, Request, Revision, Swap};
+use crate::Config;
+use crate::mirror::{Edit, Key, Mirror, Record, Refusal};
+
+const MAX_FLIGHTS: usize = 8;
+/// Doubles while answers come too late, so that a slow etcd is still of use.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
+const LAST_TIMEOUT: Duration = Duration::from_secs(6);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(25);
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    /// Guests or operators are waiting.
+    Urgent,
+    Background,
+}
+
+pub struct Session<T> {
+    swaps_per_transaction: usize,
+    probe_period: Duration,
+    next_id: u64,
+    requests: VecDeque<Request>,
+
+    loaded: bool,
+    refusal: Option<Refusal>,
+    load: Option<Load>,
+    /// When to load again: the first time, after a refusal, or if the watch is behind till then.
+    load_at: Option<Time>,
+    load_timeout: Duration,
+    highest_revision: Revision,
+
+    urgent: VecDeque<(T, Edit)>,
+    background: VecDeque<(T, Edit)>,
+    /// The keys being edited, each with the tasks that wait their turn.
+    busy: FxHashMap<Key, Vec<T>>,
+    flights: BTreeMap<u64, Flight<T>>,
+    returned: VecDeque<(T, bool)>,
+    held: usize,
+    timeout: Duration,
+    send_at: Time,
+    probe_at: Time,
+    confirmed_at: Option<Time>,
+}
+
+struct Load {
+    id: u64,
+    /// etcd was at least here before the load was sent.
+    floor: Revision,
+}
+
+struct Flight<T> {
+    tasks: Vec<T>,
+    keys: Vec<Key>,
+    floor: Revision,
+    sent_at: Time,
+    done: Option<Revision>,
+}
+
+impl<T> Session<T> {
+    pub fn new(now: Time, config: &Config, entropy: u64) -> Self {
+        Self {
+            swaps_per_transaction: config.swaps_per_transaction.max(1),
+            probe_period: config.probe_period,
+            next_id: entropy >> 1,
+            requests: VecDeque::new(),
+            loaded: false,
+            refusal: None,
+            load: None,
+            load_at: Some(now),
+            load_timeout: FIRST_TIMEOUT,
+            highest_revision: 0,
+            urgent: VecDeque::new(),
+            background: VecDeque::new(),
+            busy: FxHashMap::default(),
+            flights: BTreeMap::new(),
+            returned: VecDeque::new(),
+            held: 0,
+            timeout: FIRST_TIMEOUT,
+            send_at: now,
+            probe_at: now,
+            confirmed_at: None,
+        }
+    }
+
+    /// Whether the mirror is a map that etcd has held, however long ago, and is not refused.
+    pub fn has_map(&self) -> bool {
+        self.loaded && self.refusal.is_none()
+    }
+
+    /// Whether an edit is likely to go through now.
+    pub fn is_usable(&self, now: Time) -> bool {
+        self.has_map() && self.confirmed_at.is_some_and(|at| now - at < self.probe_period * 5 / 2)
+    }
+
+    pub fn refusal(&self) -> Option<&Refusal> {
+        self.refusal.as_ref()
+    }
+
+    /// Stops all edits until etcd shows a map that answers the refusal.
+    pub fn refuse(&mut self, now: Time, refusal: Refusal) {
+        self.refusal.get_or_insert(refusal);
+        self.load = None;
+        self.load_at = Some(now + PAUSE_AFTER_REFUSAL);
+    }
+
+    pub fn tasks_held(&self) -> usize {
+        self.held
+    }
+
+    /// If another edit has one of the keys, this one is dropped, and the task comes back to plan
+    /// again when that one has ended.
+    pub fn submit(&mut self, task: T, edit: Edit, priority: Priority) {
+        self.held += 1;
+        let contended = edit.keys().find(|key| self.busy.contains_key(key));
+        if let Some(key) = contended {
+            return self.busy.entry(key).or_default().push(task);
+        }
+        self.busy.extend(edit.keys().map(|key| (key, Vec::new())));
+        match priority {
+            Priority::Urgent => self.urgent.push_back((task, edit)),
+            Priority::Background => self.background.push_back((task, edit)),
+        }
+    }
+
+    /// A task to step again, and whether the mirror is now current for it.
+    pub fn poll_task(&mut self) -> Option<(T, bool)> {
+        self.returned.pop_front().inspect(|_| self.held -= 1)
+    }
+
+    pub fn poll_request(&mut self) -> Option<Request> {
+        self.requests.pop_front()
+    }
+
+    pub fn handle(&mut self, now: Time, mirror: &mut Mirror, event: Event) {
+        match event {
+            Event::Snapshot { id, revision, entries } => {
+                let Some(load) = self.load.take_if(|load| load.id == id) else { return };
+                match self.take_snapshot(mirror, load.floor, revision, &entries) {
+                    Ok(()) => self.watch_progressed(now, mirror),
+                    Err(refusal) => self.refuse(now, refusal),
+                }
+            }
+            Event::Changed { revision, changes } => {
+                if self.has_map() && revision == mirror.revision + 1 {
+                    match mirror.apply(&changes) {
+                        Ok(()) => self.watch_progressed(now, mirror),
+                        Err(refusal) => self.refuse(now, refusal),
+                    }
+                }
+            }
+            Event::Done { id, revision } => {
+                let Some(flight) = self.flights.get_mut(&id) else { return };
+                if revision < flight.floor {
+                    let refusal = Refusal::Revision { seen: flight.floor, found: revision };
+                    return self.refuse(now, refusal);
+                }
+                flight.done = Some(revision);
+                self.highest_revision = self.highest_revision.max(revision);
+                if revision > mirror.revision {
+                    self.load_at.get_or_insert(now + self.timeout);
+                }
+            }
+            Event::Failed { id } => {
+                if self.load.take_if(|load| load.id == id).is_some() {
+                    self.load_at = Some(now + self.probe_period);
+                } else if let Some(flight) = self.flights.remove(&id) {
+                    self.send_at = now + PAUSE_AFTER_FAILURE;
+                    self.hand_back(flight.tasks, flight.keys, false);
+                }
+            }
+        }
+    }
+
+    fn take_snapshot(
+        &mut self,
+        mirror: &mut Mirror,
+        floor: Revision,
+        revision: Revision,
+        entries: &[Entry],
+    ) -> Result<(), Refusal> {
+        if revision < floor {
+            return Err(Refusal::Revision { seen: floor, found: revision });
+        }
+        // An earlier watch may have overtaken the snapshot.
+        if revision >= mirror.revision {
+            mirror.reload(revision, entries)?;
+        }
+        if let Some(Refusal::Config { group, seen, .. }) = self.refusal
+            && mirror.config(group) < seen
+        {
+            return Err(Refusal::Config { group, seen, found: mirror.config(group) });
+        }
+        if !self.loaded {
+            // Reports will show who lacks anything, which is cheaper than telling everyone all.
+            mirror.take_news();
+        }
+        (self.loaded, self.refusal, self.load_timeout) = (true, None, FIRST_TIMEOUT);
+        Ok(())
+    }
+
+    fn watch_progressed(&mut self, now: Time, mirror: &Mirror) {
+        self.highest_revision = self.highest_revision.max(mirror.revision);
+        if self.load.is_none() {
+            self.load_at = (mirror.revision < self.highest_revision).then_some(now + self.timeout);
+        }
+    }
+
+    /// Hands back the tasks whose transactions have ended, one way or another.
+    pub fn settle(&mut self, now: Time, mirror: &Mirror) {
+        let reached = |flight: &Flight<T>| {
+            flight.done.is_some_and(|revision| {
+                revision <= mirror.revision || planted("manager-answers-from-stale-map")
+            })
+        };
+        let timeout = self.timeout;
+        let ended: Vec<_> = (self.flights)
+            .extract_if(.., |_, flight| reached(flight) || now - flight.sent_at >= timeout)
+            .map(|(_, flight)| flight)
+            .collect();
+        for flight in ended {
+            let current = reached(&flight) && self.has_map();
+            if current {
+                self.confirmed_at = Some(now);
+                self.timeout = ((now - flight.sent_at) * 2).clamp(FIRST_TIMEOUT, timeout);
+            } else {
+                self.timeout = (timeout * 3 / 2).min(LAST_TIMEOUT);
+            }
+            self.hand_back(flight.tasks, flight.keys, current);
+        }
+        if !self.has_map() {
+            while let Some((task, edit)) = self.next_queued() {
+                self.hand_back(vec![task], edit.keys().collect(), false);
+            }
+        }
+    }
+
+    fn hand_back(&mut self, tasks: Vec<T>, keys: Vec<Key>, current: bool) {
+        self.returned.extend(tasks.into_iter().map(|task| (task, current)));
+        for key in keys {
+            let waiting = self.busy.remove(&key).unwrap_or_default();
+            self.returned.extend(waiting.into_iter().map(|task| (task, false)));
+        }
+    }
+
+    fn next_queued(&mut self) -> Option<(T, Edit)> {
+        self.urgent.pop_front().or_else(|| self.background.pop_front())
+    }
+
+    /// Sends what has been submitted, in as few transactions as will hold it.
+    pub fn flush(&mut self, now: Time) {
+        if self.load_at.is_some_and(|at| at <= now) {
+            let id = self.draw_id();
+            self.load = Some(Load { id, floor: self.highest_revision });
+            self.load_at = Some(now + self.load_timeout);
+            self.load_timeout = (self.load_timeout * 2).min(LAST_TIMEOUT * 5);
+            self.requests.push_back(Request::Load { id });
+        }
+        while self.next_send().is_some_and(|at| at <= now) {
+            let (mut tasks, mut keys, mut swaps) = (Vec::new(), Vec::new(), Vec::new());
+            while swaps.len() < self.swaps_per_transaction
+                && let Some((task, edit)) = self.next_queued()
+            {
+                tasks.push(task);
+                keys.extend(edit.keys());
+                swaps.extend(swap_for(&edit));
+            }
+            let (id, floor) = (self.draw_id(), self.highest_revision);
+            self.flights.insert(id, Flight { tasks, keys, floor, sent_at: now, done: None });
+            self.requests.push_back(Request::Transact { id, swaps });
+            self.probe_at = now + self.probe_period;
+        }
+    }
+
+    fn next_send(&self) -> Option<Time> {
+        let idle = self.urgent.is_empty() && self.background.is_empty();
+        // Probes leave most flights free, so that edits need not wait for lost ones to time out.
+        let room = self.flights.len() < if idle { MAX_FLIGHTS / 2 } else { MAX_FLIGHTS };
+        (self.has_map() && room).then_some(if idle { self.probe_at } else { self.send_at })
+    }
+
+    fn draw_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        let expiry = self.flights.values().next().map(|flight| flight.sent_at + self.timeout);
+        [self.load_at, self.next_send(), expiry].into_iter().flatten().min()
+    }
+}
+
+fn swap_for(edit: &Edit) -> Option<Swap> {
+    let mut swap = Swap::default();
+    for write in &edit.0 {
+        let key = write.key.to_string();
+        if !planted("manager-writes-without-compare") {
+            swap.guards.push((key.clone(), write.expected));
+        }
+        swap.writes.push(Change { key, value: write.record.as_ref().map(Record::encode) });
+    }
+    (!swap.writes.is_empty()).then_some(swap)
+}

@@ -1,0 +1,188 @@
+//! What servers and gateways have lately told this manager. It is lost with the process.
+//!
+//! Invariant: a report counts only while it is recent and its connection stands, and a drive's
+//! absence counts only while this manager was hearing from others.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::{DriveId, GroupId, Time, VolumeId};
+use holdfast_map::{Endpoint, GroupRecord, LaneId, ServerId, ShardId};
+use holdfast_plant::planted;
+use holdfast_wire::control::{CopyState, DriveReport, DriveState, Report, Stall, VolumeReport};
+
+use crate::api::DriveCondition;
+use crate::mirror::Mirror;
+
+/// Reports come each second.
+const REPORT_LIFE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Fleet {
+    shards: BTreeMap<ShardId, HeardShard>,
+    lanes: BTreeMap<LaneId, HeardLane>,
+    last_up: BTreeMap<DriveId, Time>,
+    /// The first and last of an unbroken run of reports.
+    listening: Option<(Time, Time)>,
+}
+
+struct HeardShard {
+    at: Time,
+    report: Report,
+    /// When the latest ping that it has answered was sent.
+    answered: Option<Time>,
+    /// The report came after that answer, so it was written after this.
+    written_after: Option<Time>,
+}
+
+struct HeardLane {
+    at: Time,
+    volumes: BTreeMap<VolumeId, VolumeReport>,
+}
+
+impl Fleet {
+    pub fn hear_shard(&mut self, now: Time, shard: ShardId, mut report: Report) {
+        let unbroken = |&(_, last): &(Time, Time)| {
+            now - last < REPORT_LIFE || planted("manager-counts-its-own-absence")
+        };
+        self.listening = Some((self.listening.filter(unbroken).map_or(now, |run| run.0), now));
+        for drive in &mut report.drives {
+            drive.copies.sort_unstable_by_key(|copy| copy.group);
+            if drive.state == DriveState::Up {
+                self.last_up.extend(drive.drive.map(|id| (id, now)));
+            }
+        }
+        let answered = self.shards.get(&shard).and_then(|heard| heard.answered);
+        self.shards
+            .insert(shard, HeardShard { at: now, report, answered, written_after: answered });
+    }
+
+    pub fn is_hearing(&self, now: Time, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|heard| now - heard.at < REPORT_LIFE)
+    }
+
+    pub fn hear_pong(&mut self, shard: ShardId, sent: Time) {
+        if let Some(heard) = self.shards.get_mut(&shard) {
+            heard.answered = heard.answered.max(Some(sent));
+        }
+    }
+
+    pub fn hear_lane(&mut self, now: Time, lane: LaneId, volumes: Vec<VolumeReport>) {
+        let volumes = volumes.into_iter().map(|report| (report.volume, report)).collect();
+        self.lanes.insert(lane, HeardLane { at: now, volumes });
+    }
+
+    pub fn forget(&mut self, peer: Endpoint) {
+        match peer {
+            Endpoint::Shard(shard) => drop(self.shards.remove(&shard)),
+            Endpoint::Lane(lane) => drop(self.lanes.remove(&lane)),
+            Endpoint::Manager(_) => {}
+        }
+    }
+}
+
+/// The map and the reports at one moment: all that a decision may depend on.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub now: Time,
+    pub map: &'a Mirror,
+    pub fleet: &'a Fleet,
+    /// If set, only reports known to have been written after this count.
+    pub since: Option<Time>,
+}
+
+impl<'a> View<'a> {
+    fn is_recent(self, at: Time) -> bool {
+        self.now - at < REPORT_LIFE
+    }
+
+    fn counts(self, heard: &HeardShard) -> bool {
+        self.is_recent(heard.at)
+            && (heard.written_after >= self.since || planted("healthy-from-stale-reports"))
+    }
+
+    pub fn reports(self) -> impl Iterator<Item = (ShardId, &'a Report)> {
+        let shards = self.fleet.shards.iter();
+        shards.filter(move |(_, heard)| self.counts(heard)).map(|(&id, heard)| (id, &heard.report))
+    }
+
+    /// The shards that seem to be running, but whose reports do not count yet.
+    pub fn awaited_shards(self) -> impl Iterator<Item = ShardId> {
+        let awaited = move |heard: &HeardShard| self.is_recent(heard.at) && !self.counts(heard);
+        self.fleet.shards.iter().filter(move |(_, heard)| awaited(heard)).map(|(&id, _)| id)
+    }
+
+    /// The slots whose drives are being opened, formatted or enrolled.
+    pub fn starting_bays(self) -> impl Iterator<Item = (&'a Report, &'a DriveReport)> {
+        let bays = self.reports().flat_map(|(_, r)| r.drives.iter().map(move |bay| (r, bay)));
+        bays.filter(|(_, bay)| bay.state == DriveState::Starting)
+    }
+
+    fn bays(self, server: ServerId) -> impl Iterator<Item = &'a DriveReport> {
+        let shards = ShardId { server, index: 0 }..=ShardId { server, index: u16::MAX };
+        let heard = self.fleet.shards.range(shards).filter(move |(_, heard)| self.counts(heard));
+        heard.flat_map(|(_, heard)| &heard.report.drives)
+    }
+
+    /// What its server says of the drive, or failing that of the slot where it last was.
+    pub fn bay(self, drive: DriveId) -> Option<&'a DriveReport> {
+        let record = self.map.drives.get(&drive)?;
+        let bays = || self.bays(record.shard.server);
+        bays()
+            .find(|bay| bay.drive == Some(drive))
+            .or_else(|| bays().find(|b| b.slot == record.slot))
+    }
+
+    pub fn condition(self, drive: DriveId) -> DriveCondition {
+        let Some(bay) = self.bay(drive) else { return DriveCondition::Silent };
+        match bay.state {
+            DriveState::Starting => DriveCondition::Starting,
+            _ if bay.drive.is_some_and(|id| id != drive) => DriveCondition::Replaced,
+            DriveState::Up => DriveCondition::Up,
+            DriveState::Hung => DriveCondition::Hung,
+            DriveState::Failed(_) => DriveCondition::Failed,
+        }
+    }
+
+    pub fn is_up(self, drive: DriveId) -> bool {
+        self.condition(drive) == DriveCondition::Up
+    }
+
+    pub fn listened_for(self) -> Duration {
+        let run = self.fleet.listening.filter(|&(_, last)| self.is_recent(last));
+        run.map_or(Duration::ZERO, |(first, _)| self.now - first)
+    }
+
+    pub fn absent_for(self, drive: DriveId) -> Duration {
+        let since_up = self.fleet.last_up.get(&drive).map_or(Duration::MAX, |&at| self.now - at);
+        since_up.min(self.listened_for())
+    }
+
+    /// What a copy says of itself, if its drive is up and it is speaking of this very config.
+    pub fn copy(self, group: &GroupRecord, drive: DriveId) -> Option<&'a CopyState> {
+        let bay =
+            self.bay(drive).filter(|b| b.drive == Some(drive) && b.state == DriveState::Up)?;
+        let position = bay.copies.binary_search_by_key(&group.id, |copy| copy.group).ok()?;
+        let copy = &bay.copies[position];
+        (copy.route.0 == group.config).then_some(&copy.state)
+    }
+
+    pub fn is_serving(self, group: &GroupRecord) -> bool {
+        self.copy(group, group.primary) == Some(&CopyState::Serving)
+    }
+
+    /// Why the group says it cannot serve: in its primary's words, or else in another member's.
+    pub fn stall(self, group: GroupId) -> Option<&'a Stall> {
+        let group = self.map.groups.get(&group).filter(|group| !self.is_serving(group))?;
+        let members = group.members.iter().map(|member| member.drive);
+        [group.primary].into_iter().chain(members).find_map(|drive| match self.copy(group, drive) {
+            Some(CopyState::Stalled(stall)) => Some(stall),
+            _ => None,
+        })
+    }
+
+    /// `None` if the lane is not reporting.
+    pub fn lane(self, lane: LaneId) -> Option<&'a BTreeMap<VolumeId, VolumeReport>> {
+        self.fleet.lanes.get(&lane).filter(|heard| self.is_recent(heard.at)).map(|h| &h.volumes)
+    }
+}

@@ -1,0 +1,152 @@
+//! Operators' calls, from arrival to response.
+//!
+//! Invariant: each gets exactly one response. One that judges the cluster's health first waits
+//! for reports written after it arrived, so a server that has just died cannot vouch for itself.
+
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_map::Endpoint;
+use holdfast_wire::Message;
+
+use super::{Job, Manager};
+use crate::api::{CallId, Error, ErrorKind, Request, Response, ScrubRound};
+use crate::decide::{Step, loss, volumes};
+use crate::diagnosis;
+use crate::fleet::View;
+use crate::mirror::{Edit, Record, VolumeRecord, shuffle};
+
+const MOST_PARKED: usize = 256;
+const PARKED_CHECK_PERIOD: Duration = Duration::from_millis(20);
+/// Long enough for two rounds of reports.
+const LONGEST_PARKED: Duration = Duration::from_millis(2500);
+
+pub struct Call {
+    id: CallId,
+    request: Request,
+    arrived: Time,
+    /// What the request found on its first look, to tell its own effect from an earlier one's.
+    first_number: Option<u64>,
+    first_config: Option<u32>,
+}
+
+impl Call {
+    fn reports_since(&self) -> Option<Time> {
+        let judges =
+            matches!(self.request, Request::Status { fresh: true } | Request::AcceptLoss { .. });
+        judges.then_some(self.arrived)
+    }
+}
+
+impl Manager {
+    /// Each call gets exactly one response, within a few seconds.
+    pub fn handle_call(&mut self, now: Time, id: CallId, request: Request) {
+        let call = Call { id, request, arrived: now, first_number: None, first_config: None };
+        if call.reports_since().is_none() {
+            return self.begin(now, Job::Call(Box::new(call)));
+        }
+        if self.parked.len() >= MOST_PARKED {
+            let busy = ErrorKind::Unavailable.because("too many calls are waiting; try again");
+            return self.responses.push_back((id, Err(busy)));
+        }
+        let shards: Vec<_> = self.view(now).reports().map(|(shard, _)| shard).collect();
+        for shard in shards {
+            self.send(Endpoint::Shard(shard), Message::ping(now));
+        }
+        self.parked.push(call);
+    }
+
+    pub(super) fn check_parked(&mut self, now: Time) {
+        if self.parked.is_empty() || now < self.parked_check_at {
+            return;
+        }
+        self.parked_check_at = now + PARKED_CHECK_PERIOD;
+        for call in std::mem::take(&mut self.parked) {
+            let view = View { since: call.reports_since(), ..self.view(now) };
+            // A manager that has only just begun to listen does not know whom to wait for.
+            let complete =
+                view.awaited_shards().next().is_none() && view.listened_for() >= LONGEST_PARKED / 2;
+            if complete || now - call.arrived >= LONGEST_PARKED {
+                self.begin(now, Job::Call(Box::new(call)));
+            } else {
+                self.parked.push(call);
+            }
+        }
+    }
+
+    /// A shard that connected after a parked call's pings went out gets one now.
+    pub(super) fn ping_for_parked(&mut self, now: Time, shard: Endpoint) {
+        if !self.parked.is_empty() {
+            self.send(shard, Message::ping(now));
+        }
+    }
+
+    /// Without etcd, `status` still says what it can.
+    pub(super) fn give_up(&mut self, now: Time, call: &Call) {
+        let response = match call.request {
+            Request::Status { .. } => Ok(self.status_for(now, call, false)),
+            _ => Err(self.unavailable()),
+        };
+        self.responses.push_back((call.id, response));
+    }
+
+    pub(super) fn unavailable(&self) -> Error {
+        ErrorKind::Unavailable.because(match self.session.refusal() {
+            Some(refusal) => format!("{refusal}. {}", refusal.remedy()),
+            None => "etcd does not answer; check that most of its members are running".to_owned(),
+        })
+    }
+
+    fn status_for(&self, now: Time, call: &Call, current: bool) -> Response {
+        let view = View { since: call.reports_since(), ..self.view(now) };
+        let status = diagnosis::status(view, &self.config, current, self.session.refusal());
+        Response::Status(Box::new(status))
+    }
+
+    pub(super) fn plan_call(&mut self, now: Time, call: &mut Call) -> Option<Edit> {
+        let response = match self.decide_call(now, call) {
+            Ok(Step::Edit(edit)) => return Some(edit),
+            Ok(Step::Done(response)) => Ok(response),
+            Err(error) => Err(error),
+        };
+        self.responses.push_back((call.id, response));
+        None
+    }
+
+    fn decide_call(&self, now: Time, call: &mut Call) -> Result<Step<Response>, Error> {
+        let (map, view) = (&self.map, View { since: call.reports_since(), ..self.view(now) });
+        let shown = |volume: &VolumeRecord| Response::Volume(volumes::describe(view, volume));
+        let done = |()| Response::Done {};
+        Ok(match &mut call.request {
+            Request::Create(new) => {
+                let token = new.token.unwrap_or(shuffle(call.id, self.entropy));
+                volumes::create(map, new, token, self.config.groups_per_volume)?.map(shown)
+            }
+            Request::List => {
+                let all = map.volumes_by_name().map(|volume| volumes::describe(view, volume));
+                Step::Done(Response::Volumes(all.collect()))
+            }
+            Request::Show { name } => Step::Done(shown(volumes::find(map, name)?)),
+            Request::Resize { name, size_bytes } => {
+                volumes::resize(map, name, *size_bytes)?.map(shown)
+            }
+            Request::Delete { name, id } => volumes::delete(map, name, id)?.map(done),
+            Request::Attach { name, how } => volumes::attach(map, name, how)?.map(shown),
+            Request::Detach { name, force } => {
+                volumes::detach(map, name, *force, &mut call.first_number)?.map(shown)
+            }
+            Request::Status { .. } => Step::Done(self.status_for(now, call, true)),
+            Request::Scrub => {
+                let round = *call.first_number.get_or_insert(map.scrub_round + 1);
+                if map.scrub_round >= round {
+                    Step::Done(Response::Scrub(ScrubRound { round }))
+                } else {
+                    Step::Edit(map.put(Record::ScrubRound(round)))
+                }
+            }
+            Request::AcceptLoss { group } => {
+                loss::accept(view, *group, &mut call.first_config)?.map(done)
+            }
+        })
+    }
+}

@@ -1,0 +1,207 @@
+//! The manager as its runtime sees it: inputs become tasks, and each is stepped until it is done.
+//!
+//! Invariant: nothing that only this process knows is needed again. Whoever asked repeats the
+//! request, to any manager, so a task that expires or finds no room is simply dropped.
+
+mod calls;
+mod reports;
+mod tasks;
+mod upkeep;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, ShardId};
+use holdfast_wire::control::{FromManager, Orders, ToManager};
+use holdfast_wire::{Message, Node, Outgoing};
+
+use self::calls::Call;
+use self::tasks::{Job, Task};
+use self::upkeep::Upkeep;
+use crate::etcd::Session;
+use crate::fleet::{Fleet, View};
+use crate::mirror::Mirror;
+use crate::{Config, api, diagnosis, etcd};
+
+pub struct Manager {
+    config: Config,
+    entropy: u64,
+    map: Mirror,
+    fleet: Fleet,
+    session: Session<Task>,
+    upkeep: Upkeep,
+    /// Calls that wait for fresh reports.
+    parked: Vec<Call>,
+    parked_check_at: Time,
+    orders: BTreeMap<ShardId, PendingOrders>,
+    /// Lanes that a task is about to send their grants, with the groups that they cannot find.
+    granting: BTreeMap<LaneId, BTreeSet<GroupId>>,
+    messages: VecDeque<Outgoing>,
+    responses: VecDeque<(api::CallId, Result<api::Response, api::Error>)>,
+}
+
+/// Gathered until the next `advance`, so that a shard gets one message however much changed.
+#[derive(Default)]
+struct PendingOrders {
+    routes: BTreeSet<GroupId>,
+    purges: BTreeSet<(GroupId, VolumeId)>,
+}
+
+impl Manager {
+    /// `entropy` is fresh for each start, so that late answers to an earlier one are ignored.
+    pub fn new(now: Time, config: Config, entropy: u64) -> Self {
+        Self {
+            entropy,
+            map: Mirror::default(),
+            fleet: Fleet::default(),
+            session: Session::new(now, &config, entropy),
+            upkeep: Upkeep::new(now),
+            parked: Vec::new(),
+            parked_check_at: now,
+            orders: BTreeMap::new(),
+            granting: BTreeMap::new(),
+            messages: VecDeque::new(),
+            responses: VecDeque::new(),
+            config,
+        }
+    }
+
+    pub fn handle_etcd(&mut self, now: Time, event: etcd::Event) {
+        self.session.handle(now, &mut self.map, event);
+    }
+
+    pub fn poll_etcd(&mut self) -> Option<etcd::Request> {
+        self.session.poll_request()
+    }
+
+    pub fn poll_response(&mut self) -> Option<(api::CallId, Result<api::Response, api::Error>)> {
+        self.responses.pop_front()
+    }
+
+    /// From the reports at hand, which may be a few seconds old.
+    pub fn status(&self, now: Time) -> api::Status {
+        let current = self.session.is_usable(now);
+        diagnosis::status(self.view(now), &self.config, current, self.session.refusal())
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = &GroupRecord> {
+        self.map.groups.values()
+    }
+
+    /// Why this manager cannot change the map, if it cannot.
+    pub fn hindrance(&self, now: Time) -> Option<String> {
+        (!self.session.is_usable(now)).then(|| self.unavailable().message)
+    }
+
+    fn view(&self, now: Time) -> View<'_> {
+        View { now, map: &self.map, fleet: &self.fleet, since: None }
+    }
+
+    fn send(&mut self, to: Endpoint, message: Message) {
+        self.messages.push_back(Outgoing { to, address: None, message });
+    }
+
+    fn handle_shard(&mut self, now: Time, shard: ShardId, message: ToManager) {
+        match message {
+            ToManager::Report(report) => self.handle_report(now, shard, report),
+            ToManager::Enrol(enrolment) => self.begin(now, Job::Enrol(shard, Box::new(enrolment))),
+            ToManager::Purged { group, volume } => self.begin(now, Job::Purged(volume, group)),
+            ToManager::Propose(proposals) => {
+                for proposal in proposals {
+                    self.begin(now, Job::Propose(shard, proposal));
+                }
+            }
+            ToManager::StartLane { .. } | ToManager::LaneReport(_) => {}
+        }
+    }
+
+    fn handle_lane(&mut self, now: Time, lane: LaneId, message: ToManager) {
+        match message {
+            ToManager::LaneReport(report) => self.handle_lane_report(now, lane, report),
+            ToManager::StartLane { nonce, gateway }
+                if GatewayId::named(&gateway.name) == lane.gateway
+                    && lane.index < gateway.lanes =>
+            {
+                self.begin(now, Job::StartLane(lane, nonce, gateway));
+            }
+            _ => {}
+        }
+    }
+
+    fn spread_news(&mut self, now: Time) {
+        let news = self.map.take_news();
+        for (drive, group) in news.routes {
+            if let Some(drive) = self.map.drives.get(&drive) {
+                self.orders.entry(drive.shard).or_default().routes.insert(group);
+            }
+        }
+        for lane in news.lanes {
+            self.grant(now, lane, Vec::new());
+        }
+        if news.scrub {
+            for drive in self.map.drives.values() {
+                self.orders.entry(drive.shard).or_default();
+            }
+        }
+        if news.drive_added {
+            self.upkeep.drive_added(now);
+        }
+    }
+
+    fn send_orders(&mut self) {
+        for (shard, pending) in std::mem::take(&mut self.orders) {
+            let orders = Orders {
+                routes: self.map.routes(pending.routes),
+                purges: pending.purges.into_iter().collect(),
+                scrub_round: self.map.scrub_round,
+            };
+            self.send(Endpoint::Shard(shard), Message::FromManager(FromManager::Orders(orders)));
+        }
+    }
+}
+
+impl Node for Manager {
+    fn handle_message(&mut self, now: Time, from: Endpoint, message: Message) {
+        match (from, message) {
+            // Askers choose a manager by its pongs, so one that could not help stays silent.
+            (_, Message::Ping { sent }) if self.session.is_usable(now) => {
+                self.send(from, Message::Pong { sent });
+            }
+            (Endpoint::Shard(shard), Message::Pong { sent }) if sent <= now.0 => {
+                self.fleet.hear_pong(shard, Time(sent));
+            }
+            (Endpoint::Shard(shard), Message::ToManager(m)) => self.handle_shard(now, shard, m),
+            (Endpoint::Lane(lane), Message::ToManager(m)) => self.handle_lane(now, lane, m),
+            _ => {}
+        }
+    }
+
+    fn handle_link_down(&mut self, _now: Time, peer: Endpoint) {
+        self.fleet.forget(peer);
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.session.settle(now, &self.map);
+        while let Some((mut task, current)) = self.session.poll_task() {
+            task.current |= current;
+            self.step(now, task);
+        }
+        self.check_parked(now);
+        if self.session.has_map() {
+            self.spread_news(now);
+            self.send_orders();
+        }
+        self.keep_up(now);
+        self.session.flush(now);
+    }
+
+    fn poll_message(&mut self) -> Option<Outgoing> {
+        self.messages.pop_front()
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        // Upkeep needs no timer: reports and probes arrive more often than it runs.
+        let parked = (!self.parked.is_empty()).then_some(self.parked_check_at);
+        [self.session.wake_at(), parked].into_iter().flatten().min()
+    }
+}

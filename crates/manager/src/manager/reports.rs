@@ -1,0 +1,91 @@
+//! Compares each report with the map, and sends its author whatever it lacks.
+//!
+//! Invariant: every push can be lost, because the next report shows the gap. The work is in
+//! proportion to the report, never to the cluster.
+
+use std::collections::BTreeSet;
+
+use holdfast_block::{DriveId, GroupId, Time};
+use holdfast_map::{Endpoint, LaneId, ShardId};
+use holdfast_wire::control::{CopyReport, CopyState, LaneReport, Report, Stall, VolumeState};
+
+use super::{Job, Manager, PendingOrders};
+use crate::decide::rebuild;
+
+const PURGES_AT_ONCE: usize = 16;
+
+impl Manager {
+    pub(super) fn handle_report(&mut self, now: Time, shard: ShardId, report: Report) {
+        if self.session.has_map() {
+            let mut orders = PendingOrders::default();
+            let mut owes_scrub = false;
+            for bay in &report.drives {
+                let Some(drive) = bay.drive else { continue };
+                self.check_drive(now, drive, &bay.copies, &mut orders);
+                owes_scrub |= bay.scrubbed_round < self.map.scrub_round;
+            }
+            if owes_scrub || !orders.routes.is_empty() || !orders.purges.is_empty() {
+                let pending = self.orders.entry(shard).or_default();
+                pending.routes.append(&mut orders.routes);
+                pending.purges.append(&mut orders.purges);
+            }
+        }
+        if !self.fleet.is_hearing(now, shard) {
+            self.ping_for_parked(now, Endpoint::Shard(shard));
+        }
+        self.fleet.hear_shard(now, shard, report);
+    }
+
+    fn check_drive(
+        &mut self,
+        now: Time,
+        drive: DriveId,
+        copies: &[CopyReport],
+        orders: &mut PendingOrders,
+    ) {
+        let mut unreported: BTreeSet<_> = self.map.groups_on(drive).collect();
+        for copy in copies {
+            unreported.remove(&copy.group);
+            // Such a copy has been in a later config than its route's, and any copy in a first.
+            let beyond = copy.state == CopyState::Stalled(Stall::MapWentBackwards);
+            let known = copy.route.0.saturating_add(beyond.into()).max(1);
+            let Some(group) = self.map.groups.get(&copy.group).filter(|g| g.config >= known) else {
+                self.begin(now, Job::Doubt(copy.group, known));
+                continue;
+            };
+            if copy.route < (group.config, self.map.sites_revision(group)) {
+                orders.routes.insert(copy.group);
+            }
+            if copy.state == CopyState::Serving {
+                orders.purges.extend(self.map.purges_in(copy.group).take(PURGES_AT_ONCE));
+            }
+            let stalled = matches!(copy.state, CopyState::Stalled(_));
+            if stalled || !rebuild::is_regular(self.view(now), group) {
+                self.upkeep.review(copy.group);
+            }
+        }
+        orders.routes.append(&mut unreported);
+    }
+
+    pub(super) fn handle_lane_report(&mut self, now: Time, lane: LaneId, report: LaneReport) {
+        if report.revision < self.map.grants_changed(lane) || !report.lost_groups.is_empty() {
+            self.grant(now, lane, report.lost_groups);
+        }
+        for volume in report.volumes.iter().filter(|v| v.state == VolumeState::Released) {
+            let record = self.map.volumes.get(&volume.volume);
+            if record.is_some_and(|record| self.map.lane_of(record) == Some(lane)) {
+                self.begin(now, Job::Release(volume.volume, volume.generation));
+            }
+        }
+        self.fleet.hear_lane(now, lane, report.volumes);
+    }
+
+    /// Goes by way of etcd: an old list could tell a restarted lane that it has lost a volume.
+    pub(super) fn grant(&mut self, now: Time, lane: LaneId, lost_groups: Vec<GroupId>) {
+        let under_way = self.granting.contains_key(&lane);
+        self.granting.entry(lane).or_default().extend(lost_groups);
+        if !under_way {
+            self.begin(now, Job::Grant(lane));
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Work that needs etcd.
+//!
+//! Invariant: nobody is answered, and the map is not accused of going backwards, until the mirror
+//! is known to be at least as new as the request. Proposals alone do not wait for that.
+
+use std::time::Duration;
+
+use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_map::{Endpoint, LaneId, Proposal, ShardId};
+use holdfast_wire::Message;
+use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo};
+
+use super::{Call, Manager};
+use crate::decide::{Step, starts, volumes};
+use crate::etcd::Priority;
+use crate::mirror::{Edit, Record, Refusal};
+
+/// Several times the proposals of a rack's failure at the largest size.
+const MOST_TASKS: usize = 1 << 16;
+const TASK_LIFE: Duration = Duration::from_secs(2);
+
+pub struct Task {
+    pub job: Job,
+    /// When to stop trying.
+    pub deadline: Time,
+    /// The mirror has caught up with etcd as it was when the task began.
+    pub current: bool,
+}
+
+pub enum Job {
+    Propose(ShardId, Proposal),
+    Enrol(ShardId, Box<Enrolment>),
+    StartLane(LaneId, u64, GatewayInfo),
+    Grant(LaneId),
+    Release(VolumeId, u64),
+    Purged(VolumeId, GroupId),
+    /// A server has known the group in this config, which the mirror had not reached.
+    Doubt(GroupId, u32),
+    Call(Box<Call>),
+    /// Planned once. If it is lost, reports will show the need again.
+    Upkeep,
+}
+
+impl Manager {
+    pub(super) fn begin(&mut self, now: Time, job: Job) {
+        let task = Task { job, deadline: now + TASK_LIFE, current: false };
+        if self.session.tasks_held() < MOST_TASKS {
+            self.step(now, task);
+        } else {
+            self.abandon(now, task.job);
+        }
+    }
+
+    pub(super) fn step(&mut self, now: Time, mut task: Task) {
+        if !self.session.has_map() {
+            return self.abandon(now, task.job);
+        }
+        let edit = match &mut task.job {
+            Job::Upkeep => return self.abandon(now, task.job),
+            Job::Propose(shard, proposal) if proposal.config <= self.map.config(proposal.group) => {
+                self.propose(*shard, proposal)
+            }
+            _ if !task.current => Some(Edit::default()),
+            job => self.plan(now, job),
+        };
+        match edit {
+            Some(edit) if now < task.deadline => self.session.submit(task, edit, Priority::Urgent),
+            Some(_) => self.abandon(now, task.job),
+            None => {}
+        }
+    }
+
+    fn abandon(&mut self, now: Time, job: Job) {
+        match job {
+            Job::Call(call) => self.give_up(now, &call),
+            Job::Grant(lane) => drop(self.granting.remove(&lane)),
+            Job::Upkeep => self.upkeep.edit_ended(),
+            _ => {}
+        }
+    }
+
+    /// The job's next edit, or `None` once it has finished.
+    fn plan(&mut self, now: Time, job: &mut Job) -> Option<Edit> {
+        match job {
+            Job::Propose(_, Proposal { group, config, .. }) | Job::Doubt(group, config) => {
+                self.insist_on(now, *group, *config)?;
+                None
+            }
+            Job::Enrol(shard, enrolment) => {
+                for &group in &enrolment.groups {
+                    self.insist_on(now, group, 1)?;
+                }
+                self.answer(Endpoint::Shard(*shard), starts::enrol(&self.map, *shard, enrolment))
+            }
+            Job::StartLane(lane, nonce, info) => self
+                .answer(Endpoint::Lane(*lane), starts::start_lane(&self.map, *lane, *nonce, info)),
+            Job::Grant(lane) => self.answer_with_grants(*lane),
+            Job::Release(volume, generation) => volumes::release(&self.map, *volume, *generation),
+            Job::Purged(volume, group) => volumes::purged(&self.map, *volume, *group),
+            Job::Call(call) => self.plan_call(now, call),
+            Job::Upkeep => None,
+        }
+    }
+
+    /// Refuses the map, and gives `None`, if it lacks a config that a server has been in.
+    fn insist_on(&mut self, now: Time, group: GroupId, seen: u32) -> Option<()> {
+        let found = self.map.config(group);
+        if found < seen {
+            self.session.refuse(now, Refusal::Config { group, seen, found });
+        }
+        (found >= seen).then_some(())
+    }
+
+    fn propose(&mut self, from: ShardId, proposal: &Proposal) -> Option<Edit> {
+        let next = self.map.groups.get(&proposal.group)?.after(proposal).ok();
+        if next.is_none() {
+            self.orders.entry(from).or_default().routes.insert(proposal.group);
+        }
+        next.map(|next| self.map.put(Record::Group(next)))
+    }
+
+    fn answer_with_grants(&mut self, lane: LaneId) -> Option<Edit> {
+        let grants = self.map.grants(lane);
+        let mut groups = self.granting.remove(&lane).unwrap_or_default();
+        groups.extend(grants.iter().flat_map(|grant| &grant.volume.groups));
+        let (revision, routes) = (self.map.revision, self.map.routes(groups));
+        self.answer(
+            Endpoint::Lane(lane),
+            Step::Done(FromManager::Grants { revision, grants, routes }),
+        )
+    }
+
+    fn answer(&mut self, to: Endpoint, step: Step<FromManager>) -> Option<Edit> {
+        match step {
+            Step::Edit(edit) => Some(edit),
+            Step::Done(answer) => {
+                self.send(to, Message::FromManager(answer));
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! Keeps the mirror and its indexes in step with etcd.
+//!
+//! Invariant: a revision or snapshot is taken whole or refused whole, and no group's config falls.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_map::{GroupRecord, LaneId};
+
+use super::{DriveRecord, GatewayRecord, Key, Mirror, Record, VolumeRecord, shuffle};
+use crate::etcd::{Change, Entry, Revision};
+
+/// Who must be told of what has changed.
+#[derive(Default)]
+pub struct News {
+    pub routes: BTreeSet<(DriveId, GroupId)>,
+    pub lanes: BTreeSet<LaneId>,
+    pub scrub: bool,
+    pub drive_added: bool,
+}
+
+/// Why a manager will not act on what etcd holds.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the map has gone backwards: etcd is at revision {found}, after being at {seen}")]
+    Revision { seen: Revision, found: Revision },
+    #[error("the map has gone backwards: {group} has been in config {seen}, but etcd has {found}")]
+    Config { group: GroupId, seen: u32, found: u32 },
+    #[error("etcd's record {0} is damaged, or was written by a newer version of Holdfast")]
+    Unreadable(Key),
+}
+
+impl Refusal {
+    pub fn remedy(&self) -> &'static str {
+        match self {
+            Self::Unreadable(_) => "Upgrade this manager. It changes nothing meanwhile.",
+            _ => {
+                "Start etcd on its newest data; an old backup or an empty etcd would undo saved \
+                 writes. This manager changes nothing meanwhile."
+            }
+        }
+    }
+}
+
+impl Mirror {
+    pub fn take_news(&mut self) -> News {
+        std::mem::take(&mut self.news)
+    }
+
+    /// Takes the revision after this one.
+    pub fn apply(&mut self, changes: &[Change]) -> Result<(), Refusal> {
+        let mut records = BTreeMap::new();
+        for change in changes {
+            let Some(key) = Key::parse(&change.key) else { continue };
+            let record = change.value.as_ref().map(|value| decode(key, value)).transpose()?;
+            records.insert(key, record.map(|record| (record, self.revision + 1)));
+        }
+        self.advance_to(self.revision + 1, records)
+    }
+
+    /// Takes a snapshot as the difference from what is here, so that its news is not lost.
+    pub fn reload(&mut self, revision: Revision, entries: &[Entry]) -> Result<(), Refusal> {
+        let mut records: BTreeMap<_, _> = self.modified.keys().map(|&key| (key, None)).collect();
+        for entry in entries {
+            let Some(key) = Key::parse(&entry.key) else { continue };
+            if self.modified.get(&key) == Some(&entry.modified) {
+                records.remove(&key);
+            } else {
+                records.insert(key, Some((decode(key, &entry.value)?, entry.modified)));
+            }
+        }
+        self.advance_to(revision, records)
+    }
+
+    fn advance_to(
+        &mut self,
+        revision: Revision,
+        records: BTreeMap<Key, Option<(Record, Revision)>>,
+    ) -> Result<(), Refusal> {
+        for (&key, record) in &records {
+            let Key::Group(group) = key else { continue };
+            let found = if let Some((Record::Group(new), _)) = record { new.config } else { 0 };
+            if found < self.config(group) {
+                return Err(Refusal::Config { group, seen: self.config(group), found });
+            }
+        }
+        self.revision = revision;
+        for (key, record) in records {
+            self.remove(key);
+            if let Some((record, modified)) = record {
+                self.modified.insert(key, modified);
+                self.insert(record);
+            }
+        }
+        Ok(())
+    }
+
+    /// Only volumes and purges are ever deleted. Other records are replaced in `insert`.
+    fn remove(&mut self, key: Key) {
+        self.modified.remove(&key);
+        match key {
+            Key::Volume(id) => self.remove_volume(id),
+            Key::Purge(id) => {
+                for group in self.purges.remove(&id).unwrap_or_default() {
+                    self.purges_by_group.remove(&(group, id));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn insert(&mut self, record: Record) {
+        match record {
+            Record::Drive(id, drive) => self.insert_drive(id, drive),
+            Record::Group(group) => self.insert_group(group),
+            Record::Gateway(gateway) => self.insert_gateway(gateway),
+            Record::Volume(volume) => self.insert_volume(volume),
+            Record::Purge(id, groups) => {
+                self.purges_by_group.extend(groups.iter().map(|&group| (group, id)));
+                self.purges.insert(id, groups);
+            }
+            Record::LastVolume(id) => self.last_volume = id,
+            Record::ScrubRound(round) => {
+                self.scrub_round = round;
+                self.news.scrub = true;
+            }
+        }
+    }
+
+    fn insert_drive(&mut self, id: DriveId, drive: DriveRecord) {
+        let moves = drive.moves;
+        match self.drives.insert(id, drive) {
+            None => self.news.drive_added = true,
+            Some(old) if old.moves != moves => {
+                for group in self.groups_by_drive.get(&id).into_iter().flatten() {
+                    let members = &self.groups[group].members;
+                    self.news.routes.extend(members.iter().map(|member| (member.drive, *group)));
+                }
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn insert_group(&mut self, group: GroupRecord) {
+        let id = group.id;
+        for member in self.groups.remove(&id).map_or(Vec::new(), |old| old.members) {
+            self.groups_by_drive.entry(member.drive).or_default().remove(&id);
+            self.news.routes.insert((member.drive, id));
+        }
+        for member in &group.members {
+            self.groups_by_drive.entry(member.drive).or_default().insert(id);
+            self.news.routes.insert((member.drive, id));
+        }
+        self.groups.insert(id, group);
+        self.provision(id, |bytes| bytes);
+    }
+
+    fn insert_gateway(&mut self, gateway: GatewayRecord) {
+        let (id, lanes) = (gateway.id(), gateway.info.lanes);
+        if self.gateways.insert(id, gateway).is_none_or(|old| old.info.lanes != lanes) {
+            (0..lanes).for_each(|index| self.touch(Some(LaneId { gateway: id, index })));
+        }
+    }
+
+    fn insert_volume(&mut self, volume: VolumeRecord) {
+        let id = volume.spec.id;
+        for &group in &volume.spec.groups {
+            self.provision(group, |bytes| bytes + share(&volume));
+        }
+        self.volumes_by_name.insert(volume.spec.name.clone(), id);
+        self.volumes_by_gateway.extend(volume.attachment.map(|at| (at.gateway, id)));
+        self.touch(self.lane_of(&volume));
+        self.volumes.insert(id, volume);
+    }
+
+    fn remove_volume(&mut self, id: VolumeId) {
+        let Some(volume) = self.volumes.remove(&id) else { return };
+        for &group in &volume.spec.groups {
+            self.provision(group, |bytes| bytes - share(&volume));
+        }
+        self.volumes_by_name.remove(&volume.spec.name);
+        if let Some(attachment) = volume.attachment {
+            self.volumes_by_gateway.remove(&(attachment.gateway, id));
+        }
+        self.touch(self.lane_of(&volume));
+    }
+
+    fn touch(&mut self, lane: Option<LaneId>) {
+        self.grants_changed.extend(lane.map(|lane| (lane, self.revision)));
+        self.news.lanes.extend(lane);
+    }
+
+    fn provision(&mut self, group: GroupId, change: impl FnOnce(u64) -> u64) {
+        let rank = |bytes| (bytes, shuffle(group.0.into(), bytes), group);
+        let bytes = self.provisioned.entry(group).or_default();
+        self.groups_by_provisioned.remove(&rank(*bytes));
+        *bytes = change(*bytes);
+        self.groups_by_provisioned.insert(rank(*bytes));
+    }
+}
+
+fn share(volume: &VolumeRecord) -> u64 {
+    volume.spec.size_bytes / volume.spec.groups.len().max(1) as u64
+}
+
+fn decode(key: Key, value: &[u8]) -> Result<Record, Refusal> {
+    Record::decode(key, value).ok_or(Refusal::Unreadable(key))
+}

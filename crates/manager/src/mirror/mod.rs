@@ -1,0 +1,162 @@
+//! etcd's contents at one revision, with the indexes that spare every other module a scan.
+//!
+//! Invariant: it changes only by what etcd has committed, a whole revision at a time, so an
+//! [`Edit`] planned from it either finds the same records in etcd or does nothing.
+
+mod follow;
+mod records;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_map::{GatewayId, Grant, GroupRecord, LaneId, Route, Site};
+
+pub use follow::{News, Refusal};
+pub use records::{Attachment, DriveRecord, GatewayRecord, Key, LaneStart, Record, VolumeRecord};
+
+use crate::etcd::Revision;
+
+#[derive(Default)]
+pub struct Mirror {
+    pub revision: Revision,
+    pub drives: BTreeMap<DriveId, DriveRecord>,
+    pub groups: BTreeMap<GroupId, GroupRecord>,
+    pub gateways: BTreeMap<GatewayId, GatewayRecord>,
+    pub volumes: BTreeMap<VolumeId, VolumeRecord>,
+    pub purges: BTreeMap<VolumeId, Vec<GroupId>>,
+    pub last_volume: VolumeId,
+    pub scrub_round: u64,
+
+    modified: BTreeMap<Key, Revision>,
+    groups_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
+    volumes_by_name: BTreeMap<String, VolumeId>,
+    volumes_by_gateway: BTreeSet<(GatewayId, VolumeId)>,
+    purges_by_group: BTreeSet<(GroupId, VolumeId)>,
+    /// The bytes of volumes that each group would hold if they were written in full.
+    provisioned: BTreeMap<GroupId, u64>,
+    groups_by_provisioned: BTreeSet<(u64, u64, GroupId)>,
+    grants_changed: BTreeMap<LaneId, Revision>,
+    news: News,
+}
+
+/// Records to write together, each only if it is still as the mirror had it. An empty edit just
+/// brings the mirror up to date.
+#[derive(Debug, Default)]
+pub struct Edit(pub Vec<Write>);
+
+#[derive(Debug)]
+pub struct Write {
+    pub key: Key,
+    pub expected: Revision,
+    pub record: Option<Record>,
+}
+
+impl Edit {
+    pub fn and(mut self, other: Self) -> Self {
+        self.0.extend(other.0);
+        self
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = Key> + '_ {
+        self.0.iter().map(|write| write.key)
+    }
+}
+
+impl Mirror {
+    pub fn put(&self, record: Record) -> Edit {
+        self.edit(record.key(), Some(record))
+    }
+
+    pub fn delete(&self, key: Key) -> Edit {
+        self.edit(key, None)
+    }
+
+    fn edit(&self, key: Key, record: Option<Record>) -> Edit {
+        let expected = self.modified.get(&key).copied().unwrap_or(0);
+        Edit(vec![Write { key, expected, record }])
+    }
+
+    /// 0 for a group that is not in the map.
+    pub fn config(&self, group: GroupId) -> u32 {
+        self.groups.get(&group).map_or(0, |record| record.config)
+    }
+
+    pub fn groups_on(&self, drive: DriveId) -> impl Iterator<Item = GroupId> + '_ {
+        self.groups_by_drive.get(&drive).into_iter().flatten().copied()
+    }
+
+    pub fn load(&self, drive: DriveId) -> usize {
+        self.groups_by_drive.get(&drive).map_or(0, BTreeSet::len)
+    }
+
+    pub fn rack(&self, drive: DriveId) -> &str {
+        self.drives.get(&drive).map_or("", |record| &record.rack)
+    }
+
+    /// Members are fixed within a config and their `moves` only rise, so the sum does too.
+    pub fn sites_revision(&self, group: &GroupRecord) -> u64 {
+        group.members.iter().filter_map(|m| self.drives.get(&m.drive)).map(|d| d.moves).sum()
+    }
+
+    pub fn route(&self, group: GroupId) -> Option<Route> {
+        let record = self.groups.get(&group)?;
+        let sites = record.members.iter().map(|member| {
+            let drive = self.drives.get(&member.drive)?;
+            Some(Site { drive: member.drive, shard: drive.shard, address: drive.address })
+        });
+        let sites = sites.collect::<Option<_>>()?;
+        Some(Route { record: record.clone(), sites, sites_revision: self.sites_revision(record) })
+    }
+
+    pub fn routes(&self, groups: BTreeSet<GroupId>) -> Vec<Route> {
+        groups.into_iter().filter_map(|group| self.route(group)).collect()
+    }
+
+    pub fn volume_named(&self, name: &str) -> Option<&VolumeRecord> {
+        self.volumes.get(self.volumes_by_name.get(name)?)
+    }
+
+    pub fn volumes_by_name(&self) -> impl Iterator<Item = &VolumeRecord> {
+        self.volumes_by_name.values().filter_map(|id| self.volumes.get(id))
+    }
+
+    pub fn gateway_of(&self, volume: &VolumeRecord) -> Option<&GatewayRecord> {
+        self.gateways.get(&volume.attachment?.gateway)
+    }
+
+    pub fn lane_of(&self, volume: &VolumeRecord) -> Option<LaneId> {
+        Some(self.gateway_of(volume)?.lane_of(volume.spec.id))
+    }
+
+    pub fn grants(&self, lane: LaneId) -> Vec<Grant> {
+        let attached = (lane.gateway, VolumeId(0))..=(lane.gateway, VolumeId(u32::MAX));
+        self.volumes_by_gateway
+            .range(attached)
+            .filter_map(|(_, id)| self.volumes.get(id))
+            .filter(|volume| self.lane_of(volume) == Some(lane))
+            .map(|volume| Grant {
+                volume: volume.spec.clone(),
+                generation: volume.generation,
+                releasing: volume.attachment.is_some_and(|attachment| attachment.releasing),
+            })
+            .collect()
+    }
+
+    /// A lane whose list is older than this needs a new one.
+    pub fn grants_changed(&self, lane: LaneId) -> Revision {
+        self.grants_changed.get(&lane).copied().unwrap_or(1)
+    }
+
+    pub fn purges_in(&self, group: GroupId) -> impl Iterator<Item = (GroupId, VolumeId)> + '_ {
+        self.purges_by_group.range((group, VolumeId(0))..=(group, VolumeId(u32::MAX))).copied()
+    }
+
+    pub fn emptiest_groups(&self) -> impl Iterator<Item = GroupId> + '_ {
+        self.groups_by_provisioned.iter().map(|&(_, _, group)| group)
+    }
+}
+
+/// Breaks ties the same way on every manager, without favouring low ids.
+pub fn shuffle(id: u64, salt: u64) -> u64 {
+    twox_hash::XxHash3_64::oneshot_with_seed(salt, &id.to_le_bytes())
+}

@@ -1,0 +1,148 @@
+//! The keys and values in etcd. A value is one byte of format version, then postcard.
+//!
+//! Invariant: a value that cannot be read in full is an error, never a default.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+
+use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, VolumeSpec};
+use holdfast_wire::control::GatewayInfo;
+use serde::{Deserialize, Serialize};
+
+const PREFIX: &str = "holdfast/";
+const FORMAT: u8 = 1;
+
+/// In this order, a record refers only to earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Key {
+    Drive(DriveId),
+    Group(GroupId),
+    Gateway(GatewayId),
+    Volume(VolumeId),
+    Purge(VolumeId),
+    LastVolume,
+    ScrubRound,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    Drive(DriveId, DriveRecord),
+    Group(GroupRecord),
+    Gateway(GatewayRecord),
+    Volume(VolumeRecord),
+    /// The groups that still hold data of a deleted volume.
+    Purge(VolumeId, Vec<GroupId>),
+    /// Every creation swaps this, which keeps names unique and ids from being reused.
+    LastVolume(VolumeId),
+    ScrubRound(u64),
+}
+
+/// Never deleted: `starts` must outlive any old image of the drive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveRecord {
+    pub rack: String,
+    pub server: String,
+    pub slot: String,
+    pub shard: ShardId,
+    pub address: SocketAddr,
+    /// How often `shard` or `address` has changed.
+    pub moves: u64,
+    pub capacity_blocks: u64,
+    pub starts: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayRecord {
+    pub info: GatewayInfo,
+    /// Each lane's latest start, by its index.
+    pub starts: BTreeMap<u16, LaneStart>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneStart {
+    pub nonce: u64,
+    pub start: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeRecord {
+    pub spec: VolumeSpec,
+    /// Of the request that created it.
+    pub token: u64,
+    pub generation: u64,
+    pub attachment: Option<Attachment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub gateway: GatewayId,
+    pub releasing: bool,
+}
+
+impl GatewayRecord {
+    pub fn id(&self) -> GatewayId {
+        GatewayId::named(&self.info.name)
+    }
+
+    pub fn lane_of(&self, volume: VolumeId) -> LaneId {
+        let index = volume.0 % u32::from(self.info.lanes.max(1));
+        LaneId { gateway: self.id(), index: index as u16 }
+    }
+}
+
+impl Key {
+    /// `None` for a key that is not one of ours.
+    pub fn parse(text: &str) -> Option<Self> {
+        let text = text.strip_prefix(PREFIX)?;
+        Some(match text.split_once('/').unwrap_or((text, "")) {
+            ("drives", id) => Self::Drive(DriveId(u64::from_str_radix(id, 16).ok()?)),
+            ("groups", id) => Self::Group(GroupId(id.parse().ok()?)),
+            ("gateways", id) => Self::Gateway(GatewayId(u64::from_str_radix(id, 16).ok()?)),
+            ("volumes", id) => Self::Volume(VolumeId(id.parse().ok()?)),
+            ("purges", id) => Self::Purge(VolumeId(id.parse().ok()?)),
+            ("last-volume", "") => Self::LastVolume,
+            ("scrub-round", "") => Self::ScrubRound,
+            _ => return None,
+        })
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Drive(id) => write!(f, "{PREFIX}drives/{:x}", id.0),
+            Self::Group(id) => write!(f, "{PREFIX}groups/{}", id.0),
+            Self::Gateway(id) => write!(f, "{PREFIX}gateways/{:x}", id.0),
+            Self::Volume(id) => write!(f, "{PREFIX}volumes/{}", id.0),
+            Self::Purge(id) => write!(f, "{PREFIX}purges/{}", id.0),
+            Self::LastVolume => write!(f, "{PREFIX}last-volume"),
+            Self::ScrubRound => write!(f, "{PREFIX}scrub-round"),
+        }
+    }
+}
+
+impl Record {
+    pub fn key(&self) -> Key {
+        match self {
+            Self::Drive(id, _) => Key::Drive(*id),
+            Self::Group(group) => Key::Group(group.id),
+            Self::Gateway(gateway) => Key::Gateway(gateway.id()),
+            Self::Volume(volume) => Key::Volume(volume.spec.id),
+            Self::Purge(id, _) => Key::Purge(*id),
+            Self::LastVolume(_) => Key::LastVolume,
+            Self::ScrubRound(_) => Key::ScrubRound,
+        }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![FORMAT]).expect("a record is plain data")
+    }
+
+    pub fn decode(key: Key, value: &[u8]) -> Option<Self> {
+        let (record, rest) =
+            postcard::take_from_bytes::<Self>(value.strip_prefix(&[FORMAT])?).ok()?;
+        (rest.is_empty() && record.key() == key).then_some(record)
+    }
+}

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::mem::MaybeUninit;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use holdfast_block::{BLOCK_BYTES, Time};
 use holdfast_drive::blocking::{execute, wait};
@@ -12,6 +13,7 @@ use holdfast_drive::sim::{self, CutReport, Faults, Latency};
 use holdfast_drive::{
     AccessError, Buffer, Drive, DriveError, Kind, Operation, Request, create, open,
 };
+use rustix::event::{Timespec, epoll};
 use tempfile::TempDir;
 
 const BLOCKS: u64 = 2048;
@@ -74,6 +76,35 @@ fn every_engine_completes_each_request_once() {
     let (_directory, path) = drive_file(SIM);
     let mut drive = open(&path, Kind::Sim(Latency::ERRATIC)).unwrap();
     thousands_of_requests_each_complete_once(&path, &mut *drive);
+}
+
+/// Waits as an event loop does: for an edge on the descriptor, and for nothing else.
+fn every_completion_raises_an_edge(drive: &mut dyn Drive) {
+    let poller = epoll::create(epoll::CreateFlags::CLOEXEC).unwrap();
+    let Some(fd) = drive.wake_fd() else { return };
+    let flags = epoll::EventFlags::IN | epoll::EventFlags::ET;
+    epoll::add(&poller, fd, epoll::EventData::new_u64(0), flags).unwrap();
+    let started = Instant::now();
+    let now = || Time(0) + started.elapsed();
+    for block in 0..200 {
+        let operation = if block % 2 == 0 { write(block, 1, false) } else { Operation::Barrier };
+        drive.submit(now(), Request { tag: 0, operation });
+        drive.kick();
+        while drive.poll(now()).is_none() {
+            let (mut events, patience) =
+                ([MaybeUninit::uninit()], Timespec { tv_sec: 120, tv_nsec: 0 });
+            let woken = epoll::wait(&poller, &mut events, Some(&patience));
+            assert!(!woken.is_ok_and(|(events, _)| events.is_empty()), "a wake-up was lost");
+        }
+        assert!(drive.poll(now()).is_none());
+    }
+}
+
+#[test]
+fn no_wake_up_is_lost() {
+    each_engine(|_, drive| every_completion_raises_an_edge(drive));
+    let (_directory, path) = drive_file(SIM);
+    every_completion_raises_an_edge(&mut *open(&path, Kind::Sim(Latency::ERRATIC)).unwrap());
 }
 
 #[test]

@@ -6,7 +6,9 @@
 mod clock;
 mod cluster_file;
 mod daemon;
+mod etcd_tls;
 mod reactor;
+pub mod server;
 mod transport;
 
 pub use clock::now;

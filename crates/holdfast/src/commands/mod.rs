@@ -1,6 +1,9 @@
 //! One module for each command. Invariant: a command parses, calls a library and prints.
 
 mod bench;
+mod init;
+mod local;
+mod server;
 mod verify;
 
 use std::path::Path;
@@ -9,6 +12,12 @@ use clap::Subcommand;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run a whole cluster on this machine.
+    Local(local::Local),
+    /// Write the cluster file and credentials for an installation on many machines.
+    Init(init::Init),
+    /// Serve this machine's drives.
+    Server(server::Server),
     /// Measure commit waits on any NBD server under open-loop load, checking every answer.
     Bench(bench::Args),
     /// Load NBD disks, record every answer, and judge the record against the five promises.
@@ -16,8 +25,11 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self, _cluster: Option<&Path>) -> anyhow::Result<()> {
+    pub fn run(self, cluster: Option<&Path>) -> anyhow::Result<()> {
         match self {
+            Self::Local(local) => local.run(cluster),
+            Self::Init(init) => init.run(),
+            Self::Server(server) => server.run(cluster),
             Self::Bench(args) => bench::run(args),
             Self::Verify(verify) => verify.run(),
         }

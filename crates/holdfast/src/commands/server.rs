@@ -1,0 +1,92 @@
+//! `holdfast server`. Invariant: a bad setting is refused before any drive is touched.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::builder::NonEmptyStringValueParser;
+use clap::{Args, ValueEnum, value_parser};
+use holdfast_drive::Kind;
+use holdfast_drive::sim::Latency;
+use holdfast_replica::Timing;
+use holdfast_runtime::server::{self, ServerConfig};
+use holdfast_runtime::{ClusterFile, become_daemon};
+
+#[derive(Args)]
+pub struct Server {
+    /// Unique in the cluster, such as the host name.
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    name: String,
+    /// What it shares power and a switch with. No two copies of a block are in one rack.
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    rack: String,
+    /// The address at which others reach it. Further shards take the following ports.
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_reachable)]
+    listen: SocketAddr,
+    /// A block device or a file; repeat for each. A blank one is formatted.
+    #[arg(long = "drive", value_name = "PATH", required = true)]
+    drives: Vec<PathBuf>,
+    #[arg(long, value_enum, default_value_t = DriveKind::File)]
+    drive_kind: DriveKind,
+    /// For simulated drives: a flush time such as 2ms, or a class such as consumer-nvme.
+    #[arg(long, value_name = "PROFILE")]
+    sim_latency: Option<Latency>,
+    /// Threads. [default: one for each drive, as far as there are cores]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    shards: Option<u16>,
+    /// How long the background scrub takes to read everything once.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    scrub_period: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum DriveKind {
+    /// The production path.
+    File,
+    /// The production path without io_uring.
+    Threads,
+    /// A simulated drive with a volatile cache, for tests.
+    Sim,
+}
+
+/// Parses an address that is given to others to dial.
+fn parse_reachable(text: &str) -> Result<SocketAddr, String> {
+    let address = text.parse::<SocketAddr>().ok();
+    let address = address.filter(|address| !address.ip().is_unspecified() && address.port() != 0);
+    address.ok_or("give the address and port that others should dial, such as 10.0.0.1:7400".into())
+}
+
+impl Server {
+    pub fn run(self, cluster: Option<&Path>) -> Result<()> {
+        let kind = match self.drive_kind {
+            DriveKind::File => Kind::File,
+            DriveKind::Threads => Kind::Threads,
+            DriveKind::Sim => Kind::Sim(self.sim_latency.unwrap_or_default()),
+        };
+        ensure!(
+            self.sim_latency.is_none() || self.drive_kind == DriveKind::Sim,
+            "--sim-latency needs --drive-kind sim"
+        );
+        let drives = self.drives.iter().map(std::path::absolute).collect::<Result<Vec<_>, _>>()?;
+        let mut distinct = BTreeSet::new();
+        for drive in &drives {
+            ensure!(distinct.insert(drive), "the drive {} is listed twice", drive.display());
+        }
+        let mut timing = Timing::default();
+        timing.scrub_period = self.scrub_period.unwrap_or(timing.scrub_period);
+        ensure!(!timing.scrub_period.is_zero(), "--scrub-period must be longer than zero");
+
+        let cluster = ClusterFile::find(cluster)?;
+        let termination = become_daemon()?;
+        let Self { name, rack, listen: address, shards, .. } = self;
+        server::start(
+            &cluster,
+            &ServerConfig { name, rack, address, drives, kind, shards, timing },
+        )?;
+        termination.wait();
+        tracing::info!("server stopped on request");
+        Ok(())
+    }
+}

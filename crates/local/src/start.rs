@@ -1,0 +1,163 @@
+//! Starting processes.
+//!
+//! Invariant: starting waits for no other process, so any order works. The one exception is an
+//! etcd member that has lost its data, which only the other two can let back in.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use holdfast_drive::Kind;
+use holdfast_drive::sim::Latency;
+
+use crate::process::{Process, wait_until};
+use crate::{DOWN_MARK, DriveKind, LocalCluster, Member, Role};
+
+const START_LIMIT: Duration = Duration::from_secs(60);
+
+impl LocalCluster {
+    /// Starts those of the named processes that are stopped, or all if there are no names, and
+    /// returns once they listen.
+    pub fn start(&self, names: &[String]) -> Result<()> {
+        let mut members = self.layout.select(names)?;
+        let _lock = self.lock()?;
+        members.retain(|member| match self.running(member) {
+            Some(process) if process.is_dying() => wait_until(START_LIMIT, || !process.is_alive()),
+            running => running.is_none(),
+        });
+        fs::remove_file(self.dir.join(DOWN_MARK)).ok();
+        self.make_drives(&members)?;
+
+        let (rejoining, ordinary): (Vec<&Member>, _) = members
+            .iter()
+            .partition(|member| member.role == Role::Etcd && self.must_rejoin(member));
+        let launched = ordinary.iter().map(|member| self.launch(member));
+        for (member, process) in ordinary.iter().zip(launched.collect::<Result<Vec<_>>>()?) {
+            self.await_listening(member, &process)?;
+        }
+        rejoining.into_iter().try_for_each(|member| self.rejoin(member))
+    }
+
+    /// An error if any process has stopped.
+    pub fn check_all_running(&self) -> Result<()> {
+        self.layout.members.iter().try_for_each(|member| self.check_running(member))
+    }
+
+    fn check_running(&self, member: &Member) -> Result<()> {
+        let log = self.log(member);
+        let stopped =
+            || format!("{} has stopped. {} ends:{}", member.name(), log.display(), tail(&log));
+        self.running(member).map(drop).with_context(stopped)
+    }
+
+    fn make_drives(&self, members: &[&Member]) -> Result<()> {
+        let kind = match self.shape().drive_kind {
+            DriveKind::File => Kind::File,
+            DriveKind::Sim => Kind::Sim(Latency::default()),
+        };
+        let make_missing = |member: &Member| {
+            for path in self.drives(member).iter().filter(|path| path.symlink_metadata().is_err()) {
+                fs::create_dir_all(path.with_file_name(""))
+                    .with_context(|| format!("cannot make the directory of {}", path.display()))?;
+                holdfast_drive::create(path, self.shape().drive_bytes, kind)?;
+            }
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> =
+                members.iter().map(|member| scope.spawn(|| make_missing(member))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+        })
+    }
+
+    fn launch(&self, member: &Member) -> Result<Process> {
+        if member.role == Role::Etcd {
+            return self.launch_etcd(member);
+        }
+        let config = self.config(member);
+        let header = "# Written afresh by every `holdfast local start`.\n";
+        fs::write(&config, format!("{header}{}", self.settings(member)?))?;
+        let mut command = self.command(member, &std::env::current_exe()?);
+        command.arg(member.role.to_string()).arg("--config").arg(config);
+        self.spawn(member, &mut command)
+    }
+
+    fn settings(&self, member: &Member) -> Result<toml::Table> {
+        let shape = self.shape();
+        let mut settings = toml::Table::new();
+        macro_rules! set {
+            ($key:literal, $value:expr) => {
+                settings.insert($key.into(), toml::Value::try_from($value)?)
+            };
+        }
+        set!("cluster", self.file_path());
+        match member.role {
+            Role::Manager => {
+                set!("index", member.number - 1);
+                if let Some(grace) = &shape.rebuild_grace {
+                    set!("rebuild-grace", grace);
+                }
+            }
+            Role::Server => {
+                set!("name", member.name());
+                set!("rack", &member.rack);
+                set!("listen", member.addresses[0]);
+                set!("shards", member.addresses.len());
+                set!("drive", self.drives(member));
+                set!("drive-kind", shape.drive_kind);
+                if let Some(latency) = &shape.sim_latency {
+                    set!("sim-latency", latency);
+                }
+            }
+            Role::Gateway => {
+                set!("name", member.name());
+                set!("socket-dir", self.dir.join(member.name()));
+                set!("retain-dir", self.retain_dir(member));
+            }
+            Role::Etcd => unreachable!("etcd takes flags of its own"),
+        }
+        Ok(settings)
+    }
+
+    /// A command that runs `program` in the member's rack.
+    pub(crate) fn command(&self, member: &Member, program: &Path) -> Command {
+        let prefix = member.rack.as_ref().and_then(|rack| self.shape().rack_prefixes.get(rack));
+        let prefix = prefix.into_iter().flat_map(|prefix| prefix.split_whitespace());
+        let mut words = prefix.map(Path::new).chain([program]);
+        let mut command = Command::new(words.next().expect("there is at least the program"));
+        command.args(words).current_dir(&self.dir);
+        // Settings meant for another etcd, or for reaching the internet, would only do harm.
+        for (name, _) in std::env::vars_os() {
+            let upper = name.to_string_lossy().to_uppercase();
+            if upper.starts_with("ETCD") || upper.ends_with("_PROXY") {
+                command.env_remove(name);
+            }
+        }
+        command
+    }
+
+    pub(crate) fn spawn(&self, member: &Member, command: &mut Command) -> Result<Process> {
+        Process::spawn(command, &self.log(member), &self.pid_file(member))
+            .with_context(|| format!("cannot start {}", member.name()))
+    }
+
+    pub(crate) fn await_listening(&self, member: &Member, process: &Process) -> Result<()> {
+        let listening =
+            || member.addresses.iter().all(|address| process.listens_on(address.port()));
+        ensure!(
+            wait_until(START_LIMIT, || listening() || !process.is_alive()),
+            "{} has not opened its ports; see {}",
+            member.name(),
+            self.log(member).display()
+        );
+        self.check_running(member)
+    }
+}
+
+fn tail(log: &Path) -> String {
+    let text = fs::read_to_string(log).unwrap_or_default();
+    let lines: Vec<_> = text.lines().rev().take(8).collect();
+    lines.iter().rev().flat_map(|line| ["\n  ", line]).collect()
+}

@@ -1,0 +1,121 @@
+//! Stopping processes, gently or by cutting their power.
+//!
+//! Invariant: in a power cut no victim outlives another. All are frozen before the first is killed,
+//! so that none can react to a death that would really have been its own too.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use holdfast_drive::sim::{self, CutReport};
+use rustix::process::Signal;
+
+use crate::process::{Process, wait_until};
+use crate::{DOWN_MARK, DriveKind, LocalCluster, Member, Role};
+
+const FREEZE_LIMIT: Duration = Duration::from_secs(1);
+const TERMINATE_LIMIT: Duration = Duration::from_secs(15);
+const KILL_LIMIT: Duration = Duration::from_secs(60);
+
+pub enum Victims {
+    Named(Vec<String>),
+    Rack(String),
+    Servers,
+    All,
+}
+
+/// What a power cut did to one drive.
+pub struct Cut {
+    pub drive: PathBuf,
+    pub report: CutReport,
+}
+
+impl LocalCluster {
+    pub fn stop(&self, names: &[String]) -> Result<()> {
+        let _lock = self.lock()?;
+        self.terminate(&self.layout.select(names)?)
+    }
+
+    /// Stops everything. Returns the directories in which a gateway still retains writes that
+    /// guests were told had completed, unless `discard` says that those guests are gone.
+    pub fn down(&self, discard: bool) -> Result<Vec<PathBuf>> {
+        let _lock = self.lock()?;
+        let (gateways, rest): (Vec<_>, Vec<_>) =
+            self.layout.members.iter().partition(|member| member.role == Role::Gateway);
+        // Gateways go first, while the servers can still make their writes durable.
+        let frozen = rest.iter().filter_map(|member| self.running(member));
+        frozen.for_each(|process| process.signal(Signal::CONT));
+        self.terminate(&gateways)?;
+        self.halt(&rest)?;
+        fs::write(self.dir.join(DOWN_MARK), "")?;
+
+        let remove = if discard { fs::remove_dir_all } else { fs::remove_dir };
+        let folders = gateways.iter().map(|gateway| self.retain_dir(gateway));
+        Ok(folders.filter(|folder| remove(folder.clone()).is_err() && folder.exists()).collect())
+    }
+
+    /// A victim that is already stopped still loses its drives' caches, or its host's memory.
+    pub fn power_cut(&self, victims: &Victims, seed: u64) -> Result<Vec<Cut>> {
+        ensure!(
+            self.shape().drive_kind == DriveKind::Sim,
+            "a power cut needs drives whose cache can be taken away; make the cluster with \
+             `holdfast local up --drive-kind sim`"
+        );
+        let members = match victims {
+            Victims::Named(names) => self.layout.select(names)?,
+            Victims::Rack(rack) => {
+                self.shape().check_rack(rack)?;
+                self.layout.members.iter().filter(|m| m.rack.as_ref() == Some(rack)).collect()
+            }
+            Victims::Servers => self.layout.with_role(Role::Server).collect(),
+            Victims::All => self.layout.members.iter().collect(),
+        };
+        let _lock = self.lock()?;
+        self.halt(&members)?;
+        for gateway in members.iter().filter(|member| member.role == Role::Gateway) {
+            let folder = self.retain_dir(gateway);
+            if folder.exists() {
+                fs::remove_dir_all(folder)?;
+            }
+        }
+        let drives = members.iter().flat_map(|member| self.drives(member));
+        let cut = |(index, drive): (u64, PathBuf)| {
+            Ok(Cut { report: sim::power_cut(&drive, seed ^ index << 32)?, drive })
+        };
+        (0..).zip(drives).filter(|(_, drive)| drive.exists()).map(cut).collect()
+    }
+
+    fn terminate(&self, members: &[&Member]) -> Result<()> {
+        let processes = self.processes(members);
+        for signal in [Signal::TERM, Signal::CONT] {
+            processes.iter().for_each(|process| process.signal(signal));
+        }
+        wait_until(TERMINATE_LIMIT, || !processes.iter().any(Process::is_alive));
+        self.halt(members)
+    }
+
+    /// Kills them all in the same instant.
+    pub(crate) fn halt(&self, members: &[&Member]) -> Result<()> {
+        let processes = self.processes(members);
+        processes.iter().for_each(|process| process.signal(Signal::STOP));
+        wait_until(FREEZE_LIMIT, || processes.iter().all(|p| p.is_frozen() || p.is_dying()));
+        processes.iter().for_each(|process| process.signal(Signal::KILL));
+        wait_until(KILL_LIMIT, || !processes.iter().any(Process::is_alive));
+        for member in members {
+            let name = member.name();
+            ensure!(self.running(member).is_none(), "{name} cannot be killed; is a drive hung?");
+            if member.role == Role::Etcd
+                && self.data_dir(member).exists()
+                && !self.must_rejoin(member)
+            {
+                self.stamp(member)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn processes(&self, members: &[&Member]) -> Vec<Process> {
+        members.iter().filter_map(|member| self.running(member)).collect()
+    }
+}

@@ -1,0 +1,145 @@
+//! A storage server: a few threads, each with its own drives, port and [`Shard`].
+//!
+//! Invariant: shards share nothing, and stopping needs no ceremony, because a clean stop is a crash
+//! that every drive must survive anyway.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use holdfast_drive::{AccessError, Drive, Kind};
+use holdfast_map::{Endpoint, ServerId, ShardId};
+use holdfast_replica::{Bay, Shard, Timing};
+use holdfast_wire::Node;
+use mio::unix::SourceFd;
+use mio::{Interest, Token};
+
+use crate::{ClusterFile, Reactor, entropy, listen, now};
+
+/// A drive that hangs while it is opened must not keep the others out of service.
+const OPEN_LIMIT: Duration = Duration::from_secs(10);
+
+type OpenDrive = Box<dyn Drive + Send>;
+
+pub struct ServerConfig {
+    pub name: String,
+    pub rack: String,
+    /// The first shard's address. The others take the ports after it.
+    pub address: SocketAddr,
+    pub drives: Vec<PathBuf>,
+    pub kind: Kind,
+    /// By default one for each drive, as far as there are cores.
+    pub shards: Option<u16>,
+    pub timing: Timing,
+}
+
+/// Returns once the shards' threads are running. They run until the process ends.
+pub fn start(cluster: &ClusterFile, config: &ServerConfig) -> io::Result<()> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let count = config.shards.map_or(cores, usize::from).min(config.drives.len());
+    let new_loop = |index| ShardLoop::new(cluster, config, index);
+    let mut loops = (0..).take(count).map(new_loop).collect::<io::Result<Vec<_>>>()?;
+    for (index, (path, drive)) in config.drives.iter().zip(open_drives(config)).enumerate() {
+        loops[index % count].add_drive(path, drive)?;
+    }
+    for (index, shard) in loops.into_iter().enumerate() {
+        thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
+            let Err(error) = shard.run();
+            panic!("shard {index} cannot wait for events: {error}");
+        })?;
+    }
+    let ServerConfig { name, rack, address, drives, .. } = config;
+    tracing::info!(%name, %rack, %address, drives = drives.len(), shards = count, "server started");
+    Ok(())
+}
+
+fn open_drives(config: &ServerConfig) -> Vec<Result<OpenDrive, AccessError>> {
+    let deadline = Instant::now() + OPEN_LIMIT;
+    let begin = |path: &PathBuf| {
+        let (sender, receiver) = mpsc::channel();
+        let (own_path, kind) = (path.clone(), config.kind);
+        thread::spawn(move || sender.send(holdfast_drive::open(&own_path, kind)).ok());
+        (path.clone(), receiver)
+    };
+    let finish = |(path, receiver): (PathBuf, mpsc::Receiver<_>)| {
+        let error = io::ErrorKind::TimedOut.into();
+        let opened = receiver.recv_timeout(deadline.saturating_duration_since(Instant::now()));
+        opened.unwrap_or(Err(AccessError::Io { action: "open", path, error }))
+    };
+    let begun: Vec<_> = config.drives.iter().map(begin).collect();
+    begun.into_iter().map(finish).collect()
+}
+
+struct ShardLoop {
+    reactor: Reactor,
+    shard: Shard,
+    /// By bay. A drive that could not be opened leaves a gap.
+    drives: Vec<Option<OpenDrive>>,
+}
+
+impl ShardLoop {
+    fn new(cluster: &ClusterFile, config: &ServerConfig, index: u16) -> io::Result<Self> {
+        let id = ShardId { server: ServerId::named(&config.name), index };
+        let port = config.address.port().checked_add(index).ok_or_else(|| {
+            io::Error::other("each shard takes the next port, so listen on a lower one")
+        })?;
+        let address = SocketAddr::new(config.address.ip(), port);
+        let reactor = Reactor::new(Endpoint::Shard(id), cluster, Some(listen(address)?))?;
+        let config = holdfast_replica::Config {
+            id,
+            server: config.name.clone(),
+            rack: config.rack.clone(),
+            address,
+            cluster: cluster.id,
+            key: cluster.checksum_key(),
+            managers: cluster.manager_ids(),
+            timing: config.timing.clone(),
+            entropy: entropy(),
+        };
+        Ok(Self { reactor, shard: Shard::new(now(), config), drives: Vec::new() })
+    }
+
+    fn add_drive(&mut self, path: &Path, drive: Result<OpenDrive, AccessError>) -> io::Result<()> {
+        let slot = path.display().to_string();
+        let bay = match &drive {
+            Ok(drive) => self.shard.add_drive(slot, drive.blocks()),
+            Err(error) => {
+                tracing::error!("{error}. The server goes on without it until it is restarted");
+                self.shard.add_failed_drive(slot, error.to_string())
+            }
+        };
+        assert_eq!(bay, Bay(self.drives.len()));
+        if let Some(fd) = drive.as_ref().ok().and_then(|drive| drive.wake_fd()) {
+            let source = &mut SourceFd(&fd.as_raw_fd());
+            self.reactor.registry().register(source, Token(bay.0), Interest::READABLE)?;
+        }
+        self.drives.push(drive.ok());
+        Ok(())
+    }
+
+    fn run(mut self) -> io::Result<Infallible> {
+        let mut now = now();
+        loop {
+            self.shard.advance(now);
+            // Messages go first: a follower's write has the longer way to go.
+            self.reactor.dispatch(&mut self.shard);
+            while let Some((bay, request)) = self.shard.poll_io() {
+                self.drives[bay.0].as_mut().expect("only open drives get I/O").submit(now, request);
+            }
+            self.drives.iter_mut().flatten().for_each(|drive| drive.kick());
+
+            let drives_due = self.drives.iter().flatten().filter_map(|drive| drive.wake_at());
+            now = self.reactor.wait(drives_due.chain(self.shard.wake_at()).min())?;
+            self.reactor.deliver(now, &mut self.shard);
+            for (bay, drive) in self.drives.iter_mut().enumerate() {
+                while let Some(completion) = drive.as_mut().and_then(|drive| drive.poll(now)) {
+                    self.shard.handle_completion(now, Bay(bay), completion);
+                }
+            }
+        }
+    }
+}

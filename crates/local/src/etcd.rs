@@ -53,12 +53,16 @@ impl LocalCluster {
         self.data_dir(member).with_extension("rejoining")
     }
 
+    pub(crate) fn has_log(&self, member: &Member) -> bool {
+        let wal = fs::read_dir(self.data_dir(member).join("member/wal"));
+        wal.is_ok_and(|mut files| files.next().is_some())
+    }
+
+    /// A member that has never been stamped has never got as far as having anything to lose.
     pub(crate) fn must_rejoin(&self, member: &Member) -> bool {
-        let (data, outer) = (self.data_dir(member), read_stamp(&self.outer_stamp(member)));
-        let has_log =
-            fs::read_dir(data.join("member/wal")).is_ok_and(|mut wal| wal.next().is_some());
-        self.rejoin_mark(member).exists()
-            || (outer > 0 && (!has_log || read_stamp(&data.join(STAMP)) < outer))
+        let inner = read_stamp(&self.data_dir(member).join(STAMP));
+        let outer = read_stamp(&self.outer_stamp(member));
+        self.rejoin_mark(member).exists() || (outer > 0 && (!self.has_log(member) || inner < outer))
     }
 
     /// Makes every earlier copy of the member's data recognisably old.
@@ -70,7 +74,6 @@ impl LocalCluster {
 
     pub(crate) fn launch_etcd(&self, member: &Member) -> Result<Process> {
         fs::DirBuilder::new().recursive(true).mode(0o700).create(self.data_dir(member))?;
-        self.stamp(member)?;
         let everyone = self.layout.with_role(Role::Etcd);
         let everyone: Vec<_> = everyone.map(|m| format!("{}={}", m.name(), peer_url(m))).collect();
         let state = if self.rejoin_mark(member).exists() { "existing" } else { "new" };
@@ -117,7 +120,7 @@ impl LocalCluster {
             fs::rename(data, kept)?;
         }
         let process = self.launch_etcd(member)?;
-        self.await_listening(member, &process)?;
+        self.await_start(member, &process)?;
         if let Err(error) = persist(|| self.promote(member)) {
             self.halt(&[member])?;
             return Err(error.context(refusal()));

@@ -35,7 +35,7 @@ impl LocalCluster {
             .partition(|member| member.role == Role::Etcd && self.must_rejoin(member));
         let launched = ordinary.iter().map(|member| self.launch(member));
         for (member, process) in ordinary.iter().zip(launched.collect::<Result<Vec<_>>>()?) {
-            self.await_listening(member, &process)?;
+            self.await_start(member, &process)?;
         }
         rejoining.into_iter().try_for_each(|member| self.rejoin(member))
     }
@@ -143,16 +143,20 @@ impl LocalCluster {
             .with_context(|| format!("cannot start {}", member.name()))
     }
 
-    pub(crate) fn await_listening(&self, member: &Member, process: &Process) -> Result<()> {
-        let listening =
-            || member.addresses.iter().all(|address| process.listens_on(address.port()));
+    pub(crate) fn await_start(&self, member: &Member, process: &Process) -> Result<()> {
+        let is_etcd = member.role == Role::Etcd;
+        let started = || {
+            member.addresses.iter().all(|address| process.listens_on(address.port()))
+                && (!is_etcd || self.has_log(member))
+        };
         ensure!(
-            wait_until(START_LIMIT, || listening() || !process.is_alive()),
-            "{} has not opened its ports; see {}",
+            wait_until(START_LIMIT, || started() || !process.is_alive()),
+            "{} is taking too long to start; see {}",
             member.name(),
             self.log(member).display()
         );
-        self.check_running(member)
+        self.check_running(member)?;
+        if is_etcd { self.stamp(member) } else { Ok(()) }
     }
 }
 

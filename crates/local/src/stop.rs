@@ -105,10 +105,7 @@ impl LocalCluster {
         for member in members {
             let name = member.name();
             ensure!(self.running(member).is_none(), "{name} cannot be killed; is a drive hung?");
-            if member.role == Role::Etcd
-                && self.data_dir(member).exists()
-                && !self.must_rejoin(member)
-            {
+            if member.role == Role::Etcd && self.has_log(member) && !self.must_rejoin(member) {
                 self.stamp(member)?;
             }
         }

@@ -99,9 +99,8 @@ impl Driver {
             match orders.try_recv() {
                 Ok(order) => {
                     self.obey(order);
-                    let outstanding = self.in_flight() + self.backlog.len();
                     // Whoever gave the order may have gone, which the next turn finds out.
-                    let _ = reports.send(Progress { outstanding, ..self.progress.clone() });
+                    let _ = reports.send(self.report());
                 }
                 Err(TryRecvError::Empty) => {}
                 Err(TryRecvError::Disconnected) => return Ok(()),
@@ -133,6 +132,15 @@ impl Driver {
     pub fn read_back(&mut self) {
         self.backlog.extend(self.generator.read_back().map(|read| (read, None)));
         self.reading_back = true;
+    }
+
+    fn report(&self) -> Progress {
+        let flights = self.links.iter().flat_map(|link| link.flights.values());
+        Progress {
+            outstanding: self.in_flight() + self.backlog.len(),
+            oldest_unanswered: flights.map(|flight| flight.since).min(),
+            ..self.progress.clone()
+        }
     }
 
     fn in_flight(&self) -> usize {

@@ -34,6 +34,8 @@ pub struct Progress {
     pub connections_lost: u64,
     /// Requests that are unanswered, or waiting to be sent.
     pub outstanding: usize,
+    /// When the oldest request in flight was first sent.
+    pub oldest_unanswered: Option<Instant>,
     pub longest_wait: Duration,
     pub last_error: Option<String>,
 }
@@ -144,14 +146,6 @@ impl Guest {
             }
             thread::sleep(Duration::from_millis(10));
         }
-    }
-
-    /// Waits until `writes` more writes and a flush have succeeded.
-    pub fn wait_for_writes(&mut self, writes: u64, patience: Duration) -> Result<Progress, Error> {
-        let before = self.progress()?;
-        self.wait_until(patience, |now| {
-            now.writes >= before.writes + writes && now.flushes > before.flushes
-        })
     }
 
     /// Stops the load and waits for every request to be answered.

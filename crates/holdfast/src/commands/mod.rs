@@ -1,6 +1,7 @@
 //! One module for each command. Invariant: a command parses, calls a library and prints.
 
 mod bench;
+mod campaign;
 mod init;
 mod local;
 mod server;
@@ -22,6 +23,10 @@ pub enum Command {
     Bench(bench::Args),
     /// Load NBD disks, record every answer, and judge the record against the five promises.
     Verify(verify::Verify),
+    /// Break a throwaway cluster in ways drawn from a seed, under verified load.
+    Campaign(campaign::Campaign),
+    /// Time how long guests wait when a drive, server or rack of a throwaway cluster fails.
+    Stall(campaign::Stall),
 }
 
 impl Command {
@@ -32,6 +37,8 @@ impl Command {
             Self::Server(server) => server.run(cluster),
             Self::Bench(args) => bench::run(args),
             Self::Verify(verify) => verify.run(),
+            Self::Campaign(campaign) => campaign.run(),
+            Self::Stall(stall) => stall.run(),
         }
     }
 }

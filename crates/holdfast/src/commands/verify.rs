@@ -55,7 +55,7 @@ pub struct Verify {
     /// Requests in flight on each disk.
     #[arg(long, default_value_t = 32, value_parser = value_parser!(u16).range(1..))]
     depth: u16,
-    /// Requests per second on each disk, at most. Each takes about 100 bytes of memory.
+    /// Requests per second on each disk, at most. Each takes about 250 bytes of memory.
     #[arg(long, default_value_t = 20_000, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
     /// Chooses the requests.

@@ -1,0 +1,103 @@
+//! The parts of `--json` output that faults and tests rely on.
+//!
+//! Invariant: these types are not shared with the code that prints them, so a change that would
+//! break an operator's script breaks the tests too.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::Deserialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Etcd,
+    Server,
+    Gateway,
+    Manager,
+}
+
+/// One entry of `holdfast local ps --json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Process {
+    pub name: String,
+    pub role: Role,
+    pub rack: Option<String>,
+    pub pid: Option<i32>,
+    pub drives: Vec<PathBuf>,
+    pub log: PathBuf,
+    pub addresses: Vec<SocketAddr>,
+    pub config: Option<PathBuf>,
+    pub data_dir: Option<PathBuf>,
+}
+
+impl Process {
+    pub fn is_in_rack(&self, number: usize) -> bool {
+        self.role != Role::Gateway && self.rack == Some(format!("rack{number}"))
+    }
+
+    pub fn is_etcd_leader(&self) -> bool {
+        let metrics = |address: &SocketAddr| {
+            let mut stream = TcpStream::connect(address)?;
+            stream.set_read_timeout(Some(Duration::from_secs(5)))?;
+            stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+            let mut text = String::new();
+            stream.read_to_string(&mut text).map(|_| text)
+        };
+        self.role == Role::Etcd
+            && self
+                .addresses
+                .iter()
+                .flat_map(metrics)
+                .any(|m| m.contains("\netcd_server_is_leader 1"))
+    }
+}
+
+/// Whether no thread of a process can run any more: each is in one of `states`, or gone.
+pub(super) fn threads_are(pid: i32, states: &str) -> bool {
+    let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    tasks.flat_map(|task| fs::read_to_string(task.path().join("stat"))).all(|stat| {
+        let state = stat.rsplit_once(") ").and_then(|(_, rest)| rest.chars().next());
+        state.is_none_or(|state| states.contains(state))
+    })
+}
+
+/// `holdfast status --json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    pub healthy: bool,
+    pub problems: Vec<Problem>,
+    pub stalled_groups: Vec<u64>,
+    pub lost_blocks: Vec<LostBlock>,
+    pub drives: Vec<DriveStatus>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Problem {
+    pub what: String,
+    pub remedy: String,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct LostBlock {
+    pub volume: String,
+    pub offset_bytes: u64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct DriveStatus {
+    pub server: String,
+    pub used_bytes: u64,
+    pub full: bool,
+    pub groups: usize,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Counters {
+    pub caught_up_blocks: u64,
+    pub repaired_blocks: u64,
+}

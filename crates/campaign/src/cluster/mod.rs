@@ -1,0 +1,225 @@
+//! A cluster made by `holdfast local`, in a folder of its own.
+//!
+//! Invariant: its processes end when it is dropped, or when this process dies. Its folder goes too,
+//! unless the run never reached [`Cluster::finish`]: then the logs are evidence.
+
+mod cache;
+mod faults;
+mod listing;
+mod network;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use holdfast_nbd::client::Uri;
+
+use self::cache::Cache;
+pub use self::listing::{DriveStatus, Process, Role, Status};
+use self::network::Network;
+pub use self::network::Site;
+use crate::PATIENCE;
+use crate::shell::{self, Cleanup};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Drives {
+    /// Holdfast's simulated drive, with its volatile cache and its faults.
+    Sim,
+    /// The production path, on ordinary files. Their power cannot be cut.
+    File,
+    /// The production path, over a volatile cache that is not Holdfast's code.
+    Cached,
+}
+
+#[derive(Clone, Debug)]
+pub struct Spec {
+    /// The `holdfast` program.
+    pub program: PathBuf,
+    /// Where to make the cluster's folder.
+    pub parent: PathBuf,
+    pub racks: usize,
+    pub servers_per_rack: usize,
+    pub drives_per_server: usize,
+    pub drive_bytes: u64,
+    pub drives: Drives,
+    /// Whether each rack gets a network namespace, so that it can be cut off. Needs root.
+    pub namespaces: bool,
+    /// Further arguments for `holdfast local up`.
+    pub options: Vec<String>,
+}
+
+impl Spec {
+    pub fn new(program: impl Into<PathBuf>) -> Self {
+        Self {
+            program: program.into(),
+            parent: std::env::temp_dir(),
+            racks: 3,
+            servers_per_rack: 1,
+            drives_per_server: 2,
+            drive_bytes: 512 << 20,
+            drives: Drives::Sim,
+            namespaces: false,
+            options: Vec::new(),
+        }
+    }
+}
+
+pub struct Cluster {
+    spec: Spec,
+    dir: PathBuf,
+    /// The processes that were ended on purpose. Any other that is not running has crashed.
+    stopped: BTreeSet<String>,
+    frozen: BTreeSet<String>,
+    // These three are dropped in this order.
+    _down: Cleanup,
+    caches: BTreeMap<PathBuf, Cache>,
+    network: Option<Network>,
+}
+
+impl Cluster {
+    pub fn up(spec: Spec) -> Result<Self> {
+        let dir = tempfile::Builder::new().prefix("holdfast-").tempdir_in(&spec.parent);
+        let dir = dir.with_context(|| format!("cannot use {}", spec.parent.display()))?.keep();
+        let dir = std::path::absolute(dir)?;
+        eprintln!("cluster in {} (kept if the run fails)", dir.display());
+        let down =
+            r#""$1" --cluster "$2/cluster.toml" local down; [ ! -e "$2/passed" ] || rm -r "$2""#;
+        let mut cluster = Self {
+            _down: Cleanup::new(down, [&spec.program, &dir])?,
+            network: spec.namespaces.then(|| Network::create(spec.racks)).transpose()?,
+            stopped: BTreeSet::new(),
+            frozen: BTreeSet::new(),
+            caches: BTreeMap::new(),
+            spec,
+            dir,
+        };
+        cluster.run_local_up()?;
+        if cluster.spec.drives == Drives::Cached {
+            let servers = cluster.having(Role::Server)?;
+            cluster.kill(&servers)?;
+            cluster.drive_paths()?.iter().try_for_each(|drive| Cache::make_room(drive))?;
+            cluster.start(&servers)?;
+        }
+        cluster.wait_healthy()?;
+        Ok(cluster)
+    }
+
+    /// Runs `holdfast local up`, which restarts a cluster that exists.
+    pub fn run_local_up(&mut self) -> Result<()> {
+        let Spec { racks, servers_per_rack, drives_per_server, drive_bytes, .. } = self.spec;
+        let kind = if self.spec.drives == Drives::Sim { "sim" } else { "file" };
+        let mut command = self.command(&format!(
+            "local up --detach --racks {racks} --servers-per-rack {servers_per_rack} \
+             --drives-per-server {drives_per_server} --drive-size {drive_bytes} --drive-kind {kind}"
+        ));
+        command.arg("--dir").arg(&self.dir).args(&self.spec.options);
+        if let Some(network) = &self.network {
+            for rack in (1..=racks).map(Site::Rack) {
+                command.arg(format!("--rack-address={rack}={}", rack.address()));
+                command.arg(format!("--rack-exec={rack}={}", network.prefix(rack).join(" ")));
+            }
+        }
+        shell::run(&mut command)?;
+        self.stopped.clear();
+        Ok(())
+    }
+
+    pub fn spec(&self) -> &Spec {
+        &self.spec
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// `holdfast` with these space-separated arguments, aimed at this cluster.
+    pub fn command(&self, arguments: &str) -> Command {
+        let mut command = match &self.network {
+            Some(network) => {
+                let [program, namespace] = network.prefix(Site::Hypervisor);
+                let mut command = Command::new(program);
+                command.arg(namespace).arg(&self.spec.program);
+                command
+            }
+            None => Command::new(&self.spec.program),
+        };
+        command.env("HOLDFAST_CLUSTER", self.dir.join("cluster.toml"));
+        command.args(arguments.split_whitespace());
+        command
+    }
+
+    /// Runs a command that must succeed, and gives its output.
+    pub fn run(&self, arguments: &str) -> Result<String> {
+        shell::run(&mut self.command(arguments))
+    }
+
+    pub fn processes(&self) -> Result<Vec<Process>> {
+        serde_json::from_str(&self.run("local ps --json")?)
+            .context("cannot parse `local ps --json`")
+    }
+
+    pub fn process(&self, name: &str) -> Result<Process> {
+        let process = self.processes()?.into_iter().find(|process| process.name == name);
+        process.with_context(|| format!("the cluster has no process named {name}"))
+    }
+
+    pub fn names(&self, wanted: impl Fn(&Process) -> bool) -> Result<Vec<String>> {
+        Ok(self.processes()?.into_iter().filter(wanted).map(|process| process.name).collect())
+    }
+
+    pub fn having(&self, role: Role) -> Result<Vec<String>> {
+        self.names(|process| process.role == role)
+    }
+
+    pub fn drive_paths(&self) -> Result<Vec<PathBuf>> {
+        Ok(self.processes()?.into_iter().flat_map(|process| process.drives).collect())
+    }
+
+    /// `status` exits non-zero when it has bad news, so only its output matters here.
+    pub fn status(&self) -> Result<Status> {
+        let finished = shell::attempt(&mut self.command("status --json"))?;
+        serde_json::from_str(&finished.stdout)
+            .with_context(|| format!("`status --json` gave no status: {}", finished.stderr))
+    }
+
+    pub fn wait_healthy(&self) -> Result<()> {
+        let limit = PATIENCE.as_secs() - 10;
+        let healthy = self.run(&format!("wait healthy --timeout {limit}s"));
+        self.check_for_crashes()?;
+        healthy.map(drop)
+    }
+
+    /// Creates a volume and attaches it. `options` go to `volume create`.
+    pub fn volume(&self, name: &str, options: &str) -> Result<Uri> {
+        self.run(&format!("volume create {name} {options}"))?;
+        Ok(self.run(&format!("volume uri {name}"))?.trim().parse()?)
+    }
+
+    /// Fails if any process has panicked, or has ended without being told to.
+    pub fn check_for_crashes(&self) -> Result<()> {
+        for Process { name, pid, log, .. } in self.processes()? {
+            let text = String::from_utf8_lossy(&fs::read(&log)?).into_owned();
+            if let Some(at) = text.find("panicked at") {
+                let message: Vec<_> = text[at..].lines().take(4).collect();
+                bail!("{name} {}\nSee {}", message.join("\n"), log.display());
+            }
+            let last_words = text.lines().last().unwrap_or_default();
+            ensure!(
+                pid.is_some() || self.stopped.contains(&name),
+                "{name} ended by itself, saying: {last_words}\nSee {}",
+                log.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Ends a run that went well, and removes the cluster's folder.
+    pub fn finish(mut self) -> Result<()> {
+        self.check_for_crashes()?;
+        self.kill(&self.having(Role::Server)?)?;
+        self.caches.clear();
+        Ok(fs::write(self.dir.join("passed"), "")?)
+    }
+}

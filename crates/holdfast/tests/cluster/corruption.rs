@@ -1,0 +1,133 @@
+//! Corrupt data is repaired from a good copy, or reported; it is never returned. These tests
+//! scribble on drive files that were installed in the normal way, beneath the production path.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use anyhow::{Result, bail};
+use holdfast_campaign::{Cluster, Drives, Spec, eventually, shell};
+use holdfast_nbd::Errno;
+use holdfast_nbd::client::{Client, Error};
+
+use crate::support::{BLOCK, MIB, connect, expect_at, noise, save, spec};
+
+const SIZE: usize = 16 * MIB;
+
+struct Scene {
+    cluster: Cluster,
+    disk: Client,
+    data: Vec<u8>,
+}
+
+impl Scene {
+    fn new() -> Result<Self> {
+        let spec =
+            Spec { drives: Drives::File, drives_per_server: 1, drive_bytes: 256 << 20, ..spec() };
+        let cluster = Cluster::up(spec)?;
+        let mut disk = connect(&cluster.volume("precious", &format!("--size {SIZE}"))?)?;
+        let data = noise(1, SIZE);
+        save(&mut disk, &data)?;
+        Ok(Self { cluster, disk, data })
+    }
+
+    /// Flips a bit wherever a drive holds one of the volume's blocks at `offsets`.
+    fn corrupt(&self, drive: usize, offsets: &[usize]) -> Result<()> {
+        let wanted: HashSet<_> = offsets.iter().map(|&at| &self.data[at..][..BLOCK]).collect();
+        let file =
+            File::options().read(true).write(true).open(&self.cluster.drive_paths()?[drive])?;
+        let (mut piece, mut found) = (vec![0; MIB], HashSet::new());
+        for start in (0..file.metadata()?.len()).step_by(MIB) {
+            file.read_exact_at(&mut piece, start)?;
+            for (at, block) in (start..).step_by(BLOCK).zip(piece.chunks(BLOCK)) {
+                if let Some(&original) = wanted.get(block) {
+                    file.write_all_at(&[block[77] ^ 1], at + 77)?;
+                    found.insert(original);
+                }
+            }
+        }
+        assert_eq!(found.len(), offsets.len(), "drive {drive} lacks some of the blocks");
+        Ok(file.sync_all()?)
+    }
+
+    /// Corrupts two copies of many blocks. Each drive keeps the last good copy of a third of them.
+    fn corrupt_two_copies(&self) -> Result<()> {
+        (0..3).try_for_each(|drive| {
+            self.corrupt(drive, &[spared_on((drive + 1) % 3), spared_on((drive + 2) % 3)].concat())
+        })
+    }
+}
+
+fn spared_on(drive: usize) -> Vec<usize> {
+    (drive * 8 * BLOCK..SIZE).step_by(MIB).collect()
+}
+
+#[test]
+fn a_read_is_repaired_from_the_last_good_copy() -> Result<()> {
+    let mut scene = Scene::new()?;
+    scene.corrupt_two_copies()?;
+    expect_at(&mut scene.disk, 0, &scene.data)?;
+    eventually("the repairs to be counted", || {
+        let repaired =
+            scene.cluster.status()?.drives.into_iter().map(|it| it.counters.repaired_blocks);
+        Ok((repaired.sum::<u64>() >= 32).then_some(()))
+    })?;
+    scene.cluster.finish()
+}
+
+#[test]
+fn a_scrub_repairs_what_nobody_reads() -> Result<()> {
+    let mut scene = Scene::new()?;
+    scene.corrupt_two_copies()?;
+    scene.cluster.run("scrub --wait")?;
+    // This finds every copy whole again, and leaves only one that the scrub repaired.
+    for drive in 0..3 {
+        scene.corrupt(drive, &[spared_on(drive), spared_on((drive + 1) % 3)].concat())?;
+    }
+    expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
+#[test]
+fn with_no_good_copy_only_that_block_fails() -> Result<()> {
+    const LOST: usize = 5 * MIB + 3 * BLOCK;
+    let mut scene = Scene::new()?;
+    // There is an older version too, which must never be uncovered.
+    scene.data[LOST..][..BLOCK].copy_from_slice(&noise(2, BLOCK));
+    scene.disk.write(LOST as u64, scene.data[LOST..][..BLOCK].to_vec())?;
+    scene.disk.flush()?;
+    // A store that has been idle for a moment knows that this write was no torn tail.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    (0..3).try_for_each(|drive| scene.corrupt(drive, &[LOST]))?;
+
+    let Scene { mut cluster, mut disk, mut data } = scene;
+    for restarted in [false, true] {
+        match disk.read(LOST as u64, BLOCK as u32) {
+            Err(Error::Failed(failure)) => assert_eq!(failure.errno, Errno::Io),
+            other => {
+                bail!("the lost block gave {:?} (restarted: {restarted})", other.map(|it| it.len()))
+            }
+        }
+        expect_at(&mut disk, 0, &data[..LOST])?;
+        expect_at(&mut disk, LOST + BLOCK, &data[LOST + BLOCK..])?;
+        assert_eq!(shell::attempt(&mut cluster.command("scrub --wait"))?.code, Some(1));
+        let lost = eventually("status to name the block", || {
+            Ok(Some(cluster.status()?.lost_blocks).filter(|lost| !lost.is_empty()))
+        })?;
+        let lost: Vec<_> = lost.iter().map(|it| (&it.volume[..], it.offset_bytes)).collect();
+        assert_eq!(lost, [("precious", LOST as u64)]);
+        cluster.kill(&["server1", "server2", "server3"])?;
+        cluster.start(&cluster.out_of_action())?;
+        cluster.wait_healthy()?;
+    }
+
+    data[LOST..][..BLOCK].copy_from_slice(&noise(3, BLOCK));
+    disk.write(LOST as u64, data[LOST..][..BLOCK].to_vec())?;
+    disk.flush()?;
+    expect_at(&mut disk, 0, &data)?;
+    cluster.run("scrub --wait")?;
+    eventually("status to forget the block", || {
+        Ok(cluster.status()?.lost_blocks.is_empty().then_some(()))
+    })?;
+    cluster.finish()
+}

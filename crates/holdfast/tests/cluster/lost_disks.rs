@@ -1,0 +1,174 @@
+//! A node that returns with an empty or old disk catches up before it votes or answers.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use holdfast_campaign::{Cluster, Role, Spec, eventually};
+use holdfast_nbd::Command;
+use holdfast_nbd::client::Client;
+
+use crate::support::{MIB, connect, expect_at, loaded, noise, refused, save, spec};
+
+const STALL: Duration = Duration::from_secs(5);
+
+fn one_drive_each() -> Spec {
+    Spec { drives_per_server: 1, ..spec() }
+}
+
+/// Reads from every mebibyte, so from every group, and checks that none answers for a while.
+fn expect_no_answers(disk: &mut Client, mebibytes: u64) -> Result<()> {
+    for index in 0..mebibytes {
+        disk.submit(index, Command::Read { offset: index << 20, length: 4096 });
+    }
+    let answer = disk.wait(STALL)?.map(|completion| (completion.cookie, completion.result.is_ok()));
+    assert_eq!(answer, None, "a group answered without enough copies that can vouch for it");
+    Ok(())
+}
+
+/// Every server in turn, so that in the end no original copy is left.
+#[test]
+fn blank_drives_are_rebuilt_under_load() -> Result<()> {
+    let (mut cluster, mut load) = loaded(spec())?;
+    for name in cluster.having(Role::Server)? {
+        cluster.kill(&[&name])?;
+        cluster.process(&name)?.drives.iter().try_for_each(|drive| cluster.wipe_drive(drive))?;
+        cluster.start(&[&name])?;
+        cluster.wait_healthy()?;
+        load.wait_for_service()?;
+    }
+    load.conclude(cluster).map(drop)
+}
+
+#[test]
+fn outdated_drives_are_rebuilt_under_load() -> Result<()> {
+    let (mut cluster, mut load) = loaded(spec())?;
+    for name in cluster.having(Role::Server)? {
+        let drives = cluster.process(&name)?.drives;
+        cluster.kill(&[&name])?;
+        drives.iter().try_for_each(|drive| cluster.save_drive(drive))?;
+        cluster.start(&[&name])?;
+        cluster.wait_healthy()?;
+        load.wait_for_service()?;
+        cluster.cut_servers(1)?;
+        drives.iter().try_for_each(|drive| cluster.roll_back_drive(drive))?;
+        cluster.start(&cluster.out_of_action())?;
+        cluster.wait_healthy()?;
+        load.wait_for_service()?;
+    }
+    load.conclude(cluster).map(drop)
+}
+
+/// Only server1 and server2 ever hold the newest data. Then server2's disk is spoilt, and it is
+/// left alone with server3, which is merely behind. Together they are a majority, and wrong.
+fn a_spoilt_copy_does_not_vote(spoil: impl Fn(&mut Cluster, &Path) -> Result<()>) -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    let uri = cluster.volume("disk", "--size 16M")?;
+    let drive = cluster.process("server2")?.drives.remove(0);
+    let mut disk = connect(&uri)?;
+    save(&mut disk, &noise(1, 16 * MIB))?;
+    cluster.freeze(&["server2"])?;
+    cluster.save_drive(&drive)?;
+    cluster.start(&["server2"])?;
+    cluster.wait_healthy()?;
+    cluster.kill(&["server3"])?;
+    let newest = noise(2, 16 * MIB);
+    save(&mut disk, &newest)?;
+
+    cluster.cut_everything(1)?;
+    spoil(&mut cluster, &drive)?;
+    cluster.start(&cluster.names(|it| it.name != "server1")?)?;
+    expect_no_answers(&mut eventually("the gateway", || connect(&uri).map(Some))?, 16)?;
+
+    // One copy that has restarted cannot prove that it is not an old image, so it may take an
+    // operator's word. Either way the newest data must be what comes back.
+    cluster.start(&["server1"])?;
+    eventually("the groups to serve", || {
+        let status = cluster.status()?;
+        for group in &status.stalled_groups {
+            cluster.run(&format!("accept-loss {group} --yes"))?;
+        }
+        Ok(status.healthy.then_some(()))
+    })?;
+    expect_at(&mut connect(&uri)?, 0, &newest)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_blank_copy_does_not_vote() -> Result<()> {
+    a_spoilt_copy_does_not_vote(Cluster::wipe_drive)
+}
+
+#[test]
+fn an_outdated_copy_does_not_vote() -> Result<()> {
+    a_spoilt_copy_does_not_vote(Cluster::roll_back_drive)
+}
+
+#[test]
+fn only_an_operator_accepts_a_loss() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    let uri = cluster.volume("disk", "--size 16M")?;
+    let data = noise(1, 16 * MIB);
+    save(&mut connect(&uri)?, &data)?;
+    cluster.cut_servers(1)?;
+    cluster.drive_paths()?[..2].iter().try_for_each(|drive| cluster.wipe_drive(drive))?;
+    cluster.start(&cluster.out_of_action())?;
+
+    let status = eventually("status to ask for a decision", || {
+        let asks = |it: &holdfast_campaign::Status| {
+            it.problems.iter().any(|it| it.remedy.contains("accept-loss"))
+        };
+        Ok(Some(cluster.status()?).filter(asks))
+    })?;
+    expect_no_answers(&mut connect(&uri)?, 16)?;
+    refused(&mut cluster.command(&format!("accept-loss {}", status.stalled_groups[0])), "--yes")?;
+    for group in cluster.status()?.stalled_groups {
+        cluster.run(&format!("accept-loss {group} --yes"))?;
+    }
+    cluster.wait_healthy()?;
+    // The one copy that is left had everything, so in fact nothing was lost.
+    expect_at(&mut connect(&uri)?, 0, &data)?;
+    cluster.finish()
+}
+
+/// Every member in turn, so that in the end the map survives only through those that caught up.
+#[test]
+fn wiped_etcd_members_catch_up() -> Result<()> {
+    let (mut cluster, mut load) = loaded(spec())?;
+    for name in cluster.having(Role::Etcd)? {
+        cluster.kill(&[&name])?;
+        cluster.wipe_etcd(&name)?;
+        cluster.volume(&format!("without-{name}"), "--size 1M")?;
+        cluster.start(&[&name])?;
+        cluster.wait_healthy()?;
+    }
+    cluster.cut_everything(1)?;
+    load.reboot()?;
+    cluster.run_local_up()?;
+    load.wait_for_service()?;
+    assert_eq!(cluster.run("volume list")?.matches("without-").count(), 3);
+    load.conclude(cluster).map(drop)
+}
+
+/// As for drives: a member that missed a change, and one that has forgotten it, must not agree
+/// that it never happened.
+#[test]
+fn a_wiped_etcd_member_does_not_vote() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    cluster.kill(&["etcd3"])?;
+    cluster.volume("precious", "--size 1M")?;
+    cluster.kill(&["etcd1", "etcd2"])?;
+    cluster.wipe_etcd("etcd2")?;
+    cluster.start(&["etcd3"])?;
+    // It may refuse to start until it can catch up.
+    holdfast_campaign::shell::attempt(&mut cluster.command("local start etcd2"))?;
+    std::thread::sleep(STALL);
+    cluster.start(&["etcd1"])?;
+    cluster.start(&["etcd2"])?;
+    cluster.wait_healthy()?;
+    cluster.kill(&cluster.having(Role::Manager)?)?;
+    cluster.start(&cluster.out_of_action())?;
+    cluster.wait_healthy()?;
+    assert!(cluster.run("volume list")?.contains("precious"));
+    cluster.finish()
+}

@@ -1,0 +1,16 @@
+//! The whole system, as real processes, used as an operator and a guest would use it.
+//!
+//! Invariant: each test has a cluster of its own, and asserts nothing about speed. A test that
+//! fails keeps its cluster's folder, and prints where that is.
+
+mod bad_input;
+mod campaign;
+mod corruption;
+mod failover;
+mod flushes;
+mod lost_disks;
+mod power;
+mod space;
+mod support;
+mod takeover;
+mod tools;

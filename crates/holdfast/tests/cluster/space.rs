@@ -1,0 +1,78 @@
+//! Full drives wedge nothing, lose nothing, and a delete brings service back.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use holdfast_campaign::{Cluster, Spec, eventually};
+use holdfast_nbd::client::Client;
+use holdfast_nbd::{Command, Errno};
+
+use crate::support::{MIB, connect, expect_at, noise, save, spec};
+
+const DRIVE: usize = 256 * MIB;
+
+/// Writes until the drives are full, and says how many mebibytes were taken.
+fn fill(cluster: &Cluster, mut disk: Client) -> Result<usize> {
+    for index in 0..DRIVE / MIB {
+        let data = noise(index as u64, MIB).into();
+        disk.submit(0, Command::Write { offset: (index * MIB) as u64, data, fua: true });
+        // A guest may be refused, or made to wait.
+        let taken = eventually("a write to end, or the drives to be full", || {
+            Ok(match disk.wait(Duration::from_secs(5))? {
+                Some(completion) => Some(completion.result.map_err(|failure| failure.errno)),
+                None if is_full(cluster)? => Some(Err(Errno::NoSpace)),
+                None => None,
+            })
+        })?;
+        if let Err(errno) = taken {
+            assert_eq!(errno, Errno::NoSpace);
+            return Ok(index);
+        }
+    }
+    anyhow::bail!("the drives took more than they can hold")
+}
+
+fn is_full(cluster: &Cluster) -> Result<bool> {
+    Ok(cluster.status()?.drives.iter().any(|drive| drive.full))
+}
+
+#[test]
+fn deleting_brings_a_full_cluster_back() -> Result<()> {
+    let spec = Spec { drives_per_server: 1, drive_bytes: DRIVE as u64, ..spec() };
+    let mut cluster = Cluster::up(spec)?;
+    let mut neighbour = connect(&cluster.volume("neighbour", "--size 1G")?)?;
+    let data = noise(u64::MAX, 8 * MIB);
+    save(&mut neighbour, &data)?;
+
+    let hog = cluster.volume("hog", "--size 1G")?;
+    let taken = fill(&cluster, connect(&hog)?)?;
+    eprintln!("drives of {} MiB were full after {} MiB", DRIVE / MIB, taken + 8);
+    assert!(taken * MIB > DRIVE / 3);
+    eventually("status to say so", || Ok(is_full(&cluster)?.then_some(())))?;
+    assert!(cluster.status()?.problems.iter().any(|problem| problem.what.contains("full")));
+    expect_at(&mut neighbour, 0, &data)?;
+
+    // Full drives must still be able to recover, and to start a new epoch.
+    cluster.cut_servers(1)?;
+    cluster.start(&cluster.out_of_action())?;
+    cluster.wait_healthy()?;
+    expect_at(&mut neighbour, 0, &data)?;
+    let mut disk = connect(&hog)?;
+    (0..taken)
+        .try_for_each(|index| expect_at(&mut disk, index * MIB, &noise(index as u64, MIB)))?;
+    disk.disconnect();
+
+    cluster.run("volume detach hog")?;
+    cluster.run("volume delete hog")?;
+    eventually("the space to return", || {
+        let drives = cluster.status()?.drives;
+        Ok(drives.iter().all(|it| !it.full && it.used_bytes < DRIVE as u64 / 4).then_some(()))
+    })?;
+    let more = noise(u64::MAX - 1, taken * MIB * 3 / 4);
+    save(&mut neighbour, &more)?;
+    expect_at(&mut neighbour, 0, &more)?;
+
+    // The name is free again, and nothing of the old volume shows through.
+    expect_at(&mut connect(&cluster.volume("hog", "--size 1G")?)?, 0, &vec![0; 16 * MIB])?;
+    cluster.finish()
+}

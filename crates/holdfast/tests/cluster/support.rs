@@ -1,0 +1,75 @@
+//! What the tests share.
+
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use holdfast_campaign::{Cluster, Load, PATIENCE, Spec, shell};
+use holdfast_nbd::client::{Client, Options, Uri};
+use holdfast_verify::Workload;
+use rand::{RngCore, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+
+pub const BLOCK: usize = 4096;
+pub const MIB: usize = 1 << 20;
+
+pub fn spec() -> Spec {
+    Spec::new(env!("CARGO_BIN_EXE_holdfast"))
+}
+
+pub fn spec_with(options: &str) -> Spec {
+    Spec { options: options.split(' ').map(String::from).collect(), ..spec() }
+}
+
+pub fn workload() -> Workload {
+    Workload { span: 16 << 20, rate: Some(1500), ..Workload::default() }
+}
+
+/// A cluster with guests on two write-back volumes and a write-through one.
+pub fn loaded(spec: Spec) -> Result<(Cluster, Load)> {
+    let cluster = Cluster::up(spec)?;
+    let load = Load::start(&cluster, 3, &workload())?;
+    Ok((cluster, load))
+}
+
+pub fn connect(uri: &Uri) -> Result<Client> {
+    Ok(Client::connect_with(uri, &Options { timeout: PATIENCE, ..Options::default() })?)
+}
+
+pub fn noise(seed: u64, bytes: usize) -> Vec<u8> {
+    let mut data = vec![0; bytes];
+    Xoshiro256PlusPlus::seed_from_u64(seed).fill_bytes(&mut data);
+    data
+}
+
+/// Writes `data` at the start of the disk, and flushes.
+pub fn save(disk: &mut Client, data: &[u8]) -> Result<()> {
+    for (index, piece) in data.chunks(MIB).enumerate() {
+        disk.write((index * MIB) as u64, piece.to_vec())?;
+    }
+    Ok(disk.flush()?)
+}
+
+/// Checks that the disk holds `data` at `offset`.
+pub fn expect_at(disk: &mut Client, offset: usize, data: &[u8]) -> Result<()> {
+    for (at, piece) in (offset..).step_by(MIB).zip(data.chunks(MIB)) {
+        ensure!(disk.read(at as u64, piece.len() as u32)? == piece, "wrong data near byte {at}");
+    }
+    Ok(())
+}
+
+/// Runs a command that must fail in good order, with a message that contains `needle`.
+pub fn refused(command: &mut Command, needle: &str) -> Result<()> {
+    let shell::Finished { code, stderr, .. } = shell::attempt(command)?;
+    ensure!(matches!(code, Some(1 | 2)), "{command:?} ended with {code:?}: {stderr}");
+    ensure!(stderr.contains(needle), "{command:?} did not mention `{needle}`: {stderr}");
+    Ok(())
+}
+
+/// Loop devices, mounts and network namespaces need root.
+pub fn is_root() -> bool {
+    let root = rustix::process::geteuid().is_root();
+    if !root {
+        eprintln!("not root, so the parts of this test that need it are skipped");
+    }
+    root
+}

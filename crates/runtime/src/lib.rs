@@ -7,6 +7,7 @@ mod clock;
 mod cluster_file;
 mod daemon;
 mod etcd_tls;
+pub mod gateway;
 mod reactor;
 pub mod server;
 mod transport;

@@ -48,6 +48,8 @@ pub enum FromManager {
     LaneStarted {
         nonce: u64,
         start: u64,
+        /// Of a map that holds this start. Older `Grants` may predate what the last process knew.
+        revision: u64,
     },
     /// All of the lane's volumes, pushed on a change and in answer to a report that is behind.
     /// Only a higher `revision` replaces an earlier list.

@@ -2,6 +2,7 @@
 
 mod bench;
 mod campaign;
+mod gateway;
 mod init;
 mod local;
 mod server;
@@ -19,6 +20,8 @@ pub enum Command {
     Init(init::Init),
     /// Serve this machine's drives.
     Server(server::Server),
+    /// Serve attached volumes to this machine's guests, over NBD.
+    Gateway(gateway::Args),
     /// Measure commit waits on any NBD server under open-loop load, checking every answer.
     Bench(bench::Args),
     /// Load NBD disks, record every answer, and judge the record against the five promises.
@@ -35,6 +38,7 @@ impl Command {
             Self::Local(local) => local.run(cluster),
             Self::Init(init) => init.run(),
             Self::Server(server) => server.run(cluster),
+            Self::Gateway(args) => gateway::run(args, cluster),
             Self::Bench(args) => bench::run(args),
             Self::Verify(verify) => verify.run(),
             Self::Campaign(campaign) => campaign.run(),

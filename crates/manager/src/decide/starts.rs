@@ -40,7 +40,11 @@ pub fn start_lane(map: &Mirror, lane: LaneId, nonce: u64, info: &GatewayInfo) ->
     let known = map.gateways.get(&lane.gateway);
     let mut starts = known.map_or(BTreeMap::new(), |gateway| gateway.starts.clone());
     if let Some(given) = starts.get(&lane.index).filter(|given| given.nonce == nonce) {
-        return Step::Done(FromManager::LaneStarted { nonce, start: given.start });
+        return Step::Done(FromManager::LaneStarted {
+            nonce,
+            start: given.start,
+            revision: map.revision,
+        });
     }
     let start = starts.values().map(|given| given.start).max().unwrap_or(0) + 1;
     starts.insert(lane.index, LaneStart { nonce, start });

@@ -131,6 +131,16 @@ impl Lane {
         self.volumes.values().all(Volume::is_drained)
     }
 
+    /// Tells the operator why guests cannot reach a volume.
+    pub fn report_fault(&mut self, volume: VolumeId, why: String) {
+        self.with_volume(volume, |volume, _| volume.outer_fault = Some(why));
+    }
+
+    /// Removes the regions that hold nothing. The rest stay for the next process.
+    pub fn close(mut self) {
+        self.volumes.values_mut().for_each(|volume| volume.close(&mut self.cx));
+    }
+
     /// How often each rare path has run, by name.
     pub fn rare_paths(&self) -> Vec<(&'static str, u64)> {
         self.cx.rare.named()

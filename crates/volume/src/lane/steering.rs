@@ -1,7 +1,7 @@
 //! A lane's dealings with the managers: getting its start, taking its grants, and reporting.
 //!
 //! Invariant: nothing here is needed to keep an attached volume working, and a list of grants
-//! older than one that this host has acted on attaches, detaches and discards nothing.
+//! older than the lane's start or than one it has obeyed attaches, detaches and discards nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +29,8 @@ pub struct Steering {
     born_at: Time,
     /// The second half of every claim.
     start: Option<u64>,
+    /// Only grants of this revision or a later one are obeyed.
+    least_revision: u64,
     /// Of the grants in force.
     revision: Option<u64>,
     /// What earlier processes left. The first grants decide its fate.
@@ -47,6 +49,7 @@ impl Steering {
         Self {
             born_at: cx.now,
             start: None,
+            least_revision: 0,
             revision: None,
             remains: mine.map(|volume| (volume, Remains::read(cx, volume))).collect(),
             starts_asked: 0,
@@ -141,19 +144,15 @@ impl Lane {
 
     pub(super) fn handle_manager(&mut self, message: FromManager) {
         match (message, self.steering.start) {
-            (FromManager::LaneStarted { nonce, start }, None)
+            (FromManager::LaneStarted { nonce, start, revision }, None)
                 if nonce == self.cx.config.entropy =>
             {
                 self.steering.start = Some(start);
+                self.steering.least_revision = revision;
                 self.steering.speak_at = self.cx.now;
             }
             (FromManager::Grants { revision, grants, routes }, Some(start)) => {
-                let is_news = match self.steering.revision {
-                    Some(in_force) => revision > in_force,
-                    None if planted("stale-grants-obeyed") => true,
-                    None => self.steering.remains.values().all(|left| left.revision() <= revision),
-                };
-                if is_news {
+                if revision >= self.steering.least_revision || planted("stale-grants-obeyed") {
                     self.apply_grants(start, revision, grants);
                 }
                 for route in routes {
@@ -166,6 +165,7 @@ impl Lane {
 
     fn apply_grants(&mut self, start: u64, revision: u64, grants: Vec<Grant>) {
         self.steering.revision = Some(revision);
+        self.steering.least_revision = revision.saturating_add(1);
         self.cx.has_news = true;
         let grants: BTreeMap<_, _> =
             grants.into_iter().filter(is_sound).map(|grant| (grant.volume.id, grant)).collect();
@@ -205,7 +205,7 @@ impl Lane {
                 }
                 None => {
                     self.events.push_back(Event::Attached(grant.volume.clone()));
-                    self.volumes.insert(id, Volume::attach(&mut self.cx, grant, start, revision));
+                    self.volumes.insert(id, Volume::attach(&mut self.cx, grant, start));
                     if let Some(remains) = inherited.remove(&id) {
                         self.with_volume(id, |volume, cx| volume.inherit(cx, remains));
                     }

@@ -24,8 +24,6 @@ const WORD_BYTES: usize = 8;
 pub struct Label {
     pub volume: U32,
     pub generation: U64,
-    /// Of the grants that attached the volume. An older list cannot show that it was detached.
-    pub revision: U64,
     /// Padded with zeros.
     pub name: [u8; 256],
 }

@@ -26,7 +26,6 @@ pub struct Retention {
     volume: VolumeId,
     name: String,
     generation: u64,
-    revision: u64,
     region: Option<Box<dyn Region>>,
     slots: usize,
     /// The slot released last is taken first, while it is still in the processor's cache.
@@ -56,12 +55,11 @@ pub struct Recovered {
 }
 
 impl Retention {
-    pub fn new(grant: &Grant, revision: u64) -> Self {
+    pub fn new(grant: &Grant) -> Self {
         Self {
             volume: grant.volume.id,
             name: grant.volume.name.clone(),
             generation: grant.generation,
-            revision,
             region: None,
             slots: 0,
             free: Vec::new(),
@@ -180,12 +178,8 @@ impl Retention {
         region.resize(length)?;
         let mut name = [0; 256];
         name.iter_mut().zip(self.name.bytes()).for_each(|(to, from)| *to = from);
-        let label = Label {
-            volume: self.volume.0.into(),
-            generation: self.generation.into(),
-            revision: self.revision.into(),
-            name,
-        };
+        let label =
+            Label { volume: self.volume.0.into(), generation: self.generation.into(), name };
         layout::store(&mut **region, &cx.config.key, 0, MAGIC, &label);
         Ok(())
     }

@@ -81,10 +81,6 @@ impl Remains {
         self.label.as_ref().map(|label| label.generation.get())
     }
 
-    pub fn revision(&self) -> u64 {
-        self.label.as_ref().map_or(0, |label| label.revision.get())
-    }
-
     /// Throws the writes away, because their attachment has ended.
     pub fn discard(self, cx: &mut Context, volume: VolumeId) {
         let guests: BTreeSet<_> = self.writes.iter().map(|write| write.guest).collect();

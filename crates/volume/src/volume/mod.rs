@@ -26,6 +26,8 @@ use requests::{Gathered, Requests};
 pub struct Volume {
     pub grant: Grant,
     pub clients: u32,
+    /// Something outside the lane keeps guests away.
+    pub outer_fault: Option<String>,
     /// In the order of the record's groups.
     streams: Vec<Stream>,
     ledger: Ledger,
@@ -42,16 +44,17 @@ pub struct Ledger {
 
 impl Volume {
     /// Its streams open when their routes are known.
-    pub fn attach(cx: &mut Context, grant: Grant, start: u64, revision: u64) -> Self {
+    pub fn attach(cx: &mut Context, grant: Grant, start: u64) -> Self {
         let claim = Claim { generation: grant.generation, start };
         let streams = grant.volume.groups.iter().enumerate().map(|(stripe, &group)| {
             Stream::new(cx, StreamKey { volume: grant.volume.id, stripe }, group, claim)
         });
-        let retention = Retention::new(&grant, revision);
+        let retention = Retention::new(&grant);
         Self {
             streams: streams.collect(),
             grant,
             clients: 0,
+            outer_fault: None,
             ledger: Ledger { requests: Requests::default(), retention },
             flushes: Flushes::default(),
             failure: None,
@@ -205,6 +208,12 @@ impl Volume {
         self.stop(cx, why.to_owned());
     }
 
+    pub fn close(&mut self, cx: &mut Context) {
+        if self.failure.is_none() && self.ledger.retention.used_bytes() == 0 {
+            self.ledger.retention.discard(cx);
+        }
+    }
+
     fn stop(&mut self, cx: &mut Context, why: String) {
         std::mem::take(&mut self.streams).into_iter().for_each(|stream| stream.end(cx));
         self.ledger.requests.fail_all(cx, Error::Revoked);
@@ -239,11 +248,11 @@ impl Volume {
     }
 
     pub fn report(&self) -> VolumeReport {
-        let state = match &self.failure {
-            Some(why) => VolumeState::Failed(why.clone()),
-            None if self.grant.releasing && self.is_saved() => VolumeState::Released,
-            None if self.streams.iter().all(Stream::is_open) => VolumeState::Serving,
-            None => VolumeState::Waiting,
+        let state = match (&self.failure, &self.outer_fault) {
+            (None, _) if self.grant.releasing && self.is_saved() => VolumeState::Released,
+            (Some(why), _) | (_, Some(why)) => VolumeState::Failed(why.clone()),
+            _ if self.streams.iter().all(Stream::is_open) => VolumeState::Serving,
+            _ => VolumeState::Waiting,
         };
         let VolumeSpec { id: volume, size_bytes, .. } = *self.spec();
         let (generation, clients) = (self.grant.generation, self.clients);

@@ -1,0 +1,56 @@
+//! `holdfast gateway`. Invariant: it runs in the foreground until SIGTERM or SIGINT.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use holdfast_runtime::gateway::{Gateway, GatewayConfig};
+use holdfast_runtime::{ClusterFile, become_daemon};
+
+/// Each lane has its own connections, so fewer lanes mean larger batches.
+const CORES_PER_LANE: usize = 8;
+const MAX_DEFAULT_LANES: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The name that volumes are attached to. [default: the cluster file's `gateway`]
+    #[arg(long)]
+    name: Option<String>,
+
+    /// Where each volume gets its socket, VOLUME.sock. Whoever can connect can use the volume.
+    #[arg(long, value_name = "DIR", default_value = "/run/holdfast")]
+    socket_dir: PathBuf,
+
+    /// Shared memory for writes that are not yet durable. It must outlast every guest.
+    /// [default: /dev/shm/holdfast-CLUSTER-NAME]
+    #[arg(long, value_name = "DIR")]
+    retain_dir: Option<PathBuf>,
+
+    /// Threads. Each volume is served by one. [default: one for every 8 cores, at most 4]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    lanes: Option<u16>,
+
+    /// Also serve every attached volume over TCP, write-through. NBD has no authentication, so
+    /// anyone who can reach this address can read and write them all.
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    nbd_listen: Option<SocketAddr>,
+}
+
+pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
+    let cluster = ClusterFile::find(cluster)?;
+    let name = args.name.or_else(|| cluster.gateway.clone());
+    let name = name.context("the gateway has no name; give it one with --name")?;
+    let default_retain_dir = || format!("/dev/shm/holdfast-{}-{name}", cluster.id).into();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let config = GatewayConfig {
+        retain_dir: args.retain_dir.unwrap_or_else(default_retain_dir),
+        lanes: args.lanes.unwrap_or((cores / CORES_PER_LANE).clamp(1, MAX_DEFAULT_LANES) as u16),
+        socket_dir: args.socket_dir,
+        nbd_listen: args.nbd_listen,
+        name,
+    };
+    let termination = become_daemon()?;
+    let gateway = Gateway::start(&cluster, config)?;
+    termination.wait();
+    Ok(gateway.stop()?)
+}

@@ -1,0 +1,219 @@
+//! The volumes' unix sockets, and which volume goes by each name.
+//!
+//! Invariant: a volume's socket has the same path in every process, and that path fits a socket
+//! address. Only the volume that holds a name can remove its socket.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::hash::Hasher;
+use std::io;
+use std::os::unix::fs::{FileTypeExt, symlink};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
+
+use holdfast_block::VolumeId;
+use holdfast_map::VolumeSpec;
+use holdfast_nbd::server::{Export, Exports};
+use mio::net::UnixListener;
+use rustc_hash::FxHasher;
+
+use super::{GatewayError, lock, make_own_dir};
+
+/// A socket address holds 107 bytes: this, a slash, a name of 64 and `.sock`.
+const MAX_DIR_BYTES: usize = 37;
+
+pub struct Directory {
+    /// As guests are told it.
+    dir: PathBuf,
+    /// Whether `dir` is a link to the configured directory, whose own path would not do.
+    is_alias: bool,
+    state: Mutex<State>,
+    _lock: File,
+}
+
+struct State {
+    /// Each volume's id and size.
+    volumes: BTreeMap<String, (VolumeId, u64)>,
+    /// The last process's sockets, listening again so that its guests wait instead of failing.
+    unclaimed: BTreeMap<String, UnixListener>,
+    lanes_starting: u16,
+}
+
+impl Directory {
+    pub fn open(configured: &Path, lanes: u16) -> Result<Self, GatewayError> {
+        let real = fs::create_dir_all(configured).and_then(|()| configured.canonicalize());
+        let real = real.map_err(GatewayError::at(configured))?;
+        let _lock = lock(&real, "sockets.lock")?;
+        let is_alias = !suits_a_uri(&real);
+        let dir = if is_alias { make_alias(&real)? } else { real };
+        let unclaimed = listen_again(&dir).map_err(GatewayError::at(configured))?;
+        let state = State { volumes: BTreeMap::new(), unclaimed, lanes_starting: lanes };
+        Ok(Self { dir, is_alias, state: Mutex::new(state), _lock })
+    }
+
+    /// The sockets stay, to tell the next process where guests will knock.
+    pub fn close(&self) {
+        if self.is_alias {
+            let _ = fs::remove_file(&self.dir);
+        }
+    }
+
+    pub fn uri_template(&self) -> String {
+        format!("nbd+unix:///{{name}}?socket={}", socket_path(&self.dir, "{name}").display())
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the process")
+    }
+
+    /// Gives the volume its name, and the socket that goes with it.
+    pub fn publish(&self, volume: &VolumeSpec) -> io::Result<UnixListener> {
+        let mut state = self.state();
+        state.volumes.insert(volume.name.clone(), (volume.id, volume.size_bytes));
+        state.unclaimed.remove(&volume.name).map_or_else(|| bind(&self.dir, &volume.name), Ok)
+    }
+
+    pub fn grow(&self, volume: &VolumeSpec) {
+        if let Some((id, size_bytes)) = self.state().volumes.get_mut(&volume.name)
+            && *id == volume.id
+        {
+            *size_bytes = volume.size_bytes;
+        }
+    }
+
+    /// Another lane may already have given the name to a newer volume.
+    pub fn withdraw(&self, volume: VolumeId, name: &str) {
+        let mut state = self.state();
+        if state.volumes.get(name).is_some_and(|&(id, _)| id == volume) {
+            state.volumes.remove(name);
+            let _ = fs::remove_file(socket_path(&self.dir, name));
+        }
+    }
+
+    /// Once every lane has published its volumes, the sockets left over belong to none.
+    pub fn lane_has_started(&self) {
+        let mut state = self.state();
+        state.lanes_starting -= 1;
+        if state.lanes_starting == 0 {
+            for name in std::mem::take(&mut state.unclaimed).into_keys() {
+                let _ = fs::remove_file(socket_path(&self.dir, &name));
+            }
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.state().lanes_starting == 0
+    }
+
+    pub fn id_of(&self, name: &str) -> Option<VolumeId> {
+        self.state().volumes.get(name).map(|&(id, _)| id)
+    }
+}
+
+impl Exports for Directory {
+    fn find(&self, name: &str) -> Option<Export> {
+        self.state().volumes.get(name).map(|&(_, size_bytes)| Export::new(name, size_bytes))
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.state().volumes.keys().cloned().collect()
+    }
+}
+
+fn socket_path(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("{name}.sock"))
+}
+
+fn bind(dir: &Path, name: &str) -> io::Result<UnixListener> {
+    let path = socket_path(dir, name);
+    if path.symlink_metadata().is_ok_and(|old| old.file_type().is_socket()) {
+        fs::remove_file(&path)?;
+    }
+    UnixListener::bind(path)
+}
+
+fn listen_again(dir: &Path) -> io::Result<BTreeMap<String, UnixListener>> {
+    let mut listeners = BTreeMap::new();
+    for entry in fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()? {
+        if let Some(name) = entry.file_name().to_str().and_then(|name| name.strip_suffix(".sock"))
+            // One that answers is some other program's.
+            && std::os::unix::net::UnixStream::connect(entry.path()).is_err()
+            && let Ok(listener) = bind(dir, name)
+        {
+            listeners.insert(name.to_owned(), listener);
+        }
+    }
+    Ok(listeners)
+}
+
+/// Short enough, and with nothing that a URI, a shell or QEMU's options would have to escape.
+fn suits_a_uri(dir: &Path) -> bool {
+    let path = dir.as_os_str().as_encoded_bytes();
+    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._-".contains(byte);
+    path.len() <= MAX_DIR_BYTES && path.iter().all(is_plain)
+}
+
+/// A short link to `real`, the same each time.
+fn make_alias(real: &Path) -> Result<PathBuf, GatewayError> {
+    let parent = PathBuf::from(format!("/tmp/holdfast-{}", rustix::process::geteuid().as_raw()));
+    make_own_dir(&parent, 0o755)?;
+    let mut hasher = FxHasher::default();
+    hasher.write(real.as_os_str().as_encoded_bytes());
+    let alias = parent.join(format!("{:012x}", hasher.finish() >> 16));
+    if !alias.read_link().is_ok_and(|target| target == real) {
+        symlink(real, &alias).map_err(GatewayError::at(&alias))?;
+    }
+    Ok(alias)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    fn volume(id: u32, name: &str) -> VolumeSpec {
+        VolumeSpec {
+            id: VolumeId(id),
+            name: name.to_owned(),
+            size_bytes: 4096,
+            groups: Vec::new(),
+            layer: Default::default(),
+            cache: Default::default(),
+        }
+    }
+
+    fn connect(directory: &Directory, name: &str) -> io::Result<UnixStream> {
+        let uri = directory.uri_template().replace("{name}", name);
+        UnixStream::connect(uri.split_once("socket=").unwrap().1)
+    }
+
+    #[test]
+    fn a_guest_waits_across_a_restart_even_in_a_deep_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let (deep, name) = (root.path().join("deep & odd/".repeat(20)), "n".repeat(64));
+        let first = Directory::open(&deep, 1).unwrap();
+        let uri = first.uri_template();
+        drop((first.publish(&volume(1, &name)).unwrap(), first.publish(&volume(2, "gone")), first));
+
+        let second = Directory::open(&deep, 1).unwrap();
+        assert_eq!(second.uri_template(), uri);
+        let _early_guest = connect(&second, &name).unwrap();
+        second.publish(&volume(1, &name)).unwrap().accept().unwrap();
+        second.lane_has_started();
+        assert_eq!(connect(&second, "gone").unwrap_err().kind(), io::ErrorKind::NotFound);
+        second.close();
+    }
+
+    #[test]
+    fn a_late_detach_spares_the_new_owner_of_the_name() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Directory::open(root.path(), 2).unwrap();
+        let _listeners = [1, 2].map(|id| directory.publish(&volume(id, "db")).unwrap());
+        directory.withdraw(VolumeId(1), "db");
+        assert!(connect(&directory, "db").is_ok());
+        directory.withdraw(VolumeId(2), "db");
+        assert!(connect(&directory, "db").is_err());
+        directory.close();
+    }
+}

@@ -1,0 +1,228 @@
+//! One lane's loop: servers' replies in, guests' answers out, guests' requests in, messages out.
+//!
+//! Invariant: nothing more is taken from a client that has hung up. Its unread requests would
+//! otherwise land on top of what it writes after reconnecting.
+
+mod admission;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{io, mem};
+
+use holdfast_block::{Time, VolumeId};
+use holdfast_nbd::server::Exports;
+use holdfast_volume::{ClientId, Lane};
+use holdfast_wire::Node;
+use mio::Token;
+use mio::net::TcpListener;
+use rustc_hash::FxHashMap;
+
+use self::admission::Exported;
+use super::Shared;
+use super::connection::{Connection, Pause};
+use crate::{Reactor, now};
+
+pub const DOOR: Token = Token(0);
+const TCP: Token = Token(1);
+/// For one volume, and for TCP clients that have not yet named theirs.
+pub const MAX_CONNECTIONS: usize = 256;
+/// How long a stopping lane waits for its writes to become durable.
+const STOP_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct LaneThread {
+    lane: Lane,
+    reactor: Reactor,
+    shared: Arc<Shared>,
+    door: mpsc::Receiver<Connection>,
+    tcp: Option<TcpListener>,
+    has_started: bool,
+    volumes: FxHashMap<VolumeId, Exported>,
+    listeners: FxHashMap<Token, VolumeId>,
+    /// Listeners that may have clients waiting.
+    to_accept: BTreeSet<Token>,
+    /// TCP clients that have not yet named a volume, oldest first.
+    strangers: BTreeSet<Token>,
+    /// A connection's token is also its [`ClientId`], and is never used again.
+    connections: FxHashMap<Token, Connection>,
+    last_token: Token,
+    to_read: VecDeque<Token>,
+    to_write: Vec<Token>,
+    /// Token, and whether the client has stopped sending and has stopped listening.
+    signals: Vec<(Token, bool, bool)>,
+}
+
+fn client(token: Token) -> ClientId {
+    ClientId(token.0 as u64)
+}
+
+impl LaneThread {
+    pub fn new(
+        lane: Lane,
+        reactor: Reactor,
+        shared: Arc<Shared>,
+        door: mpsc::Receiver<Connection>,
+    ) -> Self {
+        Self {
+            lane,
+            reactor,
+            shared,
+            door,
+            tcp: None,
+            has_started: false,
+            volumes: FxHashMap::default(),
+            listeners: FxHashMap::default(),
+            to_accept: BTreeSet::new(),
+            strangers: BTreeSet::new(),
+            connections: FxHashMap::default(),
+            last_token: TCP,
+            to_read: VecDeque::new(),
+            to_write: Vec::new(),
+            signals: Vec::new(),
+        }
+    }
+
+    pub fn run(mut self, tcp: Option<std::net::TcpListener>) -> io::Result<()> {
+        tcp.map(|listener| self.offer_tcp(listener)).transpose()?;
+        while !self.shared.stopping.load(Ordering::Relaxed) {
+            let can_read = self.to_read.iter().any(|&token| self.lane.has_room(client(token)));
+            self.listen(if can_read { Some(Time(0)) } else { self.lane.wake_at() })?;
+            self.accept_clients();
+            self.read_requests();
+            self.speak();
+        }
+        let deadline = now() + STOP_PATIENCE;
+        let is_done = |this: &Self| {
+            this.lane.is_drained() && !this.connections.values().any(Connection::has_output)
+        };
+        while !is_done(&self) && now() < deadline {
+            self.listen(self.lane.wake_at().into_iter().chain([deadline]).min())?;
+            self.speak();
+        }
+        self.lane.close();
+        Ok(())
+    }
+
+    /// Waits, hears the servers, and answers the guests at once, so that they can be working while
+    /// the lane reads their requests.
+    fn listen(&mut self, wake_at: Option<Time>) -> io::Result<()> {
+        let now = self.reactor.wait(wake_at)?;
+        self.reactor.deliver(now, &mut self.lane);
+        let mut signals = mem::take(&mut self.signals);
+        let events = self.reactor.events();
+        signals.extend(events.map(|e| (e.token(), e.is_read_closed(), e.is_write_closed())));
+        for (token, half_closed, closed) in signals.drain(..) {
+            match self.connections.get_mut(&token) {
+                Some(_) if closed => self.close(token),
+                Some(connection) => {
+                    connection.half_closed |= half_closed;
+                    connection.handle_readable();
+                    self.list_for_work(token);
+                }
+                None => drop(self.to_accept.insert(token)),
+            }
+        }
+        self.signals = signals;
+        self.write_answers();
+        self.follow_volumes();
+        Ok(())
+    }
+
+    fn speak(&mut self) {
+        self.lane.advance(now());
+        self.reactor.dispatch(&mut self.lane);
+        self.write_answers();
+    }
+
+    fn list_for_work(&mut self, token: Token) {
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        if connection.has_backlog() && !mem::replace(&mut connection.listed_to_read, true) {
+            self.to_read.push_back(token);
+        }
+        if connection.has_output() && !mem::replace(&mut connection.listed_to_write, true) {
+            self.to_write.push(token);
+        }
+    }
+
+    /// Gives each listed connection one turn. One that finds no room keeps its place, so that it is
+    /// first when there is some.
+    fn read_requests(&mut self) {
+        let mut passed = 0;
+        for _ in 0..self.to_read.len() {
+            let token = self.to_read[passed];
+            if self.lane.has_room(client(token)) {
+                self.to_read.remove(passed);
+                self.take_turn(token);
+            } else {
+                passed += 1;
+            }
+        }
+    }
+
+    fn take_turn(&mut self, token: Token) {
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        let exports: &dyn Exports = match connection.volume {
+            Some(volume) => &self.volumes[&volume].export,
+            None => &self.shared.directory,
+        };
+        let pause = connection.take_turn(&mut self.lane, client(token), exports);
+        connection.listed_to_read = matches!(pause, Ok(Pause::Unfinished | Pause::Opened(_)));
+        if connection.listed_to_read {
+            self.to_read.push_back(token);
+        }
+        if connection.has_output() && !mem::replace(&mut connection.listed_to_write, true) {
+            self.to_write.push(token);
+        }
+        match pause {
+            Ok(Pause::Opened(name)) if connection.volume.is_none() => self.hand_over(token, &name),
+            Ok(_) if connection.is_finished() => self.close(token),
+            Ok(_) => {}
+            Err(error) => self.abandon(token, &error),
+        }
+    }
+
+    /// One write to each connection that has something to be told.
+    fn write_answers(&mut self) {
+        while let Some(completion) = self.lane.poll_completion() {
+            let token = Token(completion.client.0 as usize);
+            let connection = self.connections.get_mut(&token).expect("closing disconnects");
+            connection.answer(completion.tag, completion.result);
+            if !mem::replace(&mut connection.listed_to_write, true) {
+                self.to_write.push(token);
+            }
+        }
+        let mut to_write = mem::take(&mut self.to_write);
+        for token in to_write.drain(..) {
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
+            connection.listed_to_write = false;
+            match connection.write(self.reactor.registry(), token) {
+                Err(error) => self.abandon(token, &error),
+                Ok(()) if connection.is_finished() => self.close(token),
+                Ok(()) if connection.has_backlog() && !connection.listed_to_read => {
+                    connection.listed_to_read = true;
+                    self.to_read.push_back(token);
+                }
+                Ok(()) => {}
+            }
+        }
+        self.to_write = to_write;
+    }
+
+    fn abandon(&mut self, token: Token, error: &io::Error) {
+        if error.kind() == io::ErrorKind::Other {
+            let volume = self.connections[&token].volume.map(|id| &self.volumes[&id].export.name);
+            tracing::warn!(volume, "closing an NBD connection: {error}");
+        }
+        self.close(token);
+    }
+
+    fn close(&mut self, token: Token) {
+        self.lane.disconnect(client(token));
+        self.strangers.remove(&token);
+        let volume = self.connections.remove(&token).and_then(|connection| connection.volume);
+        if let Some(exported) = volume.and_then(|id| self.volumes.get_mut(&id)) {
+            exported.connections.remove(&token);
+        }
+    }
+}

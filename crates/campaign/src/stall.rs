@@ -12,7 +12,7 @@ use holdfast_drive::sim::{Faults, set_faults};
 use holdfast_load::{Bench, Setup, Shape, Workload};
 use serde::Serialize;
 
-use crate::{Cluster, Drives, PATIENCE, Process, Role, Spec, eventually};
+use crate::{Cluster, Drives, PATIENCE, Process, Role, Spec};
 
 const SPAN: u64 = 32 << 20;
 const BEFORE_FAULT: Duration = Duration::from_secs(1);
@@ -127,8 +127,7 @@ fn try_once(
     let servers: Vec<&Process> = processes.iter().filter(|it| it.role == Role::Server).collect();
     let server = servers[turn % servers.len()];
     let drive = &server.drives[turn / servers.len() % server.drives.len()];
-    let leader =
-        eventually("etcd's leader", || Ok(processes.iter().find(|it| it.is_etcd_leader())))?;
+    let leader = cluster.etcd_leader()?;
     let wants_leader = failure == Failure::SilentLeaderRack;
     let racks = (1..=plan.spec.racks).filter(|&rack| leader.is_in_rack(rack) == wants_leader);
     let rack = racks.cycle().nth(turn).context("etcd's leader is in no rack")?;

@@ -86,11 +86,12 @@ impl Cluster {
                     self.caches.insert(drive.clone(), Cache::power_on(&drive)?);
                 }
             }
-            stopped.extend(self.stopped.take(&name));
+            stopped.extend(self.stopped.get(&name).cloned());
         }
         if !stopped.is_empty() {
-            shell::run(self.command("local start").args(stopped))?;
+            shell::run(self.command("local start").args(&stopped))?;
         }
+        self.stopped.retain(|name| !stopped.contains(name));
         Ok(())
     }
 

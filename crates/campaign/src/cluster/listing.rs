@@ -4,10 +4,8 @@
 //! break an operator's script breaks the tests too.
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use serde::Deserialize;
 
@@ -38,25 +36,9 @@ impl Process {
     pub fn is_in_rack(&self, number: usize) -> bool {
         self.role != Role::Gateway && self.rack == Some(format!("rack{number}"))
     }
-
-    pub fn is_etcd_leader(&self) -> bool {
-        let metrics = |address: &SocketAddr| {
-            let mut stream = TcpStream::connect(address)?;
-            stream.set_read_timeout(Some(Duration::from_secs(5)))?;
-            stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
-            let mut text = String::new();
-            stream.read_to_string(&mut text).map(|_| text)
-        };
-        self.role == Role::Etcd
-            && self
-                .addresses
-                .iter()
-                .flat_map(metrics)
-                .any(|m| m.contains("\netcd_server_is_leader 1"))
-    }
 }
 
-/// Whether no thread of a process can run any more: each is in one of `states`, or gone.
+/// Whether every thread that a process still has is in one of `states`, as `ps` names them.
 pub(super) fn threads_are(pid: i32, states: &str) -> bool {
     let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     tasks.flat_map(|task| fs::read_to_string(task.path().join("stat"))).all(|stat| {

@@ -20,8 +20,11 @@ use self::cache::Cache;
 pub use self::listing::{DriveStatus, Process, Role, Status};
 use self::network::Network;
 pub use self::network::Site;
-use crate::PATIENCE;
 use crate::shell::{self, Cleanup};
+use crate::{PATIENCE, eventually};
+
+const TEAR_DOWN: &str = r#""$1" local down --dir "$2" --discard-retained
+    [ ! -e "$2/passed" ] || rm -r "$2""#;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Drives {
@@ -84,10 +87,8 @@ impl Cluster {
         let dir = dir.with_context(|| format!("cannot use {}", spec.parent.display()))?.keep();
         let dir = std::path::absolute(dir)?;
         eprintln!("cluster in {} (kept if the run fails)", dir.display());
-        let down =
-            r#""$1" --cluster "$2/cluster.toml" local down; [ ! -e "$2/passed" ] || rm -r "$2""#;
         let mut cluster = Self {
-            _down: Cleanup::new(down, [&spec.program, &dir])?,
+            _down: Cleanup::new(TEAR_DOWN, [&spec.program, &dir])?,
             network: spec.namespaces.then(|| Network::create(spec.racks)).transpose()?,
             stopped: BTreeSet::new(),
             frozen: BTreeSet::new(),
@@ -175,6 +176,26 @@ impl Cluster {
 
     pub fn drive_paths(&self) -> Result<Vec<PathBuf>> {
         Ok(self.processes()?.into_iter().flat_map(|process| process.drives).collect())
+    }
+
+    /// Waits for etcd to have a leader.
+    pub fn etcd_leader(&self) -> Result<Process> {
+        let file: toml::Table = fs::read_to_string(self.dir.join("cluster.toml"))?.parse()?;
+        let path = |key: &str| self.dir.join(file["etcd"][key].as_str().unwrap_or_default());
+        let leads = |member: &Process| {
+            let mut etcdctl = Command::new("etcdctl");
+            etcdctl.args([
+                "endpoint",
+                "status",
+                &format!("--endpoints=https://{}", member.addresses[0]),
+            ]);
+            etcdctl.arg("--cacert").arg(path("ca")).arg("--cert").arg(path("certificate"));
+            let status = shell::run(etcdctl.arg("--key").arg(path("key")));
+            status.is_ok_and(|line| line.split(", ").nth(4) == Some("true"))
+        };
+        eventually("etcd to have a leader", || {
+            Ok(self.processes()?.into_iter().find(|it| it.role == Role::Etcd && leads(it)))
+        })
     }
 
     /// `status` exits non-zero when it has bad news, so only its output matters here.

@@ -151,10 +151,22 @@ fn wrong_credentials() -> Result<()> {
         refused(create.env("HOLDFAST_CLUSTER", with_wrong(cluster, "api-token")?), "token")?;
         assert!(!cluster.run("volume list")?.contains("intruder"));
 
-        let etcd = cluster.process("etcd1")?.addresses[0];
-        let mut snoop = Command::new("etcdctl");
-        snoop.env("ETCDCTL_API", "3").arg(format!("--endpoints={etcd}"));
-        refused(snoop.args(["--command-timeout=60s", "get", "--prefix", ""]), "user name")?;
+        let curl = |url: String| {
+            let mut curl = Command::new("curl");
+            curl.args(["--silent", "--show-error", "--fail", "--insecure", "--noproxy", "*", &url]);
+            shell::attempt(&mut curl)
+        };
+        let api = cluster.process("manager1")?.addresses[1];
+        assert!(curl(format!("http://{api}/v1/volumes"))?.stderr.contains("401"));
+        for (etcd, scheme) in
+            cluster.process("etcd1")?.addresses.iter().flat_map(|it| [(it, "http"), (it, "https")])
+        {
+            assert_ne!(
+                curl(format!("{scheme}://{etcd}/version"))?.code,
+                Some(0),
+                "etcd lets anyone in"
+            );
+        }
 
         // An impostor takes a server's place: its configuration and its ports, but not its secret.
         cluster.kill(&["server3"])?;

@@ -54,10 +54,8 @@ fn a_rack_loses_power() -> Result<()> {
 #[test]
 fn the_rack_of_etcds_leader_freezes() -> Result<()> {
     each_rack_in_turn(spec(), |cluster, _| {
-        let leader = eventually("etcd's leader", || {
-            Ok(cluster.processes()?.into_iter().find(|it| it.is_etcd_leader()))
-        })?;
-        cluster.freeze(&cluster.names(|it| it.rack == leader.rack && it.role != Role::Gateway)?)
+        let leader = cluster.etcd_leader()?;
+        cluster.freeze(&cluster.names(|it| it.rack == leader.rack)?)
     })
 }
 

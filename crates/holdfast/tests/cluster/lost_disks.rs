@@ -160,9 +160,7 @@ fn a_wiped_etcd_member_does_not_vote() -> Result<()> {
     cluster.kill(&["etcd1", "etcd2"])?;
     cluster.wipe_etcd("etcd2")?;
     cluster.start(&["etcd3"])?;
-    // It may refuse to start until it can catch up.
-    holdfast_campaign::shell::attempt(&mut cluster.command("local start etcd2"))?;
-    std::thread::sleep(STALL);
+    refused(&mut cluster.command("local start etcd2"), "caught up")?;
     cluster.start(&["etcd1"])?;
     cluster.start(&["etcd2"])?;
     cluster.wait_healthy()?;

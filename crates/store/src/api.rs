@@ -132,7 +132,7 @@ pub struct List {
 #[derive(Debug)]
 pub enum Event {
     /// One block for each index asked for, ascending. Data has been verified; a block that fails,
-    /// or whose map does, is `Content::Lost` and stays so until it is written or restored.
+    /// or whose map does, is `Content::Lost`. Writing or restoring it repairs it.
     Read { token: u64, blocks: Vec<Block> },
     /// `more` says that the listing stopped early, after the last of `objects`.
     Listed { token: u64, objects: Vec<ObjectKey>, more: bool },
@@ -171,6 +171,8 @@ pub enum OpenError {
     OtherCluster { found: ClusterId, expected: ClusterId },
     #[error("the drive has {found} blocks and needs at least {needed}")]
     TooSmall { found: u64, needed: u64 },
+    #[error("a store cannot be laid out on {blocks} blocks with this tuning; the limit is 256 TiB")]
+    Unsupported { blocks: u64 },
     #[error(
         "durable changes are missing because {what} is damaged; other copies must restore them"
     )]

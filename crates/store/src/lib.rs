@@ -3,9 +3,30 @@
 //!
 //! Invariant: changes take effect in the order submitted. After any crash the store holds exactly
 //! a prefix of them, and that prefix includes every change that [`Store::durable`] ever covered.
+//!
+//! A write goes to free blocks, and a record of it to the `journal`; one barrier covers both. Until
+//! a `checkpoint` folds it into its object's maps, readers find it in an overlay in the `index`.
+//! `compaction` keeps free `space` in long runs. docs/on-disk-format.md argues each crash case.
 
 mod api;
-mod outline;
+mod audit;
+mod checkpoint;
+mod compaction;
+mod disk;
+mod format;
+mod index;
+mod io;
+mod journal;
+mod reader;
+mod recovery;
+mod report;
+mod space;
+mod store;
 
 pub use api::*;
-pub use outline::{Format, Recovery, Store};
+pub use disk::layout::{Layout, Tuning};
+pub use disk::superblock::FORMAT_VERSION;
+pub use format::Format;
+pub use recovery::Recovery;
+pub use report::{Activity, Audit, Stats};
+pub use store::Store;

@@ -1,0 +1,311 @@
+//! Turns scattered free blocks into empty segments, so that a batch stays one write.
+//!
+//! A round copies the referenced blocks out of the emptiest segments, in sequence and without
+//! knowing whose they are. Checkpoints then sweep the maps and forward each address that they find
+//! in those segments, and when the sweep ends the segments are free.
+//!
+//! Invariant: compaction changes an address in a map and never a version, and it leaves the
+//! overlays alone, so it cannot replace newer data. It journals nothing: a crash forgets the round,
+//! and each block is then wherever the last checkpoint's map says.
+
+use holdfast_block::BLOCK_BYTES;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::Stats;
+use crate::disk::layout::{SEGMENT_BLOCKS, Tuning};
+use crate::disk::rows::Name;
+use crate::io::{Finished, Io, Purpose};
+use crate::space::{Allocator, Blocks, Stream};
+
+/// A fuller segment costs more than three copied blocks for each block gained.
+const LEAST_FREE: u32 = 16;
+/// Segments looked at in one step.
+const SCAN_SEGMENTS: usize = 16 << 10;
+/// A sweep visits every map, so a round must take on a segment for every so many of them.
+const MAPS_PER_VICTIM: u64 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// A round may start. Only a checkpoint leads back here, so fruitless rounds cannot spin.
+    Ready,
+    Copying {
+        wanted: usize,
+        least_free: u32,
+        unscanned: usize,
+    },
+    /// No more segments are taken on, but copies may be in flight.
+    Copied,
+    /// No object up to and including `after` refers to a victim.
+    Sweeping {
+        after: Option<Name>,
+    },
+    /// No map refers to a victim.
+    Swept,
+    Resting,
+}
+
+/// A segment being emptied.
+struct Victim {
+    segment: usize,
+    /// The blocks that were copied.
+    copied: u64,
+    /// Those whose copies are still held by the round.
+    unclaimed: u64,
+    /// Where the copies are, in the order of `copied`.
+    copies: SmallVec<[Blocks; 2]>,
+    requests_in_flight: usize,
+    /// It could not be read, so its blocks stay where they are.
+    failed: bool,
+}
+
+impl Victim {
+    /// Hands over the copy of `block`, once.
+    fn take_copy(&mut self, block: Blocks) -> Option<u64> {
+        if self.unclaimed & block.mask == 0 || self.requests_in_flight > 0 {
+            return None;
+        }
+        self.unclaimed &= !block.mask;
+        let rank = (self.copied & (block.mask - 1)).count_ones();
+        self.copies.iter().flat_map(|copies| copies.addresses()).nth(rank as usize)
+    }
+}
+
+pub struct Compactor {
+    tuning: Tuning,
+    phase: Phase,
+    victims: Vec<Victim>,
+    by_segment: FxHashMap<usize, usize>,
+    victims_in_flight: usize,
+    scan_from: usize,
+    /// Hundredths of a block that background work may still write, as of `counted`.
+    allowance: i64,
+    counted: Stats,
+}
+
+impl Compactor {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            phase: Phase::Ready,
+            victims: Vec::new(),
+            by_segment: FxHashMap::default(),
+            victims_in_flight: 0,
+            scan_from: 0,
+            allowance: 0,
+            counted: Stats::default(),
+        }
+    }
+
+    /// Blocks that the round holds, out of compaction's reserve: each victim's holes and copies.
+    pub fn borrowed(&self) -> u64 {
+        self.victims.len() as u64 * SEGMENT_BLOCKS
+    }
+
+    pub fn is_active(&self) -> bool {
+        !self.victims.is_empty()
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.victims_in_flight > 0
+    }
+
+    /// Whether empty segments are about to run out.
+    pub fn is_behind(&self, space: &Allocator) -> bool {
+        space.empty_segments() * SEGMENT_BLOCKS < self.tuning.free_run_blocks / 2
+    }
+
+    /// Starts copying up to `most` segments, if that is called for. True if it did any work.
+    pub fn step(&mut self, io: &mut Io, space: &mut Allocator, maps: u64, most: usize) -> bool {
+        self.count_allowance(io.stats);
+        if self.allowance <= 0 || self.victims_in_flight >= most {
+            return false;
+        }
+        if self.phase == Phase::Ready {
+            self.consider_round(space, maps);
+        }
+        let Phase::Copying { wanted, least_free, mut unscanned } = self.phase else { return false };
+        let segments = space.segments();
+        for _ in 0..unscanned.min(SCAN_SEGMENTS) {
+            if self.victims.len() == wanted || self.victims_in_flight >= most {
+                break;
+            }
+            let segment = segments.start + self.scan_from;
+            self.scan_from = (self.scan_from + 1) % segments.len();
+            unscanned -= 1;
+            let is_worth_it = (least_free..SEGMENT_BLOCKS as u32).contains(&space.free_in(segment));
+            if is_worth_it && space.referenced(segment) != 0 && space.fence_off(segment) {
+                self.start_copy(io, space, segment);
+            }
+        }
+        self.phase = match self.victims.len() {
+            taken if taken < wanted && unscanned > 0 => {
+                Phase::Copying { wanted, least_free, unscanned }
+            }
+            0 => Phase::Resting,
+            _ => Phase::Copied,
+        };
+        true
+    }
+
+    pub fn finish(&mut self, io: &mut Io, finished: Finished) {
+        let victim = &mut self.victims[finished.id as usize];
+        victim.requests_in_flight -= 1;
+        if finished.purpose == Purpose::ReadToMove {
+            victim.failed = finished.buffer.is_empty();
+            if !victim.failed {
+                let sources = Blocks { segment: 0, mask: victim.copied }.addresses();
+                let sources = sources.map(|n| &finished.buffer[n as usize * BLOCK_BYTES..]);
+                let targets = victim.copies.iter().flat_map(|copies| copies.addresses());
+                let blocks: Vec<_> = targets.zip(sources.map(|at| &at[..BLOCK_BYTES])).collect();
+                victim.requests_in_flight +=
+                    io.write_blocks(Purpose::WriteMoved, finished.id, &blocks);
+            }
+        }
+        self.victims_in_flight -= usize::from(victim.requests_in_flight == 0);
+    }
+
+    /// Tells of a new checkpoint, which sweeps if the round has enough to show or must end anyway.
+    pub fn begin_checkpoint(&mut self, maps: u64, must_end: bool) {
+        let is_worth_it = self.victims.len() as u64 * MAPS_PER_VICTIM >= maps;
+        let sweeps = match self.phase {
+            Phase::Copying { .. } => self.is_active() && (is_worth_it || must_end),
+            phase => phase == Phase::Copied,
+        };
+        if sweeps {
+            self.phase = Phase::Sweeping { after: None };
+        }
+    }
+
+    pub fn end_checkpoint(&mut self) {
+        if self.phase == Phase::Resting {
+            self.phase = Phase::Ready;
+        }
+    }
+
+    /// How far the sweep has come, if there is one. It may go on only once nothing is copying.
+    pub fn sweep(&self) -> Option<Option<Name>> {
+        match self.phase {
+            Phase::Sweeping { after } => Some(after),
+            _ => None,
+        }
+    }
+
+    pub fn swept_through(&mut self, name: Name) {
+        self.phase = Phase::Sweeping { after: Some(name) };
+    }
+
+    pub fn end_sweep(&mut self) {
+        self.phase = Phase::Swept;
+    }
+
+    /// Whether the sweep has to move the block at `address`.
+    pub fn is_vacating(&self, address: u64) -> bool {
+        self.sweep().is_some()
+            && self
+                .by_segment
+                .get(&Blocks::one(address).segment)
+                .is_some_and(|victim| !self.victims[*victim].failed)
+    }
+
+    /// If the referenced block at `address` has been copied, makes the copy the referenced one.
+    pub fn forward(&mut self, space: &mut Allocator, address: u64) -> Option<u64> {
+        if !self.is_vacating(address) {
+            return None;
+        }
+        let block = Blocks::one(address);
+        let copy = self.victims[self.by_segment[&block.segment]].take_copy(block)?;
+        space.unclaim(block);
+        space.claim(copy);
+        Some(copy)
+    }
+
+    /// Gives up a referenced block, and its copy if it has one.
+    pub fn give_up(&mut self, space: &mut Allocator, address: u64) {
+        let block = Blocks::one(address);
+        if space.referenced(block.segment) & block.mask == 0 {
+            space.contradictions += 1;
+        } else if let Some(victim) = self.by_segment.get(&block.segment) {
+            space.unclaim(block);
+            if let Some(copy) = self.victims[*victim].take_copy(block) {
+                space.retire_held(Blocks::one(copy));
+            }
+        } else {
+            space.retire(block);
+        }
+    }
+
+    /// After the sweep, retires up to `most` victims. True if there are more.
+    pub fn retire_victims(&mut self, space: &mut Allocator, most: usize) -> bool {
+        if self.phase != Phase::Swept {
+            return false;
+        }
+        for mut victim in self.victims.drain(self.victims.len().saturating_sub(most)..) {
+            let segment = victim.segment;
+            // The sweep met every map, so only a lost one can have named what is still referenced.
+            let stranded = space.referenced(segment);
+            if !victim.failed && stranded != 0 {
+                space.unclaim(Blocks { segment, mask: stranded });
+            }
+            space.retire_held(Blocks { segment, mask: u64::MAX });
+            for address in (Blocks { segment, mask: victim.unclaimed }).addresses() {
+                let copy = victim.take_copy(Blocks::one(address)).expect("it is unclaimed");
+                space.retire_held(Blocks::one(copy));
+            }
+        }
+        if self.victims.is_empty() {
+            (self.victims, self.by_segment) = Default::default();
+            self.phase = Phase::Resting;
+        }
+        self.is_active()
+    }
+
+    fn count_allowance(&mut self, stats: Stats) {
+        let percent = self.tuning.compaction_allowance_percent;
+        let earned = (stats.guest_blocks - self.counted.guest_blocks) * percent;
+        let spent = (stats.background_blocks() - self.counted.background_blocks()) * 100;
+        let limit = self.tuning.compaction_blocks as i64 * 200;
+        self.allowance = (self.allowance + earned as i64 - spent as i64).clamp(-limit, limit);
+        self.counted = stats;
+    }
+
+    fn consider_round(&mut self, space: &Allocator, maps: u64) {
+        if space.empty_segments() * SEGMENT_BLOCKS >= self.tuning.free_run_blocks {
+            return;
+        }
+        let reserve = self.tuning.compaction_blocks / SEGMENT_BLOCKS;
+        let wanted = reserve.min(space.partial_segments(LEAST_FREE));
+        if wanted > 0 && wanted * MAPS_PER_VICTIM >= maps {
+            self.by_segment.reserve(wanted as usize);
+            self.phase = Phase::Copying {
+                wanted: wanted as usize,
+                least_free: space.free_in_emptiest(wanted),
+                unscanned: space.segments().len(),
+            };
+        }
+    }
+
+    fn start_copy(&mut self, io: &mut Io, space: &mut Allocator, segment: usize) {
+        let copied = space.referenced(segment);
+        let mut copies = SmallVec::new();
+        let mut missing = copied.count_ones();
+        while missing > 0 {
+            let blocks = space.allocate(Stream::Moved, missing.into());
+            missing -= blocks.mask.count_ones();
+            copies.push(blocks);
+        }
+        let number = self.victims.len();
+        let first = segment as u64 * SEGMENT_BLOCKS;
+        io.read(Purpose::ReadToMove, number as u64, first, SEGMENT_BLOCKS as usize);
+        self.by_segment.insert(segment, number);
+        self.victims_in_flight += 1;
+        self.victims.push(Victim {
+            segment,
+            copied,
+            unclaimed: copied,
+            copies,
+            requests_in_flight: 1,
+            failed: false,
+        });
+    }
+}

@@ -1,0 +1,113 @@
+//! What the journal says of a change: all of it but the data, and where the data went.
+//!
+//! Invariant: a submitted change and its replay after a crash take effect through the same record,
+//! so the two cannot differ.
+
+use bytes::Bytes;
+use holdfast_block::{
+    Checksum, Extent, GroupId, LayerId, OBJECT_BLOCKS, ObjectKey, Version, VolumeId,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::map::{Marker, Slot};
+use super::rows::GRAVEYARD;
+use crate::MAX_NOTE_BYTES;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record {
+    Entry { group: GroupId, head: Option<Version>, action: Action },
+    Starts(u64),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Action {
+    Write { extent: Extent, version: Version, checksums: Vec<Checksum>, runs: Runs },
+    Zero { extent: Extent, version: Version },
+    Restore { object: ObjectKey, blocks: Vec<(u16, Version, Restored)> },
+    Delete { volume: VolumeId, layer: Option<LayerId> },
+    Note { name: u64, value: Option<Bytes> },
+    DropGroup,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Restored {
+    Marker(Marker),
+    Data { address: u64, checksum: Checksum },
+}
+
+/// Consecutive blocks of the drive.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub start: u64,
+    pub count: u16,
+}
+
+pub type Runs = SmallVec<[Run; 2]>;
+
+pub fn addresses(runs: &[Run]) -> impl Iterator<Item = u64> {
+    runs.iter().flat_map(|run| run.start..run.start.saturating_add(run.count.into()))
+}
+
+impl Record {
+    pub fn append_to(&self, frame: &mut Vec<u8>) {
+        postcard::to_io(self, frame).expect("writing to memory cannot fail");
+    }
+
+    /// The records of a frame, if all are well-formed.
+    pub fn decode_all(mut frame: &[u8]) -> Option<Vec<Self>> {
+        let mut records = Vec::new();
+        while !frame.is_empty() {
+            let (record, rest) = postcard::take_from_bytes::<Self>(frame).ok()?;
+            if let Self::Entry { group, action, .. } = &record
+                && (*group == GRAVEYARD || !action.is_well_formed())
+            {
+                return None;
+            }
+            records.push(record);
+            frame = rest;
+        }
+        Some(records)
+    }
+}
+
+impl Action {
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Write { extent, checksums, runs, .. } => {
+                let count = usize::from(extent.count);
+                extent.is_valid()
+                    && checksums.len() == count
+                    && addresses(runs).take(count + 1).count() == count
+            }
+            Self::Zero { extent, .. } => extent.is_valid(),
+            Self::Restore { blocks, .. } => blocks.iter().all(|block| block.0 < OBJECT_BLOCKS),
+            Self::Note { value, .. } => value.as_ref().is_none_or(|v| v.len() <= MAX_NOTE_BYTES),
+            Self::Delete { .. } | Self::DropGroup => true,
+        }
+    }
+
+    /// Calls `visit` for each block that a write or a restore sets.
+    pub fn for_each_slot(&self, mut visit: impl FnMut(ObjectKey, u16, Slot)) {
+        match self {
+            Self::Write { extent, version, checksums, runs } => {
+                for ((index, address), sum) in extent.indices().zip(addresses(runs)).zip(checksums)
+                {
+                    visit(extent.object, index, Slot::data(address, *sum, *version));
+                }
+            }
+            Self::Restore { object, blocks } => {
+                for &(index, version, restored) in blocks {
+                    let slot = match restored {
+                        Restored::Marker(marker) => Slot::marked(marker, version),
+                        Restored::Data { address, checksum } => {
+                            Slot::data(address, checksum, version)
+                        }
+                    };
+                    visit(*object, index, slot);
+                }
+            }
+            Self::Zero { .. } | Self::Delete { .. } | Self::Note { .. } | Self::DropGroup => {}
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The root of everything on the drive.
+//!
+//! Invariant: generation `g` is written to slot `g % 2` at both ends of the drive, and only once
+//! generation `g - 1` has been read from it or made durable, so a torn write loses nothing.
+
+use holdfast_block::{BLOCK_BYTES, ChecksumKey, ClusterId, DriveId};
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use super::layout::{Layout, SUPERBLOCK_SLOTS, Tuning};
+use crate::Identity;
+
+pub const FORMAT_VERSION: u32 = 1;
+pub const MAX_SESSIONS: usize = 64;
+const MAGIC: [u8; 8] = *b"HOLDFAST";
+/// Magic, format version and checksum keep their places and meaning in every format.
+const CHECKSUM_AT: std::ops::Range<usize> = 12..20;
+/// Far beyond any drive's life, and far enough from overflow.
+const MAX_COUNTER: u64 = 1 << 62;
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Fields {
+    magic: [u8; 8],
+    format: U32,
+    checksum: U64,
+    cluster: U64,
+    drive: U64,
+    key: [u8; 32],
+    blocks: U64,
+    tuning: [U64; 5],
+    generation: U64,
+    root: U64,
+    journal_start: U64,
+    starts: U64,
+    maps_lost: U64,
+    session_count: U32,
+    sessions: [[U64; 2]; MAX_SESSIONS],
+}
+
+/// One opening of the store. It owns the journal from `first` up to the next session's `first`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Session {
+    pub id: u64,
+    pub first: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Superblock {
+    pub identity: Identity,
+    pub layout: Layout,
+    pub generation: u64,
+    /// The reference to the page tree's root.
+    pub root: u64,
+    /// The pages hold the effect of every journal block below this, and of no other.
+    pub journal_start: u64,
+    pub starts: u64,
+    /// Maps that were found damaged. Each may have left its data blocks allocated.
+    pub maps_lost: u64,
+    /// Oldest first.
+    pub sessions: Vec<Session>,
+}
+
+/// What a superblock's place holds.
+pub enum Found {
+    Valid(Box<Superblock>),
+    /// Says that it is of a later format. Damage can say that too, unless it is `intact`.
+    Newer {
+        format: u32,
+        intact: bool,
+    },
+    Damaged,
+    Unrecognised,
+}
+
+impl Superblock {
+    pub fn addresses(&self) -> [u64; 2] {
+        let slot = self.generation % SUPERBLOCK_SLOTS;
+        [slot, self.layout.blocks - SUPERBLOCK_SLOTS + slot]
+    }
+
+    pub fn session_of(&self, sequence: u64) -> Option<u64> {
+        self.sessions.iter().rfind(|session| session.first <= sequence).map(|session| session.id)
+    }
+
+    /// Moves the journal's start, and forgets the sessions that lie wholly before it.
+    pub fn trim_journal(&mut self, start: u64) {
+        self.journal_start = start;
+        let owner = self.sessions.iter().rposition(|session| session.first <= start);
+        self.sessions.drain(..owner.unwrap_or(0));
+    }
+
+    pub fn encode(&self) -> [u8; BLOCK_BYTES] {
+        let tuning = self.layout.tuning;
+        let mut fields = Fields {
+            magic: MAGIC,
+            format: FORMAT_VERSION.into(),
+            cluster: self.identity.cluster.0.into(),
+            drive: self.identity.drive.0.into(),
+            key: self.identity.key.seed(),
+            blocks: self.layout.blocks.into(),
+            tuning: [
+                tuning.journal_blocks,
+                tuning.checkpoint_blocks,
+                tuning.compaction_blocks,
+                tuning.free_run_blocks,
+                tuning.compaction_allowance_percent,
+            ]
+            .map(U64::new),
+            generation: self.generation.into(),
+            root: self.root.into(),
+            journal_start: self.journal_start.into(),
+            starts: self.starts.into(),
+            maps_lost: self.maps_lost.into(),
+            session_count: (self.sessions.len() as u32).into(),
+            ..Fields::new_zeroed()
+        };
+        for (n, session) in self.sessions.iter().enumerate() {
+            fields.sessions[n] = [session.id.into(), session.first.into()];
+        }
+        let mut block = [0; BLOCK_BYTES];
+        fields.write_to_prefix(&mut block).expect("the fields fit a block");
+        let checksum = checksum_of(&block);
+        block[CHECKSUM_AT].copy_from_slice(&checksum.to_le_bytes());
+        block
+    }
+
+    pub fn decode(block: &[u8]) -> Found {
+        let Ok((fields @ Fields { magic: MAGIC, .. }, _)) = Fields::ref_from_prefix(block) else {
+            return Found::Unrecognised;
+        };
+        let intact = checksum_of(block) == fields.checksum.get();
+        match fields.format.get() {
+            format if format > FORMAT_VERSION => Found::Newer { format, intact },
+            FORMAT_VERSION if intact => {
+                Self::from_fields(fields).map_or(Found::Damaged, |valid| Found::Valid(valid.into()))
+            }
+            _ => Found::Damaged,
+        }
+    }
+
+    fn from_fields(fields: &Fields) -> Option<Self> {
+        let tuning = Tuning {
+            journal_blocks: fields.tuning[0].get(),
+            checkpoint_blocks: fields.tuning[1].get(),
+            compaction_blocks: fields.tuning[2].get(),
+            free_run_blocks: fields.tuning[3].get(),
+            compaction_allowance_percent: fields.tuning[4].get(),
+        };
+        let sessions = fields.sessions.get(..fields.session_count.get() as usize)?.iter();
+        let superblock = Self {
+            identity: Identity {
+                cluster: ClusterId(fields.cluster.get()),
+                drive: DriveId(fields.drive.get()),
+                key: ChecksumKey::new(fields.key),
+            },
+            layout: Layout::new(fields.blocks.get(), tuning).ok()?,
+            generation: fields.generation.get(),
+            root: fields.root.get(),
+            journal_start: fields.journal_start.get(),
+            starts: fields.starts.get(),
+            maps_lost: fields.maps_lost.get(),
+            sessions: sessions.map(|[id, at]| Session { id: id.get(), first: at.get() }).collect(),
+        };
+        let counters = [superblock.generation, superblock.journal_start, superblock.maps_lost];
+        counters.iter().all(|counter| *counter < MAX_COUNTER).then_some(superblock)
+    }
+}
+
+/// Under a fixed key, since the cluster's own is inside the block.
+fn checksum_of(block: &[u8]) -> u64 {
+    let mut covered = block.to_vec();
+    covered[CHECKSUM_AT].fill(0);
+    ChecksumKey::new([0; 32]).of_bytes(&covered).0
+}

@@ -1,0 +1,163 @@
+//! Reads scattered blocks and checks each against what its parent expects.
+//!
+//! Invariant: no block is handed on unchecked, and one bad block never costs its neighbours: what
+//! fails in a long request is read again alone.
+
+use bytes::Bytes;
+use holdfast_block::{BLOCK_BYTES, Checksum, ChecksumKey, ObjectKey};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::{Finished, Io, MAX_REQUEST_BLOCKS, Purpose};
+use crate::index::PageRef;
+
+/// A verdict of damage can be final, so a passing fault must not bring it about.
+const ATTEMPTS: u8 = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Want {
+    pub address: u64,
+    pub expect: Expect,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Expect {
+    /// The block is checked by whoever uses it.
+    Anything,
+    Map(Checksum),
+    Page(PageRef),
+    Data {
+        object: ObjectKey,
+        index: u16,
+        checksum: Checksum,
+    },
+}
+
+impl Expect {
+    fn is_met(self, key: &ChecksumKey, block: &[u8]) -> bool {
+        match self {
+            Self::Anything => true,
+            Self::Map(checksum) => key.of_bytes(block) == checksum,
+            Self::Page(page) => page.matches(key, block),
+            Self::Data { object, index, checksum } => {
+                key.of_block(object, index, block) == checksum
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unavailable {
+    /// The drive returned an error, so what it holds is unknown.
+    Unreadable,
+    /// The drive holds something else.
+    Wrong,
+}
+
+/// One outcome for each [`Want`], in order.
+pub type Fetched = SmallVec<[Result<Bytes, Unavailable>; 1]>;
+
+struct Job<T> {
+    owner: T,
+    wants: SmallVec<[Want; 1]>,
+    fetched: Fetched,
+    parts_left: usize,
+}
+
+/// One request, for some consecutive wants of a job.
+struct Part {
+    job: usize,
+    wants: std::ops::Range<usize>,
+    attempt: u8,
+}
+
+/// Runs any number of jobs, each on behalf of a `T`.
+pub struct Fetcher<T> {
+    purpose: Purpose,
+    /// Unwanted blocks to read through, to save a request. Only for regions with no write in flight.
+    max_gap: u64,
+    jobs: Slab<Job<T>>,
+    parts: Slab<Part>,
+}
+
+impl<T> Fetcher<T> {
+    pub fn new(purpose: Purpose) -> Self {
+        Self::reading_through(purpose, 0)
+    }
+
+    pub fn reading_through(purpose: Purpose, max_gap: u64) -> Self {
+        Self { purpose, max_gap, jobs: Slab::new(), parts: Slab::new() }
+    }
+
+    pub fn jobs(&self) -> usize {
+        self.jobs.len()
+    }
+
+    /// Returns the result at once if nothing is wanted.
+    #[must_use]
+    pub fn start(
+        &mut self,
+        io: &mut Io,
+        owner: T,
+        wants: impl IntoIterator<Item = Want>,
+    ) -> Option<(T, Fetched)> {
+        let wants: SmallVec<[Want; 1]> = wants.into_iter().collect();
+        if wants.is_empty() {
+            return Some((owner, Fetched::new()));
+        }
+        let fetched = wants.iter().map(|_| Err(Unavailable::Unreadable)).collect();
+        let count = wants.len();
+        let job = self.jobs.insert(Job { owner, wants, fetched, parts_left: 0 });
+        let mut first = 0;
+        for end in 1..=count {
+            let address = |n: usize| self.jobs[job].wants[n].address;
+            let joins = end < count
+                && (1..=self.max_gap + 1).contains(&address(end).wrapping_sub(address(end - 1)))
+                && address(end).wrapping_sub(address(first)) < MAX_REQUEST_BLOCKS as u64;
+            if !joins {
+                self.read(io, Part { job, wants: first..end, attempt: 1 });
+                first = end;
+            }
+        }
+        None
+    }
+
+    /// Returns a job's result with its last completion.
+    #[must_use]
+    pub fn finish(
+        &mut self,
+        io: &mut Io,
+        key: &ChecksumKey,
+        finished: Finished,
+    ) -> Option<(T, Fetched)> {
+        let part = self.parts.remove(finished.id as usize);
+        let bytes = Bytes::from_owner(finished.buffer);
+        let start = self.jobs[part.job].wants[part.wants.start].address;
+        for n in part.wants {
+            let job = &mut self.jobs[part.job];
+            let Want { address, expect } = job.wants[n];
+            if !bytes.is_empty() {
+                let offset = address.wrapping_sub(start) as usize * BLOCK_BYTES;
+                let block = bytes.slice(offset..offset + BLOCK_BYTES);
+                let is_right = expect.is_met(key, &block);
+                job.fetched[n] = if is_right { Ok(block) } else { Err(Unavailable::Wrong) };
+            }
+            if job.fetched[n].is_err() && part.attempt < ATTEMPTS {
+                self.read(io, Part { job: part.job, wants: n..n + 1, attempt: part.attempt + 1 });
+            }
+        }
+        self.jobs[part.job].parts_left -= 1;
+        (self.jobs[part.job].parts_left == 0).then(|| {
+            let job = self.jobs.remove(part.job);
+            (job.owner, job.fetched)
+        })
+    }
+
+    fn read(&mut self, io: &mut Io, part: Part) {
+        let job = &mut self.jobs[part.job];
+        job.parts_left += 1;
+        let first = job.wants[part.wants.start].address;
+        let count = job.wants[part.wants.end - 1].address.wrapping_sub(first) as usize + 1;
+        io.read(self.purpose, self.parts.insert(part) as u64, first, count);
+    }
+}

@@ -1,0 +1,134 @@
+//! Requests on their way to the drive.
+//!
+//! Invariant: every request leaves through [`Io`], which counts it and remembers who waits.
+
+mod fetch;
+
+use std::collections::VecDeque;
+
+use holdfast_block::BLOCK_BYTES;
+use holdfast_drive::{Buffer, Completion, Operation, Request};
+
+pub use fetch::{Expect, Fetched, Fetcher, Unavailable, Want};
+
+use crate::disk::superblock::Superblock;
+use crate::{Failure, Stats};
+
+/// 1 MiB. Longer requests gain nothing and hold up the ones behind them.
+const MAX_REQUEST_BLOCKS: usize = 256;
+
+/// Why a request was made. It decides who hears of the completion and how the request is counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Barrier,
+    WriteData,
+    WriteJournal,
+    WriteMaps,
+    WritePages,
+    WriteMoved,
+    ReadForCaller,
+    ReadMaps,
+    ReadToMove,
+    ReadForAudit,
+    ReadForRecovery,
+}
+
+/// A completion, matched with its request.
+pub struct Finished {
+    pub purpose: Purpose,
+    pub id: u64,
+    /// Empty if a read failed.
+    pub buffer: Buffer,
+}
+
+struct Pending {
+    purpose: Purpose,
+    id: u64,
+    /// Where it writes, if it does.
+    writes: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Io {
+    queue: VecDeque<Request>,
+    pending: slab::Slab<Pending>,
+    pub stats: Stats,
+}
+
+impl Io {
+    pub fn pop(&mut self) -> Option<Request> {
+        self.queue.pop_front()
+    }
+
+    /// Nothing queued and nothing in flight.
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// A failed read is for its owner to deal with. Any other failure fails the drive.
+    pub fn finish(&mut self, completion: Completion) -> Result<Finished, Failure> {
+        let Pending { purpose, id, writes } = self.pending.remove(completion.tag as usize);
+        match (completion.result, writes) {
+            (Ok(()), _) => Ok(Finished { purpose, id, buffer: completion.buffer }),
+            (Err(source), Some(block)) => Err(Failure::Write { block, source }),
+            (Err(source), None) if purpose == Purpose::Barrier => Err(Failure::Barrier(source)),
+            (Err(_), None) => Ok(Finished { purpose, id, buffer: Buffer::default() }),
+        }
+    }
+
+    pub fn barrier(&mut self) {
+        self.stats.barriers += 1;
+        self.push(Pending { purpose: Purpose::Barrier, id: 0, writes: None }, Operation::Barrier);
+    }
+
+    pub fn read(&mut self, purpose: Purpose, id: u64, block: u64, count: usize) {
+        self.stats.read_blocks += count as u64;
+        let operation = Operation::Read { block, buffer: Buffer::zeroed(count) };
+        self.push(Pending { purpose, id, writes: None }, operation);
+    }
+
+    pub fn write(&mut self, purpose: Purpose, id: u64, block: u64, buffer: Buffer) {
+        *match purpose {
+            Purpose::WriteData => &mut self.stats.data_blocks,
+            Purpose::WriteJournal => &mut self.stats.journal_blocks,
+            Purpose::WriteMaps => &mut self.stats.map_blocks,
+            Purpose::WriteMoved => &mut self.stats.compaction_blocks,
+            _ => &mut self.stats.checkpoint_blocks,
+        } += buffer.blocks() as u64;
+        self.stats.write_requests += 1;
+        let operation = Operation::Write { block, buffer, fua: false };
+        self.push(Pending { purpose, id, writes: Some(block) }, operation);
+    }
+
+    /// Writes each block to its address, neighbours together. Returns the number of requests.
+    pub fn write_blocks(
+        &mut self,
+        purpose: Purpose,
+        id: u64,
+        blocks: &[(u64, impl AsRef<[u8]>)],
+    ) -> usize {
+        let runs = blocks.chunk_by(|before, after| before.0 + 1 == after.0);
+        let mut requests = 0;
+        for run in runs.flat_map(|run| run.chunks(MAX_REQUEST_BLOCKS)) {
+            let mut buffer = Buffer::with_capacity(run.len());
+            for (_, block) in run {
+                assert_eq!(block.as_ref().len(), BLOCK_BYTES);
+                buffer.append(block.as_ref());
+            }
+            self.write(purpose, id, run[0].0, buffer);
+            requests += 1;
+        }
+        requests
+    }
+
+    /// Writes both copies. Returns the number of requests.
+    pub fn write_superblock(&mut self, superblock: &Superblock) -> usize {
+        let block = superblock.encode();
+        self.write_blocks(Purpose::WritePages, 0, &superblock.addresses().map(|at| (at, &block)))
+    }
+
+    fn push(&mut self, pending: Pending, operation: Operation) {
+        let tag = self.pending.insert(pending) as u64;
+        self.queue.push_back(Request { tag, operation });
+    }
+}

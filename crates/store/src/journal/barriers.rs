@@ -1,0 +1,61 @@
+//! Invariant: a barrier covers what had been written when it was issued, and nothing that finished
+//! later. There is no dirty flag: each waiter compares its own number with a watermark.
+
+use holdfast_plant::planted;
+
+use super::Mark;
+use crate::io::Io;
+
+/// Names the first barrier issued after some moment.
+#[derive(Clone, Copy, Debug)]
+pub struct BarrierNumber(u64);
+
+/// One at a time: what finishes during one barrier shares the next.
+pub struct Barriers {
+    in_flight: Option<Mark>,
+    durable: Mark,
+    completed: u64,
+    requested: u64,
+}
+
+impl Barriers {
+    pub fn new(durable: Mark) -> Self {
+        Self { in_flight: None, durable, completed: 0, requested: 0 }
+    }
+
+    pub fn durable(&self) -> Mark {
+        self.durable
+    }
+
+    pub fn in_flight(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
+    /// Asks for a barrier that covers every write that has completed by now.
+    pub fn request(&mut self) -> BarrierNumber {
+        self.requested = self.completed + u64::from(self.in_flight()) + 1;
+        BarrierNumber(self.requested)
+    }
+
+    pub fn has_completed(&self, barrier: BarrierNumber) -> bool {
+        self.completed >= barrier.0
+    }
+
+    /// Starts a barrier as soon as there is something for it to cover and none is running.
+    pub fn poll(&mut self, io: &mut Io, written: Mark, sent: Mark) {
+        if !self.in_flight() && (written > self.durable || self.requested > self.completed) {
+            self.in_flight = Some(if planted("barrier-credits-inflight") { sent } else { written });
+            io.barrier();
+        }
+    }
+
+    pub fn finish(&mut self, written: Mark) {
+        let covered = self.in_flight.take().expect("a barrier was in flight");
+        self.completed += 1;
+        self.raise(if planted("flush-clears-other") { written } else { covered });
+    }
+
+    pub fn raise(&mut self, durable: Mark) {
+        self.durable = self.durable.max(durable);
+    }
+}

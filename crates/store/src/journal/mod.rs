@@ -1,0 +1,308 @@
+//! The commit path. What was submitted since the last poll forms a batch: its data goes to the
+//! blocks it was given and its records to the ring, side by side, and then one barrier covers both.
+//!
+//! Invariant: `written` passes a batch only when all its writes, and all earlier batches', have
+//! completed. A ring block is overwritten only after a durable checkpoint has passed it.
+
+mod barriers;
+
+use std::collections::VecDeque;
+
+pub use barriers::{BarrierNumber, Barriers};
+use bytes::Bytes;
+use holdfast_drive::Buffer;
+use holdfast_plant::planted;
+use rustc_hash::FxHashMap;
+
+use crate::disk::journal_block::{JournalBlock, PIECE_BYTES, Piece};
+use crate::disk::layout::Layout;
+use crate::disk::record::Record;
+use crate::disk::superblock::{MAX_SESSIONS, Superblock};
+use crate::io::{Io, Purpose};
+use crate::{Identity, Ticket};
+
+/// Beyond this, changes gather into a larger batch: the drive is the bottleneck anyway.
+const MAX_BATCHES_WRITING: usize = 3;
+
+/// A point between two batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mark {
+    /// The first journal block after it.
+    pub sequence: u64,
+    /// The last change before it.
+    pub ticket: u64,
+}
+
+struct Batch {
+    end: Mark,
+    data: Vec<u64>,
+    writes_in_flight: usize,
+    records_sent: bool,
+}
+
+/// A batch's journal blocks, on their way into the ring.
+struct Frame {
+    batch: u64,
+    first: u64,
+    blocks: Buffer,
+    /// Held back until the running checkpoint ends, to bound the overlay.
+    throttled: bool,
+}
+
+pub struct Journal {
+    identity: Identity,
+    layout: Layout,
+    session: u64,
+    /// The newest durable superblock's.
+    generation: u64,
+    start: u64,
+    /// While the superblock has no room to name another session, this one must leave no trace.
+    sessions_full: bool,
+
+    submitted: u64,
+    records: Vec<u8>,
+    data: Vec<(u64, Bytes)>,
+    /// Data by address, until the drive can return it.
+    unwritten: FxHashMap<u64, Bytes>,
+    /// The last block's piece, for the next block to repeat.
+    previous_piece: Vec<u8>,
+
+    batches: VecDeque<Batch>,
+    first_batch: u64,
+    batches_writing: usize,
+    unsent: VecDeque<Frame>,
+    closed: Mark,
+    written: Mark,
+    pub barriers: Barriers,
+}
+
+impl Journal {
+    /// Continues the journal in the superblock's newest session.
+    pub fn new(superblock: &Superblock, previous_piece: Vec<u8>) -> Self {
+        let session = superblock.sessions.last().expect("recovery has begun a session");
+        let end = Mark { sequence: session.first, ticket: 0 };
+        Self {
+            identity: superblock.identity.clone(),
+            layout: superblock.layout.clone(),
+            session: session.id,
+            generation: superblock.generation,
+            start: superblock.journal_start,
+            sessions_full: superblock.sessions.len() == MAX_SESSIONS,
+            submitted: 0,
+            records: Vec::new(),
+            data: Vec::new(),
+            unwritten: FxHashMap::default(),
+            previous_piece,
+            batches: VecDeque::new(),
+            first_batch: 0,
+            batches_writing: 0,
+            unsent: VecDeque::new(),
+            closed: end,
+            written: end,
+            barriers: Barriers::new(end),
+        }
+    }
+
+    /// Adds one block of data for the next record.
+    pub fn stage(&mut self, address: u64, block: Bytes) {
+        self.unwritten.insert(address, block.clone());
+        self.data.push((address, block));
+    }
+
+    pub fn append(&mut self, record: &Record) -> Ticket {
+        record.append_to(&mut self.records);
+        self.submitted += 1;
+        Ticket(self.submitted)
+    }
+
+    pub fn submitted(&self) -> u64 {
+        self.submitted
+    }
+
+    pub fn durable_ticket(&self) -> u64 {
+        if planted("no-barrier-before-ack") {
+            return self.written.ticket;
+        }
+        self.barriers.durable().ticket
+    }
+
+    pub fn unwritten(&self, address: u64) -> Option<&Bytes> {
+        self.unwritten.get(&address)
+    }
+
+    pub fn end(&self) -> u64 {
+        self.closed.sequence
+    }
+
+    pub fn blocks_in_use(&self) -> u64 {
+        self.closed.sequence - self.start
+    }
+
+    /// Whether changes wait for a checkpoint.
+    pub fn is_blocked(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    pub fn is_wrapping(&self) -> bool {
+        let ring = self.layout.tuning.journal_blocks;
+        let durable = self.barriers.durable().sequence;
+        durable < self.end() && durable.saturating_sub(1) / ring < (self.end() - 1) / ring
+    }
+
+    pub fn poll(&mut self, io: &mut Io, throttle: bool) {
+        if !self.records.is_empty() && self.batches_writing < MAX_BATCHES_WRITING {
+            self.close_batch(io, throttle);
+        }
+        self.barriers.poll(io, self.written, self.closed);
+    }
+
+    /// Whether all is durable, but no journal block says so yet. Until one does, recovery would
+    /// take damage to the last batch for a torn write.
+    pub fn needs_seal(&self) -> bool {
+        !self.previous_piece.is_empty()
+            && self.records.is_empty()
+            && self.barriers.durable() == self.closed
+    }
+
+    pub fn seal(&mut self, io: &mut Io) {
+        self.close_batch(io, false);
+    }
+
+    /// Ends the batch, so that a checkpoint can cover exactly what has been submitted.
+    pub fn cut(&mut self, io: &mut Io) -> Mark {
+        if !self.records.is_empty() {
+            self.close_batch(io, false);
+        }
+        if planted("trim-before-checkpoint") {
+            self.start = self.closed.sequence;
+            self.send_frames(io);
+        }
+        self.closed
+    }
+
+    /// Whether all data before `cut` is written, and no write before it is in flight.
+    pub fn has_settled(&self, cut: Mark) -> bool {
+        let before = self.batches.iter().take_while(|batch| batch.end <= cut);
+        before.map(|batch| batch.writes_in_flight).all(|writes| writes == 0)
+    }
+
+    /// Frees the ring up to `cut`, which the durable superblock `generation` covers. Records that
+    /// found no room before it are durable too now, and need never be written.
+    pub fn trim(&mut self, io: &mut Io, cut: Mark, generation: u64) {
+        self.start = cut.sequence;
+        self.generation = generation;
+        self.sessions_full = false;
+        while let Some(frame) = self.unsent.pop_front_if(|frame| frame.first < cut.sequence) {
+            self.batch(frame.batch).records_sent = true;
+        }
+        self.unsent.iter_mut().for_each(|frame| frame.throttled = false);
+        if cut == self.closed {
+            self.previous_piece.clear();
+        }
+        self.advance_written();
+        self.barriers.raise(cut);
+        self.send_frames(io);
+    }
+
+    pub fn finish_write(&mut self, batch: u64) {
+        let batch = self.batch(batch);
+        batch.writes_in_flight -= 1;
+        if batch.writes_in_flight == 0 {
+            for address in std::mem::take(&mut batch.data) {
+                self.unwritten.remove(&address);
+            }
+            self.batches_writing -= 1;
+            self.advance_written();
+        }
+    }
+
+    pub fn finish_barrier(&mut self) {
+        self.barriers.finish(self.written);
+    }
+
+    fn batch(&mut self, number: u64) -> &mut Batch {
+        &mut self.batches[(number - self.first_batch) as usize]
+    }
+
+    fn add_writes(&mut self, batch: u64, writes: usize) {
+        let batch = self.batch(batch);
+        let starts_writing = batch.writes_in_flight == 0 && writes > 0;
+        batch.writes_in_flight += writes;
+        self.batches_writing += usize::from(starts_writing);
+    }
+
+    fn advance_written(&mut self) {
+        let is_written = |batch: &mut Batch| batch.records_sent && batch.writes_in_flight == 0;
+        while let Some(batch) = self.batches.pop_front_if(is_written) {
+            self.first_batch += 1;
+            self.written = batch.end;
+        }
+    }
+
+    fn close_batch(&mut self, io: &mut Io, throttled: bool) {
+        let number = self.first_batch + self.batches.len() as u64;
+        let first = self.closed.sequence;
+        let blocks = self.encode_frame();
+        self.closed = Mark { sequence: first + blocks.blocks() as u64, ticket: self.submitted };
+        self.batches.push_back(Batch {
+            end: self.closed,
+            data: self.data.iter().map(|(address, _)| *address).collect(),
+            writes_in_flight: 0,
+            records_sent: false,
+        });
+        let writes = io.write_blocks(Purpose::WriteData, number, &self.data);
+        self.data.clear();
+        self.add_writes(number, writes);
+        self.unsent.push_back(Frame { batch: number, first, blocks, throttled });
+        self.send_frames(io);
+    }
+
+    fn encode_frame(&mut self) -> Buffer {
+        let count = self.records.len().div_ceil(PIECE_BYTES).max(1);
+        let mut pieces = self.records.chunks(PIECE_BYTES);
+        let mut blocks = Buffer::zeroed(count);
+        let mut previous = Piece { bytes: &self.previous_piece, ends_frame: true };
+        for n in 0..count {
+            let own =
+                Piece { bytes: pieces.next().unwrap_or_default(), ends_frame: n + 1 == count };
+            let block = JournalBlock {
+                session: self.session,
+                sequence: self.closed.sequence + n as u64,
+                durable: self.barriers.durable().sequence,
+                generation: self.generation,
+                own,
+                previous,
+            };
+            block.encode(&self.identity, blocks.block_mut(n));
+            previous = own;
+        }
+        self.previous_piece.clear();
+        self.previous_piece.extend_from_slice(&self.records[(count - 1) * PIECE_BYTES..]);
+        self.records.clear();
+        blocks
+    }
+
+    fn send_frames(&mut self, io: &mut Io) {
+        let limit = self.start + self.layout.tuning.journal_blocks;
+        let may_go = |frame: &mut Frame| {
+            !frame.throttled && frame.first + frame.blocks.blocks() as u64 <= limit
+        };
+        while !self.sessions_full
+            && let Some(Frame { batch, first, mut blocks, .. }) = self.unsent.pop_front_if(may_go)
+        {
+            let ring = self.layout.journal.clone();
+            let address = self.layout.journal_address(first);
+            let before_end = (ring.end - address) as usize;
+            io.stats.journal_wraps += u64::from(blocks.blocks() >= before_end);
+            if blocks.blocks() > before_end {
+                let wrapped = Buffer::copy_of(&blocks[before_end * holdfast_block::BLOCK_BYTES..]);
+                blocks.resize(before_end);
+                io.write(Purpose::WriteJournal, batch, ring.start, wrapped);
+                self.add_writes(batch, 1);
+            }
+            io.write(Purpose::WriteJournal, batch, address, blocks);
+            self.add_writes(batch, 1);
+            self.batch(batch).records_sent = true;
+        }
+    }
+}

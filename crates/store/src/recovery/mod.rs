@@ -1,0 +1,207 @@
+//! Turns a drive into a [`Store`]: barrier, superblock, pages, journal, and then a new session.
+//!
+//! Invariant: nothing is written until the outcome is known to be good, and what is then written
+//! changes no outcome until it is durable, so recovery can be cut at any point and run again.
+
+mod pages;
+mod replay;
+mod superblocks;
+
+use std::collections::VecDeque;
+
+use holdfast_drive::blocking::Machine;
+use holdfast_drive::{Completion, Request};
+use pages::{Loaded, PageLoader};
+use replay::Replay;
+use superblocks::Search;
+
+use crate::compaction::Compactor;
+use crate::disk::superblock::Superblock;
+use crate::io::{Fetched, Fetcher, Io, Purpose, Want};
+use crate::journal::Journal;
+use crate::reader::Reader;
+use crate::store::State;
+use crate::{OpenError, OpenOptions, Store};
+
+/// Reading a few unwanted blocks is cheaper than another request.
+const READ_THROUGH_BLOCKS: u64 = 16;
+
+/// What a stage needs next.
+enum Need<T> {
+    /// These blocks, which its next `advance` is given.
+    Blocks(Vec<Want>),
+    Nothing(T),
+}
+
+enum Stage {
+    /// After a process's death, the drive may return writes that are not durable yet.
+    Flush,
+    Superblocks(Search),
+    Pages(Box<PageLoader>),
+    Journal(Box<Replay>),
+    /// Writes alternate with barriers: repaired journal blocks, then the superblock.
+    Commit {
+        recovered: Box<Recovered>,
+        superblock_sent: bool,
+        is_flushed: bool,
+    },
+    Done(Box<Result<Store, OpenError>>),
+    Taken,
+}
+
+/// The state after replay.
+struct Recovered {
+    loaded: Loaded,
+    /// The next generation, with the new session.
+    superblock: Superblock,
+    last_piece: Vec<u8>,
+}
+
+pub struct Recovery {
+    blocks: u64,
+    options: OpenOptions,
+    io: Io,
+    fetcher: Fetcher<()>,
+    /// Metadata is checked with the cluster's key, which the superblock supplies.
+    key: holdfast_block::ChecksumKey,
+    fetched: Fetched,
+    stage: Stage,
+}
+
+impl Recovery {
+    pub fn new(blocks: u64, options: OpenOptions) -> Self {
+        let mut io = Io::default();
+        io.barrier();
+        Self {
+            blocks,
+            options,
+            io,
+            fetcher: Fetcher::reading_through(Purpose::ReadForRecovery, READ_THROUGH_BLOCKS),
+            key: holdfast_block::ChecksumKey::new([0; 32]),
+            fetched: Fetched::new(),
+            stage: Stage::Flush,
+        }
+    }
+
+    pub fn poll_io(&mut self) -> Option<Request> {
+        self.io.pop()
+    }
+
+    pub fn handle_completion(&mut self, completion: Completion) {
+        match self.io.finish(completion) {
+            Ok(finished) if finished.purpose == Purpose::ReadForRecovery => {
+                if let Some(((), fetched)) = self.fetcher.finish(&mut self.io, &self.key, finished)
+                {
+                    self.fetched = fetched;
+                }
+            }
+            Ok(_) => {}
+            Err(failure) => self.stage = Stage::Done(Box::new(Err(failure.into()))),
+        }
+        while self.io.is_idle() && !matches!(self.stage, Stage::Done(_) | Stage::Taken) {
+            let stage = std::mem::replace(&mut self.stage, Stage::Taken);
+            self.stage =
+                self.advance(stage).unwrap_or_else(|error| Stage::Done(Box::new(Err(error))));
+        }
+    }
+
+    /// `Some` once, when no I/O is in flight. All that the store then holds is durable.
+    pub fn poll_done(&mut self) -> Option<Result<Store, OpenError>> {
+        match std::mem::replace(&mut self.stage, Stage::Taken) {
+            Stage::Done(outcome) if self.io.is_idle() => return Some(*outcome),
+            stage => self.stage = stage,
+        }
+        None
+    }
+
+    /// Blocks read so far, for a progress display.
+    pub fn blocks_read(&self) -> u64 {
+        self.io.stats.read_blocks
+    }
+
+    /// Runs whenever nothing is in flight.
+    fn advance(&mut self, stage: Stage) -> Result<Stage, OpenError> {
+        let fetched = std::mem::take(&mut self.fetched);
+        Ok(match stage {
+            Stage::Flush => Stage::Superblocks(Search::new(self.blocks)?),
+            Stage::Superblocks(mut search) => match search.advance(fetched, &self.options)? {
+                Need::Blocks(wants) => self.read(wants, Stage::Superblocks(search)),
+                Need::Nothing(superblock) => {
+                    self.key = superblock.identity.key.clone();
+                    Stage::Pages(Box::new(PageLoader::new(superblock)))
+                }
+            },
+            Stage::Pages(mut loader) => match loader.advance(fetched)? {
+                Need::Blocks(wants) => self.read(wants, Stage::Pages(loader)),
+                Need::Nothing(()) => {
+                    let (superblock, loaded) = loader.finish()?;
+                    Stage::Journal(Box::new(Replay::new(superblock, loaded)))
+                }
+            },
+            Stage::Journal(mut replay) => match replay.advance(fetched, &self.options)? {
+                Need::Blocks(wants) => self.read(wants, Stage::Journal(replay)),
+                Need::Nothing(()) => {
+                    let recovered = Box::new(replay.finish(&mut self.io, &self.options));
+                    Stage::Commit {
+                        recovered,
+                        superblock_sent: false,
+                        is_flushed: self.io.is_idle(),
+                    }
+                }
+            },
+            Stage::Commit { recovered, superblock_sent, is_flushed: false } => {
+                self.io.barrier();
+                Stage::Commit { recovered, superblock_sent, is_flushed: true }
+            }
+            Stage::Commit { recovered, superblock_sent: false, .. } => {
+                self.io.write_superblock(&recovered.superblock);
+                Stage::Commit { recovered, superblock_sent: true, is_flushed: false }
+            }
+            Stage::Commit { recovered, .. } => Stage::Done(Box::new(Ok(recovered.into_store()))),
+            Stage::Done(_) | Stage::Taken => stage,
+        })
+    }
+
+    fn read(&mut self, wants: Vec<Want>, stage: Stage) -> Stage {
+        // With nothing wanted the job ends at once, and the stage is next given no blocks.
+        let _ = self.fetcher.start(&mut self.io, (), wants);
+        stage
+    }
+}
+
+impl Recovered {
+    fn into_store(self) -> Store {
+        let Self { loaded, superblock, last_piece } = self;
+        let Loaded { index, space, pages, stored_maps, needs_checkpoint } = loaded;
+        let state = State {
+            identity: superblock.identity.clone(),
+            io: Io::default(),
+            journal: Journal::new(&superblock, last_piece),
+            index,
+            space,
+            pages,
+            compactor: Compactor::new(superblock.layout.tuning),
+            reader: Reader::new(),
+            stored_maps,
+            events: VecDeque::new(),
+            superblock,
+        };
+        Store::new(state, needs_checkpoint)
+    }
+}
+
+impl Machine for Recovery {
+    type Output = Result<Store, OpenError>;
+
+    fn poll_io(&mut self) -> Option<Request> {
+        self.poll_io()
+    }
+
+    fn handle_completion(&mut self, completion: Completion) {
+        self.handle_completion(completion);
+    }
+
+    fn poll_done(&mut self) -> Option<Self::Output> {
+        self.poll_done()
+    }
+}

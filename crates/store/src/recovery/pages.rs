@@ -1,0 +1,159 @@
+//! Loads a checkpoint's pages, from the root of the tree down.
+//!
+//! Invariant: a page is used only if it matches its parent's checksum. If its first copy does not,
+//! the second is read, and the next checkpoint rewrites both.
+
+use std::ops::Range;
+
+use super::Need;
+use crate::disk::layout::WORDS_PER_PAGE;
+use crate::disk::rows::{NoteRow, ObjectRow};
+use crate::disk::superblock::Superblock;
+use crate::index::{Index, MapCache, Notes, Overlay, PageRef, PageTree, Table};
+use crate::io::{Expect, Fetched, Want};
+use crate::space::Allocator;
+use crate::{Failure, OpenError};
+
+/// 32 MiB at a time keeps a fast drive busy.
+const WINDOW_PAGES: usize = 8 << 10;
+
+/// A store's state as of a checkpoint, and then as replay advances it.
+pub struct Loaded {
+    pub index: Index,
+    pub space: Allocator,
+    pub pages: PageTree,
+    pub stored_maps: u64,
+    pub needs_checkpoint: bool,
+}
+
+pub struct PageLoader {
+    superblock: Superblock,
+    tree: PageTree,
+    /// What is left of each level. The last is the highest.
+    levels: Vec<Range<u32>>,
+    /// The pages being read, and from which copy.
+    reading: Vec<u32>,
+    copy: u64,
+    damaged: Vec<u32>,
+    bitmap: Vec<u64>,
+    directory: Table<ObjectRow>,
+    notes: Table<NoteRow>,
+    stored_maps: u64,
+}
+
+impl PageLoader {
+    pub fn new(superblock: Superblock) -> Self {
+        let layout = &superblock.layout;
+        Self {
+            tree: PageTree::new(layout, PageRef(superblock.root)),
+            levels: layout.levels.clone(),
+            reading: Vec::new(),
+            copy: 0,
+            damaged: Vec::new(),
+            bitmap: vec![0; layout.bitmap_pages.len() * WORDS_PER_PAGE],
+            directory: Table::new(layout.object_pages.len()),
+            notes: Table::new(layout.note_pages.len()),
+            stored_maps: 0,
+            superblock,
+        }
+    }
+
+    pub fn advance(&mut self, fetched: Fetched) -> Result<Need<()>, OpenError> {
+        let mut failed = Vec::new();
+        for (page, outcome) in std::mem::take(&mut self.reading).into_iter().zip(fetched) {
+            match outcome {
+                Ok(bytes) => self.load(page, &bytes).ok_or_else(|| self.lost(page))?,
+                Err(_) if self.copy == 0 => failed.push(page),
+                Err(_) => return Err(self.lost(page)),
+            }
+        }
+        if !failed.is_empty() {
+            self.damaged.extend(&failed);
+            return Ok(self.read(1, failed));
+        }
+        self.levels.pop_if(|level| Range::is_empty(level));
+        let Some(level) = self.levels.last_mut() else { return Ok(Need::Nothing(())) };
+        let in_use = level.by_ref().filter(|page| self.tree.get(*page).side().is_some());
+        let pages = in_use.take(WINDOW_PAGES).collect();
+        Ok(self.read(0, pages))
+    }
+
+    pub fn finish(mut self) -> Result<(Superblock, Loaded), OpenError> {
+        let layout = &self.superblock.layout;
+        let fits =
+            self.directory.len() <= layout.max_objects && self.notes.len() <= layout.max_notes;
+        if !(fits && self.directory.is_well_formed() && self.notes.is_well_formed()) {
+            return Err(Failure::Metadata { what: "the directory".into() }.into());
+        }
+        let mut space = Allocator::new(layout, self.bitmap);
+        for &page in &self.damaged {
+            if layout.bitmap_pages.contains(&page) {
+                space.dirty.insert(page - layout.bitmap_pages.start);
+            } else if layout.object_pages.contains(&page) {
+                self.directory.dirty.insert(page - layout.object_pages.start);
+            } else if layout.note_pages.contains(&page) {
+                self.notes.dirty.insert(page - layout.note_pages.start);
+            } else {
+                self.tree.dirty.insert(page);
+            }
+        }
+        let index = Index {
+            directory: self.directory,
+            frozen: Overlay::default(),
+            active: Overlay::default(),
+            notes: Notes::new(self.notes),
+            starts: self.superblock.starts,
+            cache: MapCache::new(layout.cached_maps()),
+        };
+        let loaded = Loaded {
+            index,
+            space,
+            pages: self.tree,
+            stored_maps: self.stored_maps,
+            needs_checkpoint: !self.damaged.is_empty(),
+        };
+        Ok((self.superblock, loaded))
+    }
+
+    fn read(&mut self, copy: u64, mut pages: Vec<u32>) -> Need<()> {
+        let side = |page: u32| self.tree.get(page).side().expect("only pages in use are read");
+        pages.sort_by_key(|page| side(*page));
+        let wants = pages.iter().map(|&page| Want {
+            address: self.superblock.layout.page_address(copy, side(page), page),
+            expect: Expect::Page(self.tree.get(page)),
+        });
+        let wants = wants.collect();
+        (self.copy, self.reading) = (copy, pages);
+        Need::Blocks(wants)
+    }
+
+    fn load(&mut self, page: u32, bytes: &[u8]) -> Option<()> {
+        let layout = &self.superblock.layout;
+        if layout.bitmap_pages.contains(&page) {
+            let words = &mut self.bitmap[page as usize * WORDS_PER_PAGE..];
+            for (word, bytes) in words.iter_mut().zip(bytes.as_chunks().0) {
+                *word = u64::from_le_bytes(*bytes);
+            }
+        } else if layout.object_pages.contains(&page) {
+            let rows = self.directory.load_page(page - layout.object_pages.start, bytes)?;
+            self.stored_maps += rows.iter().map(ObjectRow::stored_maps).sum::<u64>();
+        } else if layout.note_pages.contains(&page) {
+            self.notes.load_page(page - layout.note_pages.start, bytes)?;
+        } else {
+            self.tree.load_index(layout, page, bytes);
+        }
+        Some(())
+    }
+
+    fn lost(&self, page: u32) -> OpenError {
+        let layout = &self.superblock.layout;
+        let kinds = [
+            (&layout.bitmap_pages, "the free-space bitmap"),
+            (&layout.object_pages, "the directory"),
+            (&layout.note_pages, "the notes"),
+        ];
+        let kind = kinds.into_iter().find(|(pages, _)| pages.contains(&page));
+        let what = format!("page {page}, of {}", kind.map_or("the page index", |(_, name)| name));
+        Failure::Metadata { what }.into()
+    }
+}

@@ -1,0 +1,256 @@
+//! Replays the journal from the checkpoint's cut.
+//!
+//! Invariant: below the durable point every frame counts, and one that is missing is an error.
+//! Above it, a frame counts only if it and its data are whole, and the first that is not ends the
+//! journal for good: the new session owns every block from there on.
+
+use std::collections::VecDeque;
+
+use holdfast_drive::Buffer;
+use holdfast_plant::planted;
+
+use super::{Loaded, Need, Recovered};
+use crate::disk::journal_block::{JournalBlock, Piece};
+use crate::disk::record::Record;
+use crate::disk::superblock::{MAX_SESSIONS, Session, Superblock};
+use crate::io::{Expect, Fetched, Io, Purpose, Unavailable, Want};
+use crate::reader::want_data;
+use crate::{Failure, OpenError, OpenOptions};
+
+/// Read at a time. The scan ends after this many blocks that are not the journal's, so a damaged
+/// stretch of up to 8 MiB cannot pass for the end.
+const WINDOW_BLOCKS: u64 = 2048;
+
+struct Frame {
+    first: u64,
+    end: u64,
+    records: Vec<Record>,
+    last_piece: Vec<u8>,
+}
+
+/// The first block that was not there.
+#[derive(Clone, Copy)]
+struct Gap {
+    sequence: u64,
+    is_unreadable: bool,
+}
+
+pub struct Replay {
+    superblock: Superblock,
+    loaded: Loaded,
+    /// The next block to examine, and the one after the last that was the journal's.
+    scanned: u64,
+    seen: u64,
+    gap: Option<Gap>,
+    durable: u64,
+    /// The newest superblock that any block speaks of.
+    generation: u64,
+    /// The frame being put together: its first block, its bytes, and its latest piece.
+    partial: (u64, Vec<u8>),
+    previous: (Vec<u8>, bool),
+    /// Whole frames that are not known to be durable.
+    frames: VecDeque<Frame>,
+    is_checking_data: bool,
+    /// The end of what has been applied, and the last piece of it.
+    end: u64,
+    last_piece: Vec<u8>,
+    rebuilt: Vec<(u64, Buffer)>,
+    history_lost: bool,
+}
+
+impl Replay {
+    pub fn new(superblock: Superblock, loaded: Loaded) -> Self {
+        let start = superblock.journal_start;
+        Self {
+            loaded,
+            scanned: start,
+            seen: start,
+            gap: None,
+            // Each recovery makes durable all that it keeps.
+            durable: superblock.sessions.last().map_or(start, |session| session.first.max(start)),
+            generation: superblock.generation,
+            partial: (start, Vec::new()),
+            previous: (Vec::new(), true),
+            frames: VecDeque::new(),
+            is_checking_data: false,
+            end: start,
+            last_piece: Vec::new(),
+            rebuilt: Vec::new(),
+            history_lost: false,
+            superblock,
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        fetched: Fetched,
+        options: &OpenOptions,
+    ) -> Result<Need<()>, OpenError> {
+        if self.is_checking_data {
+            // An unreadable block may have been written and acknowledged, so its frame stays.
+            if fetched.iter().any(|outcome| outcome == &Err(Unavailable::Wrong)) {
+                self.frames.clear();
+            } else if let Some(frame) = self.frames.pop_front() {
+                self.apply(frame)?;
+            }
+        } else {
+            for outcome in &fetched {
+                self.examine(outcome.as_deref().ok())?;
+            }
+            while let Some(frame) = self.frames.pop_front_if(|frame| frame.end <= self.durable) {
+                self.apply(frame)?;
+            }
+            let layout = &self.superblock.layout;
+            let lap_end = self.superblock.journal_start + layout.tuning.journal_blocks;
+            if self.scanned < lap_end.min(self.seen + WINDOW_BLOCKS) {
+                let window = self.scanned..lap_end.min(self.scanned + WINDOW_BLOCKS);
+                let address = |sequence| layout.journal_address(sequence);
+                let wants =
+                    window.map(|at| Want { address: address(at), expect: Expect::Anything });
+                return Ok(Need::Blocks(wants.collect()));
+            }
+            if let Some(what) = self.loss() {
+                if !options.salvage {
+                    return Err(OpenError::HistoryLost { what });
+                }
+                self.history_lost = true;
+            }
+            self.is_checking_data = true;
+        }
+        Ok(self.frames.front().map_or(Need::Nothing(()), |frame| Need::Blocks(data_of(frame))))
+    }
+
+    /// Starts writing the journal blocks that had to be rebuilt. The copies they came from may lie
+    /// beyond the end, where the new session will disown them.
+    pub fn finish(self, io: &mut Io, options: &OpenOptions) -> Recovered {
+        let Self { mut superblock, mut loaded, end, .. } = self;
+        for (sequence, block) in self.rebuilt.into_iter().filter(|(sequence, _)| *sequence < end) {
+            io.write(Purpose::WriteJournal, 0, superblock.layout.journal_address(sequence), block);
+        }
+        if self.history_lost {
+            loaded.index.starts = 0;
+        }
+        // It must land in the other slot than the superblock that this recovery rests on.
+        let skipped = (self.generation - superblock.generation).next_multiple_of(2);
+        superblock.generation += skipped + 1;
+        superblock.starts = loaded.index.starts;
+        let unique = [options.entropy, superblock.generation].map(u64::to_le_bytes);
+        let id = superblock.identity.key.of_bytes(unique.as_flattened()).0;
+        superblock.sessions.retain(|session| session.first < end);
+        superblock.sessions.truncate(MAX_SESSIONS - 1);
+        superblock.sessions.push(Session { id, first: end });
+        superblock.trim_journal(superblock.journal_start);
+        Recovered { loaded, superblock, last_piece: self.last_piece }
+    }
+
+    fn examine(&mut self, bytes: Option<&[u8]>) -> Result<(), OpenError> {
+        let sequence = self.scanned;
+        self.scanned += 1;
+        let decoded =
+            bytes.and_then(|bytes| JournalBlock::decode(&self.superblock.identity, bytes));
+        if let Some(block) = decoded {
+            self.generation = self.generation.max(block.generation.min(1 << 61));
+        }
+        let Some(block) = decoded.filter(|block| self.belongs_at(block, sequence)) else {
+            self.gap.get_or_insert(Gap { sequence, is_unreadable: bytes.is_none() });
+            return Ok(());
+        };
+        self.seen = sequence + 1;
+        self.durable = self.durable.max(block.durable);
+        if self.gap.take_if(|gap| gap.sequence + 1 == sequence).is_some() {
+            self.rebuild(sequence - 1, block.previous);
+            self.accept(sequence - 1, block.previous)?;
+        }
+        if self.gap.is_none() {
+            self.accept(sequence, block.own)?;
+        }
+        Ok(())
+    }
+
+    /// A block of a newer generation may name space that this checkpoint still uses.
+    fn belongs_at(&self, block: &JournalBlock, sequence: u64) -> bool {
+        block.sequence == sequence
+            && block.generation <= self.superblock.generation
+            && (self.superblock.session_of(sequence) == Some(block.session)
+                || planted("stale-entry-revived"))
+    }
+
+    fn rebuild(&mut self, sequence: u64, own: Piece) {
+        let block = JournalBlock {
+            session: self.superblock.session_of(sequence).unwrap_or_default(),
+            sequence,
+            durable: 0,
+            generation: self.superblock.generation,
+            own,
+            previous: Piece { bytes: &self.previous.0, ends_frame: self.previous.1 },
+        };
+        let mut buffer = Buffer::zeroed(1);
+        block.encode(&self.superblock.identity, buffer.block_mut(0));
+        self.rebuilt.push((sequence, buffer));
+    }
+
+    fn accept(&mut self, sequence: u64, piece: Piece) -> Result<(), OpenError> {
+        self.partial.1.extend_from_slice(piece.bytes);
+        self.previous = (piece.bytes.to_vec(), piece.ends_frame);
+        if piece.ends_frame {
+            let end = sequence + 1;
+            let (first, bytes) = std::mem::replace(&mut self.partial, (end, Vec::new()));
+            let records = Record::decode_all(&bytes).ok_or_else(|| self.nonsense(first))?;
+            self.frames.push_back(Frame { first, end, records, last_piece: piece.bytes.to_vec() });
+        }
+        Ok(())
+    }
+
+    /// What is missing that was, or may have been, durable.
+    fn loss(&self) -> Option<String> {
+        let block = |sequence| {
+            format!("the journal at block {}", self.superblock.layout.journal_address(sequence))
+        };
+        if self.generation > self.superblock.generation {
+            return Some("the newest superblock".into());
+        }
+        let gap = self.gap.unwrap_or(Gap { sequence: self.scanned, is_unreadable: false });
+        (gap.is_unreadable || self.end < self.durable).then(|| block(gap.sequence))
+    }
+
+    fn apply(&mut self, frame: Frame) -> Result<(), OpenError> {
+        // The superblock's count takes in every earlier session, and a salvage that reset it.
+        let session_start = self.superblock.sessions.last().map_or(0, |session| session.first);
+        let Loaded { index, space, needs_checkpoint, .. } = &mut self.loaded;
+        let mut is_sound = true;
+        for record in &frame.records {
+            match record {
+                Record::Starts(_) if frame.first < session_start => continue,
+                Record::Starts(_) => {}
+                Record::Entry { action, .. } => action.for_each_slot(|_, _, slot| {
+                    is_sound &= slot.address().is_none_or(|address| space.allocate_at(address));
+                }),
+            }
+            index.apply(record);
+            *needs_checkpoint = true;
+        }
+        if !is_sound {
+            return Err(self.nonsense(frame.first));
+        }
+        (self.end, self.last_piece) = (frame.end, frame.last_piece);
+        Ok(())
+    }
+
+    /// For records that pass their checksum yet cannot be true.
+    fn nonsense(&self, sequence: u64) -> OpenError {
+        let address = self.superblock.layout.journal_address(sequence);
+        Failure::Metadata { what: format!("the journal's record at block {address}") }.into()
+    }
+}
+
+fn data_of(frame: &Frame) -> Vec<Want> {
+    let mut wants = Vec::new();
+    for record in &frame.records {
+        if let Record::Entry { action, .. } = record {
+            action.for_each_slot(|object, index, slot| {
+                wants.extend(slot.address().map(|at| want_data(object, index, at, slot)));
+            });
+        }
+    }
+    wants
+}

@@ -1,0 +1,240 @@
+//! The open store: its public methods, and the routing of completions to its parts.
+//!
+//! Invariant: after a failure the store issues nothing, accepts nothing and makes nothing durable.
+
+mod admission;
+mod background;
+
+use std::collections::VecDeque;
+
+pub use background::Pace;
+use bytes::Bytes;
+use holdfast_block::{GroupId, ObjectKey, Time, Version};
+use holdfast_drive::{Completion, Request};
+
+use crate::compaction::Compactor;
+use crate::disk::layout::Layout;
+use crate::disk::record::Record;
+use crate::disk::rows::Name;
+use crate::disk::superblock::Superblock;
+use crate::index::{Index, PageTree};
+use crate::io::{Io, Purpose};
+use crate::journal::Journal;
+use crate::reader::{self, Reader};
+use crate::space::Allocator;
+use crate::{
+    Activity, Audit, Durable, Entry, Event, Identity, List, Read, Refusal, Space, Stats, Ticket,
+};
+use admission::Room;
+use background::Background;
+
+/// The parts that commits, reads and background work share.
+pub struct State {
+    pub identity: Identity,
+    /// The newest durable one.
+    pub superblock: Superblock,
+    pub io: Io,
+    pub journal: Journal,
+    pub index: Index,
+    pub space: Allocator,
+    pub pages: PageTree,
+    pub compactor: Compactor,
+    pub reader: Reader,
+    /// Blocks that the directory's maps take.
+    pub stored_maps: u64,
+    pub events: VecDeque<Event>,
+}
+
+pub struct Store {
+    state: Box<State>,
+    room: Room,
+    background: Box<Background>,
+    has_failed: bool,
+}
+
+impl Store {
+    /// With `needs_checkpoint`, the journal holds changes or a page needs rewriting.
+    pub(crate) fn new(state: State, needs_checkpoint: bool) -> Self {
+        Self {
+            room: Room::measure(&state),
+            background: Box::new(Background::new(&state, needs_checkpoint)),
+            state: Box::new(state),
+            has_failed: false,
+        }
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.state.identity
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.state.superblock.layout
+    }
+
+    /// Accepts a change, which is visible at once and becomes durable without further asking.
+    /// Never "busy": changes queue inside, and the caller bounds what is not yet durable.
+    ///
+    /// Data is refused as full beyond [`Space::writable`]. Other changes are refused only if they
+    /// add an object, a map or a note, and a further reserve for those is used up too.
+    pub fn submit(&mut self, entry: Entry) -> Result<Ticket, Refusal> {
+        if self.has_failed {
+            return Err(Refusal::Failed);
+        }
+        admission::admit(&mut self.state, &mut self.room, entry)
+    }
+
+    pub fn durable(&self) -> Durable {
+        Durable { through: self.state.journal.durable_ticket() }
+    }
+
+    pub fn read(&mut self, read: Read) {
+        if !self.has_failed {
+            reader::start(&mut self.state, read);
+        }
+    }
+
+    pub fn list(&mut self, list: List) {
+        if self.has_failed {
+            return;
+        }
+        let List { token, group, after, newer_than, limit } = list;
+        let one_more = limit.saturating_add(1);
+        let mut objects = self.state.index.newer_objects(group, after, newer_than, one_more);
+        let more = objects.len() > limit;
+        objects.truncate(limit);
+        self.state.events.push_back(Event::Listed { token, objects, more });
+    }
+
+    /// False only if every block of the object is absent. It needs no I/O.
+    pub fn may_hold(&self, group: GroupId, object: ObjectKey) -> bool {
+        let (index, name) = (&self.state.index, Name { group, object });
+        index.row(name).is_some() || index.patches(name).iter().any(Option::is_some)
+    }
+
+    pub fn space(&self) -> Space {
+        Space {
+            capacity: self.layout().capacity(),
+            used: self.room.used(),
+            writable: self.room.writable(&self.state),
+            reclaiming: self.background.is_reclaiming(&self.state),
+        }
+    }
+
+    /// Every group with a head, a note or an object, ascending.
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.state.index.groups()
+    }
+
+    pub fn head(&self, group: GroupId) -> Version {
+        self.state.index.notes.head(group)
+    }
+
+    pub fn note(&self, group: GroupId, name: u64) -> Option<&Bytes> {
+        self.state.index.notes.note(group, name)
+    }
+
+    /// Ascending by name.
+    pub fn notes(&self, group: GroupId) -> impl Iterator<Item = (u64, &Bytes)> {
+        self.state.index.notes.notes(group)
+    }
+
+    /// A number the caller keeps on the drive to notice an old image of it. 0 after a format.
+    pub fn starts(&self) -> u64 {
+        self.state.index.starts
+    }
+
+    /// Ordered with the other changes.
+    pub fn set_starts(&mut self, starts: u64) -> Result<Ticket, Refusal> {
+        if self.has_failed {
+            return Err(Refusal::Failed);
+        }
+        let record = Record::Starts(starts);
+        self.state.index.apply(&record);
+        Ok(self.state.journal.append(&record))
+    }
+
+    /// Call until `None` after each batch of other calls: what was submitted since the last time
+    /// is written together. Also runs timers.
+    pub fn poll_io(&mut self, now: Time) -> Option<Request> {
+        if self.has_failed {
+            return None;
+        }
+        let state = &mut *self.state;
+        state.io.pop().or_else(|| {
+            let throttle = self.background.must_throttle(state);
+            state.journal.poll(&mut state.io, throttle);
+            self.background.poll(now, state, &mut self.room);
+            // A checkpoint may just have asked for a barrier.
+            state.journal.poll(&mut state.io, throttle);
+            state.io.pop()
+        })
+    }
+
+    pub fn handle_completion(&mut self, _now: Time, completion: Completion) {
+        if self.has_failed {
+            return;
+        }
+        let state = &mut *self.state;
+        let finished = match state.io.finish(completion) {
+            Ok(finished) => finished,
+            Err(failure) => {
+                self.has_failed = true;
+                return state.events.push_back(Event::Failed(failure));
+            }
+        };
+        match finished.purpose {
+            Purpose::Barrier => state.journal.finish_barrier(),
+            Purpose::WriteData | Purpose::WriteJournal => state.journal.finish_write(finished.id),
+            Purpose::ReadForCaller => reader::finish(state, finished),
+            _ => self.background.finish(state, finished),
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.state.events.pop_front()
+    }
+
+    /// When to call `poll_io` even if nothing happens, which may be at once. `None` once an idle
+    /// store has gone quiet.
+    pub fn wake_at(&self) -> Option<Time> {
+        self.background.wake_at().filter(|_| !self.has_failed)
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.state.io.stats
+    }
+
+    pub fn activity(&self) -> Activity {
+        let state = &self.state;
+        let checkpoint = self.background.checkpoint();
+        let objects_rewriting = checkpoint.map_or(0, |checkpoint| checkpoint.objects_rewriting());
+        Activity {
+            barrier: state.journal.barriers.in_flight(),
+            checkpoint: checkpoint.is_some(),
+            compaction: state.compactor.is_active() || objects_rewriting > 0,
+            objects_rewriting,
+            objects: state.index.objects(),
+            journal_wrapping: state.journal.is_wrapping(),
+        }
+    }
+
+    /// Starts a checkpoint of all that has been submitted, as soon as none is running.
+    pub fn request_checkpoint(&mut self) {
+        self.background.request_checkpoint();
+    }
+
+    /// Folds everything, then reads every map, and `with_data` every block. Submit nothing until
+    /// [`Store::poll_audit`] has answered.
+    pub fn start_audit(&mut self, with_data: bool) {
+        self.background.request_audit(with_data);
+    }
+
+    /// How many objects the running audit has reached.
+    pub fn audited_objects(&self) -> u64 {
+        self.background.audited_objects()
+    }
+
+    pub fn poll_audit(&mut self) -> Option<Audit> {
+        self.background.take_audit()
+    }
+}

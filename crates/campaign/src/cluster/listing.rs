@@ -52,7 +52,6 @@ pub(super) fn threads_are(pid: i32, states: &str) -> bool {
 pub struct Status {
     pub healthy: bool,
     pub problems: Vec<Problem>,
-    pub stalled_groups: Vec<u64>,
     pub lost_blocks: Vec<LostBlock>,
     pub drives: Vec<DriveStatus>,
 }
@@ -72,6 +71,7 @@ pub struct LostBlock {
 #[derive(Clone, Debug, Deserialize)]
 pub struct DriveStatus {
     pub server: String,
+    pub condition: String,
     pub used_bytes: u64,
     pub full: bool,
     pub groups: usize,

@@ -196,7 +196,7 @@ fn bad_commands() -> Result<()> {
             ("volume create huge --size 8000P", "size"),
             ("volume create vague --size lots", "size"),
             ("volume uri missing", "missing"),
-            ("volume delete vol0", "attached"),
+            ("volume delete vol0", "connected"),
             ("volume resize vol0 --size 1M", "grow"),
             ("local start nobody", "nobody"),
         ] {

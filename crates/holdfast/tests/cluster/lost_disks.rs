@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, Role, Spec, eventually};
+use holdfast_campaign::{Cluster, Role, Spec, Status, eventually, shell};
 use holdfast_nbd::Command;
 use holdfast_nbd::client::Client;
 
@@ -85,8 +85,9 @@ fn a_spoilt_copy_does_not_vote(spoil: impl Fn(&mut Cluster, &Path) -> Result<()>
     cluster.start(&["server1"])?;
     eventually("the groups to serve", || {
         let status = cluster.status()?;
-        for group in &status.stalled_groups {
-            cluster.run(&format!("accept-loss {group} --yes"))?;
+        if status.drives.iter().any(|it| it.server == "server1" && it.condition == "up") {
+            std::thread::sleep(STALL);
+            shell::attempt(&mut cluster.command("accept-loss --all --yes"))?;
         }
         Ok(status.healthy.then_some(()))
     })?;
@@ -114,17 +115,13 @@ fn only_an_operator_accepts_a_loss() -> Result<()> {
     cluster.drive_paths()?[..2].iter().try_for_each(|drive| cluster.wipe_drive(drive))?;
     cluster.start(&cluster.out_of_action())?;
 
-    let status = eventually("status to ask for a decision", || {
-        let asks = |it: &holdfast_campaign::Status| {
-            it.problems.iter().any(|it| it.remedy.contains("accept-loss"))
-        };
+    eventually("status to ask for a decision", || {
+        let asks = |it: &Status| it.problems.iter().any(|it| it.remedy.contains("accept-loss"));
         Ok(Some(cluster.status()?).filter(asks))
     })?;
     expect_no_answers(&mut connect(&uri)?, 16)?;
-    refused(&mut cluster.command(&format!("accept-loss {}", status.stalled_groups[0])), "--yes")?;
-    for group in cluster.status()?.stalled_groups {
-        cluster.run(&format!("accept-loss {group} --yes"))?;
-    }
+    refused(&mut cluster.command("accept-loss --all"), "--yes")?;
+    cluster.run("accept-loss --all --yes")?;
     cluster.wait_healthy()?;
     // The one copy that is left had everything, so in fact nothing was lost.
     expect_at(&mut connect(&uri)?, 0, &data)?;

@@ -5,6 +5,7 @@
 
 mod commands;
 mod config;
+mod listing;
 mod units;
 
 use std::io::IsTerminal;

@@ -8,6 +8,7 @@ mod cluster_file;
 mod daemon;
 mod etcd_tls;
 pub mod gateway;
+pub mod manager;
 mod reactor;
 pub mod server;
 mod transport;

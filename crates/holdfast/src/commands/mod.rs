@@ -5,8 +5,12 @@ mod campaign;
 mod gateway;
 mod init;
 mod local;
+mod manager;
+mod repair;
 mod server;
+mod status;
 mod verify;
+mod volume;
 
 use std::path::Path;
 
@@ -16,8 +20,21 @@ use clap::Subcommand;
 pub enum Command {
     /// Run a whole cluster on this machine.
     Local(local::Local),
+    /// Create, attach and delete virtual disks.
+    Volume(volume::Args),
+    /// Say how the cluster is, and what to do about anything that is wrong.
+    Status(status::Args),
+    /// Wait for the cluster to reach a state.
+    #[command(subcommand)]
+    Wait(status::Wait),
+    /// Check every block on every drive now, and repair what is damaged.
+    Scrub(repair::Scrub),
+    /// Restart groups whose missing copies will never return, even if saved writes are undone.
+    AcceptLoss(repair::AcceptLoss),
     /// Write the cluster file and credentials for an installation on many machines.
     Init(init::Init),
+    /// Keep the map in etcd, and serve the API. Run three, in different racks.
+    Manager(manager::Args),
     /// Serve this machine's drives.
     Server(server::Server),
     /// Serve attached volumes to this machine's guests, over NBD.
@@ -36,6 +53,12 @@ impl Command {
     pub fn run(self, cluster: Option<&Path>) -> anyhow::Result<()> {
         match self {
             Self::Local(local) => local.run(cluster),
+            Self::Volume(args) => volume::run(args, cluster),
+            Self::Status(args) => status::run(args, cluster),
+            Self::Wait(wait) => status::wait(wait, cluster),
+            Self::Scrub(args) => repair::scrub(args, cluster),
+            Self::AcceptLoss(args) => repair::accept_loss(args, cluster),
+            Self::Manager(args) => manager::run(args, cluster),
             Self::Init(init) => init.run(),
             Self::Server(server) => server.run(cluster),
             Self::Gateway(args) => gateway::run(args, cluster),

@@ -9,7 +9,9 @@ use holdfast_block::{GroupId, VolumeId};
 use holdfast_map::CacheMode;
 use serde::{Deserialize, Serialize};
 
-pub use status::{DriveCondition, DriveStatus, GroupCounts, LostBlock, Problem, Severity, Status};
+pub use status::{
+    DriveCondition, DriveStatus, GatewayStatus, GroupCounts, LostBlock, Problem, Severity, Status,
+};
 
 /// Chosen by the caller, to match a response to its request.
 pub type CallId = u64;

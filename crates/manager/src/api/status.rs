@@ -29,6 +29,21 @@ pub struct Status {
     pub scrub_round: u64,
     pub lost_blocks: Vec<LostBlock>,
     pub drives: Vec<DriveStatus>,
+    pub gateways: Vec<GatewayStatus>,
+}
+
+impl Status {
+    /// The drives that hold copies and have not finished this round of scrubbing.
+    pub fn unscrubbed(&self, round: u64) -> impl Iterator<Item = &DriveStatus> {
+        self.drives.iter().filter(move |drive| drive.groups > 0 && drive.scrubbed_round < round)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    pub name: String,
+    /// Every one of its lanes is reporting.
+    pub up: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,9 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use holdfast_block::BLOCK_BYTES;
+use holdfast_map::LaneId;
 use holdfast_wire::control;
 
-use crate::api::{LostBlock, Problem, Severity, Status, VolumeState};
+use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
 use crate::decide::founding::Founder;
 use crate::decide::volumes;
 use crate::fleet::View;
@@ -44,6 +45,7 @@ pub fn status(view: View, config: &Config, current: bool, refusal: Option<&Refus
     let groups_well = groups::examine(view, &mut status);
     drives::examine(view, config, &mut status);
     let settled = current && examine_growth(view, config, &mut status);
+    list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
     examine_losses(view, &mut status);
     status.healthy = settled && groups_well;
@@ -73,6 +75,14 @@ fn examine_growth(view: View, config: &Config, status: &mut Status) -> bool {
         return true;
     }
     false
+}
+
+fn list_gateways(view: View, status: &mut Status) {
+    for (&gateway, record) in &view.map.gateways {
+        let up = (0..record.info.lanes).all(|index| view.lane(LaneId { gateway, index }).is_some());
+        status.gateways.push(GatewayStatus { name: record.info.name.clone(), up });
+    }
+    status.gateways.sort_by(|a, b| a.name.cmp(&b.name));
 }
 
 fn examine_volumes(view: View, status: &mut Status) {

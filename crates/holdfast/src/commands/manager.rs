@@ -1,0 +1,36 @@
+//! `holdfast manager`. Invariant: it keeps nothing, so it may be stopped at any moment.
+
+use std::path::Path;
+use std::time::Duration;
+
+use holdfast_manager::Config;
+use holdfast_map::ManagerId;
+use holdfast_runtime::manager::Process;
+use holdfast_runtime::{ClusterFile, become_daemon};
+use humantime::parse_duration;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Which of the cluster file's managers this is, counting from 0.
+    #[arg(long)]
+    index: u16,
+    /// How long a drive may be away before its copies are rebuilt elsewhere. [default: 10m]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    rebuild_grace: Option<Duration>,
+    /// The same, for a group that takes no writes until it has another copy. [default: 10s]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    urgent_grace: Option<Duration>,
+}
+
+pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
+    let cluster = ClusterFile::find(cluster)?;
+    let mut config = Config::default();
+    config.rebuild_grace = args.rebuild_grace.unwrap_or(config.rebuild_grace);
+    config.urgent_grace = args.urgent_grace.unwrap_or(config.urgent_grace);
+    let mut termination = become_daemon()?;
+    let mut process = Process::start(&cluster, ManagerId(args.index), config)?;
+    while !termination.requested() {
+        process.turn()?;
+    }
+    Ok(())
+}

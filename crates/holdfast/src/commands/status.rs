@@ -1,0 +1,124 @@
+//! `holdfast status` and `holdfast wait`.
+//!
+//! Invariant: `status` succeeds whenever a manager answers, however ill the cluster is; `wait`
+//! succeeds only on reports written after it was run.
+
+use std::path::Path;
+use std::time::Duration;
+
+use holdfast_manager::api::{DriveCondition, DriveStatus, Severity, Status};
+use holdfast_runtime::ClusterFile;
+use holdfast_runtime::manager::Client;
+use humantime::parse_duration;
+
+use crate::listing::{print_json, print_table, word};
+use crate::units::format_size;
+
+/// In a larger cluster only the drives in trouble are listed, unless all are asked for.
+const FEW_DRIVES: usize = 36;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long)]
+    json: bool,
+    /// List every drive, however many there are.
+    #[arg(long)]
+    drives: bool,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Wait {
+    /// Until every group serves with all three of its copies counted.
+    Healthy {
+        #[arg(long, default_value = "120s", value_parser = parse_duration)]
+        timeout: Duration,
+    },
+}
+
+pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
+    let status = Client::new(&ClusterFile::find(cluster)?).status(false)?;
+    if args.json {
+        return print_json(&status);
+    }
+    print_table(summary(&status).into_iter().map(|line| [line]))?;
+    let all = args.drives || status.drives.len() <= FEW_DRIVES;
+    let troubled = |drive: &DriveStatus| drive.full || drive.condition != DriveCondition::Up;
+    let rows: Vec<_> = status.drives.iter().filter(|d| all || troubled(d)).map(row).collect();
+    if rows.is_empty() {
+        return Ok(());
+    }
+    let heading =
+        ["RACK", "SERVER", "STATE", "USED", "SIZE", "GROUPS", "LEADS", "REPAIRED", "SLOT"];
+    print_table([Default::default(), heading.map(String::from)].into_iter().chain(rows))
+}
+
+pub fn wait(Wait::Healthy { timeout }: Wait, cluster: Option<&Path>) -> anyhow::Result<()> {
+    let mut said = None;
+    let progress = |status: &Status| {
+        let problem = status.problems.first().filter(|_| !status.healthy).map(|p| p.what.clone());
+        if problem != said {
+            problem.iter().for_each(|what| eprintln!("Waiting: {what}"));
+            said = problem;
+        }
+    };
+    let status = Client::new(&ClusterFile::find(cluster)?).wait_healthy(timeout, progress)?;
+    eprintln!("Healthy: all {} groups have three copies.", status.groups.total);
+    Ok(())
+}
+
+fn summary(status: &Status) -> Vec<String> {
+    let groups = status.groups;
+    let up = status.drives.iter().filter(|drive| drive.condition == DriveCondition::Up);
+    let total = |bytes: fn(&DriveStatus) -> u64| format_size(up.clone().map(bytes).sum());
+    let verdict = match (status.healthy, status.problems.is_empty()) {
+        (true, true) => "Healthy.",
+        (true, false) => "Every group has its three copies, but:",
+        (false, _) => "Not healthy:",
+    };
+    let mut lines = vec![verdict.to_owned()];
+    for problem in &status.problems {
+        let mark = if problem.severity == Severity::Critical { "!!" } else { " !" };
+        lines.extend([format!("{mark} {}", problem.what), format!("   {}", problem.remedy)]);
+    }
+    lines.extend([
+        String::new(),
+        format!(
+            "groups    {} healthy, {} degraded, {} not serving",
+            groups.healthy, groups.degraded, groups.not_serving
+        ),
+        format!(
+            "drives    {} of {} up, {} of {} used",
+            up.clone().count(),
+            status.drives.len(),
+            total(|drive| drive.used_bytes),
+            total(|drive| drive.capacity_bytes)
+        ),
+        format!(
+            "gateways  {} of {} up",
+            status.gateways.iter().filter(|gateway| gateway.up).count(),
+            status.gateways.len()
+        ),
+        format!(
+            "volumes   {} with {} in all, {} attached, {} being purged",
+            status.volumes,
+            format_size(status.provisioned_bytes),
+            status.attached_volumes,
+            status.purging_volumes
+        ),
+    ]);
+    lines
+}
+
+fn row(drive: &DriveStatus) -> [String; 9] {
+    [
+        drive.rack.clone(),
+        drive.server.clone(),
+        if drive.full { "full".to_owned() } else { word(&drive.condition) },
+        format_size(drive.used_bytes),
+        format_size(drive.capacity_bytes),
+        drive.groups.to_string(),
+        drive.leading.to_string(),
+        drive.counters.repaired_blocks.to_string(),
+        drive.slot.clone(),
+    ]
+}

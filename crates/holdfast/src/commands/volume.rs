@@ -1,0 +1,163 @@
+//! `holdfast volume`. Invariant: stdout carries only what a script would want to read.
+
+use std::path::Path;
+use std::time::Duration;
+
+use clap::{Subcommand, ValueEnum};
+use holdfast_manager::api::{Attach, VolumeInfo};
+use holdfast_map::CacheMode;
+use holdfast_runtime::ClusterFile;
+use holdfast_runtime::manager::Client;
+use humantime::parse_duration;
+
+use crate::listing::{print_json, print_table, word};
+use crate::units::{format_size, parse_size};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print the volume, or the list, as JSON.
+    #[arg(long, global = true)]
+    json: bool,
+    /// How long to wait for the volume's gateway.
+    #[arg(long, global = true, default_value = "60s", value_parser = parse_duration)]
+    timeout: Duration,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Make a volume. It takes no space until it is written.
+    Create {
+        name: String,
+        /// Such as 512M or 50G.
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+        #[arg(long, value_enum, default_value = "write-back")]
+        cache: Cache,
+    },
+    /// List the volumes.
+    List,
+    /// Describe one volume.
+    Show { name: String },
+    /// Grow a volume, attached or not. Guests see the new size when they reconnect.
+    Resize {
+        name: String,
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+    },
+    /// Delete a volume and its data for good. Refused while a client is connected.
+    Delete {
+        name: String,
+        /// Delete it even from under a guest, or from a gateway that does not answer.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Give a volume to a gateway, and print its URI once guests can connect.
+    Attach {
+        name: String,
+        /// This machine's, unless another is named.
+        #[arg(long)]
+        gateway: Option<String>,
+        /// Take it from the gateway that has it. Writes not yet flushed there are lost.
+        #[arg(long)]
+        force: bool,
+        /// Change the volume's cache mode.
+        #[arg(long, value_enum)]
+        cache: Option<Cache>,
+    },
+    /// Take a volume from its gateway, which first makes every write durable.
+    Detach {
+        name: String,
+        /// Do not wait for the gateway. Writes not yet flushed there are lost.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Print a volume's NBD URI, attaching it here if it is attached nowhere.
+    Uri { name: String },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Cache {
+    /// A write is durable once a flush after it has returned.
+    WriteBack,
+    /// A write is durable once it has returned.
+    WriteThrough,
+}
+
+impl From<Cache> for CacheMode {
+    fn from(cache: Cache) -> Self {
+        match cache {
+            Cache::WriteBack => Self::WriteBack,
+            Cache::WriteThrough => Self::WriteThrough,
+        }
+    }
+}
+
+pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
+    let client = Client::new(&ClusterFile::find(cluster)?);
+    let Args { json, timeout, action } = args;
+    let changed = |volume: VolumeInfo, done: &str| {
+        eprintln!("{done} {} ({})", volume.name, format_size(volume.size_bytes));
+        if json { print_json(&volume) } else { Ok(()) }
+    };
+    match action {
+        Action::Create { name, size, cache } => {
+            changed(client.create(&name, size, cache.into())?, "Created")
+        }
+        Action::Resize { name, size } => changed(client.resize(&name, size, timeout)?, "Resized"),
+        Action::Detach { name, force } => {
+            changed(client.detach(&name, force, timeout)?, "Detached")
+        }
+        Action::Delete { name, force } => {
+            client.delete(&name, force, timeout)?;
+            eprintln!("Deleted {name}");
+            Ok(())
+        }
+        Action::Attach { name, gateway, force, cache } => {
+            let how = Attach { gateway, force, cache: cache.map(Into::into) };
+            let volume = client.attach(&name, how, timeout)?;
+            if json { print_json(&volume) } else { print_table([[volume.uri.unwrap_or_default()]]) }
+        }
+        Action::Uri { name } => {
+            let uri = client.uri(&name, timeout)?;
+            if json { print_json(&uri) } else { print_table([[uri]]) }
+        }
+        Action::List if json => print_json(&client.list()?),
+        Action::List => list(&client.list()?),
+        Action::Show { name } if json => print_json(&client.show(&name)?),
+        Action::Show { name } => show(client.show(&name)?),
+    }
+}
+
+fn list(volumes: &[VolumeInfo]) -> anyhow::Result<()> {
+    let heading = ["NAME", "SIZE", "CACHE", "STATE", "GATEWAY", "CLIENTS"].map(String::from);
+    print_table([heading].into_iter().chain(volumes.iter().map(|volume| {
+        [
+            volume.name.clone(),
+            format_size(volume.size_bytes),
+            word(&volume.cache),
+            word(&volume.state),
+            volume.gateway.clone().unwrap_or("-".into()),
+            volume.clients.to_string(),
+        ]
+    })))
+}
+
+fn show(volume: VolumeInfo) -> anyhow::Result<()> {
+    let groups: Vec<_> = volume.groups.iter().map(ToString::to_string).collect();
+    let fields = [
+        ("name", Some(volume.name)),
+        ("id", Some(volume.id.to_string())),
+        ("size", Some(format_size(volume.size_bytes))),
+        ("cache", Some(word(&volume.cache))),
+        ("state", Some(word(&volume.state))),
+        ("failure", volume.failure),
+        ("gateway", volume.gateway),
+        ("uri", volume.uri),
+        ("clients", Some(volume.clients.to_string())),
+        ("generation", Some(volume.generation.to_string())),
+        ("groups", Some(groups.join(" "))),
+    ];
+    print_table(fields.into_iter().filter_map(|(label, value)| Some([label.to_owned(), value?])))
+}

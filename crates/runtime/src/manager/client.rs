@@ -1,0 +1,212 @@
+//! A blocking client of the HTTP API, which finds a manager that works.
+//!
+//! Invariant: it repeats only requests that are safe to repeat, which all of them are, and gives
+//! up in bounded time.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use holdfast_block::{GroupId, VolumeId};
+use holdfast_manager::api::{Attach, Error, ErrorKind, NewVolume, ScrubRound, Status, VolumeInfo};
+use holdfast_map::CacheMode;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use ureq::Agent;
+use ureq::http::{Method, Request};
+
+use super::http::{Detach, Resize};
+use crate::{ClusterFile, entropy};
+
+/// How long to go on trying while no manager can help.
+const PATIENCE: Duration = Duration::from_secs(15);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+const READY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than a manager lets any call wait.
+const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+const LARGEST_RESPONSE_BYTES: u64 = 256 << 20;
+
+#[derive(Clone)]
+pub struct Client {
+    agent: Agent,
+    managers: Vec<SocketAddr>,
+    authorization: String,
+    /// This machine's gateway.
+    pub(super) gateway: Option<String>,
+    chosen: Arc<Mutex<Option<SocketAddr>>>,
+}
+
+struct Call {
+    method: Method,
+    path: String,
+    body: Vec<u8>,
+}
+
+impl Call {
+    fn get(path: impl Into<String>) -> Self {
+        Self { method: Method::GET, path: path.into(), body: Vec::new() }
+    }
+
+    fn post(path: impl Into<String>, body: &impl Serialize) -> Self {
+        let body = serde_json::to_vec(body).expect("a request is plain data");
+        Self { method: Method::POST, path: path.into(), body }
+    }
+}
+
+impl Client {
+    pub fn new(cluster: &ClusterFile) -> Self {
+        let config =
+            Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
+        Self {
+            agent: config.max_idle_age(READY_TIMEOUT).build().new_agent(),
+            managers: cluster.managers.iter().map(|manager| manager.http).collect(),
+            authorization: format!("Bearer {}", cluster.secrets.api_token),
+            gateway: cluster.gateway.clone(),
+            chosen: Arc::default(),
+        }
+    }
+
+    pub fn create(
+        &self,
+        name: &str,
+        size_bytes: u64,
+        cache: CacheMode,
+    ) -> Result<VolumeInfo, Error> {
+        let new = NewVolume { name: name.to_owned(), size_bytes, cache, token: Some(entropy()) };
+        self.call(&Call::post("volumes", &new))
+    }
+
+    pub fn list(&self) -> Result<Vec<VolumeInfo>, Error> {
+        self.call(&Call::get("volumes"))
+    }
+
+    pub fn show(&self, name: &str) -> Result<VolumeInfo, Error> {
+        self.call(&Call::get(volume_path(name, "")))
+    }
+
+    /// With `fresh`, only reports written after the request count. See [`Status::healthy`].
+    pub fn status(&self, fresh: bool) -> Result<Status, Error> {
+        self.call(&Call::get(format!("status?fresh={fresh}")))
+    }
+
+    pub fn start_scrub(&self) -> Result<u64, Error> {
+        self.call(&Call::post("scrub", &())).map(|ScrubRound { round }| round)
+    }
+
+    pub fn accept_loss(&self, group: GroupId) -> Result<(), Error> {
+        self.call(&Call::post(format!("groups/{}/accept-loss", group.0), &())).map(|IgnoredAny| ())
+    }
+
+    pub(super) fn ask_resize(&self, name: &str, size_bytes: u64) -> Result<VolumeInfo, Error> {
+        self.call(&Call::post(volume_path(name, "/resize"), &Resize { size_bytes }))
+    }
+
+    pub(super) fn ask_attach(&self, name: &str, how: &Attach) -> Result<VolumeInfo, Error> {
+        self.call(&Call::post(volume_path(name, "/attach"), how))
+    }
+
+    pub(super) fn ask_detach(&self, name: &str, force: bool) -> Result<VolumeInfo, Error> {
+        self.call(&Call::post(volume_path(name, "/detach"), &Detach { force }))
+    }
+
+    pub(super) fn ask_delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+        let path = volume_path(name, &format!("?id={}", id.0));
+        self.call(&Call { method: Method::DELETE, ..Call::get(path) }).map(|IgnoredAny| ())
+    }
+
+    /// Makes the next call choose a manager afresh.
+    pub(super) fn forget_manager(&self) {
+        self.remember(None);
+    }
+
+    fn remember(&self, manager: Option<SocketAddr>) -> Option<SocketAddr> {
+        std::mem::replace(&mut self.chosen.lock().expect("no panic under this lock"), manager)
+    }
+
+    fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+        let give_up_at = Instant::now() + PATIENCE;
+        loop {
+            match self.call_once(call) {
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable && Instant::now() < give_up_at =>
+                {
+                    thread::sleep(RETRY_AFTER);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    pub(super) fn status_once(&self) -> Result<Status, Error> {
+        self.call_once(&Call::get("status?fresh=true"))
+    }
+
+    fn call_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+        let chosen = *self.chosen.lock().expect("no panic under this lock");
+        let manager = chosen.map_or_else(|| self.choose(), Ok)?;
+        let outcome = self.send(manager, call, CALL_TIMEOUT).and_then(|answer| answer);
+        let failed = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable);
+        self.remember((!failed).then_some(manager));
+        outcome
+    }
+
+    /// Asks all at once, because a frozen manager accepts connections and then says nothing. One
+    /// that answers but is not ready is the last resort: it can still say what is wrong.
+    fn choose(&self) -> Result<SocketAddr, Error> {
+        let (sender, answers) = mpsc::channel();
+        for &manager in &self.managers {
+            let (client, sender) = (self.clone(), sender.clone());
+            thread::spawn(move || {
+                let answer = client.send::<IgnoredAny>(manager, &Call::get("ready"), READY_TIMEOUT);
+                drop(sender.send((manager, answer)));
+            });
+        }
+        drop(sender);
+        let (mut unready, mut failures) = (None, Vec::new());
+        for (manager, answer) in answers {
+            match answer {
+                Ok(Ok(_)) => return Ok(manager),
+                Ok(Err(_)) => unready = Some(manager),
+                Err(error) => failures.push(error.message),
+            }
+        }
+        failures.sort();
+        unready.ok_or_else(|| {
+            let failures = failures.join("; ");
+            ErrorKind::Unavailable.because(format!("no manager answers ({failures}); start one"))
+        })
+    }
+
+    /// The outer error is for no answer, the inner for the manager's refusal.
+    fn send<T: DeserializeOwned>(
+        &self,
+        manager: SocketAddr,
+        call: &Call,
+        timeout: Duration,
+    ) -> Result<Result<T, Error>, Error> {
+        let exchange = || -> Result<_, Box<dyn std::error::Error>> {
+            let request = Request::builder()
+                .method(&call.method)
+                .uri(format!("http://{manager}/v1/{}", call.path))
+                .header("authorization", &self.authorization)
+                .header("content-type", "application/json")
+                .body(call.body.as_slice())?;
+            let request = self.agent.configure_request(request).timeout_global(Some(timeout));
+            let mut response = self.agent.run(request.build())?;
+            let body =
+                response.body_mut().with_config().limit(LARGEST_RESPONSE_BYTES).read_to_vec()?;
+            Ok(if response.status().is_success() {
+                Ok(serde_json::from_slice(&body)?)
+            } else {
+                Err(serde_json::from_slice(&body)?)
+            })
+        };
+        exchange().map_err(|why| ErrorKind::Unavailable.because(format!("{manager}: {why}")))
+    }
+}
+
+fn volume_path(name: &str, rest: &str) -> String {
+    format!("volumes/{}{rest}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+}

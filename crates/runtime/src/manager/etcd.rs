@@ -1,0 +1,245 @@
+//! The real etcd, behind the core's requests and events.
+//!
+//! Invariant: nothing waits to find out that a member is dead. A transaction that is slow goes to
+//! the next member as well, which the core allows, and every member is watched at once.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use etcd_client::{
+    Certificate, Client, Compare, CompareOp, ConnectOptions, Error, EventType, GetOptions,
+    Identity, KeyValue, KvClient, ResponseHeader, TlsOptions, Txn, TxnOp, WatchClient,
+    WatchOptions,
+};
+use holdfast_manager::etcd::{Change, Entry, Event, Request, Revision, Swap};
+use tokio::runtime::Runtime;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+
+use super::StartError;
+use super::inbox::{Input, Sender};
+use crate::EtcdAccess;
+
+/// What was forwarded to a leader that has just died is lost without an error, so asking again is
+/// the only way to meet the new leader promptly.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(60);
+const MOST_ATTEMPTS: usize = 7;
+const TRANSACTION_LIFE: Duration = Duration::from_secs(6);
+const KEEP_ALIVE: Duration = Duration::from_secs(2);
+const REWATCH_AFTER: Duration = Duration::from_millis(200);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+const PAGE_KEYS: i64 = 16_384;
+const LARGEST_MESSAGE_BYTES: usize = 256 << 20;
+
+pub struct Etcd {
+    runtime: Runtime,
+    cluster: Arc<Cluster>,
+    following: Option<JoinHandle<()>>,
+}
+
+struct Cluster {
+    members: Vec<Member>,
+    /// The member that answered last.
+    favourite: AtomicUsize,
+    quiet_until: AtomicU64,
+    core: Sender,
+}
+
+struct Member {
+    url: String,
+    kv: KvClient,
+    watch: WatchClient,
+}
+
+impl Etcd {
+    /// Connects lazily, so etcd may start later.
+    pub fn start(access: &EtcdAccess, runtime: Runtime, core: Sender) -> Result<Self, StartError> {
+        let read = |path: &Path| {
+            fs::read(path).map_err(|cause| StartError::Credential { path: path.into(), cause })
+        };
+        let tls = TlsOptions::new()
+            .ca_certificate(Certificate::from_pem(read(&access.ca)?))
+            .identity(Identity::from_pem(read(&access.certificate)?, read(&access.key)?));
+        let options = ConnectOptions::new()
+            .with_tls(tls)
+            .with_connect_timeout(KEEP_ALIVE)
+            .with_keep_alive(KEEP_ALIVE * 3, KEEP_ALIVE);
+        let mut members = Vec::new();
+        for url in &access.endpoints {
+            let client = runtime.block_on(Client::connect([url], Some(options.clone())));
+            let client = client.map_err(|error| StartError::Etcd(format!("{url}: {error}")))?;
+            members.push(Member {
+                url: url.clone(),
+                kv: client.kv_client().max_decoding_message_size(LARGEST_MESSAGE_BYTES),
+                watch: client.watch_client().max_decoding_message_size(LARGEST_MESSAGE_BYTES),
+            });
+        }
+        if members.is_empty() {
+            return Err(StartError::Etcd("it lists no endpoints".to_owned()));
+        }
+        let cluster = Cluster { members, favourite: 0.into(), quiet_until: 0.into(), core };
+        Ok(Self { runtime, cluster: Arc::new(cluster), following: None })
+    }
+
+    pub fn send(&mut self, request: Request) {
+        let cluster = Arc::clone(&self.cluster);
+        match request {
+            Request::Load { id } => {
+                self.following.take().inspect(|task| task.abort());
+                self.following = Some(self.runtime.spawn(cluster.follow(id)));
+            }
+            Request::Transact { id, swaps } => {
+                self.runtime.spawn(async move {
+                    let done = cluster.transact(transaction(swaps)).await;
+                    let event = done.map(|(_, revision)| Event::Done { id, revision });
+                    cluster.tell(event.unwrap_or(Event::Failed { id })).await;
+                });
+            }
+        }
+    }
+}
+
+impl Cluster {
+    async fn tell(&self, event: Event) {
+        self.core.send(Input::Etcd(event)).await;
+    }
+
+    /// The first member to answer, and its revision.
+    async fn transact(&self, txn: Txn) -> Option<(&Member, Revision)> {
+        let first = self.favourite.load(Relaxed);
+        let mut attempts = JoinSet::new();
+        for attempt in 0..MOST_ATTEMPTS {
+            let index = (first + attempt) % self.members.len();
+            let (mut kv, txn) = (self.members[index].kv.clone(), txn.clone());
+            attempts.spawn(async move { (index, kv.txn(txn).await) });
+            let last = attempt + 1 == MOST_ATTEMPTS;
+            let patience = if last { TRANSACTION_LIFE } else { ASK_AGAIN_AFTER };
+            while let Ok(Some(Ok((index, answer)))) = timeout(patience, attempts.join_next()).await
+            {
+                match answer.and_then(|answer| revision_of(answer.header())) {
+                    Ok(revision) => {
+                        self.favourite.store(index, Relaxed);
+                        return Some((&self.members[index], revision));
+                    }
+                    Err(error) => self.complain(&self.members[index], &error),
+                }
+                if !last {
+                    break;
+                }
+            }
+        }
+        None
+    }
+
+    /// Sends a snapshot, and then changes until it is aborted.
+    async fn follow(self: Arc<Self>, id: u64) {
+        let Some((revision, entries)) = self.snapshot().await else {
+            return self.tell(Event::Failed { id }).await;
+        };
+        self.tell(Event::Snapshot { id, revision, entries }).await;
+        let told = Arc::new(AtomicU64::new(revision));
+        let mut watches = JoinSet::new();
+        for index in 0..self.members.len() {
+            let (cluster, told) = (Arc::clone(&self), Arc::clone(&told));
+            watches.spawn(async move {
+                loop {
+                    if let Err(error) = cluster.watch(&cluster.members[index], &told).await {
+                        cluster.complain(&cluster.members[index], &error);
+                    }
+                    sleep(REWATCH_AFTER).await;
+                }
+            });
+        }
+        watches.join_next().await;
+    }
+
+    async fn snapshot(&self) -> Option<(Revision, Vec<Entry>)> {
+        let (member, revision) = self.transact(transaction(Vec::new())).await?;
+        let (mut entries, mut from) = (Vec::new(), vec![0]);
+        loop {
+            let options = GetOptions::new().with_from_key().with_limit(PAGE_KEYS);
+            let page =
+                member.kv.clone().get(from, Some(options.with_revision(revision as i64))).await;
+            let page = page.inspect_err(|error| self.complain(member, error)).ok()?;
+            entries.extend(page.kvs().iter().map(|kv| Entry {
+                key: key_of(kv),
+                value: kv.value().to_vec(),
+                modified: kv.mod_revision() as Revision,
+            }));
+            match page.kvs().last().filter(|_| page.more()) {
+                Some(last) => from = [last.key(), &[0]].concat(),
+                None => return Some((revision, entries)),
+            }
+        }
+    }
+
+    /// `told` is the last revision that any member's watch has passed on. All keys are watched,
+    /// ours or not, so that the core sees every revision and can tell a gap.
+    async fn watch(&self, member: &Member, told: &AtomicU64) -> Result<(), Error> {
+        let next = told.load(Relaxed) as i64 + 1;
+        let options = WatchOptions::new().with_all_keys().with_start_revision(next);
+        let mut stream = member.watch.clone().watch("", Some(options)).await?;
+        while let Some(message) = stream.message().await?.filter(|message| !message.canceled()) {
+            let modified =
+                |event: &etcd_client::Event| event.kv().map_or(0, KeyValue::mod_revision);
+            for events in message.events().chunk_by(|a, b| modified(a) == modified(b)) {
+                let revision = modified(&events[0]) as Revision;
+                if told.fetch_max(revision, Relaxed) < revision {
+                    let changes = events.iter().filter_map(change_of).collect();
+                    self.tell(Event::Changed { revision, changes }).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn complain(&self, member: &Member, error: &Error) {
+        let now = crate::now();
+        if now.0 >= self.quiet_until.load(Relaxed) {
+            self.quiet_until.store((now + COMPLAIN_EVERY).0, Relaxed);
+            let why = match error {
+                Error::GRpcStatus(status) => status.message().to_owned(),
+                other => other.to_string(),
+            };
+            tracing::warn!("etcd member {}: {why}", member.url);
+        }
+    }
+}
+
+/// Each swap is a transaction of its own inside the batch, so that one conflict sinks no other.
+fn transaction(swaps: Vec<Swap>) -> Txn {
+    if swaps.is_empty() {
+        // etcd would answer an empty transaction from the member's own state, however old.
+        return Txn::new().and_then([TxnOp::get("holdfast", None)]);
+    }
+    let nested = swaps.into_iter().map(|swap| {
+        let guards = swap.guards.into_iter();
+        let guards =
+            guards.map(|(key, at)| Compare::mod_revision(key, CompareOp::Equal, at as i64));
+        let writes = swap.writes.into_iter().map(|change| match change.value {
+            Some(value) => TxnOp::put(change.key, value, None),
+            None => TxnOp::delete(change.key, None),
+        });
+        TxnOp::txn(Txn::new().when(Vec::from_iter(guards)).and_then(Vec::from_iter(writes)))
+    });
+    Txn::new().and_then(Vec::from_iter(nested))
+}
+
+fn revision_of(header: Option<&ResponseHeader>) -> Result<Revision, Error> {
+    let revision = header.and_then(|header| Revision::try_from(header.revision()).ok());
+    revision.ok_or_else(|| Error::Internal("an answer without a revision".to_owned()))
+}
+
+fn change_of(event: &etcd_client::Event) -> Option<Change> {
+    let kv = event.kv()?;
+    let value = (event.event_type() == EventType::Put).then(|| kv.value().to_vec());
+    Some(Change { key: key_of(kv), value })
+}
+
+fn key_of(kv: &KeyValue) -> String {
+    String::from_utf8_lossy(kv.key()).into_owned()
+}

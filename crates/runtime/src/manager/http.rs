@@ -1,0 +1,186 @@
+//! The HTTP API, as docs/operations.md lists it.
+//!
+//! Invariant: without the token nothing reaches the core, every error is an [`api::Error`] in
+//! JSON, and connections are bounded in number, in size and in how long they may dawdle.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::to_bytes;
+use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
+use axum::http::StatusCode;
+use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use holdfast_block::{GroupId, VolumeId};
+use holdfast_manager::api::{self, Attach, ErrorKind, NewVolume, Request as Call};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use serde::{Deserialize, Serialize};
+use subtle::ConstantTimeEq;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
+
+use super::inbox::{Input, Sender};
+
+const MOST_CONNECTIONS: usize = 1024;
+const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+const LARGEST_BYTES: usize = 16 << 10;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Resize {
+    pub size_bytes: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Detach {
+    pub force: bool,
+}
+
+#[derive(Deserialize)]
+struct StatusQuery {
+    #[serde(default)]
+    fresh: bool,
+}
+
+#[derive(Deserialize)]
+struct DeleteQuery {
+    id: Option<VolumeId>,
+}
+
+type Core = State<Sender>;
+
+pub fn start(
+    runtime: &Runtime,
+    listener: std::net::TcpListener,
+    token: &str,
+    core: Sender,
+) -> io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let _context = runtime.enter();
+    let authorization: Arc<str> = format!("Bearer {token}").into();
+    let app = routes()
+        .layer(DefaultBodyLimit::max(LARGEST_BYTES))
+        .layer(from_fn_with_state(authorization, guard))
+        .with_state(core);
+    runtime.spawn(accept(TcpListener::from_std(listener)?, app));
+    Ok(())
+}
+
+fn routes() -> Router<Sender> {
+    let status = |core, Query(StatusQuery { fresh })| call(core, Call::Status { fresh });
+    let list = |core| call(core, Call::List);
+    let create = |core, Json(new): Json<NewVolume>| call(core, Call::Create(new));
+    let show = |core, Path(name)| call(core, Call::Show { name });
+    let delete =
+        |core, Path(name), Query(DeleteQuery { id })| call(core, Call::Delete { name, id });
+    let resize = |core, Path(name), Json(Resize { size_bytes })| {
+        call(core, Call::Resize { name, size_bytes })
+    };
+    let attach = |core, Path(name), Json(how): Json<Attach>| call(core, Call::Attach { name, how });
+    let detach =
+        |core, Path(name), Json(Detach { force })| call(core, Call::Detach { name, force });
+    let scrub = |core| call(core, Call::Scrub);
+    let accept_loss = |core, Path(id)| call(core, Call::AcceptLoss { group: GroupId(id) });
+    Router::new()
+        .route("/v1/ready", get(ready))
+        .route("/v1/status", get(status))
+        .route("/v1/volumes", get(list).post(create))
+        .route("/v1/volumes/{name}", get(show).delete(delete))
+        .route("/v1/volumes/{name}/resize", post(resize))
+        .route("/v1/volumes/{name}/attach", post(attach))
+        .route("/v1/volumes/{name}/detach", post(detach))
+        .route("/v1/scrub", post(scrub))
+        .route("/v1/groups/{id}/accept-loss", post(accept_loss))
+}
+
+async fn accept(listener: TcpListener, app: Router) {
+    let seats = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+    while let Ok(seat) = Arc::clone(&seats).acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            // Most likely out of descriptors, which closing connections will cure.
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEAD_TIMEOUT)
+            .max_buf_size(LARGEST_BYTES)
+            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(app.clone()));
+        tokio::spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!("dropped an API connection: {error}");
+            }
+            drop(seat);
+        });
+    }
+}
+
+async fn guard(State(expected): State<Arc<str>>, request: Request, next: Next) -> Response {
+    let given = request.headers().get(AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
+    if !bool::from(given.ct_eq(expected.as_bytes())) {
+        let why = "the API token is missing or wrong; send `Authorization: Bearer` and the \
+                   api-token from this cluster's file";
+        let refusal = failure(ErrorKind::Unauthorized.because(why));
+        return ([(CONNECTION, "close")], refusal).into_response();
+    }
+    let asked = format!("{} {}", request.method(), request.uri().path());
+    let Ok(response) = timeout(CALL_TIMEOUT, next.run(request)).await else {
+        return failure(ErrorKind::Unavailable.because("the request took too long; try again"));
+    };
+    if response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json") {
+        return response;
+    }
+    // The router's and the extractors' own refusals are plain text.
+    let status = response.status();
+    let text = to_bytes(response.into_body(), LARGEST_BYTES).await.unwrap_or_default();
+    let error = match String::from_utf8_lossy(&text).as_ref() {
+        "" => ErrorKind::NotFound.because(format!("there is no {asked}; see docs/operations.md")),
+        text => ErrorKind::Invalid.because(text),
+    };
+    (status, Json(error)).into_response()
+}
+
+async fn call(State(core): Core, request: Call) -> Response {
+    let (reply, response) = oneshot::channel();
+    core.send(Input::Call(request, reply)).await;
+    match response.await {
+        Ok(Ok(response)) => Json(response).into_response(),
+        Ok(Err(error)) => failure(error),
+        Err(_) => stopping(),
+    }
+}
+
+async fn ready(State(core): Core) -> Response {
+    let (reply, hindrance) = oneshot::channel();
+    core.send(Input::Ready(reply)).await;
+    match hindrance.await {
+        Ok(None) => Json(api::Response::Done {}).into_response(),
+        Ok(Some(why)) => failure(ErrorKind::Unavailable.because(why)),
+        Err(_) => stopping(),
+    }
+}
+
+fn stopping() -> Response {
+    failure(ErrorKind::Unavailable.because("this manager is stopping; ask another"))
+}
+
+fn failure(error: api::Error) -> Response {
+    let status = match error.kind {
+        ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+        ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
+        ErrorKind::NotFound => StatusCode::NOT_FOUND,
+        ErrorKind::Conflict => StatusCode::CONFLICT,
+        ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    (status, Json(error)).into_response()
+}

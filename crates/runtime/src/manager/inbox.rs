@@ -1,0 +1,49 @@
+//! The way from the etcd and HTTP threads to the core's.
+//!
+//! Invariant: it is bounded, and the core's thread is woken after everything that is put in.
+
+use std::io;
+use std::sync::Arc;
+
+use holdfast_manager::{api, etcd};
+use mio::{Registry, Token, Waker};
+use tokio::sync::{mpsc, oneshot};
+
+const CAPACITY: usize = 4096;
+
+pub type Reply = oneshot::Sender<Result<api::Response, api::Error>>;
+
+pub enum Input {
+    Etcd(etcd::Event),
+    Call(api::Request, Reply),
+    /// Answered with what hinders the manager, if anything.
+    Ready(oneshot::Sender<Option<String>>),
+}
+
+pub struct Inbox(mpsc::Receiver<Input>);
+
+#[derive(Clone)]
+pub struct Sender {
+    queue: mpsc::Sender<Input>,
+    waker: Arc<Waker>,
+}
+
+impl Inbox {
+    pub fn new(registry: &Registry) -> io::Result<(Self, Sender)> {
+        let (queue, receiver) = mpsc::channel(CAPACITY);
+        Ok((Self(receiver), Sender { queue, waker: Arc::new(Waker::new(registry, Token(0))?) }))
+    }
+
+    pub fn take(&mut self) -> Vec<Input> {
+        std::iter::from_fn(|| self.0.try_recv().ok()).take(CAPACITY).collect()
+    }
+}
+
+impl Sender {
+    pub async fn send(&self, input: Input) {
+        // It fails only when the process is ending.
+        if self.queue.send(input).await.is_ok() {
+            self.waker.wake().expect("an eventfd can always be signalled");
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The operations that ask a manager for something and then wait for the cluster to do it.
+//!
+//! Invariant: success means that the effect was seen, not only that it was asked for.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use holdfast_manager::api::{
+    Attach, DriveCondition, Error, ErrorKind, Status, VolumeInfo, VolumeState,
+};
+
+use super::Client;
+
+const FIRST_POLL: Duration = Duration::from_millis(5);
+const SLOWEST_POLL: Duration = Duration::from_millis(200);
+/// A gateway reports at least each second, so this outlasts a count of clients that is stale.
+const CLIENTS_SETTLE: Duration = Duration::from_secs(2);
+
+impl Client {
+    /// Attaches the volume, here unless `how` names a gateway, and waits until it takes guests.
+    pub fn attach(&self, name: &str, how: Attach, timeout: Duration) -> Result<VolumeInfo, Error> {
+        let how = Attach { gateway: how.gateway.or(self.gateway.clone()), ..how };
+        let asked = self.ask_attach(name, &how)?;
+        self.await_guests(asked, timeout)
+    }
+
+    /// Where guests connect, once they can. A volume attached nowhere is first attached here.
+    pub fn uri(&self, name: &str, timeout: Duration) -> Result<String, Error> {
+        let settled = |volume: &VolumeInfo| volume.state != VolumeState::Detaching;
+        let volume = self.watch(self.show(name)?, timeout, settled)?;
+        let volume = match volume.state {
+            VolumeState::Detached => self.attach(name, Attach::default(), timeout)?,
+            _ => self.await_guests(volume, timeout)?,
+        };
+        Ok(volume.uri.unwrap_or_default())
+    }
+
+    /// Grows the volume, and waits for its gateway if that is running.
+    pub fn resize(&self, name: &str, bytes: u64, timeout: Duration) -> Result<VolumeInfo, Error> {
+        let was_unconfirmed = self.show(name)?.state == VolumeState::Unconfirmed;
+        let asked = self.ask_resize(name, bytes)?;
+        self.watch(asked, timeout, |now| was_unconfirmed || now.state != VolumeState::Unconfirmed)
+    }
+
+    /// Waits until the gateway has made its writes durable and let go, unless `force` is set.
+    pub fn detach(&self, name: &str, force: bool, timeout: Duration) -> Result<VolumeInfo, Error> {
+        let asked = self.ask_detach(name, force)?;
+        let generation = asked.generation;
+        let over = |now: &VolumeInfo| now.gateway.is_none() || now.generation != generation;
+        let volume = self.watch(asked, timeout, over)?;
+        if over(&volume) {
+            return Ok(volume);
+        }
+        Err(ErrorKind::Unavailable.because(format!(
+            "gateway {} has not let go of {name} yet, and will when it can; see `holdfast status`, \
+             or detach with --force, which loses writes that were not flushed",
+            volume.gateway.unwrap_or_default()
+        )))
+    }
+
+    /// A volume that is attached but has no client is detached first. With `force`, any is.
+    pub fn delete(&self, name: &str, force: bool, timeout: Duration) -> Result<(), Error> {
+        let mut volume = self.show(name)?;
+        let id = volume.id;
+        if volume.gateway.is_some() && !force {
+            let idle = |now: &VolumeInfo| now.clients == 0 && now.state != VolumeState::Unconfirmed;
+            volume = self.watch(volume, CLIENTS_SETTLE, idle)?;
+            if !idle(&volume) {
+                return Err(ErrorKind::Conflict.because(format!(
+                    "{name} {} in use on gateway {}; stop its guest and detach it, or use --force",
+                    if volume.clients > 0 { "is" } else { "may be" },
+                    volume.gateway.unwrap_or_default()
+                )));
+            }
+        }
+        if volume.gateway.is_some() {
+            self.detach(name, force, timeout)?;
+        }
+        self.ask_delete(name, id)
+    }
+
+    /// `observe` sees each status on the way.
+    pub fn wait_healthy(
+        &self,
+        timeout: Duration,
+        observe: impl FnMut(&Status),
+    ) -> Result<Status, Error> {
+        let status = self.watch_status(timeout, observe, |status| status.healthy)?;
+        if status.healthy {
+            return Ok(status);
+        }
+        let problems = status.problems.iter().map(|p| format!("\n  {} {}", p.what, p.remedy));
+        let problems: String = problems.collect();
+        Err(ErrorKind::Unavailable.because(format!("not healthy after {timeout:?}:{problems}")))
+    }
+
+    /// Waits until every drive that is running has finished the round, or for `timeout`.
+    pub fn wait_scrubbed(
+        &self,
+        round: u64,
+        timeout: Duration,
+        observe: impl FnMut(&Status),
+    ) -> Result<Status, Error> {
+        self.watch_status(timeout, observe, |status| {
+            let running = [DriveCondition::Up, DriveCondition::Starting];
+            status.map_current && !status.unscrubbed(round).any(|d| running.contains(&d.condition))
+        })
+    }
+
+    fn await_guests(&self, volume: VolumeInfo, timeout: Duration) -> Result<VolumeInfo, Error> {
+        let volume = self.watch(volume, timeout, |now| now.state != VolumeState::Unconfirmed)?;
+        let (name, gateway) = (&volume.name, volume.gateway.as_deref().unwrap_or_default());
+        Err(match volume.state {
+            VolumeState::Waiting | VolumeState::Serving => return Ok(volume),
+            VolumeState::Unconfirmed => ErrorKind::Unavailable.because(format!(
+                "{name} is attached to gateway {gateway}, which does not answer; start it, or take \
+                 the volume over with `holdfast volume attach --force`"
+            )),
+            VolumeState::Failed => ErrorKind::Conflict.because(format!(
+                "{name} has failed on gateway {gateway}: {}",
+                volume.failure.as_deref().unwrap_or_default()
+            )),
+            VolumeState::Detached | VolumeState::Detaching => ErrorKind::Conflict
+                .because(format!("{name} is being detached; try again when that has finished")),
+        })
+    }
+
+    /// The volume once `done` holds of it, or as it is when time runs out.
+    fn watch(
+        &self,
+        mut volume: VolumeInfo,
+        timeout: Duration,
+        done: impl Fn(&VolumeInfo) -> bool,
+    ) -> Result<VolumeInfo, Error> {
+        let (began, mut pause) = (Instant::now(), FIRST_POLL);
+        while !done(&volume) && began.elapsed() < timeout {
+            sleep(pause);
+            pause = (pause * 2).min(SLOWEST_POLL);
+            if pause == SLOWEST_POLL {
+                // The gateway may be out of this one manager's reach.
+                self.forget_manager();
+            }
+            volume = self.show(&volume.name)?;
+        }
+        Ok(volume)
+    }
+
+    fn watch_status(
+        &self,
+        timeout: Duration,
+        mut observe: impl FnMut(&Status),
+        done: impl Fn(&Status) -> bool,
+    ) -> Result<Status, Error> {
+        let began = Instant::now();
+        loop {
+            let status = self.status_once().inspect(&mut observe);
+            let passing = |error: &Error| error.kind == ErrorKind::Unavailable;
+            if status.as_ref().map_or_else(|e| !passing(e), &done) || began.elapsed() >= timeout {
+                return status;
+            }
+            sleep(SLOWEST_POLL);
+            self.forget_manager();
+        }
+    }
+}

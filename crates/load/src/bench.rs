@@ -40,6 +40,18 @@ pub struct Setup {
     pub watched: Vec<WatchedProcess>,
 }
 
+impl Setup {
+    fn start_phase(&self) -> Phase {
+        Phase {
+            start: Instant::now(),
+            patience: self.patience,
+            spin: self.spin,
+            failed: AtomicBool::new(false),
+            busiest_percent: AtomicU64::new(0),
+        }
+    }
+}
+
 pub struct Bench {
     setup: Setup,
     uris: Vec<Uri>,
@@ -83,7 +95,8 @@ impl Bench {
         let threads = self.threads(usize::MAX);
         let sweeps = self.ledgers.iter_mut().map(|ledger| (Sweep::new(pass, ledger, &passed), 1.0));
         let mut crews = assign(&self.uris, sweeps, threads, || 0)?;
-        run_phase(&self.setup, &mut crews, |phase| {
+        let phase = &self.setup.start_phase();
+        run_phase(phase, &mut crews, || {
             while passed.load(Relaxed) < span && sleep_until(phase, phase.now() + 20_000_000) {
                 progress(passed.load(Relaxed));
             }
@@ -102,7 +115,8 @@ impl Bench {
         let mut crews = assign(&self.uris, guests, threads, || Tally::new(workload))?;
 
         let window = workload.window();
-        let [(start, cpu_before), (_, cpu_after)] = run_phase(&self.setup, &mut crews, |phase| {
+        let phase = &self.setup.start_phase();
+        let [(start, cpu_before), (_, cpu_after)] = run_phase(phase, &mut crews, || {
             [window.start, window.end].map(|at| {
                 sleep_until(phase, at);
                 (SystemTime::now(), CpuSample::take(&self.setup.watched))
@@ -134,6 +148,7 @@ impl Bench {
             read: tally.read_waits.summary(),
             clean_flush: tally.clean_flush_waits.summary(),
             lateness: tally.lateness.summary(),
+            generator_busy_percent: phase.busiest_percent.load(Relaxed),
             longest_stall_us: tally.longest_stall / 1000,
             abandoned_commits: tally.abandoned_commits,
             reconnects,
@@ -189,18 +204,16 @@ fn assign<T: Traffic>(
 
 /// Runs each crew on a thread of its own, and `meanwhile` on this one.
 fn run_phase<T: Traffic<Tag: Send, Tally: Send> + Send, R>(
-    setup: &Setup,
+    phase: &Phase,
     crews: &mut [Crew<T>],
-    meanwhile: impl FnOnce(&Phase) -> R,
+    meanwhile: impl FnOnce() -> R,
 ) -> Result<R, Error> {
-    let Setup { patience, spin, .. } = *setup;
-    let phase = &Phase { start: Instant::now(), patience, spin, failed: AtomicBool::new(false) };
     thread::scope(|scope| {
         let workers: Vec<_> = crews
             .iter_mut()
             .map(|(lanes, tally)| scope.spawn(move || phase.drive(lanes, tally)))
             .collect();
-        let outcome = meanwhile(phase);
+        let outcome = meanwhile();
         workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))?;
         Ok(outcome)
     })

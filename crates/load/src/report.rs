@@ -26,6 +26,8 @@ pub struct Report {
     pub clean_flush: Waits,
     /// How late the generator itself was in starting work. The waits above include it.
     pub lateness: Waits,
+    /// How much of the time the generator's busiest thread had work to do.
+    pub generator_busy_percent: u64,
     /// The longest that any one request went unanswered, reconnections included.
     pub longest_stall_us: u64,
     /// Commits still not started a second after the end. Their waits are counted up to then.
@@ -69,9 +71,15 @@ pub struct CpuPerWrite {
 }
 
 impl Report {
-    /// Whether the generator's own delay is so much of the p99 that the server is misjudged.
-    pub fn generator_was_late(&self) -> bool {
-        self.lateness.p99_us * 4 > self.commit.p99_us
+    /// Says so if the figures are more the generator's than the server's.
+    pub fn caveat(&self) -> Option<&'static str> {
+        if self.generator_busy_percent >= 85 {
+            Some("the generator could not keep up; give it more --threads or --volumes")
+        } else if self.lateness.p99_us * 3 > self.commit.p99_us {
+            Some("the generator's lateness is much of the p99; try --spin or a quieter machine")
+        } else {
+            None
+        }
     }
 }
 
@@ -115,6 +123,8 @@ impl fmt::Display for Report {
         writeln!(out, "\nworst volume    {}", self.worst_volume.uri)?;
         let stall = Micros(self.longest_stall_us);
         writeln!(out, "longest stall   {stall} ({} reconnections)", self.reconnects)?;
+        let (threads, busy) = (self.threads, self.generator_busy_percent);
+        writeln!(out, "generator       {threads} threads, at most {busy}% busy")?;
         let CpuPerWrite { machine, generator, processes } = &self.cpu_us_per_write;
         write!(out, "CPU per write   machine {machine:.1} µs, generator {generator:.1} µs")?;
         for (name, micros) in processes {
@@ -130,9 +140,8 @@ impl fmt::Display for Report {
                 "\noverloaded      {count} commits never started, so the true waits are longer"
             )?;
         }
-        if self.generator_was_late() {
-            let advice = "try --spin, more --threads or a quieter machine";
-            write!(out, "\nlate generator  it adds much of the p99; {advice}")?;
+        if let Some(caveat) = self.caveat() {
+            write!(out, "\nbeware          {caveat}")?;
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 //! Invariant: it blocks only in `epoll`, and never past the moment when more work is due.
 
 use std::num::NonZeroU64;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use holdfast_nbd::client::Answer;
@@ -52,6 +52,9 @@ pub struct Phase {
     pub spin: bool,
     /// Set by the first thread to fail, so that the others stop too.
     pub failed: AtomicBool,
+    /// The largest part of its time that any thread spent working. A thread that cannot keep up
+    /// leaves answers unread, which would otherwise pass for a slow server.
+    pub busiest_percent: AtomicU64,
 }
 
 impl Phase {
@@ -73,7 +76,7 @@ impl Phase {
         let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let mut events = Vec::with_capacity(lanes.len().max(1));
         let mut wake_at = vec![0; lanes.len()];
-        let mut check_at = 0;
+        let (mut check_at, mut busy) = (0, 0);
         let is_done = |lane: &Lane<T>| lane.traffic.is_exhausted() && lane.link.in_flight() == 0;
 
         while !lanes.iter().all(is_done) && !self.failed.load(Relaxed) {
@@ -88,6 +91,10 @@ impl Phase {
             match epoll::wait(&poller, spare_capacity(&mut events), Some(&timeout)) {
                 Ok(_) | Err(rustix::io::Errno::INTR) => {}
                 Err(error) => return Err(error.into()),
+            }
+            let woke = self.now();
+            if events.is_empty() && woke < next {
+                continue;
             }
             for event in events.drain(..) {
                 let index = event.data.u64() as usize;
@@ -108,7 +115,9 @@ impl Phase {
                     *wake_at = (now + REDIAL_CHECK).min(*wake_at);
                 }
             }
+            busy += now - woke;
         }
+        self.busiest_percent.fetch_max(busy / (self.now() / 100).max(1), Relaxed);
         Ok(())
     }
 

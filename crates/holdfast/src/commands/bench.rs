@@ -107,6 +107,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.json {
         let mut json = serde_json::to_value(&report)?;
         json["read_back_bytes"] = checked.into();
+        json["caveat"] = report.caveat().into();
         json["trials"] = trials.into();
         println!("{json}");
     } else {
@@ -130,12 +131,16 @@ fn search(
             report.commit.p99_us,
             if met { "within the bound" } else { "too slow" },
         );
+        if let Some(caveat) = report.caveat().filter(|_| !met) {
+            eprintln!("          but {caveat}");
+        }
         trials.push(json!({
             "offered_commits_s": rate,
             "commits_s": report.commits_s,
             "commit": report.commit,
             "worst_volume_p99_us": worst_p99_us,
             "lateness": report.lateness,
+            "generator_busy_percent": report.generator_busy_percent,
             "met": met,
         }));
         Ok(met.then_some(report))

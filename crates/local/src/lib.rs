@@ -7,6 +7,7 @@ mod etcd;
 mod layout;
 mod ports;
 mod process;
+mod service;
 mod start;
 mod stop;
 

@@ -40,12 +40,7 @@ impl LocalCluster {
         rejoining.into_iter().try_for_each(|member| self.rejoin(member))
     }
 
-    /// An error if any process has stopped.
-    pub fn check_all_running(&self) -> Result<()> {
-        self.layout.members.iter().try_for_each(|member| self.check_running(member))
-    }
-
-    fn check_running(&self, member: &Member) -> Result<()> {
+    pub(crate) fn check_running(&self, member: &Member) -> Result<()> {
         let log = self.log(member);
         let stopped =
             || format!("{} has stopped. {} ends:{}", member.name(), log.display(), tail(&log));

@@ -3,9 +3,9 @@
 //! Invariant: in a power cut no victim outlives another. All are frozen before the first is killed,
 //! so that none can react to a death that would really have been its own too.
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use holdfast_drive::sim::{self, CutReport};
@@ -50,9 +50,11 @@ impl LocalCluster {
         self.halt(&rest)?;
         fs::write(self.dir.join(DOWN_MARK), "")?;
 
-        let remove = if discard { fs::remove_dir_all } else { fs::remove_dir };
         let folders = gateways.iter().map(|gateway| self.retain_dir(gateway));
-        Ok(folders.filter(|folder| remove(folder.clone()).is_err() && folder.exists()).collect())
+        let (kept, unneeded): (Vec<_>, _) =
+            folders.partition(|folder| !discard && holds_more_than_locks(folder));
+        unneeded.into_iter().try_for_each(remove_if_present)?;
+        Ok(kept)
     }
 
     /// A victim that is already stopped still loses its drives' caches, or its host's memory.
@@ -74,10 +76,7 @@ impl LocalCluster {
         let _lock = self.lock()?;
         self.halt(&members)?;
         for gateway in members.iter().filter(|member| member.role == Role::Gateway) {
-            let folder = self.retain_dir(gateway);
-            if folder.exists() {
-                fs::remove_dir_all(folder)?;
-            }
+            remove_if_present(self.retain_dir(gateway))?;
         }
         let drives = members.iter().flat_map(|member| self.drives(member));
         let cut = |(index, drive): (u64, PathBuf)| {
@@ -115,4 +114,15 @@ impl LocalCluster {
     fn processes(&self, members: &[&Member]) -> Vec<Process> {
         members.iter().filter_map(|member| self.running(member)).collect()
     }
+}
+
+fn holds_more_than_locks(path: &Path) -> bool {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().any(|entry| holds_more_than_locks(&entry.path())),
+        Err(_) => path.exists() && !path.as_os_str().as_encoded_bytes().ends_with(b"lock"),
+    }
+}
+
+fn remove_if_present(folder: PathBuf) -> io::Result<()> {
+    if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
 }

@@ -150,7 +150,7 @@ impl Up {
         }
         let was_stopped = cluster.list().iter().all(|process| process.pid.is_none());
         eprintln!("Starting the cluster in {} ...", dir.display());
-        if let Err(error) = cluster.start(&[]).and_then(|()| await_service(&cluster)) {
+        if let Err(error) = cluster.start(&[]).and_then(|()| cluster.await_service()) {
             if was_stopped {
                 down(&cluster, false)?;
             }
@@ -189,10 +189,6 @@ impl Up {
             rack_prefixes: self.rack_exec.into_iter().collect(),
         })
     }
-}
-
-fn await_service(cluster: &LocalCluster) -> Result<()> {
-    cluster.check_all_running()
 }
 
 impl PowerCut {

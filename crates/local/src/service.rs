@@ -1,0 +1,62 @@
+//! Waiting for a cluster that has been started.
+//!
+//! Invariant: when the wait ends well, a guest can be served. When it does not, it says why.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use holdfast_manager::api::Status;
+use holdfast_runtime::manager::Client;
+
+use crate::LocalCluster;
+
+/// A cluster with a bad drive or a long catch-up serves too, and must not be kept waiting.
+const HEALTH_LIMIT: Duration = Duration::from_secs(20);
+const SERVICE_LIMIT: Duration = Duration::from_secs(120);
+const POLL_EVERY: Duration = Duration::from_millis(50);
+
+impl LocalCluster {
+    pub fn await_service(&self) -> Result<()> {
+        let (client, began) = (Client::new(&self.file), Instant::now());
+        loop {
+            let status = client.status(true);
+            self.layout.members.iter().try_for_each(|member| self.check_running(member))?;
+            let complaint = match status {
+                Ok(status) if self.serves(&status) && self.is_whole(&status) => return Ok(()),
+                Ok(status) if self.serves(&status) && began.elapsed() > HEALTH_LIMIT => {
+                    eprintln!("It is not healthy yet:{}", problems(&status));
+                    return Ok(());
+                }
+                Ok(status) => problems(&status),
+                Err(error) => format!("\n  {error}"),
+            };
+            let logs = self.dir.join("logs");
+            ensure!(
+                began.elapsed() < SERVICE_LIMIT,
+                "the cluster does not serve; its logs are in {}:{complaint}",
+                logs.display()
+            );
+            std::thread::sleep(POLL_EVERY);
+        }
+    }
+
+    fn serves(&self, status: &Status) -> bool {
+        let gateways = status.gateways.iter().filter(|gateway| gateway.up).count();
+        status.groups.total > 0
+            && status.groups.not_serving == 0
+            && gateways >= self.shape().gateways
+    }
+
+    fn is_whole(&self, status: &Status) -> bool {
+        let drives = self.layout.members.iter().flat_map(|member| self.drives(member)).count();
+        status.healthy && status.drives.iter().filter(|drive| drive.groups > 0).count() >= drives
+    }
+}
+
+fn problems(status: &Status) -> String {
+    status
+        .problems
+        .iter()
+        .map(|problem| format!("\n  {} {}", problem.what, problem.remedy))
+        .collect()
+}

@@ -1,9 +1,12 @@
 //! Between the copies of one group.
 //!
 //! Invariant: every message names its group, sender, receiver and epoch, and the receiver checks
-//! all four.
+//! all four. Orders and their answers also name a pledge, which no restart can reproduce.
 
-use holdfast_block::{DriveId, Epoch, GroupId};
+use holdfast_block::{
+    Block, BlockSet, DriveId, Epoch, Extent, GroupId, ObjectKey, Payload, Version, VolumeId,
+};
+use holdfast_map::{Claim, Route};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,4 +15,270 @@ pub struct Envelope {
     pub from: DriveId,
     pub to: DriveId,
     pub epoch: Epoch,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// Asks for a promise to take nothing more from older epochs.
+    Prepare {
+        route: Box<Route>,
+        nonce: u64,
+    },
+    /// Asks for a standing and binds nobody. `adrift` says that the asker follows no epoch.
+    Poll {
+        route: Box<Route>,
+        nonce: u64,
+        adrift: bool,
+    },
+    /// To either of the above. `pledge` is given if a promise was made.
+    Answer {
+        nonce: u64,
+        pledge: Option<u64>,
+        standing: Box<Standing>,
+    },
+    /// The sender of the last message acts on an older config than this.
+    News(Box<Route>),
+    /// The drive is not here, not yet started, hung or failed.
+    Unavailable,
+    Order {
+        pledge: u64,
+        order: Order,
+    },
+    Ack {
+        pledge: u64,
+        ack: Ack,
+    },
+    /// The pledge is over, or unknown.
+    Leave {
+        pledge: u64,
+    },
+    /// Answered only by a whole copy that has applied the epoch's first `at_least` operations.
+    Pull {
+        id: u64,
+        at_least: u64,
+        query: Query,
+    },
+    /// `None` means "not now".
+    Pulled {
+        id: u64,
+        answer: Option<Pulled>,
+    },
+}
+
+/// What a copy knows of its own history.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub promised: Epoch,
+    pub activated: Epoch,
+    pub head: Version,
+    pub lineage: Lineage,
+    pub settled: Version,
+    pub outdated: bool,
+    /// It has not restarted since it was activated.
+    pub unbroken: bool,
+    /// The last epoch in which it finished a sync, since it started.
+    pub caught_up_in: Epoch,
+    /// It has been dropped again and again, and asks to be left out for now.
+    pub resting: bool,
+    /// It is pledged to the primary and their link works.
+    pub hears_primary: bool,
+}
+
+/// The last version of each of a history's most recent epochs, oldest first. It tells a version
+/// that the history contains from one that was cut off.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage(Vec<Version>);
+
+impl Lineage {
+    /// As many as fit in one note of the store.
+    const EPOCHS: usize = 4;
+
+    pub fn last(&self) -> Version {
+        self.0.last().copied().unwrap_or(Version::ZERO)
+    }
+
+    pub fn extended_to(mut self, head: Version) -> Self {
+        if head > self.last() {
+            self.0.retain(|end| end.epoch != head.epoch);
+            self.0.push(head);
+            self.0.drain(..self.0.len().saturating_sub(Self::EPOCHS));
+        }
+        self
+    }
+
+    /// A version too old to be remembered is given the benefit of the doubt.
+    pub fn contains(&self, version: Version) -> bool {
+        match self.0.iter().find(|end| end.epoch == version.epoch) {
+            Some(&end) => version <= end,
+            None => {
+                version == Version::ZERO || (self.0.len() >= Self::EPOCHS && version < self.0[0])
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    Follow(Follow),
+    Append {
+        pulse: Pulse,
+        operation: Operation,
+        report_held: bool,
+    },
+    /// Asks for an `Ack`, with an allowance of at least `wanted` if there is room.
+    Confirm {
+        pulse: Pulse,
+        wanted: u64,
+    },
+}
+
+/// Become identical to `source`, and apply the epoch's operations from `after` on. A counted copy
+/// then activates the epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Follow {
+    pub source: DriveId,
+    pub lineage: Lineage,
+    pub after: u64,
+    /// The group is serving, so the sync should yield to guests. Otherwise they wait for it.
+    pub background: bool,
+}
+
+/// The primary's state, as of one order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// The sequence number of the latest operation: in an `Append`, its own.
+    pub sequence: u64,
+    /// Durable on every counted copy.
+    pub settled: Version,
+    /// The primary's clock, echoed to renew its lease.
+    pub sent: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    Write {
+        extent: Extent,
+        payload: Payload,
+    },
+    Zero {
+        extent: Extent,
+    },
+    Fence {
+        volume: VolumeId,
+        holder: Holder,
+    },
+    /// Stands for zeros written over an object that does not exist, which need no marker.
+    Nothing,
+}
+
+impl Operation {
+    /// How much of a copy's allowance it uses.
+    pub fn data_blocks(&self) -> u64 {
+        match self {
+            Self::Write { extent, .. } => extent.count.into(),
+            Self::Zero { .. } | Self::Fence { .. } | Self::Nothing => 0,
+        }
+    }
+}
+
+/// Who may use a volume. Each value shuts out all lower ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Holder {
+    Gateway(Claim),
+    /// The volume is deleted, and its data goes with it.
+    Nobody,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub holder: Holder,
+    pub version: Version,
+}
+
+/// Every number only rises during a pledge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    /// Orders acks that arrive out of turn.
+    pub serial: u64,
+    /// The sync is finished and durable, and so is a counted copy's activation.
+    pub ready: bool,
+    pub held: u64,
+    pub durable: u64,
+    /// The data blocks that the primary may send, counted from the `Follow`.
+    pub allowance: u64,
+    pub room: Room,
+    /// The latest [`Pulse::sent`].
+    pub echo: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    #[default]
+    Plenty,
+    /// New writes wait.
+    Reclaiming,
+    /// New writes are refused.
+    Full,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    Fences {
+        after: Option<VolumeId>,
+    },
+    Objects {
+        after: Option<ObjectKey>,
+        newer_than: Version,
+    },
+    /// `held` has the asker's version of each of `blocks`, or `None` where its own is damaged.
+    Blocks {
+        object: ObjectKey,
+        blocks: BlockSet,
+        held: Vec<Option<Version>>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pulled {
+    Fences {
+        fences: Vec<(VolumeId, Fence)>,
+        more: bool,
+    },
+    Objects {
+        objects: Vec<ObjectKey>,
+        more: bool,
+    },
+    /// Blocks that differ. `rest` differ too, but did not fit.
+    Blocks {
+        blocks: Vec<(u16, Block)>,
+        rest: BlockSet,
+    },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn version(round: u32, sequence: u64) -> Version {
+        Epoch { config: 1, round }.at(sequence)
+    }
+
+    #[test]
+    fn a_lineage_knows_what_was_cut_off() {
+        let lineage = Lineage::default().extended_to(version(2, 90)).extended_to(version(4, 7));
+        assert!(lineage.contains(Version::ZERO));
+        assert!(lineage.contains(version(2, 90)) && lineage.contains(version(4, 1)));
+        for missing in [version(1, 1), version(2, 91), version(3, 1), version(5, 1)] {
+            assert!(!lineage.contains(missing), "{missing:?}");
+        }
+    }
+
+    #[test]
+    fn a_lineage_forgets_old_epochs_kindly() {
+        let lineage =
+            (1..9).fold(Lineage::default(), |lineage, n| lineage.extended_to(version(n, 5)));
+        assert!(lineage.contains(version(4, 99)));
+        assert!(!lineage.contains(version(5, 99)));
+    }
 }

@@ -1,0 +1,75 @@
+//! Invariant: no setting here can make an answer wrong. The one span that can, the read lease, is
+//! a constant, so that no two servers can disagree on it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use holdfast_block::{ChecksumKey, ClusterId};
+use holdfast_map::{ManagerId, ShardId};
+
+/// How long a primary serves reads on the strength of one round of acknowledgements.
+pub const LEASE: Duration = Duration::from_millis(1000);
+/// How long a new epoch waits out its predecessor's lease, allowing for clocks of unequal rate.
+pub const LEASE_WAIT: Duration = Duration::from_millis(1500);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub id: ShardId,
+    pub server: String,
+    pub rack: String,
+    /// Where others reach this shard.
+    pub address: SocketAddr,
+    pub cluster: ClusterId,
+    pub key: ChecksumKey,
+    pub managers: Vec<ManagerId>,
+    pub timing: Timing,
+    /// Fresh randomness for each start.
+    pub entropy: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Timing {
+    /// Between pings to each shard that shares a group with this one.
+    pub heartbeat: Duration,
+    /// How long a peer may leave pings unanswered, or alone hold up writes, before it is dropped.
+    pub silence: Duration,
+    /// How long the background scrub takes to read a whole drive.
+    pub scrub_period: Duration,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(100),
+            silence: Duration::from_millis(450),
+            scrub_period: Duration::from_secs(14 * 24 * 3600),
+        }
+    }
+}
+
+impl Timing {
+    /// How often timers are looked at while anything is going on.
+    pub(crate) fn tick(&self) -> Duration {
+        self.heartbeat / 10
+    }
+
+    /// How long a broken connection may take to come back before its peer is taken for dead.
+    pub(crate) fn redial(&self) -> Duration {
+        self.tick() * 3
+    }
+
+    /// Between repeats of an unanswered request.
+    pub(crate) fn retry(&self) -> Duration {
+        self.heartbeat / 2
+    }
+
+    /// How long a drive that has just started waits for the others, and how long one request may
+    /// take before its drive is taken for hung.
+    pub(crate) fn patience(&self) -> Duration {
+        self.silence * 4
+    }
+
+    pub(crate) fn report(&self) -> Duration {
+        self.heartbeat * 10
+    }
+}

@@ -1,0 +1,95 @@
+//! Reads and listings that the store has yet to answer.
+//!
+//! Invariant: each answer finds its purpose once. Purposes name their asker by a number that is
+//! never reused, so an answer that outlives its epoch finds nobody.
+
+use holdfast_block::{Block, BlockSet, DriveId, Epoch, GroupId, ObjectKey, Version};
+use holdfast_store::{List, Read};
+use rustc_hash::FxHashMap;
+
+use super::Local;
+
+/// Objects in one page of a listing.
+const PAGE_OBJECTS: usize = 512;
+
+#[derive(Default)]
+pub struct Lookups {
+    waiting: FxHashMap<u64, (GroupId, Purpose)>,
+    last_token: u64,
+}
+
+pub enum Purpose {
+    GuestRead {
+        id: u64,
+    },
+    /// This copy's side of a comparison that it started.
+    OwnSide {
+        id: u64,
+    },
+    ListFor(Asker),
+    CompareFor {
+        asker: Asker,
+        object: ObjectKey,
+        blocks: BlockSet,
+        held: Vec<Option<Version>>,
+    },
+    FetchFor {
+        asker: Asker,
+        object: ObjectKey,
+        blocks: BlockSet,
+        rest: BlockSet,
+    },
+    Scrub,
+}
+
+/// Another copy that is pulling from this one.
+#[derive(Clone, Copy)]
+pub struct Asker {
+    pub drive: DriveId,
+    pub epoch: Epoch,
+    pub id: u64,
+    /// This copy's pledge when it was asked.
+    pub pledge: u64,
+}
+
+pub enum Found {
+    Blocks(Vec<Block>),
+    Objects { objects: Vec<ObjectKey>, more: bool },
+}
+
+impl Lookups {
+    pub fn finish(&mut self, token: u64) -> Option<(GroupId, Purpose)> {
+        self.waiting.remove(&token)
+    }
+
+    fn start(&mut self, group: GroupId, purpose: Purpose) -> u64 {
+        self.last_token += 1;
+        self.waiting.insert(self.last_token, (group, purpose));
+        self.last_token
+    }
+}
+
+impl Local {
+    pub fn read(
+        &mut self,
+        group: GroupId,
+        object: ObjectKey,
+        blocks: BlockSet,
+        with_data: bool,
+        purpose: Purpose,
+    ) {
+        let token = self.lookups.start(group, purpose);
+        self.store.read(Read { token, group, object, blocks, with_data });
+    }
+
+    pub fn list(
+        &mut self,
+        group: GroupId,
+        after: Option<ObjectKey>,
+        newer_than: Version,
+        purpose: Purpose,
+    ) {
+        let token = self.lookups.start(group, purpose);
+        self.store.list(List { token, group, after, newer_than, limit: PAGE_OBJECTS });
+    }
+}

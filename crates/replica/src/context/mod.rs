@@ -1,0 +1,126 @@
+//! What a copy's roles may touch: the shard's links and outbox, the drive's store, and the route.
+//!
+//! Invariant: roles talk to each other only by message, even on the same drive, so a primary's
+//! own copy takes the same path as every other.
+
+mod links;
+mod lookups;
+mod pace;
+mod post;
+mod rare;
+mod room;
+
+use std::collections::VecDeque;
+
+use holdfast_block::{DriveId, Epoch, GroupId, Time, Version};
+use holdfast_map::{LaneId, Proposal, Route};
+use holdfast_store::{Change, Entry, Refusal, Store, Ticket};
+use holdfast_wire::control::DriveCounters;
+use holdfast_wire::peer::{Body, Envelope};
+use holdfast_wire::stream::{Reply, StreamId};
+
+pub use links::Links;
+pub use lookups::{Asker, Found, Lookups, Purpose};
+pub use pace::Pace;
+pub use post::Post;
+pub use rare::{Rare, RarePaths};
+pub use room::Reservations;
+
+use crate::config::Timing;
+
+/// One for each shard.
+pub struct Shared {
+    pub now: Time,
+    pub timing: Timing,
+    pub post: Post,
+    pub links: Links,
+    pub rare: RarePaths,
+    pub last_nonce: u64,
+}
+
+impl Shared {
+    /// A number that neither this process nor, in all likelihood, any other has used.
+    pub fn nonce(&mut self) -> u64 {
+        self.last_nonce = self.last_nonce.wrapping_add(1);
+        self.last_nonce
+    }
+}
+
+/// One for each open drive.
+pub struct Local {
+    pub id: DriveId,
+    pub store: Store,
+    pub lookups: Lookups,
+    pub reservations: Reservations,
+    pub pace: Pace,
+    pub counters: DriveCounters,
+    /// Until then, copies that do not answer are waited for: they may be starting too.
+    pub patient_until: Time,
+    /// Until then, the drive asks not to be counted again.
+    pub resting_until: Time,
+    /// Whom to wake as changes become durable, in order.
+    pub awaiting: VecDeque<(Ticket, GroupId)>,
+}
+
+/// One copy's view of the world, for the length of one call.
+pub struct Context<'a> {
+    pub shared: &'a mut Shared,
+    pub local: &'a mut Local,
+    pub route: &'a Route,
+}
+
+impl Context<'_> {
+    pub fn now(&self) -> Time {
+        self.shared.now
+    }
+
+    pub fn timing(&self) -> &Timing {
+        &self.shared.timing
+    }
+
+    pub fn me(&self) -> DriveId {
+        self.local.id
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.route.record.id
+    }
+
+    pub fn count(&mut self, path: Rare) {
+        self.shared.rare.count(path);
+    }
+
+    pub fn send(&mut self, to: DriveId, epoch: Epoch, body: Body) {
+        if let Some(site) = self.route.site(to) {
+            let envelope = Envelope { group: self.group(), from: self.me(), to, epoch, body };
+            self.shared.post.tell_peer(site.shard, Some(site.address), envelope);
+        }
+    }
+
+    pub fn reply(&mut self, lane: LaneId, stream: StreamId, reply: Reply) {
+        self.shared.post.tell_lane(lane, stream, reply);
+    }
+
+    /// Whether the server of this drive seems dead or cut off.
+    pub fn suspects(&self, drive: DriveId) -> bool {
+        let Shared { links, now, timing, .. } = &*self.shared;
+        self.route.site(drive).is_none_or(|site| links.suspects(site.shard, *now, timing))
+    }
+
+    pub fn propose(&mut self, primary: DriveId, counted: Vec<DriveId>, close_vote: bool) {
+        let (group, config) = (self.group(), self.route.record.config);
+        self.shared.post.propose(Proposal { group, config, primary, counted, close_vote });
+    }
+
+    /// Submits a change to the store. The copy is woken when it is durable.
+    pub fn submit(&mut self, change: Change, head: Option<Version>) -> Result<Ticket, Refusal> {
+        let group = self.group();
+        let ticket = self.local.store.submit(Entry { group, change, head })?;
+        self.local.awaiting.push_back((ticket, group));
+        Ok(ticket)
+    }
+
+    pub fn is_durable(&self, ticket: Ticket) -> bool {
+        self.local.store.durable().covers(ticket)
+    }
+}

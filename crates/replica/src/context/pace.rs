@@ -1,0 +1,38 @@
+//! How background work yields to guests.
+//!
+//! Invariant: a drive that guests are using has at most [`BUSY_SLOTS`] background steps under way.
+//! Each step is small and ends only when it is durable, so the drive's own speed sets the rate.
+
+use std::time::Duration;
+
+use holdfast_block::Time;
+
+const BUSY_SLOTS: usize = 2;
+const IDLE_SLOTS: usize = 8;
+const BUSY_FOR: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Pace {
+    taken: usize,
+    busy_until: Time,
+}
+
+impl Pace {
+    pub fn note_guest(&mut self, now: Time) {
+        self.busy_until = now + BUSY_FOR;
+    }
+
+    pub fn is_busy(&self, now: Time) -> bool {
+        now < self.busy_until
+    }
+
+    pub fn try_take(&mut self, now: Time) -> bool {
+        let free = self.taken < if self.is_busy(now) { BUSY_SLOTS } else { IDLE_SLOTS };
+        self.taken += usize::from(free);
+        free
+    }
+
+    pub fn give_back(&mut self) {
+        self.taken -= 1;
+    }
+}

@@ -1,0 +1,58 @@
+//! Everything that a shard is about to say.
+//!
+//! Invariant: messages to one peer keep their order, and those to this shard never leave it.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use holdfast_map::{Endpoint, LaneId, Proposal, ShardId};
+use holdfast_wire::control::ToManager;
+use holdfast_wire::peer::Envelope;
+use holdfast_wire::stream::{Reply, StreamId, ToLane};
+use holdfast_wire::{Message, Outgoing};
+
+pub struct Post {
+    pub me: ShardId,
+    pub outgoing: VecDeque<Outgoing>,
+    pub local: VecDeque<Envelope>,
+    /// Collected, so that one failure makes one message.
+    pub proposals: Vec<Proposal>,
+    /// For whichever manager answers best.
+    pub for_manager: Vec<ToManager>,
+    /// The next report to the managers should not wait its usual turn.
+    pub has_news: bool,
+}
+
+impl Post {
+    pub fn new(me: ShardId) -> Self {
+        let (outgoing, local) = Default::default();
+        Self {
+            me,
+            outgoing,
+            local,
+            proposals: Vec::new(),
+            for_manager: Vec::new(),
+            has_news: false,
+        }
+    }
+
+    pub fn send(&mut self, to: Endpoint, address: Option<SocketAddr>, message: Message) {
+        self.outgoing.push_back(Outgoing { to, address, message });
+    }
+
+    pub fn tell_peer(&mut self, shard: ShardId, address: Option<SocketAddr>, envelope: Envelope) {
+        if shard == self.me {
+            self.local.push_back(envelope);
+        } else {
+            self.send(Endpoint::Shard(shard), address, Message::Peer(envelope));
+        }
+    }
+
+    pub fn tell_lane(&mut self, lane: LaneId, stream: StreamId, reply: Reply) {
+        self.send(Endpoint::Lane(lane), None, Message::ToLane(ToLane { stream, reply }));
+    }
+
+    pub fn propose(&mut self, proposal: Proposal) {
+        self.proposals.push(proposal);
+    }
+}

@@ -1,0 +1,60 @@
+//! Invariant: every path that only a fault reaches is counted, so that the simulator can prove it
+//! has been there.
+
+macro_rules! rare_paths {
+    ($($path:ident $name:literal,)*) => {
+        #[derive(Clone, Copy, Debug)]
+        pub enum Rare { $($path,)* }
+
+        const NAMES: &[&str] = &[$($name,)*];
+    };
+}
+
+rare_paths! {
+    BlankDriveFormatted "blank drive formatted",
+    OutdatedDriveNoticed "outdated drive noticed",
+    DriveFailed "drive failed",
+    DriveHung "drive hung",
+    CopyErased "copy erased",
+    RoundOutbid "round outbid",
+    GapInOperations "gap in operations",
+    TakeoverProposed "takeover proposed",
+    AbsentCopyDropped "absent copy dropped",
+    LateCopyDropped "late copy dropped in peering",
+    SlowCopyDropped "slow copy dropped",
+    LoneVoterTrusted "lone unbroken voter trusted",
+    SecondCopyRecruited "second copy recruited",
+    StalledForVotes "stalled for votes",
+    JoinerDismissed "joiner dismissed",
+    JoinerCounted "joiner counted",
+    PrimaryHandedBack "primary handed back",
+    FlappingDamped "flapping damped",
+    BlockPulled "block pulled",
+    BlockRolledBack "block rolled back",
+    PullOvertakenByWrite "pull overtaken by a write",
+    SourceBlockDamaged "source block damaged",
+    FencePulled "fence pulled",
+    BlockRepaired "block repaired",
+    BlockUnrepairable "block unrepairable",
+    ReadWaitedForLease "read waited for the lease",
+    TakeoverWaitedForLease "volume takeover waited for the lease",
+    ClaimFenced "claim fenced",
+    StreamGap "gap in a stream",
+    WriteRefusedFull "write refused for space",
+}
+
+pub struct RarePaths([u64; NAMES.len()]);
+
+impl RarePaths {
+    pub fn new() -> Self {
+        Self([0; _])
+    }
+
+    pub fn count(&mut self, path: Rare) {
+        self.0[path as usize] += 1;
+    }
+
+    pub fn counts(&self) -> Vec<(&'static str, u64)> {
+        NAMES.iter().copied().zip(self.0).collect()
+    }
+}

@@ -1,0 +1,54 @@
+//! The drive's free space, as promised to primaries.
+//!
+//! Invariant: the allowances outstanding never add up to more than the store will accept, and new
+//! writes stop while there is still a reserve for resends and for peering.
+
+use holdfast_store::Space;
+use holdfast_wire::peer::Room;
+
+/// The most that one group may have on its way to this drive: 4 MiB.
+const MAX_WINDOW_BLOCKS: u64 = 1024;
+
+#[derive(Default)]
+pub struct Reservations {
+    outstanding: u64,
+    pub groups: usize,
+}
+
+impl Reservations {
+    pub fn room(&self, space: Space) -> Room {
+        if self.spare(space) >= reserve(space) {
+            Room::Plenty
+        } else if space.reclaiming {
+            Room::Reclaiming
+        } else {
+            Room::Full
+        }
+    }
+
+    /// What a group is granted unasked. Idle groups sit on theirs, so it is a small share.
+    pub fn window(&self, space: Space) -> u64 {
+        let above_reserve = self.spare(space).saturating_sub(reserve(space));
+        let pool = (above_reserve / 2).min(space.capacity / 16);
+        (pool / self.groups.max(1) as u64).min(MAX_WINDOW_BLOCKS)
+    }
+
+    pub fn spare(&self, space: Space) -> u64 {
+        space.writable.saturating_sub(self.outstanding)
+    }
+
+    /// All or nothing, so that groups cannot starve each other with halves.
+    pub fn try_reserve(&mut self, space: Space, blocks: u64) -> bool {
+        let fits = blocks <= self.spare(space);
+        self.outstanding += if fits { blocks } else { 0 };
+        fits
+    }
+
+    pub fn release(&mut self, blocks: u64) {
+        self.outstanding -= blocks;
+    }
+}
+
+fn reserve(space: Space) -> u64 {
+    (space.capacity / 50).clamp(128, 1 << 18).min(space.capacity / 4)
+}

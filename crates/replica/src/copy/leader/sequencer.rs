@@ -1,0 +1,234 @@
+//! Numbering an epoch's operations, and knowing how far every counted copy has got with them.
+//!
+//! Invariant: an operation gets its number only when every seated copy has room for it, and it is
+//! held, or durable, only when it is so on every counted copy.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use holdfast_block::{DriveId, Epoch, ObjectKey, Time, Version, VolumeId};
+use holdfast_plant::planted;
+use holdfast_wire::peer::{Ack, Lineage, Operation, Order, Pulse, Room};
+
+use super::peering::Activated;
+use super::seat::Seat;
+use crate::config::LEASE;
+use crate::context::Context;
+
+/// Bounds the operations that carry no data, which no allowance covers.
+const MAX_IN_FLIGHT: usize = 4096;
+
+pub struct Sequencer {
+    pub epoch: Epoch,
+    pub started: Time,
+    /// The history before this epoch.
+    lineage: Lineage,
+    pub seats: Vec<Seat>,
+    pub last: u64,
+    /// Operations up to here have been handed out by `next_held` and `next_durable`.
+    held: u64,
+    pub durable: u64,
+    /// Those after `durable`.
+    in_flight: VecDeque<InFlight>,
+    /// Operations up to here are durable on two counted copies.
+    twice_durable: u64,
+    /// How long the latest operation took to become durable everywhere.
+    pub latency: Duration,
+    lease_asked: Option<Time>,
+}
+
+/// Whom to tell about an operation.
+#[derive(Clone, Copy)]
+pub enum Origin {
+    Write { volume: VolumeId, stream: u64, number: u64, blocks: u32, report_held: bool },
+    Fence,
+}
+
+struct InFlight {
+    origin: Origin,
+    writes: Option<ObjectKey>,
+    sent: Time,
+    twice_durable_at: Option<Time>,
+}
+
+/// The oldest operation is waiting for one copy alone.
+pub struct Straggler {
+    pub drive: DriveId,
+    pub others_took: Duration,
+    pub waited: Duration,
+}
+
+impl Sequencer {
+    pub fn new(now: Time, Activated { epoch, lineage, seats }: Activated) -> Self {
+        Self {
+            epoch,
+            started: now,
+            lineage,
+            seats,
+            last: 0,
+            held: 0,
+            durable: 0,
+            in_flight: VecDeque::new(),
+            twice_durable: 0,
+            latency: Duration::ZERO,
+            lease_asked: None,
+        }
+    }
+
+    pub fn counted(&self) -> impl Iterator<Item = &Seat> {
+        self.seats.iter().filter(|seat| seat.counted)
+    }
+
+    fn version(&self, sequence: u64) -> Version {
+        if sequence == 0 { self.lineage.last() } else { self.epoch.at(sequence) }
+    }
+
+    pub fn settled(&self) -> Version {
+        self.version(self.durable)
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.lineage.clone().extended_to(self.version(self.last))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    pub fn room(&self) -> Room {
+        self.counted().map(|seat| seat.ack.room).max().unwrap_or_default()
+    }
+
+    /// Whether an object exists, or will once this copy has applied all that is numbered.
+    pub fn may_hold(&self, cx: &Context, object: ObjectKey) -> bool {
+        let head = cx.local.store.head(cx.group());
+        let applied = if head.epoch == self.epoch { head.sequence } else { 0 };
+        let mut unapplied = self.in_flight.iter().rev().take((self.last - applied) as usize);
+        cx.local.store.may_hold(cx.group(), object) || unapplied.any(|it| it.writes == Some(object))
+    }
+
+    /// Whether an operation with this much data can be numbered now. If not, asks for the room.
+    pub fn make_room(&mut self, cx: &mut Context, blocks: u64) -> bool {
+        let pulse = self.pulse(cx);
+        let mut fits = self.in_flight.len() < MAX_IN_FLIGHT;
+        for seat in self.seats.iter_mut().filter(|seat| !seat.has_room_for(blocks)) {
+            fits = false;
+            if seat.wanted <= seat.ack.allowance {
+                seat.wanted = seat.spent + blocks;
+                seat.order(cx, self.epoch, Order::Confirm { pulse, wanted: seat.wanted });
+            }
+        }
+        fits
+    }
+
+    /// Needs a successful `make_room` first.
+    pub fn append(&mut self, cx: &mut Context, operation: Operation, origin: Origin) -> u64 {
+        self.last += 1;
+        let (pulse, blocks) = (self.pulse(cx), operation.data_blocks());
+        let writes = match &operation {
+            Operation::Write { extent, .. } => Some(extent.object),
+            _ => None,
+        };
+        self.in_flight.push_back(InFlight {
+            origin,
+            writes,
+            sent: cx.now(),
+            twice_durable_at: None,
+        });
+        let report_held = matches!(origin, Origin::Write { report_held: true, .. });
+        let operations = std::iter::repeat_n(operation, self.seats.len());
+        for (seat, operation) in self.seats.iter_mut().zip(operations) {
+            assert!(seat.has_room_for(blocks), "a write was numbered without room on every copy");
+            seat.spent += blocks;
+            if seat.ack.durable + 1 == self.last {
+                seat.quiet_since = cx.now();
+            }
+            let report_held = report_held && seat.counted;
+            seat.order(cx, self.epoch, Order::Append { pulse, operation, report_held });
+        }
+        self.last
+    }
+
+    fn pulse(&self, cx: &Context) -> Pulse {
+        Pulse { sequence: self.last, settled: self.settled(), sent: cx.now().0 }
+    }
+
+    pub fn handle_ack(&mut self, now: Time, from: DriveId, pledge: u64, ack: Ack) {
+        let Some(seat) = self.seats.iter_mut().find(|seat| seat.is(from, pledge)) else { return };
+        if ack.durable > ack.held || ack.held > self.last {
+            return;
+        }
+        seat.handle_ack(now, ack);
+        self.twice_durable = self.twice_durable.max(self.durable);
+        while self.counted().filter(|seat| seat.ack.durable > self.twice_durable).count() >= 2 {
+            self.in_flight[(self.twice_durable - self.durable) as usize].twice_durable_at =
+                Some(now);
+            self.twice_durable += 1;
+        }
+    }
+
+    /// The next operation that every counted copy has come to hold.
+    pub fn next_held(&mut self) -> Option<Origin> {
+        self.held = self.held.max(self.durable);
+        if !self.counted().all(|seat| seat.ack.held > self.held) {
+            return None;
+        }
+        self.held += 1;
+        Some(self.in_flight[(self.held - self.durable - 1) as usize].origin)
+    }
+
+    /// The next operation that every counted copy has durably flushed.
+    pub fn next_durable(&mut self, cx: &Context) -> Option<Origin> {
+        let has_it = |seat: &Seat| {
+            seat.ack.durable > self.durable
+                || (planted("flush-on-primary-barrier-alone") && seat.drive != cx.me())
+        };
+        if !self.counted().all(has_it) {
+            return None;
+        }
+        let done = self.in_flight.pop_front()?;
+        self.durable += 1;
+        self.latency = cx.now() - done.sent;
+        Some(done.origin)
+    }
+
+    pub fn straggler(&self, now: Time) -> Option<Straggler> {
+        let oldest = self.in_flight.front()?;
+        let seat = self.counted().find(|seat| seat.ack.durable <= self.durable)?;
+        let others_done = oldest.twice_durable_at?;
+        Some(Straggler {
+            drive: seat.drive,
+            others_took: others_done - oldest.sent,
+            waited: now - others_done,
+        })
+    }
+
+    /// Whether no later epoch can have let another gateway in. Renews the lease in good time.
+    pub fn holds_lease(&mut self, cx: &mut Context) -> bool {
+        let confirmed = self.counted().map(|seat| seat.ack.echo).min().flatten();
+        let age = confirmed.map_or(Duration::MAX, |sent| cx.now() - Time(sent));
+        let is_asking = self.lease_asked.is_some_and(|at| cx.now() - at < cx.timing().retry());
+        if age > LEASE / 2 && !is_asking {
+            self.lease_asked = Some(cx.now());
+            let pulse = self.pulse(cx);
+            for seat in self.counted() {
+                seat.order(cx, self.epoch, Order::Confirm { pulse, wanted: seat.wanted });
+            }
+        }
+        age < LEASE || planted("reads-without-lease")
+    }
+
+    /// Prods copies that owe an answer, in case a message was lost unnoticed.
+    pub fn tick(&mut self, cx: &mut Context) {
+        let pulse = self.pulse(cx);
+        for seat in &mut self.seats {
+            let owes = seat.ack.durable < self.last
+                || seat.ack.allowance < seat.wanted
+                || seat.ack.room != Room::Plenty
+                || !seat.counted;
+            if owes && seat.needs_prod(cx.now(), cx.timing().heartbeat) {
+                seat.order(cx, self.epoch, Order::Confirm { pulse, wanted: seat.wanted });
+            }
+        }
+    }
+}

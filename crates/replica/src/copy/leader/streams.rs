@@ -1,0 +1,389 @@
+//! Gateways' streams in one epoch: fencing them in, and taking their writes in turn.
+//!
+//! Invariant: each volume has one stream, which opens only once its claim is durably fenced in.
+//! Its writes are numbered by the group in the gateway's order, without a gap. A stream that has
+//! ended is remembered until the epoch does, so a delayed message cannot bring it back.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use holdfast_block::{Epoch, Version, VolumeId};
+use holdfast_map::LaneId;
+use holdfast_plant::planted;
+use holdfast_wire::control::ToManager;
+use holdfast_wire::peer::{Holder, Operation, Room};
+use holdfast_wire::stream::{
+    Closure, MAX_WRITE_BLOCKS, Progress, Reply, StreamId, WINDOW_BLOCKS, Write,
+};
+
+use super::sequencer::{Origin, Sequencer};
+use crate::config::LEASE_WAIT;
+use crate::context::{Context, Rare};
+use crate::copy::notes;
+
+/// A gateway's request to open a stream.
+#[derive(Clone, Copy)]
+pub struct Opening {
+    pub lane: LaneId,
+    pub id: StreamId,
+    pub saved: Version,
+}
+
+#[derive(Default)]
+pub struct Streams {
+    streams: BTreeMap<VolumeId, Stream>,
+    /// The fences numbered in this epoch, which the store may not show yet.
+    fences: BTreeMap<VolumeId, (Holder, u64)>,
+    /// Volumes whose stream waits for its fence, or whose delete does.
+    fencing: Vec<VolumeId>,
+    purging: Vec<VolumeId>,
+    /// Volumes with queued writes, served one write each in turn.
+    turns: VecDeque<VolumeId>,
+    /// Volumes with progress to report.
+    to_report: Vec<VolumeId>,
+    /// A gateway has shown that the group lacks saved writes.
+    pub is_behind: bool,
+}
+
+pub struct Stream {
+    lane: LaneId,
+    id: StreamId,
+    /// Tells it from the volume's earlier streams.
+    serial: u64,
+    state: State,
+    queue: VecDeque<Write>,
+    received: u64,
+    progress: Progress,
+    write_blocks: u32,
+    pub read_blocks: u32,
+}
+
+#[derive(PartialEq)]
+enum State {
+    Fencing,
+    Open,
+    Closed,
+}
+
+impl Stream {
+    pub fn reply(&self, cx: &mut Context, reply: Reply) {
+        cx.reply(self.lane, self.id, reply);
+    }
+
+    pub fn close(&mut self, cx: &mut Context, closure: Closure) {
+        if std::mem::replace(&mut self.state, State::Closed) != State::Closed {
+            self.queue = VecDeque::new();
+            self.reply(cx, Reply::Closed(closure));
+        }
+    }
+}
+
+impl Streams {
+    /// The stream, if it is open.
+    pub fn get(&mut self, id: StreamId) -> Option<&mut Stream> {
+        self.streams
+            .get_mut(&id.volume)
+            .filter(|stream| stream.id == id && stream.state == State::Open)
+    }
+
+    /// The stream that a request belongs to. If there is none, the sender is told.
+    pub fn addressed(
+        &mut self,
+        cx: &mut Context,
+        lane: LaneId,
+        id: StreamId,
+        epoch: Epoch,
+    ) -> Option<&mut Stream> {
+        let is_current = |stream: &&mut Stream| {
+            stream.progress.epoch == epoch || planted("stream-ignores-epoch")
+        };
+        let found = self.get(id).filter(is_current);
+        if found.is_none() {
+            cx.reply(lane, id, Reply::Closed(Closure::Reset));
+        }
+        found
+    }
+
+    fn holder(&self, cx: &Context, volume: VolumeId) -> Option<Holder> {
+        let numbered = self.fences.get(&volume).map(|&(holder, _)| holder);
+        numbered.or_else(|| notes::fence(cx, volume).map(|fence| fence.holder))
+    }
+
+    pub fn open(&mut self, cx: &mut Context, sequencer: &Sequencer, opening: Opening) {
+        let Opening { lane, id, saved } = opening;
+        let current = self.streams.get(&id.volume);
+        let highest =
+            self.holder(cx, id.volume).max(current.map(|it| Holder::Gateway(it.id.claim)));
+        let is_forgiven = saved.epoch.config < cx.route.record.history_from;
+        let refusal = match current {
+            _ if highest == Some(Holder::Nobody) => Closure::Deleted,
+            _ if highest > Some(Holder::Gateway(id.claim)) && !planted("old-claim-accepted") => {
+                cx.count(Rare::ClaimFenced);
+                Closure::Fenced
+            }
+            Some(stream) if stream.id.claim == id.claim && stream.id.number >= id.number => {
+                match stream.state {
+                    State::Fencing if stream.id == id => return,
+                    State::Open if stream.id == id => {
+                        return stream.reply(cx, Reply::Opened { epoch: sequencer.epoch });
+                    }
+                    _ => Closure::Reset,
+                }
+            }
+            _ if !is_forgiven && !sequencer.lineage().contains(saved) => {
+                self.is_behind = true;
+                Closure::Behind
+            }
+            _ => return self.replace(cx, sequencer.epoch, lane, id),
+        };
+        cx.reply(lane, id, Reply::Closed(refusal));
+    }
+
+    fn replace(&mut self, cx: &mut Context, epoch: Epoch, lane: LaneId, id: StreamId) {
+        let stream = Stream {
+            lane,
+            id,
+            serial: cx.shared.nonce(),
+            state: State::Fencing,
+            queue: VecDeque::new(),
+            received: 0,
+            progress: Progress { epoch, held: 0, durable: 0, refused: 0, saved: Version::ZERO },
+            write_blocks: 0,
+            read_blocks: 0,
+        };
+        if let Some(mut old) = self.streams.insert(id.volume, stream)
+            && old.id.claim < id.claim
+        {
+            old.close(cx, Closure::Fenced);
+        }
+        self.turns.retain(|&volume| volume != id.volume);
+        if !self.fencing.contains(&id.volume) {
+            self.fencing.push(id.volume);
+        }
+    }
+
+    pub fn write(&mut self, cx: &mut Context, lane: LaneId, id: StreamId, write: Write) {
+        let Some(stream) = self.addressed(cx, lane, id, write.epoch) else { return };
+        if write.number <= stream.received {
+            return;
+        }
+        if write.number != stream.received + 1 && !planted("stream-gap-ignored") {
+            cx.count(Rare::StreamGap);
+            return stream.close(cx, Closure::Reset);
+        }
+        if !is_sound(cx, id, &write) || stream.write_blocks + window_cost(&write) > WINDOW_BLOCKS {
+            tracing::warn!(?lane, volume = %id.volume, "refusing a malformed or damaged write");
+            return stream.close(cx, Closure::Reset);
+        }
+        stream.received = write.number;
+        stream.write_blocks += window_cost(&write);
+        stream.queue.push_back(write);
+        if stream.queue.len() == 1 && !self.turns.contains(&id.volume) {
+            self.turns.push_back(id.volume);
+        }
+    }
+
+    pub fn purge(&mut self, cx: &mut Context, volume: VolumeId) {
+        if let Some(stream) = self.streams.get_mut(&volume) {
+            stream.close(cx, Closure::Deleted);
+        }
+        if !self.purging.contains(&volume) {
+            self.purging.push(volume);
+        }
+    }
+
+    pub fn close_all(&mut self, cx: &mut Context, lane: Option<LaneId>, closure: &Closure) {
+        let concerned =
+            self.streams.values_mut().filter(|it| lane.is_none_or(|lane| it.lane == lane));
+        concerned.for_each(|stream| stream.close(cx, closure.clone()));
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !(self.fencing.is_empty() && self.purging.is_empty() && self.turns.is_empty())
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, sequencer: &mut Sequencer) {
+        self.report_progress(cx, sequencer);
+        let mut purging = std::mem::take(&mut self.purging);
+        purging.retain(|&volume| !self.advance_purge(cx, sequencer, volume));
+        self.purging = purging;
+        let mut fencing = std::mem::take(&mut self.fencing);
+        fencing.retain(|&volume| !self.advance_fencing(cx, sequencer, volume));
+        self.fencing = fencing;
+        self.take_turns(cx, sequencer);
+    }
+
+    fn fence(
+        &mut self,
+        cx: &mut Context,
+        sequencer: &mut Sequencer,
+        volume: VolumeId,
+        holder: Holder,
+    ) {
+        if sequencer.make_room(cx, 0) {
+            let sequence = sequencer.append(cx, Operation::Fence { volume, holder }, Origin::Fence);
+            self.fences.insert(volume, (holder, sequence));
+        }
+    }
+
+    /// Says whether it is done. The delete is numbered afresh in each epoch, because this copy
+    /// alone may have it from an earlier one.
+    fn advance_purge(
+        &mut self,
+        cx: &mut Context,
+        sequencer: &mut Sequencer,
+        volume: VolumeId,
+    ) -> bool {
+        match self.fences.get(&volume) {
+            Some(&(Holder::Nobody, sequence)) if sequence <= sequencer.durable => {
+                let purged = ToManager::Purged { group: cx.group(), volume };
+                cx.shared.post.for_manager.push(purged);
+                return true;
+            }
+            Some((Holder::Nobody, _)) => {}
+            _ => self.fence(cx, sequencer, volume, Holder::Nobody),
+        }
+        false
+    }
+
+    /// Says whether it is done.
+    fn advance_fencing(
+        &mut self,
+        cx: &mut Context,
+        sequencer: &mut Sequencer,
+        volume: VolumeId,
+    ) -> bool {
+        let holder = self.holder(cx, volume);
+        let stream = self.streams.get_mut(&volume).expect("streams are never removed");
+        let claim = stream.id.claim;
+        if stream.state != State::Fencing {
+            return true;
+        }
+        match holder {
+            Some(Holder::Nobody) => stream.close(cx, Closure::Deleted),
+            Some(Holder::Gateway(fenced)) if fenced == claim => {
+                let is_pending = |&(_, sequence): &(Holder, u64)| sequence > sequencer.durable;
+                if self.fences.get(&volume).is_some_and(is_pending) && !planted("fence-not-awaited")
+                {
+                    return false;
+                }
+                stream.state = State::Open;
+                stream.reply(cx, Reply::Opened { epoch: sequencer.epoch });
+            }
+            Some(Holder::Gateway(fenced))
+                if fenced.generation < claim.generation
+                    && cx.now() - sequencer.started < LEASE_WAIT
+                    && !planted("takeover-skips-lease") =>
+            {
+                cx.count(Rare::TakeoverWaitedForLease);
+                return false;
+            }
+            _ => {
+                self.fence(cx, sequencer, volume, Holder::Gateway(claim));
+                return false;
+            }
+        }
+        true
+    }
+
+    fn take_turns(&mut self, cx: &mut Context, sequencer: &mut Sequencer) {
+        // Volumes that have had to pass since the last write went out.
+        let mut passed = 0;
+        // Smaller writes must not keep using up the room that a larger one waits for.
+        let mut waiting_for_room = None;
+        while passed < self.turns.len() {
+            let volume = self.turns.pop_front().expect("checked above");
+            let stream = self.streams.get_mut(&volume).expect("streams are never removed");
+            let Some(write) = stream.queue.front() else { continue };
+            let blocks = if write.payload.is_some() { write.extent.count.into() } else { 0 };
+            let room = if blocks == 0 || write.resend { Room::Plenty } else { sequencer.room() };
+            let may_go = room == Room::Plenty && (blocks == 0 || waiting_for_room.is_none());
+            if room == Room::Full {
+                refuse(cx, stream);
+                passed = 0;
+            } else if may_go && sequencer.make_room(cx, blocks) {
+                number(cx, sequencer, stream);
+                passed = 0;
+            } else {
+                waiting_for_room = waiting_for_room.or(may_go.then_some(volume));
+                passed += 1;
+            }
+            if !stream.queue.is_empty() {
+                self.turns.push_back(volume);
+            }
+        }
+        if let Some(first) = self.turns.iter().position(|&volume| Some(volume) == waiting_for_room)
+        {
+            self.turns.rotate_left(first);
+        }
+    }
+
+    fn report_progress(&mut self, cx: &mut Context, sequencer: &mut Sequencer) {
+        while let Some(origin) = sequencer.next_held() {
+            if let Origin::Write { volume, stream, number, report_held: true, .. } = origin
+                && let Some(stream) = self.note_progress(volume, stream)
+            {
+                stream.progress.held = number;
+            }
+        }
+        while let Some(origin) = sequencer.next_durable(cx) {
+            if let Origin::Write { volume, stream, number, blocks, .. } = origin
+                && let Some(stream) = self.note_progress(volume, stream)
+            {
+                stream.progress.held = stream.progress.held.max(number);
+                stream.progress.durable = number;
+                stream.write_blocks -= blocks;
+            }
+        }
+        for volume in self.to_report.drain(..) {
+            let stream = &self.streams[&volume];
+            stream.reply(
+                cx,
+                Reply::Progress(Progress { saved: sequencer.settled(), ..stream.progress }),
+            );
+        }
+    }
+
+    fn note_progress(&mut self, volume: VolumeId, serial: u64) -> Option<&mut Stream> {
+        let is_same = |stream: &&mut Stream| stream.serial == serial && stream.state == State::Open;
+        let stream = self.streams.get_mut(&volume).filter(is_same)?;
+        if !self.to_report.contains(&volume) {
+            self.to_report.push(volume);
+        }
+        Some(stream)
+    }
+}
+
+/// Checked here, before the write has a number, so that no copy can refuse it afterwards.
+fn is_sound(cx: &Context, id: StreamId, Write { extent, payload, .. }: &Write) -> bool {
+    let key = &cx.local.store.identity().key;
+    extent.is_valid()
+        && extent.object.volume == id.volume
+        && payload
+            .as_ref()
+            .is_none_or(|it| extent.count <= MAX_WRITE_BLOCKS && it.verifies(key, *extent))
+}
+
+fn window_cost(write: &Write) -> u32 {
+    if write.payload.is_some() { write.extent.count.into() } else { 1 }
+}
+
+fn refuse(cx: &mut Context, stream: &mut Stream) {
+    let write = stream.queue.pop_front().expect("the caller looked at it");
+    cx.count(Rare::WriteRefusedFull);
+    stream.write_blocks -= window_cost(&write);
+    stream.progress.refused += 1;
+    stream.reply(cx, Reply::NoSpace { epoch: write.epoch, number: write.number });
+}
+
+fn number(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream) {
+    let write = stream.queue.pop_front().expect("the caller looked at it");
+    let blocks = window_cost(&write);
+    let Write { number, extent, payload, report_held, .. } = write;
+    let operation = match payload {
+        Some(payload) => Operation::Write { extent, payload },
+        None if sequencer.may_hold(cx, extent.object) => Operation::Zero { extent },
+        None => Operation::Nothing,
+    };
+    let (volume, stream) = (stream.id.volume, stream.serial);
+    sequencer.append(cx, operation, Origin::Write { volume, stream, number, blocks, report_held });
+}

@@ -1,0 +1,46 @@
+//! The room that a copy has granted its primary, in data blocks since the pledge began.
+//!
+//! Invariant: `flushed <= used <= granted`, and `granted - used` is reserved on the drive. New
+//! room is granted only as writes become durable, which bounds every queue on the way.
+
+use holdfast_wire::stream::MAX_WRITE_BLOCKS;
+
+use crate::context::Context;
+
+#[derive(Default)]
+pub struct Allowance {
+    pub granted: u64,
+    pub used: u64,
+    pub flushed: u64,
+    /// What the primary needs for its next write, which may be more than a small window.
+    pub wanted: u64,
+}
+
+impl Allowance {
+    /// False if the primary has overdrawn.
+    pub fn spend(&mut self, cx: &mut Context, blocks: u64) -> bool {
+        let fits = self.used + blocks <= self.granted;
+        if fits {
+            self.used += blocks;
+            cx.local.reservations.release(blocks);
+        }
+        fits
+    }
+
+    /// Tops the allowance up, and says whether it grew.
+    pub fn renew(&mut self, cx: &mut Context) -> bool {
+        let (space, reservations) = (cx.local.store.space(), &mut cx.local.reservations);
+        let window_end = self.flushed + reservations.window(space);
+        let is_fair = self.wanted <= window_end + u64::from(MAX_WRITE_BLOCKS);
+        let target = window_end.max(if is_fair { self.wanted } else { 0 });
+        let grows = target > self.granted && reservations.try_reserve(space, target - self.granted);
+        if grows {
+            self.granted = target;
+        }
+        grows
+    }
+
+    pub fn end(self, cx: &mut Context) {
+        cx.local.reservations.release(self.granted - self.used);
+    }
+}

@@ -1,0 +1,366 @@
+//! One copy in one epoch: it applies the primary's operations and says how far it has got.
+//!
+//! Invariant: operations are applied in sequence with no gap; `durable` only ever comes from the
+//! store's own proof; and an epoch is activated, or `settled` raised, only behind a finished sync.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use holdfast_block::{Epoch, Extent, Time, Version};
+use holdfast_plant::planted;
+use holdfast_store::{Change, Refusal, Ticket};
+use holdfast_wire::peer::{
+    Ack, Body, Fence, Follow, Lineage, Operation, Order, Pulled, Pulse, Room,
+};
+
+use super::allowance::Allowance;
+use super::damage::Damage;
+use super::pull::{Goal, Position, Pull};
+use super::sync::Sync;
+use crate::context::{Context, Found, Rare};
+use crate::copy::notes::{self, Ledger};
+
+/// After a restart, peering compares the objects written in about this long.
+const SAVE_SETTLED_EVERY: Duration = Duration::from_secs(1);
+const MAX_REPAIRS: usize = 4;
+
+/// What a copy knows of its past, across epochs.
+pub struct History {
+    /// `settled` here runs ahead of the note in the store.
+    pub ledger: Ledger,
+    pub unbroken: bool,
+    pub caught_up_in: Epoch,
+    save_at: Time,
+}
+
+/// Why a copy cannot go on in its epoch.
+#[derive(Debug)]
+pub enum Broken {
+    Gap,
+    Overdrawn,
+    Store(#[expect(dead_code, reason = "shown in the log")] Refusal),
+}
+
+pub struct Following {
+    pub pledge: u64,
+    position: Position,
+    stage: Stage,
+    /// The history that the sync leads to.
+    lineage: Lineage,
+    unflushed: VecDeque<Unflushed>,
+    allowance: Allowance,
+    /// The latest that the primary has called settled.
+    settled: Version,
+    repairs: Vec<Pull>,
+    ack: Ack,
+    ack_due: bool,
+}
+
+enum Stage {
+    Syncing(Box<Sync>),
+    /// Whole, and waiting for that to be durable.
+    Sealing(Ticket),
+    Ready,
+}
+
+struct Unflushed {
+    ticket: Ticket,
+    sequence: u64,
+    allowance_used: u64,
+}
+
+impl History {
+    pub fn new(ledger: Ledger) -> Self {
+        Self { ledger, unbroken: false, caught_up_in: Epoch::ZERO, save_at: Time::default() }
+    }
+
+    fn settle(&mut self, cx: &Context, settled: Version) {
+        let under = cx.route.record.history_from;
+        if (under, settled) > (self.ledger.settled_under, self.ledger.settled) {
+            (self.ledger.settled_under, self.ledger.settled) = (under, settled);
+        }
+    }
+}
+
+impl From<Refusal> for Broken {
+    fn from(refusal: Refusal) -> Self {
+        Self::Store(refusal)
+    }
+}
+
+impl Following {
+    pub fn start(
+        cx: &mut Context,
+        epoch: Epoch,
+        pledge: u64,
+        follow: &Follow,
+        history: &History,
+        is_voter: bool,
+    ) -> Self {
+        let sync = Sync::start(cx, follow, &history.ledger, is_voter);
+        Self {
+            pledge,
+            position: Position { epoch, held: follow.after },
+            stage: Stage::Syncing(Box::new(sync)),
+            lineage: follow.lineage.clone(),
+            unflushed: VecDeque::new(),
+            allowance: Allowance::default(),
+            settled: Version::ZERO,
+            repairs: Vec::new(),
+            ack: Ack { held: follow.after, durable: follow.after, ..Ack::default() },
+            ack_due: true,
+        }
+    }
+
+    pub fn end(self, cx: &mut Context) {
+        self.allowance.end(cx);
+        if let Stage::Syncing(sync) = self.stage {
+            sync.end(cx);
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        matches!(self.stage, Stage::Ready)
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.is_ready() || !self.repairs.is_empty() || self.ack.room == Room::Reclaiming
+    }
+
+    pub fn can_answer(&self, epoch: Epoch, at_least: u64) -> bool {
+        let is_whole = !matches!(self.stage, Stage::Syncing(_));
+        is_whole && epoch == self.position.epoch && self.position.held >= at_least
+    }
+
+    pub fn handle_order(
+        &mut self,
+        cx: &mut Context,
+        order: Order,
+        history: &mut History,
+        damage: &mut Damage,
+    ) -> Result<(), Broken> {
+        match order {
+            Order::Follow(_) => self.ack_due = true,
+            Order::Confirm { pulse, wanted } => {
+                self.take_pulse(cx, pulse, self.position.held, history)?;
+                self.allowance.wanted = self.allowance.wanted.max(wanted);
+                self.ack_due = true;
+            }
+            Order::Append { pulse, .. } if pulse.sequence <= self.position.held => {}
+            Order::Append { pulse, operation, report_held } => {
+                self.take_pulse(cx, pulse, self.position.held + 1, history)?;
+                self.apply(cx, operation, pulse.sequence, damage)?;
+                self.ack_due |= report_held;
+                // Riding with a write, the note costs no barrier of its own.
+                if self.is_ready() && cx.now() >= history.save_at {
+                    history.save_at = cx.now() + SAVE_SETTLED_EVERY;
+                    cx.submit(history.ledger.as_change(), None)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn take_pulse(
+        &mut self,
+        cx: &mut Context,
+        pulse: Pulse,
+        expected: u64,
+        history: &mut History,
+    ) -> Result<(), Broken> {
+        if pulse.sequence > expected && !planted("gap-in-operations-ignored") {
+            cx.count(Rare::GapInOperations);
+            return Err(Broken::Gap);
+        }
+        self.ack.echo = self.ack.echo.max(Some(pulse.sent));
+        self.settled = self.settled.max(pulse.settled);
+        if self.is_ready() || planted("settled-before-sync") {
+            history.settle(cx, self.settled);
+        }
+        Ok(())
+    }
+
+    fn apply(
+        &mut self,
+        cx: &mut Context,
+        operation: Operation,
+        sequence: u64,
+        damage: &mut Damage,
+    ) -> Result<(), Broken> {
+        if !self.allowance.spend(cx, operation.data_blocks()) {
+            return Err(Broken::Overdrawn);
+        }
+        let version = self.position.epoch.at(sequence);
+        let ticket = match operation {
+            Operation::Write { extent, payload } => {
+                let ticket =
+                    cx.submit(Change::Write { extent, version, payload }, Some(version))?;
+                self.touch(extent, damage);
+                ticket
+            }
+            Operation::Zero { extent } => {
+                let ticket = cx.submit(Change::Zero { extent, version }, Some(version))?;
+                self.touch(extent, damage);
+                ticket
+            }
+            Operation::Nothing => cx.submit(notes::nothing(), Some(version))?,
+            Operation::Fence { volume, holder } => {
+                let fence = Some(Fence { holder, version });
+                let ticket = notes::set_fence(cx, volume, fence, Some(version))?;
+                damage.retain_volumes(|volume| !notes::is_deleted(cx, volume));
+                ticket
+            }
+        };
+        self.position.held = sequence;
+        self.unflushed.push_back(Unflushed {
+            ticket,
+            sequence,
+            allowance_used: self.allowance.used,
+        });
+        cx.local.pace.note_guest(cx.shared.now);
+        Ok(())
+    }
+
+    fn touch(&mut self, extent: Extent, damage: &mut Damage) {
+        let blocks = extent.blocks();
+        damage.overwritten(extent.object, blocks);
+        self.pulls().for_each(|pull| pull.touch(extent.object, blocks));
+    }
+
+    fn pulls(&mut self) -> impl Iterator<Item = &mut Pull> {
+        match &mut self.stage {
+            Stage::Syncing(sync) => sync.pulls(),
+            _ => &mut self.repairs,
+        }
+        .iter_mut()
+    }
+
+    pub fn handle_pulled(
+        &mut self,
+        cx: &mut Context,
+        id: u64,
+        answer: Option<Pulled>,
+    ) -> Result<(), Broken> {
+        let position = self.position;
+        if let Some(pull) = self.pulls().find(|pull| pull.awaits(id)) {
+            return Ok(pull.handle_pulled(cx, position, answer)?);
+        }
+        match &mut self.stage {
+            Stage::Syncing(sync) => Ok(sync.handle_pulled(cx, position, id, answer)?),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn handle_own_side(&mut self, id: u64, found: Found) {
+        match found {
+            Found::Blocks(blocks) => {
+                if let Some(pull) = self.pulls().find(|pull| pull.awaits(id)) {
+                    pull.handle_own_blocks(blocks);
+                }
+            }
+            Found::Objects { objects, more } => {
+                if let Stage::Syncing(sync) = &mut self.stage {
+                    sync.handle_own_page(id, objects, more);
+                }
+            }
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        history: &mut History,
+        damage: &mut Damage,
+    ) -> Result<(), Broken> {
+        if let Stage::Syncing(sync) = &mut self.stage
+            && sync.advance(cx, self.position, damage)?
+        {
+            self.stage = Stage::Sealing(self.seal(cx, history)?);
+            damage.retain_volumes(|volume| !notes::is_deleted(cx, volume));
+            damage.try_again();
+        }
+        if let Stage::Sealing(ticket) = self.stage
+            && (cx.is_durable(ticket) || planted("serves-before-activation-is-durable"))
+        {
+            (self.stage, self.ack_due) = (Stage::Ready, true);
+        }
+        let is_flushed = |next: &mut Unflushed| {
+            cx.is_durable(next.ticket) || planted("follower-acks-without-flush")
+        };
+        while let Some(flushed) = self.unflushed.pop_front_if(is_flushed) {
+            (self.ack.durable, self.allowance.flushed) = (flushed.sequence, flushed.allowance_used);
+            self.ack_due = true;
+        }
+        if self.is_ready() && damage.has_suspects() {
+            self.repair(cx, damage)?;
+        }
+        if self.ack_due {
+            self.send_ack(cx);
+        }
+        Ok(())
+    }
+
+    /// Records that the copy is whole.
+    fn seal(&mut self, cx: &mut Context, history: &mut History) -> Result<Ticket, Refusal> {
+        let Position { epoch, held } = self.position;
+        history.caught_up_in = epoch;
+        if !self.lineage.contains(history.ledger.settled) {
+            history.ledger.settled = Version::ZERO;
+        }
+        history.settle(cx, self.settled);
+        if cx.route.record.counts(cx.me()) {
+            history.ledger = Ledger { activated: epoch, outdated: false, ..history.ledger };
+            history.unbroken = true;
+        }
+        let head = if held == 0 { self.lineage.last() } else { epoch.at(held) };
+        cx.submit(notes::set_lineage(&self.lineage), None)?;
+        cx.submit(history.ledger.as_change(), Some(head))
+    }
+
+    fn repair(&mut self, cx: &mut Context, damage: &mut Damage) -> Result<(), Refusal> {
+        let mut next = 0;
+        while let Some(pull) = self.repairs.get_mut(next) {
+            match pull.advance(cx, self.position)? {
+                Some(lost) => {
+                    let pull = self.repairs.swap_remove(next);
+                    damage.conclude(pull.object, pull.blocks, lost);
+                }
+                None => next += 1,
+            }
+        }
+        for (object, blocks) in damage.suspects() {
+            if self.repairs.len() >= MAX_REPAIRS {
+                break;
+            }
+            if self.repairs.iter().all(|pull| pull.object != object) {
+                self.repairs.push(Pull::start(cx, object, blocks, Goal::Repair));
+            }
+        }
+        Ok(())
+    }
+
+    /// Room can come and go without any message.
+    pub fn tick(&mut self, cx: &mut Context) {
+        let is_short = self.allowance.wanted > self.allowance.granted;
+        self.ack_due |= room(cx) != self.ack.room || (is_short && self.allowance.renew(cx));
+    }
+
+    fn send_ack(&mut self, cx: &mut Context) {
+        self.allowance.renew(cx);
+        self.ack = Ack {
+            serial: self.ack.serial + 1,
+            ready: self.is_ready(),
+            held: self.position.held,
+            allowance: self.allowance.granted,
+            room: room(cx),
+            ..self.ack
+        };
+        self.ack_due = false;
+        let ack = Body::Ack { pledge: self.pledge, ack: self.ack };
+        cx.send(cx.route.record.primary, self.position.epoch, ack);
+    }
+}
+
+fn room(cx: &Context) -> Room {
+    cx.local.reservations.room(cx.local.store.space())
+}

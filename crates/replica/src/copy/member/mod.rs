@@ -1,0 +1,218 @@
+//! A copy as its primary sees it: it promises, follows, and answers other copies' pulls.
+//!
+//! Invariant: the copy's data changes only under its current pledge, and it pledges only to the
+//! primary of the newest config that it knows, for an epoch above any it has activated.
+
+mod allowance;
+mod damage;
+mod following;
+mod pull;
+mod source;
+mod sync;
+
+use holdfast_block::{DriveId, Epoch, Time, Version};
+use holdfast_wire::control::CopyState;
+use holdfast_wire::peer::{Body, Order, Pulled, Query, Standing};
+
+use self::damage::Damage;
+use self::following::{Broken, Following, History};
+use super::notes::{self, Ledger};
+use super::votes;
+use crate::context::{Asker, Context, Found, Purpose};
+
+pub struct Member {
+    history: History,
+    promised: Epoch,
+    pledge: Option<Pledge>,
+    last_pledged: Time,
+    pub damage: Damage,
+}
+
+/// A promise to one leader, for the epoch in [`Member::promised`].
+struct Pledge {
+    /// Of the `Prepare`, to recognise a repeat.
+    nonce: u64,
+    token: u64,
+    following: Option<Following>,
+}
+
+impl Member {
+    pub fn load(cx: &Context) -> Self {
+        let (store, group) = (&cx.local.store, cx.group());
+        let ledger = Ledger::load(store, group);
+        Self {
+            history: History::new(ledger),
+            promised: ledger.activated.max(store.head(group).epoch),
+            pledge: None,
+            last_pledged: cx.now(),
+            damage: Damage::default(),
+        }
+    }
+
+    pub fn promised(&self) -> Epoch {
+        self.promised
+    }
+
+    pub fn adrift_since(&self) -> Option<Time> {
+        self.pledge.is_none().then_some(self.last_pledged)
+    }
+
+    pub fn end_pledge(&mut self, cx: &mut Context) {
+        self.last_pledged = cx.now();
+        if let Some(following) = self.pledge.take().and_then(|pledge| pledge.following) {
+            following.end(cx);
+        }
+    }
+
+    pub fn handle_poll(&self, cx: &mut Context, from: DriveId, nonce: u64) {
+        let standing = Box::new(self.standing(cx));
+        cx.send(from, Epoch::ZERO, Body::Answer { nonce, pledge: None, standing });
+    }
+
+    pub fn handle_prepare(&mut self, cx: &mut Context, from: DriveId, epoch: Epoch, nonce: u64) {
+        let record = &cx.route.record;
+        if epoch.config != record.config || from != record.primary {
+            return;
+        }
+        let is_ours = |pledge: &&Pledge| pledge.nonce == nonce;
+        // An uncounted copy may be invited into one epoch many times.
+        let floor_is_fine = epoch == self.promised && !record.counts(cx.me());
+        if self.pledge.as_ref().filter(is_ours).is_none()
+            && (epoch > self.promised || floor_is_fine)
+        {
+            self.end_pledge(cx);
+            self.promised = epoch;
+            self.pledge = Some(Pledge { nonce, token: cx.shared.nonce(), following: None });
+        }
+        let pledge = self.pledge.as_ref().filter(is_ours).map(|pledge| pledge.token);
+        let standing = Box::new(self.standing(cx));
+        cx.send(from, epoch, Body::Answer { nonce, pledge, standing });
+    }
+
+    pub fn handle_order(
+        &mut self,
+        cx: &mut Context,
+        from: DriveId,
+        epoch: Epoch,
+        token: u64,
+        order: Order,
+    ) {
+        let is_current = self.pledge.as_ref().is_some_and(|pledge| pledge.token == token);
+        if !is_current || epoch != self.promised || from != cx.route.record.primary {
+            return cx.send(from, epoch, Body::Leave { pledge: token });
+        }
+        if let (Order::Follow(follow), None) = (&order, self.following()) {
+            let is_voter = votes::votes(&cx.route.record, cx.me(), &self.standing(cx));
+            let following = Following::start(cx, epoch, token, follow, &self.history, is_voter);
+            self.pledge.as_mut().expect("checked above").following = Some(following);
+        } else if self.following().is_none() {
+            self.break_pledge(cx);
+        } else {
+            self.follow(cx, |following, cx, history, damage| {
+                following.handle_order(cx, order, history, damage)
+            });
+        }
+    }
+
+    pub fn handle_pull(
+        &mut self,
+        cx: &mut Context,
+        drive: DriveId,
+        epoch: Epoch,
+        id: u64,
+        at_least: u64,
+        query: Query,
+    ) {
+        match self.following().filter(|following| following.can_answer(epoch, at_least)) {
+            Some(following) => {
+                source::answer(cx, Asker { drive, epoch, id, pledge: following.pledge }, query);
+            }
+            None => cx.send(drive, epoch, Body::Pulled { id, answer: None }),
+        }
+    }
+
+    pub fn handle_pulled(&mut self, cx: &mut Context, id: u64, answer: Option<Pulled>) {
+        self.follow(cx, |following, cx, _, _| following.handle_pulled(cx, id, answer));
+    }
+
+    pub fn handle_found(&mut self, cx: &mut Context, purpose: Purpose, found: Found) {
+        if let Purpose::OwnSide { id } = purpose {
+            self.follow(cx, |following, _, _, _| {
+                following.handle_own_side(id, found);
+                Ok(())
+            });
+        } else if let Some(pledge) = &self.pledge {
+            source::resume(cx, pledge.token, purpose, found, &mut self.damage);
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.follow(cx, Following::advance);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.follow(cx, |following, cx, _, _| {
+            following.tick(cx);
+            Ok(())
+        });
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.following().is_some_and(Following::is_busy)
+    }
+
+    pub fn can_repair(&self) -> bool {
+        self.following().is_some_and(Following::is_ready)
+    }
+
+    pub fn state(&self) -> CopyState {
+        match self.following() {
+            Some(following) if following.is_ready() => CopyState::Following,
+            Some(_) => CopyState::CatchingUp,
+            None => CopyState::Peering,
+        }
+    }
+
+    fn following(&self) -> Option<&Following> {
+        self.pledge.as_ref()?.following.as_ref()
+    }
+
+    /// Runs one step of following, if the copy follows anyone, and leaves the epoch if it fails.
+    fn follow(
+        &mut self,
+        cx: &mut Context,
+        step: impl FnOnce(&mut Following, &mut Context, &mut History, &mut Damage) -> Result<(), Broken>,
+    ) {
+        if let Some(following) = self.pledge.as_mut().and_then(|pledge| pledge.following.as_mut())
+            && let Err(why) = step(following, cx, &mut self.history, &mut self.damage)
+        {
+            tracing::debug!(group = %cx.group(), drive = %cx.me(), ?why, "leaving the epoch");
+            self.break_pledge(cx);
+        }
+    }
+
+    fn break_pledge(&mut self, cx: &mut Context) {
+        if let Some(pledge) = &self.pledge {
+            cx.send(cx.route.record.primary, self.promised, Body::Leave { pledge: pledge.token });
+        }
+        self.end_pledge(cx);
+    }
+
+    fn standing(&self, cx: &Context) -> Standing {
+        let (store, group, record) = (&cx.local.store, cx.group(), &cx.route.record);
+        let History { ledger, unbroken, caught_up_in, .. } = self.history;
+        let is_void = ledger.settled_under != record.history_from;
+        Standing {
+            promised: self.promised,
+            activated: ledger.activated,
+            head: store.head(group),
+            lineage: notes::lineage(store, group),
+            settled: if is_void { Version::ZERO } else { ledger.settled },
+            outdated: ledger.outdated,
+            unbroken,
+            caught_up_in,
+            resting: cx.now() < cx.local.resting_until,
+            hears_primary: self.pledge.is_some() && !cx.suspects(record.primary),
+        }
+    }
+}

@@ -1,0 +1,307 @@
+//! Making one object's blocks match another copy's, while writes keep arriving.
+//!
+//! Invariant: a pulled block is used only if no operation has touched it since the pull began and
+//! none that is still to arrive wrote it. A block that the source has lost never uncovers an older
+//! version here, and never displaces one that is provably right.
+
+use std::collections::BTreeMap;
+
+use holdfast_block::{
+    Block, BlockSet, Content, DriveId, Epoch, OBJECT_BLOCKS, ObjectKey, Time, Version,
+};
+use holdfast_plant::planted;
+use holdfast_store::{Change, Refusal, Ticket};
+use holdfast_wire::peer::{Body, Pulled, Query};
+
+use crate::context::{Context, Purpose, Rare};
+use crate::copy::{notes, other_counted};
+
+/// How far a copy has followed its epoch.
+#[derive(Clone, Copy)]
+pub struct Position {
+    pub epoch: Epoch,
+    pub held: u64,
+}
+
+impl Position {
+    /// Whether the write of this version lies behind us, so that it will not arrive by itself.
+    pub fn has_passed(self, version: Version) -> bool {
+        version <= self.epoch.at(self.held)
+    }
+}
+
+/// A request to another copy, repeated until it is answered.
+pub struct Asking {
+    pub id: u64,
+    again_at: Time,
+}
+
+impl Asking {
+    pub fn new(cx: &mut Context) -> Self {
+        Self { id: cx.shared.nonce(), again_at: cx.now() }
+    }
+
+    pub fn send_if_due(
+        &mut self,
+        cx: &mut Context,
+        position: Position,
+        source: DriveId,
+        query: impl FnOnce() -> Query,
+    ) {
+        if cx.now() >= self.again_at {
+            self.again_at = cx.now() + cx.timing().silence;
+            let pull = Body::Pull { id: self.id, at_least: position.held, query: query() };
+            cx.send(source, position.epoch, pull);
+        }
+    }
+
+    pub fn ask_again_soon(&mut self, cx: &Context) {
+        self.again_at = cx.now() + cx.timing().tick() / 2;
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Goal {
+    /// Match `source`. This copy is known to hold every write up to `complete_through`.
+    Sync { source: DriveId, complete_through: Version, background: bool },
+    /// Replace the blocks that turn out to be damaged.
+    Repair,
+}
+
+pub struct Pull {
+    pub object: ObjectKey,
+    pub blocks: BlockSet,
+    goal: Goal,
+    /// Our version of each block when the pull began; `None` if damaged.
+    own: Vec<Option<Version>>,
+    touched: BlockSet,
+    /// Still to be had from the current source.
+    wanted: BlockSet,
+    /// Lost on the current source.
+    doubtful: BlockSet,
+    /// For each block that a source has lost, the version it gave.
+    lost_versions: BTreeMap<u16, Version>,
+    /// The current source is the last.
+    sources: Vec<DriveId>,
+    step: Step,
+}
+
+enum Step {
+    Inspecting {
+        id: u64,
+    },
+    /// Ready to ask, once the last restore, if any, is durable.
+    Between(Option<Ticket>),
+    Asking {
+        asking: Asking,
+        since: Time,
+    },
+}
+
+impl Pull {
+    pub fn start(cx: &mut Context, object: ObjectKey, blocks: BlockSet, goal: Goal) -> Self {
+        let (id, group) = (cx.shared.nonce(), cx.group());
+        let mut sources = other_counted(cx);
+        if let Goal::Sync { source, .. } = goal {
+            sources.sort_by_key(|&drive| drive == source);
+        }
+        // Only reading the data shows which blocks are really damaged.
+        let with_data = matches!(goal, Goal::Repair);
+        cx.local.read(group, object, blocks, with_data, Purpose::OwnSide { id });
+        Self {
+            object,
+            blocks,
+            goal,
+            own: Vec::new(),
+            touched: BlockSet::EMPTY,
+            wanted: blocks,
+            doubtful: BlockSet::EMPTY,
+            lost_versions: BTreeMap::new(),
+            sources,
+            step: Step::Inspecting { id },
+        }
+    }
+
+    pub fn touch(&mut self, object: ObjectKey, blocks: BlockSet) {
+        if object == self.object && !planted("pull-overwrites-live-write") {
+            self.touched = self.touched.union(blocks);
+        }
+    }
+
+    pub fn awaits(&self, answer: u64) -> bool {
+        matches!(
+            self.step,
+            Step::Inspecting { id } | Step::Asking { asking: Asking { id, .. }, .. } if id == answer
+        )
+    }
+
+    pub fn handle_own_blocks(&mut self, blocks: Vec<Block>) {
+        self.own = vec![None; OBJECT_BLOCKS.into()];
+        for (index, block) in self.blocks.iter().zip(blocks) {
+            if block.content != Content::Lost {
+                self.own[usize::from(index)] = Some(block.version);
+                if matches!(self.goal, Goal::Repair) {
+                    self.wanted.remove(index);
+                }
+            }
+        }
+        self.step = Step::Between(None);
+    }
+
+    pub fn handle_pulled(
+        &mut self,
+        cx: &mut Context,
+        position: Position,
+        answer: Option<Pulled>,
+    ) -> Result<(), Refusal> {
+        let Some(Pulled::Blocks { blocks, rest }) = answer else {
+            self.handle_no_answer(cx);
+            return Ok(());
+        };
+        let (mut usable, mut doubtful) = (Vec::new(), BlockSet::EMPTY);
+        for (index, block) in blocks {
+            if index >= OBJECT_BLOCKS || !self.wanted.contains(index) {
+                return Err(Refusal::Invalid);
+            } else if block.content == Content::Lost {
+                cx.count(Rare::SourceBlockDamaged);
+                if !self.own_is_right(index, block.version) {
+                    doubtful.insert(index);
+                    self.lost_versions.entry(index).or_insert(block.version);
+                }
+            } else if !self.touched.contains(index) && position.has_passed(block.version) {
+                usable.push((index, block));
+            } else {
+                cx.count(Rare::PullOvertakenByWrite);
+            }
+        }
+        match self.restore(cx, usable) {
+            Err(Refusal::Full) => self.retry_soon(cx),
+            outcome => {
+                self.step = Step::Between(outcome?);
+                self.wanted = self.wanted.without(BlockSet::ALL.without(rest));
+                self.doubtful = self.doubtful.union(doubtful);
+            }
+        }
+        Ok(())
+    }
+
+    /// The true version of the block is at most `bound`.
+    fn own_is_right(&self, index: u16, bound: Version) -> bool {
+        let Goal::Sync { complete_through, .. } = self.goal else { return false };
+        self.own[usize::from(index)].is_some_and(|own| {
+            own == bound
+                || (own < bound && bound <= complete_through)
+                || planted("damage-uncovers-older-version")
+        })
+    }
+
+    /// While peering, the other copies may be waiting for us, so we cannot wait for them.
+    fn can_wait_for_source(&self) -> bool {
+        match self.goal {
+            Goal::Sync { source, background, .. } => {
+                background || self.sources.last() == Some(&source)
+            }
+            Goal::Repair => true,
+        }
+    }
+
+    fn handle_no_answer(&mut self, cx: &Context) {
+        if self.can_wait_for_source() {
+            return self.retry_soon(cx);
+        }
+        self.doubtful = self.doubtful.union(std::mem::take(&mut self.wanted));
+        self.step = Step::Between(None);
+    }
+
+    fn retry_soon(&mut self, cx: &Context) {
+        if let Step::Asking { asking, .. } = &mut self.step {
+            asking.ask_again_soon(cx);
+        }
+    }
+
+    fn restore(
+        &mut self,
+        cx: &mut Context,
+        blocks: Vec<(u16, Block)>,
+    ) -> Result<Option<Ticket>, Refusal> {
+        if blocks.is_empty() || notes::is_deleted(cx, self.object.volume) {
+            return Ok(None);
+        }
+        let has_data = |block: &Block| matches!(block.content, Content::Data { .. });
+        let data_blocks = blocks.iter().filter(|(_, block)| has_data(block)).count() as u64;
+        if data_blocks > cx.local.reservations.spare(cx.local.store.space()) {
+            return Err(Refusal::Full);
+        }
+        let is_older = |(index, block): &(u16, Block)| {
+            self.own[usize::from(*index)].is_some_and(|own| block.version < own)
+        };
+        let rolls_back = blocks.iter().any(is_older);
+        if rolls_back && planted("divergent-tail-kept") {
+            return Ok(None);
+        }
+        let ticket = cx.submit(Change::Restore { object: self.object, blocks }, None)?;
+        if rolls_back {
+            cx.count(Rare::BlockRolledBack);
+        }
+        if matches!(self.goal, Goal::Repair) {
+            cx.count(Rare::BlockRepaired);
+            cx.local.counters.repaired_blocks += data_blocks;
+        } else {
+            cx.count(Rare::BlockPulled);
+            cx.local.counters.caught_up_blocks += data_blocks;
+        }
+        Ok(Some(ticket))
+    }
+
+    /// Returns the blocks that no source had, once the pull is finished.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        position: Position,
+    ) -> Result<Option<BlockSet>, Refusal> {
+        if let Step::Asking { since, .. } = self.step
+            && cx.now() - since > cx.timing().silence
+            && !self.can_wait_for_source()
+        {
+            self.handle_no_answer(cx);
+        }
+        if let Step::Between(ticket) = self.step
+            && ticket.is_none_or(|ticket| cx.is_durable(ticket))
+        {
+            self.wanted = self.wanted.without(self.touched);
+            self.doubtful = self.doubtful.without(self.touched);
+            if self.wanted.is_empty() {
+                self.sources.pop();
+                if self.doubtful.is_empty() || self.sources.is_empty() {
+                    return self.give_up_on_doubtful(cx).map(Some);
+                }
+                self.wanted = std::mem::take(&mut self.doubtful);
+            }
+            self.step = Step::Asking { asking: Asking::new(cx), since: cx.now() };
+        }
+        if let (Step::Asking { asking, .. }, Some(&source)) = (&mut self.step, self.sources.last())
+        {
+            asking.send_if_due(cx, position, source, || Query::Blocks {
+                object: self.object,
+                blocks: self.wanted,
+                held: self.wanted.iter().map(|index| self.own[usize::from(index)]).collect(),
+            });
+        }
+        Ok(None)
+    }
+
+    fn give_up_on_doubtful(&mut self, cx: &mut Context) -> Result<BlockSet, Refusal> {
+        let lost = self.doubtful;
+        if matches!(self.goal, Goal::Sync { .. }) {
+            let mark = |index| {
+                (index, Block { version: self.lost_versions[&index], content: Content::Lost })
+            };
+            self.restore(cx, lost.iter().map(mark).collect())?;
+        } else if !lost.is_empty() {
+            cx.count(Rare::BlockUnrepairable);
+            let (group, object) = (cx.group(), self.object);
+            tracing::error!(%group, ?object, blocks = lost.len(), "no counted copy has these blocks");
+        }
+        Ok(lost)
+    }
+}

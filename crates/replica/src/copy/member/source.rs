@@ -1,0 +1,80 @@
+//! Answering another copy's pull.
+//!
+//! Invariant: an answer is sent only under the pledge in which it was asked for, so it always
+//! describes a whole copy of that epoch.
+
+use holdfast_block::{Block, BlockSet, Content, ObjectKey, Version};
+use holdfast_wire::peer::{Body, Pulled, Query};
+use holdfast_wire::stream::MAX_WRITE_BLOCKS;
+
+use super::damage::Damage;
+use crate::context::{Asker, Context, Found, Purpose};
+use crate::copy::notes;
+
+const PAGE_FENCES: usize = 2048;
+
+pub fn answer(cx: &mut Context, asker: Asker, query: Query) {
+    let group = cx.group();
+    match query {
+        Query::Fences { after } => {
+            let fences: Vec<_> =
+                notes::fences(&cx.local.store, group, after).take(PAGE_FENCES).collect();
+            send(cx, asker, Pulled::Fences { more: fences.len() == PAGE_FENCES, fences });
+        }
+        Query::Objects { after, newer_than } => {
+            cx.local.list(group, after, newer_than, Purpose::ListFor(asker));
+        }
+        Query::Blocks { object, blocks, held } if held.len() == blocks.len() => {
+            let purpose = Purpose::CompareFor { asker, object, blocks, held };
+            cx.local.read(group, object, blocks, false, purpose);
+        }
+        Query::Blocks { .. } => {}
+    }
+}
+
+/// Goes on with an answer when the store has done its part.
+pub fn resume(cx: &mut Context, pledge: u64, purpose: Purpose, found: Found, damage: &mut Damage) {
+    match (purpose, found) {
+        (Purpose::ListFor(asker), Found::Objects { objects, more }) if asker.pledge == pledge => {
+            send(cx, asker, Pulled::Objects { objects, more });
+        }
+        (Purpose::CompareFor { asker, object, blocks, held }, Found::Blocks(found))
+            if asker.pledge == pledge =>
+        {
+            fetch_differences(cx, asker, object, blocks.iter().zip(found).zip(held));
+        }
+        (Purpose::FetchFor { asker, object, blocks, rest }, Found::Blocks(found))
+            if asker.pledge == pledge =>
+        {
+            let blocks: Vec<_> = blocks.iter().zip(found).collect();
+            let lost = blocks.iter().filter(|(_, block)| block.content == Content::Lost);
+            damage.suspect_unless_lost(object, lost.map(|&(index, _)| index).collect());
+            send(cx, asker, Pulled::Blocks { blocks, rest });
+        }
+        _ => {}
+    }
+}
+
+/// An answer carries no more data than one write, so guests' messages never wait long behind it.
+fn fetch_differences(
+    cx: &mut Context,
+    asker: Asker,
+    object: ObjectKey,
+    compared: impl Iterator<Item = ((u16, Block), Option<Version>)>,
+) {
+    let (mut blocks, mut rest, mut data_blocks) = (BlockSet::EMPTY, BlockSet::EMPTY, 0);
+    for ((index, block), _) in compared.filter(|((_, block), held)| Some(block.version) != *held) {
+        data_blocks += u16::from(matches!(block.content, Content::Data { .. }));
+        if data_blocks <= MAX_WRITE_BLOCKS { &mut blocks } else { &mut rest }.insert(index);
+    }
+    if blocks.is_empty() {
+        send(cx, asker, Pulled::Blocks { blocks: Vec::new(), rest });
+    } else {
+        let purpose = Purpose::FetchFor { asker, object, blocks, rest };
+        cx.local.read(cx.route.record.id, object, blocks, true, purpose);
+    }
+}
+
+fn send(cx: &mut Context, asker: Asker, answer: Pulled) {
+    cx.send(asker.drive, asker.epoch, Body::Pulled { id: asker.id, answer: Some(answer) });
+}

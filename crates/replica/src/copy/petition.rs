@@ -1,0 +1,57 @@
+//! A proposal that is repeated until the route changes.
+//!
+//! Invariant: proposing changes nothing here. Whoever proposes keeps to the old config, so it does
+//! not matter whether, or how late, the proposal is accepted.
+
+use holdfast_block::{DriveId, Time};
+use holdfast_wire::control::Stall;
+
+use crate::context::{Context, Rare};
+
+#[derive(Default)]
+pub struct Petition {
+    first: Option<Time>,
+    again_at: Time,
+}
+
+impl Petition {
+    /// Proposes to count exactly `counted`, led by this copy if it is one of them.
+    pub fn recount(&mut self, cx: &mut Context, counted: Vec<DriveId>, why: Rare) {
+        let primary = if counted.contains(&cx.me()) { cx.me() } else { counted[0] };
+        self.send(cx, primary, counted, false, Some(why));
+    }
+
+    pub fn hand_over(&mut self, cx: &mut Context, primary: DriveId, why: Rare) {
+        self.send(cx, primary, cx.route.record.counted().collect(), false, Some(why));
+    }
+
+    pub fn close_vote(&mut self, cx: &mut Context) {
+        self.send(cx, cx.me(), cx.route.record.counted().collect(), true, None);
+    }
+
+    pub fn stall(&self, cx: &Context) -> Option<Stall> {
+        let waited = cx.now() - self.first?;
+        (waited > cx.timing().patience()).then_some(Stall::NeedsManager)
+    }
+
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        primary: DriveId,
+        counted: Vec<DriveId>,
+        close_vote: bool,
+        why: Option<Rare>,
+    ) {
+        if cx.now() < self.again_at {
+            return;
+        }
+        if let (None, Some(why)) = (self.first, why) {
+            cx.count(why);
+            let (group, config) = (cx.group(), cx.route.record.config);
+            tracing::info!(%group, config, drive = %cx.me(), %primary, ?counted, ?why, "proposing");
+        }
+        self.first.get_or_insert(cx.now());
+        self.again_at = cx.now() + cx.timing().heartbeat;
+        cx.propose(primary, counted, close_vote);
+    }
+}

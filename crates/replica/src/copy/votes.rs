@@ -1,0 +1,164 @@
+//! What a set of answers allows a group to do.
+//!
+//! Invariant: an authority holds every write that was ever reported durable, even if one copy is
+//! an old image that nothing has exposed.
+
+use holdfast_block::{DriveId, Epoch};
+use holdfast_map::{GroupRecord, MIN_COUNTED};
+use holdfast_plant::planted;
+use holdfast_wire::control::Stall;
+use holdfast_wire::peer::Standing;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Every counted copy is able. The others sync from `authority`, and all activate.
+    Proceed {
+        authority: DriveId,
+        lone_voter: bool,
+    },
+    /// The record must count these instead.
+    Recount {
+        counted: Vec<DriveId>,
+    },
+    /// Only `authority` votes, so `recruit` must be brought up to date first.
+    Recruit {
+        authority: DriveId,
+        recruit: DriveId,
+    },
+    Stalled(Stall),
+}
+
+pub fn votes(record: &GroupRecord, drive: DriveId, standing: &Standing) -> bool {
+    record.member(drive).and_then(|member| member.counted_since).is_some_and(|since| {
+        let proven = standing.activated.config >= since && !standing.outdated;
+        proven || record.open_vote || planted("incomplete-copy-votes")
+    })
+}
+
+pub fn judge(record: &GroupRecord, answers: &[(DriveId, &Standing)]) -> Verdict {
+    let drives = |keep: &dyn Fn(DriveId, &Standing) -> bool| -> Vec<DriveId> {
+        answers.iter().filter(|(drive, said)| keep(*drive, said)).map(|(drive, _)| *drive).collect()
+    };
+    let heard = drives(&|_, _| true);
+    let missing: Vec<_> = record.counted().filter(|drive| !heard.contains(drive)).collect();
+    let voters = drives(&|drive, said| votes(record, drive, said));
+
+    let Some((authority, best)) = authority(record, answers, missing.is_empty()) else {
+        let outdated = drives(&|drive, _| !voters.contains(&drive));
+        return Verdict::Stalled(Stall::TooFewVotes { voters, outdated, missing });
+    };
+    let is_able = |drive, said: &Standing| {
+        voters.contains(&drive) || said.caught_up_in >= best.activated.max(record_start(record))
+    };
+    let able_counted = drives(&|drive, said| record.counts(drive) && is_able(drive, said));
+    if able_counted.len() == record.counted().count() {
+        return Verdict::Proceed { authority, lone_voter: voters.len() < MIN_COUNTED };
+    }
+    if voters.len() >= MIN_COUNTED {
+        return Verdict::Recount { counted: drives(&is_able) };
+    }
+    // Nobody is dropped until two others vote: one more restart would leave too few for ever.
+    let others = answers.iter().filter(|(drive, _)| *drive != authority);
+    match others
+        .max_by_key(|&&(drive, said)| (is_able(drive, said), said.settled, record.counts(drive)))
+    {
+        Some(&(recruit, said)) if is_able(recruit, said) && !record.counts(recruit) => {
+            Verdict::Recount { counted: record.counted().chain([recruit]).collect() }
+        }
+        Some(&(recruit, _)) => Verdict::Recruit { authority, recruit },
+        None => Verdict::Stalled(Stall::NoSecondCopy { missing }),
+    }
+}
+
+/// No sync from before this says anything about the group as it is now.
+fn record_start(record: &GroupRecord) -> Epoch {
+    Epoch { config: record.history_from, round: 0 }
+}
+
+fn authority<'a>(
+    record: &GroupRecord,
+    answers: &[(DriveId, &'a Standing)],
+    all_heard: bool,
+) -> Option<(DriveId, &'a Standing)> {
+    let voters = || answers.iter().copied().filter(|(drive, said)| votes(record, *drive, said));
+    let enough = if record.open_vote {
+        // An operator chose these survivors, and the silent one may be the best of them.
+        all_heard || record.history_from == 1
+    } else {
+        voters().count() >= MIN_COUNTED
+            || voters().any(|(_, said)| said.unbroken || planted("restarted-copy-votes-alone"))
+    };
+    let (drive, best) = if planted("primary-is-always-authority") {
+        voters().max_by_key(|(drive, _)| *drive == record.primary)?
+    } else {
+        voters()
+            .max_by_key(|(drive, said)| (said.activated, said.head, *drive == record.primary))?
+    };
+    // Any copy, voter or not, can prove that the voters have all gone back in time.
+    let unrefuted = record.open_vote
+        || planted("primary-is-always-authority")
+        || answers.iter().all(|(_, said)| best.lineage.contains(said.settled));
+    (enough && unrefuted).then_some((drive, best))
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_block::GroupId;
+    use holdfast_map::Proposal;
+    use holdfast_wire::peer::Lineage;
+
+    use super::*;
+
+    const A: DriveId = DriveId(1);
+    const B: DriveId = DriveId(2);
+    const C: DriveId = DriveId(3);
+    const EPOCH: Epoch = Epoch { config: 2, round: 1 };
+
+    fn record(counted: &[DriveId]) -> GroupRecord {
+        let (group, counted) = (GroupId(0), counted.to_vec());
+        let proposal = Proposal { group, config: 1, primary: A, counted, close_vote: true };
+        GroupRecord::found(group, &[A, B, C]).after(&proposal).unwrap()
+    }
+
+    fn at(sequence: u64) -> Standing {
+        let head = EPOCH.at(sequence);
+        let lineage = Lineage::default().extended_to(head);
+        Standing { activated: EPOCH, head, lineage, ..Standing::default() }
+    }
+
+    fn is_stalled(verdict: Verdict) -> bool {
+        matches!(verdict, Verdict::Stalled(Stall::TooFewVotes { .. }))
+    }
+
+    #[test]
+    fn the_longest_history_wins() {
+        let verdict = judge(&record(&[A, B, C]), &[(A, &at(5)), (B, &at(9)), (C, &at(7))]);
+        assert_eq!(verdict, Verdict::Proceed { authority: B, lone_voter: false });
+    }
+
+    #[test]
+    fn a_silent_or_outdated_copy_is_dropped() {
+        let (record, old) = (record(&[A, B, C]), Standing { outdated: true, ..at(3) });
+        let dropped = Verdict::Recount { counted: vec![A, B] };
+        assert_eq!(judge(&record, &[(A, &at(5)), (B, &at(5))]), dropped);
+        assert_eq!(judge(&record, &[(A, &at(5)), (B, &at(5)), (C, &old)]), dropped);
+    }
+
+    #[test]
+    fn one_vote_is_enough_only_without_a_restart() {
+        let record = record(&[A, B]);
+        assert!(is_stalled(judge(&record, &[(A, &at(5)), (C, &at(5))])));
+        let unbroken = Standing { unbroken: true, ..at(5) };
+        let verdict = judge(&record, &[(A, &unbroken), (C, &at(1))]);
+        assert_eq!(verdict, Verdict::Recruit { authority: A, recruit: C });
+        let caught_up = Standing { caught_up_in: EPOCH, ..at(5) };
+        let verdict = judge(&record, &[(A, &unbroken), (C, &caught_up)]);
+        assert_eq!(verdict, Verdict::Recount { counted: vec![A, B, C] });
+    }
+
+    #[test]
+    fn a_copy_that_knows_of_more_saved_writes_stops_the_voters() {
+        let witness = Standing { settled: EPOCH.at(8), ..at(8) };
+        assert!(is_stalled(judge(&record(&[A, B]), &[(A, &at(5)), (B, &at(5)), (C, &witness)])));
+    }
+}

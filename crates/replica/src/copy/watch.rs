@@ -1,0 +1,107 @@
+//! A counted follower's watch over its primary.
+//!
+//! Invariant: it proposes to take over only after a poll has shown that the primary does not
+//! answer and that the copies which do are enough. So an isolated copy deposes nobody.
+
+use holdfast_block::{DriveId, Time};
+use holdfast_wire::control::Stall;
+
+use super::canvass::{Answer, Canvass, Question};
+use super::petition::Petition;
+use super::votes::Verdict;
+use crate::context::{Context, Rare};
+
+#[derive(Default)]
+pub struct Watch {
+    poll: Option<Canvass>,
+    /// The primary answered a poll, so rumours are ignored until then.
+    calm_until: Time,
+    /// Since when the polls have found no primary.
+    vacant_since: Option<Time>,
+    petition: Petition,
+    stall: Option<Stall>,
+}
+
+impl Watch {
+    pub fn is_polling(&self) -> bool {
+        self.poll.is_some()
+    }
+
+    pub fn stall(&self, cx: &Context) -> Option<Stall> {
+        self.stall.clone().or_else(|| self.petition.stall(cx))
+    }
+
+    /// A gateway is looking for the primary, so check on it.
+    pub fn handle_rumour(&mut self, cx: &mut Context, adrift: bool) {
+        if cx.now() >= self.calm_until {
+            self.start_poll(cx, adrift);
+        }
+    }
+
+    pub fn handle_unavailable(&mut self, cx: &mut Context, drive: DriveId, adrift: bool) {
+        if drive == cx.route.record.primary {
+            self.start_poll(cx, adrift);
+        }
+        if let Some(poll) = &mut self.poll {
+            poll.record_unavailable(drive);
+            self.decide(cx);
+        }
+    }
+
+    pub fn handle_answer(&mut self, cx: &mut Context, nonce: u64, answer: Answer) {
+        let Some(poll) = self.poll.as_mut().filter(|poll| poll.asked(nonce)) else { return };
+        if answer.drive == cx.route.record.primary {
+            *self = Self { calm_until: cx.now() + cx.timing().heartbeat, ..Self::default() };
+        } else {
+            poll.record(answer);
+            self.decide(cx);
+        }
+    }
+
+    /// `adrift_since` is when the copy was last pledged to anyone, if it is not now.
+    pub fn tick(&mut self, cx: &mut Context, adrift_since: Option<Time>) {
+        let (now, silence) = (cx.now(), cx.timing().silence);
+        let neglected = adrift_since.is_some_and(|since| now - since > silence);
+        // Answers go stale, so a poll that leads nowhere is started afresh.
+        let stale = self.poll.take_if(|poll| now - poll.started > silence * 2).is_some();
+        if stale || cx.suspects(cx.route.record.primary) || (neglected && now >= self.calm_until) {
+            self.start_poll(cx, adrift_since.is_some());
+        }
+        if let Some(poll) = &mut self.poll {
+            poll.tick(cx);
+            self.decide(cx);
+        }
+    }
+
+    fn start_poll(&mut self, cx: &mut Context, adrift: bool) {
+        if self.poll.is_none() {
+            self.poll = Some(Canvass::start(cx, Question::Poll { adrift }));
+        }
+    }
+
+    fn decide(&mut self, cx: &mut Context) {
+        let Some(poll) = &self.poll else { return };
+        let Some(verdict) = poll.verdict(cx) else { return };
+        let (me, record) = (cx.me(), &cx.route.record);
+        // The followers take turns, so that one failure usually makes one proposal.
+        let ahead = record.counted().take_while(|&drive| drive != me);
+        let turn = ahead.filter(|&drive| poll.answer(drive).is_some()).count() as u32;
+        let vacant_since = *self.vacant_since.get_or_insert(cx.now());
+        self.stall = None;
+        match verdict {
+            Verdict::Stalled(stall) => self.stall = Some(stall),
+            _ if cx.now() < vacant_since + cx.timing().retry() * turn => {}
+            Verdict::Recount { counted } => {
+                self.petition.recount(cx, counted, Rare::TakeoverProposed)
+            }
+            Verdict::Recruit { authority, recruit } => {
+                // If the recruit hears the primary, only our link is broken, and the primary is
+                // already doing what we would do.
+                if poll.answer(recruit).is_some_and(|answer| !answer.standing.hears_primary) {
+                    self.petition.hand_over(cx, authority, Rare::TakeoverProposed);
+                }
+            }
+            Verdict::Proceed { .. } => unreachable!("the primary is counted and has not answered"),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The copies on one drive, and the routes that they act on.
+//!
+//! Invariant: a copy's route only ever moves forward, and its data is erased only for a route that
+//! leaves it out and is newer than any config it has been part of.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::GroupId;
+use holdfast_map::Route;
+use holdfast_plant::planted;
+use holdfast_store::{Change, Entry};
+
+use super::stability::Stability;
+use crate::context::{Context, Local, Rare, Shared};
+use crate::copy::Roles;
+use crate::copy::notes::Ledger;
+
+pub struct Copies {
+    pub local: Local,
+    copies: BTreeMap<GroupId, (Route, Roles)>,
+    /// Those that have had input since they last advanced.
+    stirred: Vec<GroupId>,
+    /// Groups whose route is older than what the drive holds.
+    pub gone_backwards: BTreeSet<GroupId>,
+    stability: Stability,
+    /// Its copies hold no office and get no input.
+    pub is_hung: bool,
+}
+
+pub enum Learned {
+    Nothing,
+    Erased,
+    /// The route lists this drive, which has no such copy yet.
+    NewGroup,
+}
+
+impl Copies {
+    pub fn new(local: Local) -> Self {
+        Self {
+            local,
+            copies: BTreeMap::new(),
+            stirred: Vec::new(),
+            gone_backwards: BTreeSet::new(),
+            stability: Stability::default(),
+            is_hung: false,
+        }
+    }
+
+    pub fn route(&self, group: GroupId) -> Option<&Route> {
+        self.copies.get(&group).map(|(route, _)| route)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &(Route, Roles)> {
+        self.copies.values()
+    }
+
+    /// Gives one copy some input. It is advanced at the end of the batch.
+    pub fn with(
+        &mut self,
+        shared: &mut Shared,
+        group: GroupId,
+        act: impl FnOnce(&mut Roles, &mut Context),
+    ) {
+        if let Some((route, roles)) = self.copies.get_mut(&group) {
+            act(roles, &mut Context { shared, local: &mut self.local, route });
+            self.stir(group);
+        }
+    }
+
+    pub fn for_each(&mut self, shared: &mut Shared, mut act: impl FnMut(&mut Roles, &mut Context)) {
+        for (route, roles) in self.copies.values_mut() {
+            act(roles, &mut Context { shared, local: &mut self.local, route });
+        }
+    }
+
+    fn stir(&mut self, group: GroupId) {
+        if !self.stirred.contains(&group) {
+            self.stirred.push(group);
+        }
+    }
+
+    /// Says whether any copy had something to do.
+    pub fn advance(&mut self, shared: &mut Shared) -> bool {
+        let durable = self.local.store.durable();
+        while let Some((_, group)) = self.local.awaiting.pop_front_if(|it| durable.covers(it.0)) {
+            self.stir(group);
+        }
+        let has_work = !self.stirred.is_empty();
+        for group in self.stirred.drain(..) {
+            if let Some((route, roles)) = self.copies.get_mut(&group) {
+                roles.advance(&mut Context { shared, local: &mut self.local, route });
+            }
+        }
+        has_work
+    }
+
+    /// `is_current` says that a manager has just read the route from etcd.
+    pub fn learn(&mut self, shared: &mut Shared, route: &Route, is_current: bool) -> Learned {
+        let (group, record) = (route.record.id, &route.record);
+        let is_news = self.route(group).is_none_or(|known| route.freshness() > known.freshness());
+        if !is_news || !route.is_sound() {
+            return Learned::Nothing;
+        }
+        let store = &self.local.store;
+        let been_in = Ledger::load(store, group).activated.max(store.head(group).epoch).config;
+        if record.config < been_in && !planted("map-may-go-backwards") {
+            if is_current && self.gone_backwards.insert(group) {
+                tracing::error!(%group, record.config, been_in, "refusing a map that went backwards");
+            }
+            return Learned::Nothing;
+        }
+        let is_known = self.copies.contains_key(&group);
+        match record.member(self.local.id) {
+            None if is_known || is_current => self.erase(shared, route),
+            None => Learned::Nothing,
+            Some(_) if is_known || is_current => {
+                self.adopt(shared, route);
+                Learned::Nothing
+            }
+            Some(_) => Learned::NewGroup,
+        }
+    }
+
+    fn adopt(&mut self, shared: &mut Shared, route: &Route) {
+        let (group, me) = (route.record.id, self.local.id);
+        let old = self.copies.remove(&group);
+        if old.as_ref().is_some_and(|(old, _)| old.record.counts(me)) && !route.record.counts(me) {
+            self.local.resting_until = self.stability.handle_drop(shared.now, &shared.timing);
+        }
+        let cx = &mut Context { shared, local: &mut self.local, route };
+        let is_new_config =
+            old.as_ref().is_none_or(|(old, _)| old.record.config != route.record.config);
+        let mut roles = old.map_or_else(|| Roles::new(cx), |(_, roles)| roles);
+        if is_new_config && !self.is_hung {
+            roles.leave_office(cx);
+            roles.take_office(cx);
+        }
+        self.copies.insert(group, (route.clone(), roles));
+        self.note_change(shared, group);
+    }
+
+    fn erase(&mut self, shared: &mut Shared, route: &Route) -> Learned {
+        let group = route.record.id;
+        if let Some((_, mut roles)) = self.copies.remove(&group) {
+            roles.leave_office(&mut Context { shared, local: &mut self.local, route });
+        }
+        tracing::info!(%group, drive = %self.local.id, "erasing a copy that has moved elsewhere");
+        shared.rare.count(Rare::CopyErased);
+        // A refusal means that the store has failed, which it reports by itself.
+        let _ = self.local.store.submit(Entry { group, change: Change::DropGroup, head: None });
+        self.note_change(shared, group);
+        Learned::Erased
+    }
+
+    fn note_change(&mut self, shared: &mut Shared, group: GroupId) {
+        self.gone_backwards.remove(&group);
+        self.local.reservations.groups = self.copies.len();
+        shared.links.are_outdated = true;
+        shared.post.has_news = true;
+    }
+}

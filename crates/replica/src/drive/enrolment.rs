@@ -1,0 +1,119 @@
+//! Finding out from the managers whether this drive is an old image of itself, and which groups
+//! it is in.
+//!
+//! Invariant: the count of starts is raised on the drive before it is in etcd, and only behind the
+//! marks that an outdated drive must carry. So a lower count than etcd's always means an old image,
+//! and an old image can never shed that knowledge by restarting.
+
+use holdfast_block::Time;
+use holdfast_plant::planted;
+use holdfast_store::{Entry, Refusal, Store, Ticket};
+use holdfast_wire::control::{self, ToManager};
+
+use crate::context::{Rare, Shared};
+use crate::copy::notes::{self, Ledger};
+
+pub struct Enrolment {
+    /// The parts of the request that never change.
+    pub form: control::Enrolment,
+    step: Step,
+    /// The request that is out, and when to repeat it.
+    asking: Option<(u64, Time)>,
+}
+
+enum Step {
+    Presenting,
+    Raising(Ticket),
+    Confirming,
+    Enrolled,
+}
+
+impl Enrolment {
+    pub fn new(shared: &mut Shared, form: control::Enrolment) -> Self {
+        Self { form, step: Step::Presenting, asking: Some((shared.nonce(), shared.now)) }
+    }
+
+    pub fn is_done(&self) -> bool {
+        matches!(self.step, Step::Enrolled)
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.asking.is_some()
+    }
+
+    /// Fetches routes that are certain to be current. Only such a route may start a copy: with an
+    /// old one, a deposed primary could recruit a drive that has forgotten the group.
+    pub fn refresh(&mut self, shared: &mut Shared) {
+        if self.is_done() && self.asking.is_none() {
+            self.asking = Some((shared.nonce(), shared.now));
+        }
+    }
+
+    /// A copy was erased, which an answer already on its way would undo.
+    pub fn disown_answers(&mut self, shared: &mut Shared) {
+        if let Some((nonce, _)) = &mut self.asking {
+            *nonce = shared.nonce();
+        }
+    }
+
+    /// Says whether the routes that came with the answer may be used.
+    pub fn handle_answer(
+        &mut self,
+        shared: &mut Shared,
+        store: &mut Store,
+        nonce: u64,
+        known_starts: u64,
+    ) -> Result<bool, Refusal> {
+        if self.asking.take_if(|(asked, _)| *asked == nonce).is_none() {
+            return Ok(false);
+        }
+        let is_outdated = store.starts() < known_starts && !planted("old-drive-not-noticed");
+        match self.step {
+            Step::Enrolled => {}
+            Step::Confirming if !is_outdated => self.step = Step::Enrolled,
+            _ => {
+                if is_outdated {
+                    tracing::warn!(
+                        slot = self.form.slot,
+                        "the drive is outdated and will catch up"
+                    );
+                    shared.rare.count(Rare::OutdatedDriveNoticed);
+                }
+                for group in
+                    store.groups().into_iter().filter(|&group| group != super::scrub::NOTES)
+                {
+                    notes::finish_purges(store, group)?;
+                    let ledger = Ledger::load(store, group);
+                    if is_outdated && ledger != Ledger::default() {
+                        let change = Ledger { outdated: true, ..ledger }.as_change();
+                        store.submit(Entry { group, change, head: None })?;
+                    }
+                }
+                self.step = Step::Raising(store.set_starts(known_starts.max(store.starts()) + 1)?);
+            }
+        }
+        Ok(self.is_done())
+    }
+
+    pub fn advance(&mut self, shared: &mut Shared, store: &Store) {
+        if let Step::Raising(ticket) = self.step
+            && store.durable().covers(ticket)
+        {
+            (self.step, self.asking) = (Step::Confirming, Some((shared.nonce(), shared.now)));
+        }
+        if let Some((nonce, again_at)) = &mut self.asking
+            && shared.now >= *again_at
+        {
+            *again_at = shared.now + shared.timing.heartbeat * 2;
+            let mut groups = store.groups();
+            groups.retain(|&group| group != super::scrub::NOTES);
+            let request = control::Enrolment {
+                nonce: *nonce,
+                starts: store.starts(),
+                groups,
+                ..self.form.clone()
+            };
+            shared.post.for_manager.push(ToManager::Enrol(request));
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! One drive's life in a server: recover or format, enrol, serve, and perhaps hang or fail.
+//!
+//! Invariant: a drive's copies speak only while it is enrolled and answering its requests.
+
+mod copies;
+mod enrolment;
+mod open;
+mod scrub;
+mod stability;
+
+use std::collections::VecDeque;
+
+use holdfast_block::{DriveId, Time};
+use holdfast_drive::{Completion, Operation, Request};
+use holdfast_store::{Format, Identity, OpenError, OpenOptions, Recovery, Store};
+use holdfast_wire::control::{DriveCounters, DriveReport, DriveState};
+
+pub use self::open::OpenDrive;
+use crate::config::Config;
+use crate::context::{Rare, Shared};
+
+pub struct Drive {
+    slot: String,
+    blocks: u64,
+    stage: Stage,
+    /// Requests that the drive has not finished, oldest first.
+    in_flight: VecDeque<(u64, Time)>,
+}
+
+enum Stage {
+    Recovering(Box<Recovery>),
+    Formatting(Box<Format>),
+    Open(Box<OpenDrive>),
+    Failed { id: Option<DriveId>, reason: String },
+}
+
+impl Drive {
+    pub fn new(shared: &mut Shared, config: &Config, slot: String, blocks: u64) -> Self {
+        Self { slot, blocks, stage: recover(shared, config, blocks), in_flight: VecDeque::new() }
+    }
+
+    pub fn failed(slot: String, reason: String) -> Self {
+        Self {
+            slot,
+            blocks: 0,
+            stage: Stage::Failed { id: None, reason },
+            in_flight: VecDeque::new(),
+        }
+    }
+
+    pub fn open(&mut self) -> Option<&mut OpenDrive> {
+        match &mut self.stage {
+            Stage::Open(open) => Some(open),
+            _ => None,
+        }
+    }
+
+    pub fn store(&self) -> Option<&Store> {
+        match &self.stage {
+            Stage::Open(open) => Some(open.store()),
+            _ => None,
+        }
+    }
+
+    pub fn handle_completion(&mut self, now: Time, completion: Completion) {
+        if let Some(at) = self.in_flight.iter().position(|&(tag, _)| tag == completion.tag) {
+            self.in_flight.remove(at);
+        }
+        match &mut self.stage {
+            Stage::Recovering(recovery) => recovery.handle_completion(completion),
+            Stage::Formatting(format) => format.handle_completion(completion),
+            Stage::Open(open) => open.handle_completion(now, completion),
+            Stage::Failed { .. } => {}
+        }
+    }
+
+    /// Says whether anything happened, in which case more may follow from it.
+    pub fn advance(&mut self, shared: &mut Shared, config: &Config) -> bool {
+        let next = match &mut self.stage {
+            Stage::Recovering(recovery) => match recovery.poll_done() {
+                None => return false,
+                Some(Ok(store)) => {
+                    tracing::info!(slot = self.slot, drive = %store.identity().drive, "drive recovered");
+                    Ok(Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store))))
+                }
+                Some(Err(OpenError::Blank)) => self.format(shared, config),
+                Some(Err(error)) => Err(error.to_string()),
+            },
+            Stage::Formatting(format) => match format.poll_done() {
+                None => return false,
+                Some(Ok(())) => Ok(recover(shared, config, self.blocks)),
+                Some(Err(error)) => Err(error.to_string()),
+            },
+            Stage::Open(open) => match open.advance(shared) {
+                Ok(has_worked) => return has_worked,
+                Err(failure) => Err(failure.to_string()),
+            },
+            Stage::Failed { .. } => return false,
+        };
+        self.stage = next.unwrap_or_else(|reason| {
+            tracing::error!(slot = self.slot, "{reason}");
+            shared.rare.count(Rare::DriveFailed);
+            Stage::Failed { id: self.store().map(|store| store.identity().drive), reason }
+        });
+        shared.post.has_news = true;
+        true
+    }
+
+    fn format(&self, shared: &mut Shared, config: &Config) -> Result<Stage, String> {
+        tracing::info!(slot = self.slot, "the drive is blank; formatting it");
+        shared.rare.count(Rare::BlankDriveFormatted);
+        let drive = DriveId(shared.nonce());
+        let identity = Identity { cluster: config.cluster, drive, key: config.key.clone() };
+        let format = Format::new(self.blocks, identity).map_err(|error| error.to_string())?;
+        Ok(Stage::Formatting(Box::new(format)))
+    }
+
+    pub fn poll_io(&mut self, now: Time) -> Option<Request> {
+        let request = match &mut self.stage {
+            Stage::Recovering(recovery) => recovery.poll_io(),
+            Stage::Formatting(format) => format.poll_io(),
+            Stage::Open(open) => open.poll_io(now),
+            Stage::Failed { .. } => None,
+        }?;
+        if let Stage::Open(open) = &mut self.stage {
+            count(open.counters(), &request.operation);
+        }
+        self.in_flight.push_back((request.tag, now));
+        Some(request)
+    }
+
+    /// This thread did not run for `span`, so completions may be waiting unread.
+    pub fn excuse(&mut self, span: std::time::Duration) {
+        self.in_flight.iter_mut().for_each(|(_, sent)| *sent = *sent + span);
+    }
+
+    /// Runs timers, and says whether any of them is close.
+    pub fn tick(&mut self, shared: &mut Shared) -> bool {
+        let oldest = self.in_flight.front().map(|&(_, sent)| shared.now - sent);
+        self.open().is_some_and(|open| open.tick(shared, oldest.unwrap_or_default()))
+    }
+
+    pub fn report(&mut self, shared: &mut Shared) -> DriveReport {
+        let (drive, state) = match &mut self.stage {
+            Stage::Open(open) => return open.report(shared),
+            Stage::Recovering(_) | Stage::Formatting(_) => (None, DriveState::Starting),
+            Stage::Failed { id, reason } => (*id, DriveState::Failed(reason.clone())),
+        };
+        DriveReport {
+            slot: self.slot.clone(),
+            drive,
+            state,
+            capacity_blocks: 0,
+            used_blocks: 0,
+            full: false,
+            copies: Vec::new(),
+            scrubbed_round: 0,
+            losses: Vec::new(),
+            counters: DriveCounters::default(),
+        }
+    }
+}
+
+fn recover(shared: &mut Shared, config: &Config, blocks: u64) -> Stage {
+    // What a salvage loses, the other copies have: it leaves the drive marked as outdated.
+    let options =
+        OpenOptions { cluster: Some(config.cluster), salvage: true, entropy: shared.nonce() };
+    Stage::Recovering(Box::new(Recovery::new(blocks, options)))
+}
+
+fn count(counters: &mut DriveCounters, operation: &Operation) {
+    *match operation {
+        Operation::Read { .. } => &mut counters.reads,
+        Operation::Write { .. } => &mut counters.writes,
+        Operation::Barrier => &mut counters.barriers,
+    } += 1;
+}

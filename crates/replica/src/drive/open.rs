@@ -1,0 +1,270 @@
+//! A drive whose store has recovered: it hands each message and each store event to its copy.
+//!
+//! Invariant: a copy sees a message only if it comes from a member and agrees on the config. The
+//! side that is behind is brought up to date first.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use holdfast_block::{BlockSet, DriveId, Time};
+use holdfast_drive::{Completion, Request};
+use holdfast_map::{Endpoint, LaneId, Route, ShardId};
+use holdfast_store::{Event, Failure, Store};
+use holdfast_wire::control::{
+    self, CopyReport, CopyState, DriveCounters, DriveReport, DriveState, Orders, Stall,
+};
+use holdfast_wire::peer::{Body, Envelope, Room};
+use holdfast_wire::stream::{Closure, Reply, ToPrimary};
+
+use super::copies::{Copies, Learned};
+use super::enrolment::Enrolment;
+use super::scrub::Scrub;
+use crate::config::Config;
+use crate::context::{Found, Local, Purpose, Rare, Shared};
+
+const MAX_REPORTED_LOSSES: usize = 1024;
+
+pub struct OpenDrive {
+    copies: Copies,
+    enrolment: Enrolment,
+    scrub: Scrub,
+}
+
+impl OpenDrive {
+    pub fn new(shared: &mut Shared, config: &Config, slot: &str, store: Store) -> Self {
+        let id = store.identity().drive;
+        let form = control::Enrolment {
+            nonce: 0,
+            server: config.server.clone(),
+            rack: config.rack.clone(),
+            address: config.address,
+            drive: id,
+            slot: slot.to_owned(),
+            capacity_blocks: store.space().capacity,
+            starts: 0,
+            groups: Vec::new(),
+        };
+        let copies = Copies::new(Local {
+            id,
+            store,
+            lookups: Default::default(),
+            reservations: Default::default(),
+            pace: Default::default(),
+            counters: Default::default(),
+            patient_until: shared.now,
+            resting_until: shared.now,
+            awaiting: VecDeque::new(),
+        });
+        Self {
+            enrolment: Enrolment::new(shared, form),
+            scrub: Scrub::load(shared, &copies),
+            copies,
+        }
+    }
+
+    pub fn id(&self) -> DriveId {
+        self.copies.local.id
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.enrolment.is_done() && !self.copies.is_hung
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.copies.local.store
+    }
+
+    pub fn counters(&mut self) -> &mut DriveCounters {
+        &mut self.copies.local.counters
+    }
+
+    pub fn handle_completion(&mut self, now: Time, completion: Completion) {
+        self.copies.local.store.handle_completion(now, completion);
+    }
+
+    pub fn poll_io(&mut self, now: Time) -> Option<Request> {
+        self.copies.local.store.poll_io(now)
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = (ShardId, SocketAddr, u64)> {
+        self.copies.iter().flat_map(|(route, _)| {
+            route.sites.iter().map(|site| (site.shard, site.address, route.sites_revision))
+        })
+    }
+
+    pub fn handle_enrolled(
+        &mut self,
+        shared: &mut Shared,
+        nonce: u64,
+        starts: u64,
+        routes: &[Route],
+    ) {
+        let was_enrolled = self.enrolment.is_done();
+        let store = &mut self.copies.local.store;
+        // A refusal means that the store has failed, which it reports by itself.
+        if self.enrolment.handle_answer(shared, store, nonce, starts) != Ok(true) {
+            return;
+        }
+        if !was_enrolled {
+            self.copies.local.patient_until = shared.now + shared.timing.patience();
+            shared.post.has_news = true;
+        }
+        routes.iter().for_each(|route| self.learn(shared, route, true));
+    }
+
+    pub fn handle_orders(&mut self, shared: &mut Shared, orders: &Orders) {
+        if !self.enrolment.is_done() {
+            return;
+        }
+        orders.routes.iter().for_each(|route| self.learn(shared, route, false));
+        for &(group, volume) in &orders.purges {
+            self.copies.with(shared, group, |roles, cx| roles.purge(cx, volume));
+        }
+        self.scrub.handle_round(shared.now, orders.scrub_round);
+    }
+
+    fn learn(&mut self, shared: &mut Shared, route: &Route, is_current: bool) {
+        match self.copies.learn(shared, route, is_current) {
+            Learned::Nothing => {}
+            Learned::Erased => self.enrolment.disown_answers(shared),
+            Learned::NewGroup => self.enrolment.refresh(shared),
+        }
+    }
+
+    pub fn handle_peer(&mut self, shared: &mut Shared, sender: ShardId, envelope: Envelope) {
+        let config = match &envelope.body {
+            Body::Prepare { route, .. } | Body::Poll { route, .. } | Body::News(route) => {
+                self.learn(shared, route, false);
+                Some(route.record.config)
+            }
+            Body::Order { .. } => Some(envelope.epoch.config),
+            _ => None,
+        };
+        let Envelope { group, from, to, epoch, .. } = envelope;
+        let Some(route) = self.copies.route(group) else { return };
+        if config.is_some_and(|config| config < route.record.config) {
+            if !matches!(envelope.body, Body::News(_)) {
+                let body = Body::News(Box::new(route.clone()));
+                shared.post.tell_peer(
+                    sender,
+                    None,
+                    Envelope { group, from: to, to: from, epoch, body },
+                );
+            }
+        } else if route.record.member(from).is_some() {
+            self.copies.with(shared, group, |roles, cx| roles.handle_peer(cx, envelope));
+        }
+    }
+
+    pub fn handle_request(&mut self, shared: &mut Shared, lane: LaneId, message: ToPrimary) {
+        let ToPrimary { stream, request, .. } = message;
+        if self.copies.route(stream.group).is_none() {
+            return shared.post.tell_lane(lane, stream, Reply::Closed(Closure::NotPrimary(None)));
+        }
+        self.copies.with(shared, stream.group, |roles, cx| {
+            roles.handle_request(cx, lane, stream, request)
+        });
+    }
+
+    pub fn handle_link_down(&mut self, shared: &mut Shared, peer: Endpoint) {
+        self.copies.for_each(shared, |roles, cx| match peer {
+            Endpoint::Shard(shard) => roles.handle_shard_down(cx, shard),
+            Endpoint::Lane(lane) => roles.handle_lane_down(cx, lane),
+            Endpoint::Manager(_) => {}
+        });
+    }
+
+    /// Says whether anything happened, in which case more may follow from it.
+    pub fn advance(&mut self, shared: &mut Shared) -> Result<bool, Failure> {
+        self.enrolment.advance(shared, &self.copies.local.store);
+        if self.is_up() {
+            self.scrub.advance(shared, &mut self.copies);
+        }
+        let mut has_worked = false;
+        while let Some(event) = self.copies.local.store.poll_event() {
+            has_worked = true;
+            self.handle_event(shared, event)?;
+        }
+        Ok(self.copies.advance(shared) || has_worked)
+    }
+
+    fn handle_event(&mut self, shared: &mut Shared, event: Event) -> Result<(), Failure> {
+        let (token, found) = match event {
+            Event::Read { token, blocks } => (token, Found::Blocks(blocks)),
+            Event::Listed { token, objects, more } => (token, Found::Objects { objects, more }),
+            Event::Damaged { group, object } => {
+                self.copies
+                    .with(shared, group, |roles, _| roles.suspect_damage(object, BlockSet::ALL));
+                return Ok(());
+            }
+            Event::Failed(failure) => {
+                self.copies.for_each(shared, |roles, cx| roles.withdraw(cx));
+                return Err(failure);
+            }
+        };
+        match self.copies.local.lookups.finish(token) {
+            Some((_, Purpose::Scrub)) => self.scrub.handle_found(shared, &mut self.copies, found),
+            Some((group, purpose)) => {
+                self.copies.with(shared, group, |roles, cx| roles.handle_found(cx, purpose, found));
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Runs timers, and says whether any of them is close. `oldest_request` is how long the drive
+    /// has been at the oldest that it has not finished.
+    pub fn tick(&mut self, shared: &mut Shared, oldest_request: Duration) -> bool {
+        let is_hung = oldest_request > shared.timing.patience();
+        if is_hung != self.copies.is_hung {
+            (self.copies.is_hung, shared.post.has_news) = (is_hung, true);
+            let slot = &self.enrolment.form.slot;
+            if is_hung {
+                tracing::warn!(slot, "the drive has stopped answering; withdrawing its copies");
+                shared.rare.count(Rare::DriveHung);
+                self.copies.for_each(shared, |roles, cx| roles.withdraw(cx));
+            } else {
+                tracing::info!(slot, "the drive answers again");
+                self.copies.for_each(shared, |roles, cx| roles.take_office(cx));
+            }
+        }
+        let mut is_busy = self.enrolment.is_busy() || self.scrub.is_hurried();
+        self.copies.for_each(shared, |roles, cx| is_busy |= roles.tick(cx));
+        is_busy
+    }
+
+    pub fn report(&mut self, shared: &mut Shared) -> DriveReport {
+        let mut copies = Vec::new();
+        self.copies.for_each(shared, |roles, cx| {
+            copies.push(CopyReport {
+                group: cx.group(),
+                route: cx.route.freshness(),
+                state: roles.state(cx),
+            });
+        });
+        copies.extend(self.copies.gone_backwards.iter().map(|&group| CopyReport {
+            group,
+            route: (0, 0),
+            state: CopyState::Stalled(Stall::MapWentBackwards),
+        }));
+        let losses = self.copies.iter().flat_map(|(route, roles)| roles.losses(route));
+        let (local, space) = (&self.copies.local, self.store().space());
+        DriveReport {
+            slot: self.enrolment.form.slot.clone(),
+            drive: Some(local.id),
+            state: match (self.copies.is_hung, self.enrolment.is_done()) {
+                (true, _) => DriveState::Hung,
+                (false, true) => DriveState::Up,
+                (false, false) => DriveState::Starting,
+            },
+            capacity_blocks: space.capacity,
+            used_blocks: space.used,
+            full: local.reservations.room(space) == Room::Full,
+            copies,
+            scrubbed_round: self.scrub.finished_round,
+            losses: losses.take(MAX_REPORTED_LOSSES).collect(),
+            counters: local.counters,
+        }
+    }
+}

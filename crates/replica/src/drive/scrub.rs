@@ -1,0 +1,156 @@
+//! Reading everything on a drive now and then, so that damage is repaired while other copies are
+//! still good.
+//!
+//! Invariant: one small read is under way at a time. A round that an operator asked for is
+//! reported finished only when all of it has been read since, and the repairs are over.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use holdfast_block::{
+    Block, BlockSet, Content, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, Version,
+};
+use holdfast_store::Entry;
+
+use super::copies::Copies;
+use crate::context::{Found, Purpose, Shared};
+use crate::copy::notes;
+
+/// Not a group: the store keeps the scrub's bookmark under it.
+pub const NOTES: GroupId = GroupId(u32::MAX - 1);
+const BOOKMARK: u64 = 0;
+const STEP_BLOCKS: u16 = 64;
+
+pub struct Scrub {
+    pub finished_round: u64,
+    /// The round that this pass began after. Higher than `finished_round` while someone waits.
+    round: u64,
+    place: Place,
+    is_reading: bool,
+    next_at: Time,
+}
+
+#[derive(Default)]
+struct Place {
+    /// Groups below this are done.
+    group: u32,
+    listed_through: Option<ObjectKey>,
+    is_listed: bool,
+    objects: VecDeque<ObjectKey>,
+    /// In the first of `objects`.
+    block: u16,
+}
+
+impl Scrub {
+    pub fn load(shared: &Shared, copies: &Copies) -> Self {
+        let (round, group) = notes::load(&copies.local.store, NOTES, BOOKMARK).unwrap_or_default();
+        let place = Place { group, ..Place::default() };
+        let next_at = shared.now + leisurely_pause(shared, copies);
+        Self { finished_round: round, round, place, is_reading: false, next_at }
+    }
+
+    pub fn is_hurried(&self) -> bool {
+        self.round > self.finished_round
+    }
+
+    pub fn handle_round(&mut self, now: Time, round: u64) {
+        if round > self.round && !self.is_reading {
+            (self.round, self.place, self.next_at) = (round, Place::default(), now);
+        }
+    }
+
+    pub fn handle_found(&mut self, shared: &mut Shared, copies: &mut Copies, found: Found) {
+        self.is_reading = false;
+        match found {
+            Found::Objects { objects, more } => {
+                (self.place.listed_through, self.place.is_listed) =
+                    (objects.last().copied(), !more);
+                self.place.objects = objects.into();
+            }
+            Found::Blocks(blocks) => self.handle_blocks(shared, copies, &blocks),
+        }
+    }
+
+    fn handle_blocks(&mut self, shared: &mut Shared, copies: &mut Copies, blocks: &[Block]) {
+        let extent = self.place.extent().expect("a read was made of it");
+        let found = extent.indices().zip(blocks);
+        let lost: BlockSet = found
+            .filter(|(_, block)| block.content == Content::Lost)
+            .map(|(index, _)| index)
+            .collect();
+        if !lost.is_empty() {
+            let group = GroupId(self.place.group);
+            copies.with(shared, group, |roles, _| roles.suspect_damage(extent.object, lost));
+        }
+        let read =
+            blocks.iter().filter(|it| matches!(it.content, Content::Data { .. })).count() as u32;
+        copies.local.counters.scrubbed_blocks += u64::from(read);
+        self.place.block = (self.place.block + STEP_BLOCKS) % OBJECT_BLOCKS;
+        if self.place.block == 0 {
+            self.place.objects.pop_front();
+        }
+        let pause = match (self.is_hurried(), copies.local.pace.is_busy(shared.now)) {
+            (false, _) => leisurely_pause(shared, copies),
+            (true, true) => shared.timing.tick() / 2,
+            (true, false) => Duration::ZERO,
+        };
+        self.next_at = shared.now + pause * read / STEP_BLOCKS.into();
+    }
+
+    pub fn advance(&mut self, shared: &mut Shared, copies: &mut Copies) {
+        if self.is_reading || shared.now < self.next_at {
+            return;
+        }
+        // Repairs keep up with the scrub, so none is forgotten and none outlasts the round.
+        if copies.iter().any(|(_, roles)| roles.has_repairs_under_way()) {
+            return;
+        }
+        if self.place.is_listed && self.place.objects.is_empty() {
+            self.place = Place { group: self.place.group + 1, ..Place::default() };
+            self.save(copies);
+        }
+        let mut groups = copies.iter().map(|(route, _)| route.record.id);
+        let Some(group) = groups.find(|group| group.0 >= self.place.group) else {
+            drop(groups);
+            return self.finish_pass(shared, copies);
+        };
+        drop(groups);
+        if group.0 != self.place.group {
+            self.place = Place { group: group.0, ..Place::default() };
+        }
+        self.is_reading = true;
+        match self.place.extent() {
+            Some(extent) => {
+                copies.local.read(group, extent.object, extent.blocks(), true, Purpose::Scrub)
+            }
+            None => {
+                copies.local.list(group, self.place.listed_through, Version::ZERO, Purpose::Scrub)
+            }
+        }
+    }
+
+    fn finish_pass(&mut self, shared: &mut Shared, copies: &mut Copies) {
+        shared.post.has_news |= self.is_hurried();
+        (self.finished_round, self.place) = (self.round, Place::default());
+        self.next_at = shared.now + leisurely_pause(shared, copies);
+        self.save(copies);
+    }
+
+    fn save(&self, copies: &mut Copies) {
+        let change = notes::set(BOOKMARK, &(self.finished_round, self.place.group));
+        // Without its bookmark, the scrub only repeats some work.
+        let _ = copies.local.store.submit(Entry { group: NOTES, change, head: None });
+    }
+}
+
+impl Place {
+    fn extent(&self) -> Option<Extent> {
+        self.objects.front().map(|&object| Extent { object, first: self.block, count: STEP_BLOCKS })
+    }
+}
+
+/// Between steps, so that a full drive is read once in each period.
+fn leisurely_pause(shared: &Shared, copies: &Copies) -> Duration {
+    let steps = copies.local.store.space().capacity / u64::from(STEP_BLOCKS);
+    shared.timing.scrub_period / u32::try_from(steps.max(1)).unwrap_or(u32::MAX)
+}

@@ -1,0 +1,95 @@
+//! A shard's dealings with the managers: which one to ask, and when to report.
+//!
+//! Invariant: nothing here is on the I/O path. Requests go to the managers that seem alive in
+//! turn, so one that is repeated finds another.
+
+use holdfast_block::Time;
+use holdfast_map::{Endpoint, ManagerId};
+use holdfast_wire::Message;
+use holdfast_wire::control::{Report, ToManager};
+
+use crate::context::Shared;
+
+pub struct Managers {
+    /// Each with the sending time of the last ping that it answered.
+    known: Vec<(ManagerId, Option<Time>)>,
+    turn: usize,
+    pinged: Time,
+    reported: Option<Time>,
+}
+
+impl Managers {
+    pub fn new(managers: &[ManagerId], entropy: u64) -> Self {
+        let known = managers.iter().map(|&manager| (manager, None)).collect();
+        Self { known, turn: entropy as u8 as usize, pinged: Time::default(), reported: None }
+    }
+
+    pub fn handle_pong(&mut self, manager: ManagerId, sent: Time) {
+        self.set(manager, |answered| answered.max(Some(sent)));
+    }
+
+    pub fn handle_down(&mut self, manager: ManagerId) {
+        self.set(manager, |_| None);
+    }
+
+    fn set(&mut self, manager: ManagerId, update: impl FnOnce(Option<Time>) -> Option<Time>) {
+        if let Some((_, answered)) = self.known.iter_mut().find(|(id, _)| *id == manager) {
+            *answered = update(*answered);
+        }
+    }
+
+    /// A failover may be coming when a link is in doubt, so it is worth knowing who is alive.
+    pub fn tick(&mut self, shared: &mut Shared) {
+        let Shared { now, timing, links, .. } = &*shared;
+        if *now - self.pinged >= timing.heartbeat && links.in_doubt(*now, timing) {
+            self.ping(shared);
+        }
+    }
+
+    fn ping(&mut self, shared: &mut Shared) {
+        self.pinged = shared.now;
+        self.to_all(shared, &Message::ping(self.pinged));
+    }
+
+    fn to_all(&self, shared: &mut Shared, message: &Message) {
+        for &(manager, _) in &self.known {
+            shared.post.send(Endpoint::Manager(manager), None, message.clone());
+        }
+    }
+
+    pub fn is_report_due(&self, shared: &Shared) -> bool {
+        let every =
+            if shared.post.has_news { shared.timing.retry() } else { shared.timing.report() };
+        self.reported.is_none_or(|reported| shared.now - reported >= every)
+    }
+
+    pub fn report(&mut self, shared: &mut Shared, report: Report) {
+        (self.reported, shared.post.has_news) = (Some(shared.now), false);
+        self.ping(shared);
+        self.to_all(shared, &Message::ToManager(ToManager::Report(report)));
+    }
+
+    /// Sends what the copies have asked for to one of the managers that answered most recently.
+    pub fn flush(&mut self, shared: &mut Shared) {
+        let post = &mut shared.post;
+        if !post.proposals.is_empty() {
+            post.for_manager.push(ToManager::Propose(std::mem::take(&mut post.proposals)));
+        }
+        if post.for_manager.is_empty() {
+            return;
+        }
+        let requests = std::mem::take(&mut post.for_manager);
+        let latest = self.known.iter().filter_map(|&(_, answered)| answered).max();
+        let is_alive = |answered: Option<Time>| match (answered, latest) {
+            (Some(answered), Some(latest)) => latest - answered < shared.timing.heartbeat * 2,
+            (_, latest) => latest.is_none(),
+        };
+        let alive: Vec<_> = self.known.iter().filter(|(_, answered)| is_alive(*answered)).collect();
+        self.turn += 1;
+        if let Some(&&(manager, _)) = alive.get(self.turn % alive.len().max(1)) {
+            for request in requests {
+                post.send(Endpoint::Manager(manager), None, Message::ToManager(request));
+            }
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! One thread's share of a server: a few drives, and the links that their groups need.
+//!
+//! Invariant: when `advance` returns, nothing more can be done without a new input or a timer.
+//! Drives are given their work only once all of a batch is known, so it shares a barrier.
+
+mod managers;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use holdfast_block::{DriveId, Time};
+use holdfast_drive::{Completion, Request};
+use holdfast_map::{Endpoint, ShardId};
+use holdfast_store::Store;
+use holdfast_wire::control::{FromManager, Report};
+use holdfast_wire::peer::{Body, Envelope};
+use holdfast_wire::stream::{Closure, Reply};
+use holdfast_wire::{Message, Node, Outgoing};
+
+use self::managers::Managers;
+use crate::config::Config;
+use crate::context::{Links, Post, RarePaths, Shared};
+use crate::drive::{Drive, OpenDrive};
+
+/// A drive's position in its shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Bay(pub usize);
+
+pub struct Shard {
+    config: Config,
+    shared: Shared,
+    drives: Vec<Drive>,
+    managers: Managers,
+    io: VecDeque<(Bay, Request)>,
+    tick_at: Time,
+}
+
+impl Shard {
+    pub fn new(now: Time, config: Config) -> Self {
+        let shared = Shared {
+            now,
+            timing: config.timing.clone(),
+            post: Post::new(config.id),
+            links: Links::default(),
+            rare: RarePaths::new(),
+            last_nonce: config.entropy,
+        };
+        let managers = Managers::new(&config.managers, config.entropy);
+        Self { config, shared, drives: Vec::new(), managers, io: VecDeque::new(), tick_at: now }
+    }
+
+    /// Recovers the drive, or formats it if it is blank, and then serves it. Bays count from 0.
+    pub fn add_drive(&mut self, slot: String, blocks: u64) -> Bay {
+        let drive = Drive::new(&mut self.shared, &self.config, slot, blocks);
+        self.add(drive)
+    }
+
+    /// Records a drive that could not even be opened, so that `status` shows why. Takes a bay too.
+    pub fn add_failed_drive(&mut self, slot: String, reason: String) -> Bay {
+        self.add(Drive::failed(slot, reason))
+    }
+
+    fn add(&mut self, drive: Drive) -> Bay {
+        self.drives.push(drive);
+        self.tick_at = self.shared.now;
+        Bay(self.drives.len() - 1)
+    }
+
+    /// Drain it after `advance`, and after the messages: the network is the longer path.
+    pub fn poll_io(&mut self) -> Option<(Bay, Request)> {
+        self.io.pop_front()
+    }
+
+    pub fn handle_completion(&mut self, now: Time, bay: Bay, completion: Completion) {
+        self.set_time(now);
+        self.drives[bay.0].handle_completion(now, completion);
+    }
+
+    pub fn report(&mut self) -> Report {
+        let drives = self.drives.iter_mut().map(|drive| drive.report(&mut self.shared)).collect();
+        Report { server: self.config.server.clone(), drives }
+    }
+
+    pub fn store(&self, bay: Bay) -> Option<&Store> {
+        self.drives.get(bay.0)?.store()
+    }
+
+    /// How often each rare path has run, by name.
+    pub fn rare_paths(&self) -> Vec<(&'static str, u64)> {
+        self.shared.rare.counts()
+    }
+
+    fn set_time(&mut self, now: Time) {
+        let overslept = now - self.tick_at.max(self.shared.now);
+        if overslept > self.shared.timing.tick() * 2 {
+            self.shared.links.excuse(overslept);
+            self.drives.iter_mut().for_each(|drive| drive.excuse(overslept));
+        }
+        self.shared.now = now;
+    }
+
+    fn tick_soon(&mut self) {
+        self.tick_at = self.tick_at.min(self.shared.now + self.shared.timing.tick());
+    }
+
+    fn handle_peer(&mut self, sender: ShardId, envelope: Envelope) {
+        if let Some(drive) = find_up(&mut self.drives, envelope.to) {
+            return drive.handle_peer(&mut self.shared, sender, envelope);
+        }
+        if let Body::Prepare { .. } | Body::Poll { .. } | Body::Order { .. } = envelope.body {
+            let Envelope { group, from, to, epoch, .. } = envelope;
+            let reply = Envelope { group, from: to, to: from, epoch, body: Body::Unavailable };
+            self.shared.post.tell_peer(sender, None, reply);
+        }
+    }
+
+    fn handle_manager(&mut self, message: FromManager) {
+        for open in self.drives.iter_mut().filter_map(Drive::open) {
+            match &message {
+                FromManager::Enrolled { nonce, drive, starts, routes } if *drive == open.id() => {
+                    open.handle_enrolled(&mut self.shared, *nonce, *starts, routes);
+                }
+                FromManager::Orders(orders) => open.handle_orders(&mut self.shared, orders),
+                _ => {}
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        let shared = &mut self.shared;
+        shared.links.tick(shared.now, &shared.timing, &mut shared.post);
+        self.managers.tick(shared);
+        let mut is_busy = shared.links.in_doubt(shared.now, &shared.timing);
+        for drive in &mut self.drives {
+            is_busy |= drive.tick(shared);
+        }
+        self.tick_at = shared.links.next_round();
+        if self.managers.is_report_due(shared) {
+            let report = self.report();
+            self.managers.report(&mut self.shared, report);
+        }
+        if is_busy {
+            self.tick_soon();
+        }
+    }
+
+    /// Runs the copies until they have nothing more to say to each other. Says whether any ran.
+    fn settle(&mut self) -> bool {
+        let mut has_worked = false;
+        loop {
+            let mut is_working = !self.shared.post.local.is_empty();
+            while let Some(envelope) = self.shared.post.local.pop_front() {
+                self.handle_peer(self.config.id, envelope);
+            }
+            for drive in &mut self.drives {
+                is_working |= drive.advance(&mut self.shared, &self.config);
+            }
+            if !is_working {
+                return has_worked;
+            }
+            has_worked = true;
+        }
+    }
+
+    fn collect_io(&mut self) {
+        for (bay, drive) in self.drives.iter_mut().enumerate() {
+            let requests = std::iter::from_fn(|| drive.poll_io(self.shared.now));
+            self.io.extend(requests.map(|request| (Bay(bay), request)));
+        }
+    }
+
+    fn watch_peers(&mut self) {
+        if std::mem::take(&mut self.shared.links.are_outdated) {
+            let open = self.drives.iter_mut().filter_map(Drive::open);
+            let mut sites: Vec<_> = open.flat_map(|drive| drive.peers()).collect();
+            sites.sort_by_key(|&(.., revision)| revision);
+            let mut peers: BTreeMap<_, _> =
+                sites.into_iter().map(|(shard, address, _)| (shard, address)).collect();
+            peers.remove(&self.config.id);
+            self.shared.links.watch(self.shared.now, peers);
+        }
+    }
+}
+
+fn find_up(drives: &mut [Drive], id: DriveId) -> Option<&mut OpenDrive> {
+    drives.iter_mut().filter_map(Drive::open).find(|drive| drive.id() == id && drive.is_up())
+}
+
+impl Node for Shard {
+    fn handle_message(&mut self, now: Time, from: Endpoint, message: Message) {
+        self.set_time(now);
+        let Shared { links, post, timing, .. } = &mut self.shared;
+        match (from, message) {
+            (_, Message::Ping { sent }) => {
+                post.send(from, None, Message::Pong { sent });
+                match from {
+                    Endpoint::Shard(shard) => links.handle_sign_of_life(now, shard, timing, post),
+                    // A manager pings only when someone is waiting for a fresh report.
+                    Endpoint::Manager(_) => post.has_news = true,
+                    Endpoint::Lane(_) => {}
+                }
+            }
+            (Endpoint::Shard(shard), Message::Pong { .. }) => links.handle_pong(now, shard),
+            (Endpoint::Manager(id), Message::Pong { sent }) => {
+                self.managers.handle_pong(id, Time(sent))
+            }
+            (Endpoint::Manager(_), Message::FromManager(message)) => self.handle_manager(message),
+            (Endpoint::Shard(shard), Message::Peer(envelope)) => {
+                self.handle_peer(shard, envelope);
+                self.tick_soon();
+            }
+            (Endpoint::Lane(lane), Message::ToPrimary(message)) => {
+                match find_up(&mut self.drives, message.drive) {
+                    Some(drive) => drive.handle_request(&mut self.shared, lane, message),
+                    None => post.tell_lane(
+                        lane,
+                        message.stream,
+                        Reply::Closed(Closure::NotPrimary(None)),
+                    ),
+                }
+                self.tick_soon();
+            }
+            _ => {
+                tracing::debug!(?from, "ignoring a message that its sender has no business sending")
+            }
+        }
+    }
+
+    fn handle_link_down(&mut self, now: Time, peer: Endpoint) {
+        self.set_time(now);
+        match peer {
+            Endpoint::Manager(manager) => return self.managers.handle_down(manager),
+            Endpoint::Shard(shard) => {
+                self.shared.links.handle_down(now, shard, &mut self.shared.post)
+            }
+            Endpoint::Lane(_) => {}
+        }
+        for drive in self.drives.iter_mut().filter_map(Drive::open) {
+            drive.handle_link_down(&mut self.shared, peer);
+        }
+        self.tick_soon();
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.set_time(now);
+        self.settle();
+        if now >= self.tick_at {
+            self.tick();
+            self.settle();
+        }
+        // Asking a store for its requests can also make it answer reads, which can make requests.
+        loop {
+            self.collect_io();
+            if !self.settle() {
+                break;
+            }
+        }
+        self.managers.flush(&mut self.shared);
+        self.watch_peers();
+        if self.shared.post.has_news {
+            self.tick_soon();
+        }
+    }
+
+    fn poll_message(&mut self) -> Option<Outgoing> {
+        self.shared.post.outgoing.pop_front()
+    }
+
+    fn wake_at(&self) -> Option<Time> {
+        let stores = self.drives.iter().filter_map(|drive| drive.store()?.wake_at());
+        stores.chain([self.tick_at]).min()
+    }
+}

@@ -1,22 +1,32 @@
 //! `holdfast bench`. Invariant: figures are printed only after the read-back has passed.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use holdfast_load::{Bench, Bound, Report, Setup, Shape, WatchedProcess, Workload, highest_rate};
+use holdfast_load::{
+    Bench, Bound, Error, Problem, Report, Setup, Shape, WatchedProcess, Workload, highest_rate,
+};
+use holdfast_local::LocalCluster;
+use holdfast_map::CacheMode;
 use holdfast_nbd::client::Uri;
+use holdfast_runtime::ClusterFile;
+use holdfast_runtime::manager::Client;
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
 use crate::units::{format_size, parse_size};
 
+const GATEWAY_TIMEOUT: Duration = Duration::from_secs(60);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The volumes to OVERWRITE, on any NBD server. `{n}` stands for 0, 1, ... up to --volumes.
-    #[arg(value_name = "URI", required = true)]
+    /// With none, it makes volumes on the cluster and deletes them afterwards.
+    #[arg(value_name = "URI")]
     uris: Vec<String>,
-    /// How many volumes a URI with `{n}` stands for.
+    /// How many volumes to make, or how many a URI with `{n}` stands for.
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
     volumes: u16,
     /// Print JSON, which adds each volume's figures and a time series.
@@ -41,9 +51,9 @@ pub struct Args {
     /// The most that a volume has outstanding. Further work waits, with its clock running.
     #[arg(long, default_value_t = 128, help_heading = "Workload")]
     depth: usize,
-    /// The most bytes to use of each volume.
-    #[arg(long, default_value = "1G", value_parser = parse_size, help_heading = "Workload")]
-    span: u64,
+    /// The most bytes to use of each volume [default: 1G, or 64M for the volumes that it makes].
+    #[arg(long, value_parser = parse_size, help_heading = "Workload")]
+    span: Option<u64>,
     /// Do not write the whole span first. Reads then go to what the run itself wrote.
     #[arg(long, help_heading = "Workload")]
     no_fill: bool,
@@ -80,23 +90,80 @@ pub struct Args {
     patience: Duration,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
+    args.workload(args.rate).check()?;
+    if !args.uris.is_empty() {
+        return measure(&args, args.expand_uris()?, args.span.unwrap_or(1 << 30));
+    }
+    let path = ClusterFile::locate(cluster).context("name some NBD URIs, or a cluster")?;
+    let mut scratch =
+        Scratch { client: Client::new(&ClusterFile::find(Some(&path))?), names: vec![] };
+    if args.pid.is_empty() {
+        args.pid = local_processes(&std::path::absolute(&path)?.with_file_name(""));
+    }
+    let span = args.span.unwrap_or(64 << 20);
+    let uris = (0..args.volumes).map(|n| scratch.add(n, span)).collect::<Result<_, _>>()?;
+    let outcome = measure(&args, uris, span);
+    if let Err(error) = &outcome
+        && let Some(Error::Volume { problem: Problem::WrongData { .. }, .. }) = error.downcast_ref()
+    {
+        eprintln!("Kept as evidence: {}", std::mem::take(&mut scratch.names).join(" "));
+    }
+    outcome
+}
+
+/// Volumes made for one benchmark, and deleted with it.
+struct Scratch {
+    client: Client,
+    names: Vec<String>,
+}
+
+impl Scratch {
+    fn add(&mut self, n: u16, size: u64) -> anyhow::Result<Uri> {
+        let name = format!("bench-{}-{n}", std::process::id());
+        self.client.create(&name, size, CacheMode::WriteBack)?;
+        self.names.push(name.clone());
+        Ok(self.client.uri(&name, GATEWAY_TIMEOUT)?.parse()?)
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        while let Some(name) = self.names.last() {
+            if let Err(error) = self.client.delete(name, true, GATEWAY_TIMEOUT) {
+                let left = self.names.join(" ");
+                return eprintln!("{error}\nUse `holdfast volume delete` on each of: {left}");
+            }
+            self.names.pop();
+        }
+    }
+}
+
+/// The running processes by role, if the folder is that of a cluster on this machine.
+fn local_processes(dir: &Path) -> Vec<WatchedProcess> {
+    let processes = LocalCluster::open(dir).map(|cluster| cluster.list()).unwrap_or_default();
+    let watched = processes.iter().filter_map(|process| {
+        Some(WatchedProcess { name: process.role.to_string(), pid: process.pid?.try_into().ok()? })
+    });
+    watched.collect()
+}
+
+fn measure(args: &Args, uris: Vec<Uri>, span: u64) -> anyhow::Result<()> {
     let setup = Setup {
-        span: args.span,
+        span,
         threads: args.threads,
         spin: args.spin,
         patience: args.patience,
         force: args.force,
         watched: args.pid.clone(),
     };
-    args.workload(args.rate).check()?;
-    let mut bench = Bench::open(args.expand_uris()?, setup)?;
+    let mut bench = Bench::open(uris, setup)?;
     if !args.no_fill {
         bench.fill(progress("filling", bench.span()))?;
     }
     let mut trials = Vec::new();
     let report = match args.max_p99 {
-        Some(p99) => search(&mut bench, &args, p99, &mut trials)?,
+        Some(p99) => search(&mut bench, args, p99, &mut trials)?,
         None => {
             eprintln!("running for {:?}", args.warmup + args.duration);
             Some(bench.run(&args.workload(args.rate))?)

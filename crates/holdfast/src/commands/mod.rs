@@ -62,7 +62,7 @@ impl Command {
             Self::Init(init) => init.run(),
             Self::Server(server) => server.run(cluster),
             Self::Gateway(args) => gateway::run(args, cluster),
-            Self::Bench(args) => bench::run(args),
+            Self::Bench(args) => bench::run(args, cluster),
             Self::Verify(verify) => verify.run(),
             Self::Campaign(campaign) => campaign.run(),
             Self::Stall(stall) => stall.run(),

@@ -93,9 +93,9 @@ impl Layout {
             return Err(OpenError::Unsupported { blocks });
         }
 
-        let fewest_rows = (blocks / 4).min(2048);
+        let fewest_rows = (blocks / 4).min(2560);
         let max_objects = (blocks / 16).clamp(fewest_rows, (512 << 10) + blocks / 220);
-        let max_notes = (blocks / 32).clamp(fewest_rows, 256 << 10);
+        let max_notes = (blocks / 8).clamp(fewest_rows, (blocks / 32).clamp(72 << 10, 256 << 10));
         let after = |previous: &Range<u32>, count: u64| previous.end..previous.end + count as u32;
         let bitmap_pages = 0..blocks.div_ceil(BLOCK_BYTES as u64 * 8) as u32;
         let object_pages = after(&bitmap_pages, ObjectRow::pages_for(max_objects));
@@ -190,7 +190,7 @@ mod tests {
             assert!(layout.journal.end <= layout.data.start);
             assert!(layout.data.end <= layout.page_address(1, 0, 0));
             assert!(layout.page_address(1, 1, last_page) < blocks - SUPERBLOCK_SLOTS);
-            let least_percent = if blocks >= 512 << 10 { 89 } else { 55 };
+            let least_percent = if blocks >= 512 << 10 { 87 } else { 55 };
             assert!(layout.capacity() * 100 >= blocks * least_percent, "{layout:?}");
         }
     }

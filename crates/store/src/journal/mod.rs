@@ -66,6 +66,12 @@ pub struct Journal {
     unwritten: FxHashMap<u64, Bytes>,
     /// The last block's piece, for the next block to repeat.
     previous_piece: Vec<u8>,
+    /// Whether the next frame is the first of a session or the first after a cut. Such a frame
+    /// takes at least two blocks, so that recovery need not fear for an unreadable block just where
+    /// a quiet journal ends.
+    is_opening: bool,
+    /// Whether no change is newer than the last seal or durable checkpoint.
+    is_sealed: bool,
 
     batches: VecDeque<Batch>,
     first_batch: u64,
@@ -93,6 +99,8 @@ impl Journal {
             data: Vec::new(),
             unwritten: FxHashMap::default(),
             previous_piece,
+            is_opening: true,
+            is_sealed: end.sequence == superblock.journal_start,
             batches: VecDeque::new(),
             first_batch: 0,
             batches_writing: 0,
@@ -112,6 +120,7 @@ impl Journal {
     pub fn append(&mut self, record: &Record) -> Ticket {
         record.append_to(&mut self.records);
         self.submitted += 1;
+        self.is_sealed = false;
         Ticket(self.submitted)
     }
 
@@ -159,12 +168,11 @@ impl Journal {
     /// Whether all is durable, but no journal block says so yet. Until one does, recovery would
     /// take damage to the last batch for a torn write.
     pub fn needs_seal(&self) -> bool {
-        !self.previous_piece.is_empty()
-            && self.records.is_empty()
-            && self.barriers.durable() == self.closed
+        !self.is_sealed && self.records.is_empty() && self.barriers.durable() == self.closed
     }
 
     pub fn seal(&mut self, io: &mut Io) {
+        self.is_sealed = true;
         self.close_batch(io, false);
     }
 
@@ -173,6 +181,7 @@ impl Journal {
         if !self.records.is_empty() {
             self.close_batch(io, false);
         }
+        self.is_opening = true;
         if planted("trim-before-checkpoint") {
             self.start = self.closed.sequence;
             self.send_frames(io);
@@ -196,9 +205,7 @@ impl Journal {
             self.batch(frame.batch).records_sent = true;
         }
         self.unsent.iter_mut().for_each(|frame| frame.throttled = false);
-        if cut == self.closed {
-            self.previous_piece.clear();
-        }
+        self.is_sealed |= cut.ticket == self.submitted;
         self.advance_written();
         self.barriers.raise(cut);
         self.send_frames(io);
@@ -258,7 +265,8 @@ impl Journal {
     }
 
     fn encode_frame(&mut self) -> Buffer {
-        let count = self.records.len().div_ceil(PIECE_BYTES).max(1);
+        let fewest = 1 + usize::from(std::mem::take(&mut self.is_opening));
+        let count = self.records.len().div_ceil(PIECE_BYTES).max(fewest);
         let mut pieces = self.records.chunks(PIECE_BYTES);
         let mut blocks = Buffer::zeroed(count);
         let mut previous = Piece { bytes: &self.previous_piece, ends_frame: true };
@@ -276,8 +284,8 @@ impl Journal {
             block.encode(&self.identity, blocks.block_mut(n));
             previous = own;
         }
-        self.previous_piece.clear();
-        self.previous_piece.extend_from_slice(&self.records[(count - 1) * PIECE_BYTES..]);
+        let last_piece = self.records.get((count - 1) * PIECE_BYTES..).unwrap_or_default();
+        last_piece.clone_into(&mut self.previous_piece);
         self.records.clear();
         blocks
     }

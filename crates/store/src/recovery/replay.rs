@@ -32,7 +32,8 @@ struct Frame {
 #[derive(Clone, Copy)]
 struct Gap {
     sequence: u64,
-    is_unreadable: bool,
+    /// Whether an acknowledged frame could be there, for all the drive would tell.
+    may_hide_frame: bool,
 }
 
 pub struct Replay {
@@ -152,7 +153,7 @@ impl Replay {
             self.generation = self.generation.max(block.generation.min(1 << 61));
         }
         let Some(block) = decoded.filter(|block| self.belongs_at(block, sequence)) else {
-            self.gap.get_or_insert(Gap { sequence, is_unreadable: bytes.is_none() });
+            self.note_gap(sequence, bytes.is_none());
             return Ok(());
         };
         self.seen = sequence + 1;
@@ -165,6 +166,17 @@ impl Replay {
             self.accept(sequence, block.own)?;
         }
         Ok(())
+    }
+
+    fn note_gap(&mut self, sequence: u64, is_unreadable: bool) {
+        let gap = self.gap.get_or_insert(Gap { sequence, may_hide_frame: is_unreadable });
+        let session_start = self.superblock.sessions.last().map(|session| session.first);
+        let is_opening =
+            [Some(self.superblock.journal_start), session_start].contains(&Some(gap.sequence));
+        // An opening frame has a second block, and without that it was never acknowledged.
+        if is_opening && sequence == gap.sequence + 1 && !is_unreadable {
+            gap.may_hide_frame = false;
+        }
     }
 
     /// A block of a newer generation may name space that this checkpoint still uses.
@@ -209,8 +221,8 @@ impl Replay {
         if self.generation > self.superblock.generation {
             return Some("the newest superblock".into());
         }
-        let gap = self.gap.unwrap_or(Gap { sequence: self.scanned, is_unreadable: false });
-        (gap.is_unreadable || self.end < self.durable).then(|| block(gap.sequence))
+        let gap = self.gap.unwrap_or(Gap { sequence: self.scanned, may_hide_frame: false });
+        (gap.may_hide_frame || self.end < self.durable).then(|| block(gap.sequence))
     }
 
     fn apply(&mut self, frame: Frame) -> Result<(), OpenError> {

@@ -135,12 +135,17 @@ fn needs(change: &Change) -> Option<(ObjectKey, usize, MapsNeeded)> {
 }
 
 /// Notes leave some rows to heads, so that many notes cannot stop a new group's writes.
+pub fn notes_free(state: &State) -> u64 {
+    let limit = state.superblock.layout.max_notes;
+    (limit - (limit / 16).min(1024)).saturating_sub(state.index.notes.count())
+}
+
 fn notes_fit(state: &State, group: GroupId, change: &Change, head: Option<Version>) -> bool {
     let (notes, limit) = (&state.index.notes, state.superblock.layout.max_notes);
     if let Change::Note { name, value: Some(_) } = change
         && notes.note(group, *name).is_none()
     {
-        return notes.count() < limit - limit / 16;
+        return notes_free(state) > 0;
     }
     notes.count() < limit
         || head.is_none_or(|head| head == Version::ZERO)

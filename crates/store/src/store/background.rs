@@ -140,7 +140,9 @@ impl Background {
         }
         let is_short = is_short_of_room(state, room);
         if self.checkpoint.is_none() {
-            let has_work = submitted > self.cut_ticket || state.compactor.is_active();
+            let has_work = submitted > self.cut_ticket
+                || state.journal.end() > self.cut_sequence
+                || state.compactor.is_active();
             let must_finish = matches!(self.audit, Auditing::Requested { .. })
                 || is_short && could_reclaim(state)
                 || has_work && self.is_due(now, changed_at + CHECKPOINT_AFTER);

@@ -138,6 +138,11 @@ impl Store {
         self.state.index.notes.notes(group)
     }
 
+    /// This many more notes will be accepted. Each group's head counts as one.
+    pub fn notes_free(&self) -> u64 {
+        admission::notes_free(&self.state)
+    }
+
     /// A number the caller keeps on the drive to notice an old image of it. 0 after a format.
     pub fn starts(&self) -> u64 {
         self.state.index.starts

@@ -1,0 +1,40 @@
+# Failure detection and failover
+
+## The problem
+
+Guests may stall for 250 ms when a server's process dies and 1 s when something goes silent or slow. A cluster that is
+merely busy must evict nobody, and a wrong eviction must never cost data or leave a group needing an operator.
+
+## Who decides
+
+**Managers, from heartbeats** is the usual answer. A manager knows who is silent but not who holds what. Drop a copy while
+one of the other two is secretly outdated, and the group is left with one vote. Making that safe takes a second swap
+before serving (move the primary, then let it drop the dead copy), which doubles etcd's share of the stall.
+
+**The copies, after a poll** is what we built. A follower that loses its primary asks the others for their standing, and
+proposes one swap that moves the primary and drops it. A copy that is itself cut off gets no answers and deposes nobody.
+Managers only batch the swaps, so any of them will do and none holds a lock.
+
+## What counts as failed
+
+| Sign | Rule | Why |
+|---|---|---|
+| Connection reset | Dead if not back in 30 ms | One reset must not move a primary; and in a power cut, survivors of the first few milliseconds should not evict anyone. |
+| Pings unanswered | Dead after 450 ms | Leaves half the budget for etcd and peering. Only answers to our own pings count, so one-way cuts show at both ends. |
+| One copy alone holds up the oldest write | It runs up a debt while it is over 50 ms late and over four times slower than the others; dropped at 450 ms | Catches a hung drive behind a healthy server, and one that is slow again and again. If all are slow, nobody is. |
+| A drive request outstanding for 1.8 s | The drive withdraws its copies | The comparison above needs two other copies. |
+| Our own thread overslept | The time is excused | A server that wakes from a pause would otherwise accuse everyone. |
+
+A drive that is dropped while running rests before it is counted again: not at all the first time, then from 0.9 s doubling
+to 14 s. The drive keeps that score itself, since primaries change.
+
+## Stale reads
+
+A lease that every failover waits out would alone use the whole budget. But a volume has one writer, which never goes back
+to an older epoch, so a deposed primary is stale only for a gateway whose volume was taken over. Only a claim with a new
+generation waits for the lease. The lease is renewed by ordinary acks, or on demand by a read, so idle groups send nothing.
+
+## Measured
+
+The first run of the assembled cluster, with fio committing at depth 1 on tmpfs on a machine that was busy with other work:
+42 ms for `kill -9` of a server and 458 ms for `kill -STOP`. docs/testing.md has the command for the worst of ten tries.

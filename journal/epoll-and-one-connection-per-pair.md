@@ -62,6 +62,16 @@ TCP doubles its retransmission interval, so after a minute's partition a connect
 `TCP_USER_TIMEOUT` ends it after 1.5 s instead, and dials are given up after 0.5 s, before the kernel's own backoff starts.
 The price is that a peer paused for long enough to fill its receive window loses the link too. It is evicted by then anyway.
 
+Measured once each with a throwaway program: pings every 50 ms in a network namespace, with nftables dropping everything
+for a while. The figure is the time from the heal to the first answer to a new ping.
+
+| Partition | 0.3 s | 0.7 s | 1 s | 2 s | 3.5 s | 7 s | 15 s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Without the timeout | 0.30 s | 0.73 s | 0.42 s | 1.1 s | 2.9 s | 6.1 s | 11.4 s |
+| With it | 0.31 s | 0.73 s | 0.44 s | 0.20 s | 0.30 s | 0.29 s | 0.10 s |
+
+The same program saw a small peer's SIGKILL after 0.3 ms (median of 20; worst 4 ms, on a busy machine).
+
 ## Checksums, not MACs, on frames
 
 The handshake is HMAC-SHA-256. Frames carry a keyed XXH3, because every payload would otherwise go through a cryptographic

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use holdfast_plant::planted;
 
 use crate::process::{Process, wait_until};
 use crate::{LocalCluster, Member, Role, write_durably};
@@ -62,7 +63,8 @@ impl LocalCluster {
     pub(crate) fn must_rejoin(&self, member: &Member) -> bool {
         let inner = read_stamp(&self.data_dir(member).join(STAMP));
         let outer = read_stamp(&self.outer_stamp(member));
-        self.rejoin_mark(member).exists() || (outer > 0 && (!self.has_log(member) || inner < outer))
+        let is_old = inner < outer && !planted("old-etcd-member-votes");
+        self.rejoin_mark(member).exists() || (outer > 0 && (!self.has_log(member) || is_old))
     }
 
     /// Makes every earlier copy of the member's data recognisably old.

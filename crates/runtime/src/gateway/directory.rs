@@ -19,8 +19,8 @@ use rustc_hash::FxHasher;
 
 use super::{GatewayError, lock, make_own_dir};
 
-/// A socket address holds 107 bytes: this, a slash, a name of 64 and `.sock`.
-const MAX_DIR_BYTES: usize = 37;
+/// A socket address holds 107 bytes: this, a slash, a name of 48 and `.sock`.
+const MAX_DIR_BYTES: usize = 53;
 
 pub struct Directory {
     /// As guests are told it.
@@ -191,7 +191,7 @@ mod tests {
     #[test]
     fn a_guest_waits_across_a_restart_even_in_a_deep_directory() {
         let root = tempfile::tempdir().unwrap();
-        let (deep, name) = (root.path().join("deep & odd/".repeat(20)), "n".repeat(64));
+        let (deep, name) = (root.path().join("deep & odd/".repeat(20)), "n".repeat(48));
         let first = Directory::open(&deep, 1).unwrap();
         let uri = first.uri_template();
         drop((first.publish(&volume(1, &name)).unwrap(), first.publish(&volume(2, "gone")), first));

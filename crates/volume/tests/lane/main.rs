@@ -1,0 +1,10 @@
+//! A lane against scripted primaries, which do only what a test tells them to.
+
+mod attachment;
+mod failover;
+mod flushing;
+mod ordering;
+mod primary;
+mod random;
+mod restarts;
+mod rig;

@@ -1,0 +1,192 @@
+//! A group as a lane sees it. It checks that the lane keeps the rules of a stream.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, DriveId, Epoch, GroupId, Version};
+use holdfast_map::{Claim, GroupRecord, Route, ServerId, ShardId, Site};
+use holdfast_wire::stream::*;
+
+pub struct Primary {
+    key: ChecksumKey,
+    pub route: Route,
+    pub epoch: Epoch,
+    pub fence: Claim,
+    pub stream: Option<StreamId>,
+    /// What has arrived and has not been looked at.
+    pub inbox: VecDeque<ToPrimary>,
+    pub outbox: VecDeque<ToLane>,
+    /// Its shard takes no message and answers no ping.
+    pub frozen: bool,
+    /// Writes are applied, but reported held only by [`Self::report`].
+    pub tight_lipped: bool,
+    pub full: bool,
+    /// The next this many answers to reads are damaged.
+    pub garble: u32,
+    pub durable: BTreeMap<u64, Content>,
+    pub volatile: VecDeque<Write>,
+    progress: Progress,
+    pub reads: u64,
+}
+
+fn blocks_of(write: &Write) -> impl Iterator<Item = (u64, Content)> {
+    write.extent.indices().enumerate().map(|(n, index)| {
+        let content = write.payload.as_ref().map_or(Content::Zero, |payload| Content::Data {
+            checksum: payload.checksums[n],
+            bytes: payload.bytes.slice(n * BLOCK_BYTES..(n + 1) * BLOCK_BYTES),
+        });
+        (write.extent.object.volume_block(index), content)
+    })
+}
+
+fn no_progress(epoch: Epoch) -> Progress {
+    Progress { epoch, held: 0, durable: 0, refused: 0, saved: Version::ZERO }
+}
+
+impl Primary {
+    pub fn new(key: ChecksumKey, group: u32) -> Self {
+        let drives = [0, 1, 2].map(|copy| DriveId(u64::from(group) * 3 + copy));
+        let site = |drive: DriveId| Site {
+            drive,
+            shard: ShardId { server: ServerId(drive.0), index: 0 },
+            address: ([127, 0, 0, 1], 1).into(),
+        };
+        let record = GroupRecord::found(GroupId(group), &drives);
+        let epoch = Epoch { config: 1, round: 1 };
+        Self {
+            key,
+            route: Route { record, sites: drives.map(site).into(), sites_revision: 1 },
+            epoch,
+            fence: Claim::default(),
+            stream: None,
+            inbox: VecDeque::new(),
+            outbox: VecDeque::new(),
+            frozen: false,
+            tight_lipped: false,
+            full: false,
+            garble: 0,
+            durable: BTreeMap::new(),
+            volatile: VecDeque::new(),
+            progress: no_progress(epoch),
+            reads: 0,
+        }
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.route.site(self.route.record.primary).unwrap().shard
+    }
+
+    pub fn reply(&mut self, reply: Reply) {
+        self.outbox.extend(self.stream.map(|stream| ToLane { stream, reply }));
+    }
+
+    /// Takes one message, if there is one.
+    pub fn step(&mut self) -> bool {
+        let Some(ToPrimary { stream, request, .. }) = self.inbox.pop_front() else { return false };
+        let mut close = |closure| {
+            self.outbox.push_back(ToLane { stream, reply: Reply::Closed(closure) });
+        };
+        match request {
+            _ if stream.claim < self.fence => close(Closure::Fenced),
+            Request::Open { .. } => self.open(stream),
+            _ if self.stream != Some(stream) => close(Closure::Reset),
+            Request::Write(write) => self.write(write),
+            Request::Read { epoch, id, extent, with_data } => {
+                self.reads += 1;
+                let places = extent.indices().map(|index| extent.object.volume_block(index));
+                let blocks = places.map(|block| self.read(block, with_data)).collect();
+                self.garble = self.garble.saturating_sub(1);
+                self.reply(Reply::Blocks { epoch, id, blocks });
+            }
+            Request::Locate { .. } => unreachable!("the rig answers these"),
+        }
+        true
+    }
+
+    fn open(&mut self, stream: StreamId) {
+        if self.stream != Some(stream) {
+            if stream.claim > self.fence {
+                self.fence = stream.claim;
+                self.harden(usize::MAX);
+            }
+            self.volatile.iter_mut().for_each(|write| write.number = 0);
+            (self.stream, self.progress) = (Some(stream), no_progress(self.epoch));
+        }
+        self.reply(Reply::Opened { epoch: self.epoch });
+    }
+
+    fn write(&mut self, write: Write) {
+        assert_eq!((write.epoch, write.number), (self.epoch, self.progress.held + 1));
+        if let Some(payload) = &write.payload {
+            assert!(write.extent.count <= MAX_WRITE_BLOCKS);
+            assert!(payload.verifies(&self.key, write.extent));
+        }
+        self.progress.held = write.number;
+        if self.full && !write.resend && write.payload.is_some() {
+            self.progress.refused += 1;
+            return self.reply(Reply::NoSpace { epoch: self.epoch, number: write.number });
+        }
+        if write.report_held && !self.tight_lipped {
+            self.report();
+        }
+        self.volatile.push_back(write);
+        let of_this_stream = self.volatile.iter().filter(|write| write.number > 0);
+        let cost = |write: &Write| write.payload.as_ref().map_or(1, |p| p.checksums.len());
+        assert!(of_this_stream.map(cost).sum::<usize>() <= WINDOW_BLOCKS as usize);
+    }
+
+    fn read(&self, block: u64, with_data: bool) -> Block {
+        let touches = |write: &&Write| {
+            let first = write.extent.object.volume_block(write.extent.first);
+            (first..first + u64::from(write.extent.count)).contains(&block)
+        };
+        let newest = self.volatile.iter().rfind(touches);
+        let volatile = newest.and_then(|write| blocks_of(write).find(|(at, _)| *at == block));
+        let content = volatile.map(|(_, content)| content).or(self.durable.get(&block).cloned());
+        let mut content = content.unwrap_or(Content::Absent);
+        if let Content::Data { bytes, .. } = &mut content {
+            if !with_data {
+                *bytes = Bytes::new();
+            } else if self.garble > 0 {
+                *bytes = bytes.iter().map(|byte| byte ^ 1).collect();
+            }
+        }
+        Block { version: Version::ZERO, content }
+    }
+
+    pub fn report(&mut self) {
+        self.reply(Reply::Progress(self.progress));
+    }
+
+    /// Makes the oldest `count` writes durable, and tells nobody.
+    pub fn harden(&mut self, count: usize) {
+        for write in self.volatile.drain(..count.min(self.volatile.len())) {
+            self.durable.extend(blocks_of(&write));
+            self.progress.durable = self.progress.durable.max(write.number);
+            self.progress.saved = self.epoch.at(write.number);
+        }
+    }
+
+    pub fn save(&mut self) {
+        self.harden(usize::MAX);
+        self.report();
+    }
+
+    /// Every copy loses its cache, and the group comes back in a new epoch.
+    pub fn cut_power(&mut self) {
+        self.volatile.clear();
+        self.reply(Reply::Closed(Closure::Reset));
+        self.stream = None;
+        self.epoch.round += 1;
+    }
+
+    /// The next copy takes over, without a word to the lane.
+    pub fn fail_over(&mut self) {
+        self.cut_power();
+        self.outbox.clear();
+        self.inbox.clear();
+        self.route.record.primary.0 += 1;
+        self.route.record.config += 1;
+        self.epoch = Epoch { config: self.route.record.config, round: 1 };
+    }
+}

@@ -1,0 +1,78 @@
+//! The gateway's process dies, and its guest does not.
+
+use holdfast_volume::{Error, Host, Request};
+use holdfast_wire::control::{FromManager, VolumeState};
+
+use crate::rig::*;
+
+fn cut_storage_and_restart(rig: &mut Rig) {
+    rig.groups.iter_mut().for_each(|group| group.cut_power());
+    rig.restart();
+}
+
+#[test]
+fn unflushed_writes_outlive_the_gateway_and_the_storage_together() {
+    let mut rig = Rig::new();
+    for request in [write(0, 1), write(1, 2), write(FAR, 3), write(0, 4)] {
+        assert_eq!(rig.ask(request), DONE);
+    }
+    assert_eq!(rig.ask(Request::Zero { offset: BLOCK, length: 8192, fua: false }), DONE);
+    for _ in 0..2 {
+        cut_storage_and_restart(&mut rig);
+        assert_eq!([0, 1, FAR].map(|block| rig.ask(read(block))), [4, 0, 3].map(filled));
+        assert_eq!(rig.ask(Request::Flush), None);
+    }
+}
+
+/// The guest is told of writes 1 to 3, some retained and some not, with the process killed at each
+/// store in turn.
+#[test]
+fn no_kill_takes_a_block_back() {
+    for stores in 0.. {
+        let mut rig = Rig::new();
+        rig.host.kill_after(stores);
+        let mut told = 0;
+        for byte in 1..=2 {
+            if rig.ask(write(0, byte)) == DONE {
+                told = byte;
+            }
+        }
+        let fua = rig.begin(Request::Write { offset: 0, data: vec![3; 4096].into(), fua: true });
+        rig.save();
+        if rig.answer(fua) == DONE {
+            told = 3;
+        }
+        let was_killed = rig.host.is_killed();
+        cut_storage_and_restart(&mut rig);
+        let seen = rig.ask(read(0));
+        assert!((told..=3).any(|byte| seen == filled(byte)), "killed after {stores} stores");
+        if !was_killed {
+            return assert!(stores > 15 && told == 3);
+        }
+    }
+}
+
+#[test]
+fn a_stale_list_of_grants_discards_nothing() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.groups[0].cut_power();
+    rig.kill();
+    rig.hear_manager(FromManager::LaneStarted { nonce: 1, start: 2, revision: rig.revision });
+    rig.push_grants(rig.revision - 1, None);
+    rig.connect();
+    assert_eq!(rig.ask(read(0)), filled(1));
+}
+
+#[test]
+fn damaged_memory_fails_the_volume_and_is_kept_for_inspection() {
+    for offset in [0, 20, 1024 + 20, 4096 + 100] {
+        let mut rig = Rig::new();
+        assert_eq!(rig.ask(write(0, 1)), DONE);
+        rig.host.open(VOLUME).unwrap().write(offset, b"stray");
+        rig.restart();
+        assert!(matches!(rig.state(), VolumeState::Failed(_)), "damage at {offset}");
+        assert_eq!(rig.ask(read(0)), Some(Err(Error::Revoked)));
+        assert_eq!(rig.host.regions(), [VOLUME]);
+    }
+}

@@ -1,0 +1,243 @@
+//! One lane, one volume on two groups, and a clock that moves only when told to.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::{BLOCK_BYTES, ChecksumKey, GroupId, LayerId, Time, VolumeId};
+use holdfast_map::*;
+use holdfast_volume::*;
+use holdfast_wire::control::{FromManager, GatewayInfo, ToManager, VolumeState};
+use holdfast_wire::stream::{self, Reply, ToLane};
+use holdfast_wire::{Message, Node, Outgoing};
+
+use crate::primary::Primary;
+
+pub const VOLUME: VolumeId = VolumeId(5);
+pub const CLIENT: ClientId = ClientId(1);
+pub const GUEST: GuestId = GuestId(77);
+pub const BLOCK: u64 = BLOCK_BYTES as u64;
+/// The first block that belongs to the second group.
+pub const FAR: u64 = 256;
+const MANAGER: Endpoint = Endpoint::Manager(ManagerId(0));
+
+pub struct Rig {
+    pub lane: Lane,
+    pub host: SimulatedHost,
+    pub now: Time,
+    pub groups: [Primary; 2],
+    pub grant: Option<Grant>,
+    pub revision: u64,
+    pub managers_up: bool,
+    /// Messages other than pings that the lane has sent to shards.
+    pub messages: u64,
+    pub answers: BTreeMap<u64, Result<Answer, Error>>,
+    limits: Limits,
+    starts: u64,
+    last_tag: u64,
+}
+
+fn key() -> ChecksumKey {
+    ChecksumKey::new([9; 32])
+}
+
+fn start_lane(now: Time, host: &SimulatedHost, limits: Limits, entropy: u64) -> Lane {
+    let config = Config {
+        id: LaneId { gateway: GatewayId(1), index: 0 },
+        gateway: GatewayInfo { name: "here".into(), lanes: 1, uri_template: String::new() },
+        key: key(),
+        managers: vec![ManagerId(0)],
+        timing: Timing::default(),
+        limits,
+        entropy,
+    };
+    Lane::new(now, config, Box::new(host.clone()))
+}
+
+pub fn write(block: u64, byte: u8) -> Request {
+    Request::Write { offset: block * BLOCK, data: vec![byte; BLOCK_BYTES].into(), fua: false }
+}
+
+pub fn read(block: u64) -> Request {
+    Request::Read { offset: block * BLOCK, length: BLOCK as u32 }
+}
+
+pub fn filled(byte: u8) -> Option<Result<Answer, Error>> {
+    Some(Ok(Answer::Data(vec![byte; BLOCK_BYTES].into())))
+}
+
+pub const DONE: Option<Result<Answer, Error>> = Some(Ok(Answer::Done));
+
+impl Rig {
+    pub fn new() -> Self {
+        Self::with_limits(Limits::default())
+    }
+
+    pub fn with_limits(limits: Limits) -> Self {
+        let (host, now) = (SimulatedHost::default(), Time(1_000_000_000));
+        let volume = VolumeSpec {
+            id: VOLUME,
+            name: "db".into(),
+            size_bytes: 128 << 20,
+            groups: vec![GroupId(0), GroupId(1)],
+            layer: LayerId(0),
+            cache: CacheMode::WriteBack,
+        };
+        let mut rig = Self {
+            lane: start_lane(now, &host, limits, 0),
+            host,
+            now,
+            groups: [0, 1].map(|group| Primary::new(key(), group)),
+            grant: Some(Grant { volume, generation: 1, releasing: false }),
+            revision: 10,
+            managers_up: true,
+            messages: 0,
+            answers: BTreeMap::new(),
+            limits,
+            starts: 0,
+            last_tag: 0,
+        };
+        rig.connect();
+        rig
+    }
+
+    pub fn connect(&mut self) {
+        self.settle();
+        self.lane.connect(CLIENT, VOLUME, Origin::Local(GUEST)).unwrap();
+    }
+
+    /// Replaces the lane with that of a new process, which has yet to hear from anyone.
+    pub fn kill(&mut self) {
+        self.host.revive();
+        self.starts += 1;
+        self.lane = start_lane(self.now, &self.host, self.limits, self.starts);
+    }
+
+    pub fn restart(&mut self) {
+        self.kill();
+        self.connect();
+    }
+
+    pub fn change_grant(&mut self, change: impl FnOnce(&mut Grant)) {
+        change(self.grant.as_mut().unwrap());
+        self.revision += 1;
+        self.push_grants(self.revision, self.grant.clone());
+        self.settle();
+    }
+
+    pub fn push_grants(&mut self, revision: u64, grant: Option<Grant>) {
+        let routes = self.groups.iter().map(|group| group.route.clone()).collect();
+        self.hear_manager(FromManager::Grants { revision, grants: Vec::from_iter(grant), routes });
+    }
+
+    pub fn hear_manager(&mut self, message: FromManager) {
+        self.lane.handle_message(self.now, MANAGER, Message::FromManager(message));
+    }
+
+    pub fn state(&self) -> VolumeState {
+        self.lane.report().volumes[0].state.clone()
+    }
+
+    /// Returns the request's tag, and lets nothing else happen.
+    pub fn submit_as(&mut self, client: ClientId, request: Request) -> u64 {
+        self.last_tag += 1;
+        self.lane.submit(self.now, client, self.last_tag, request);
+        self.last_tag
+    }
+
+    pub fn begin(&mut self, request: Request) -> u64 {
+        let tag = self.submit_as(CLIENT, request);
+        self.settle();
+        tag
+    }
+
+    /// `None` if it has not been answered by the time that all is quiet.
+    pub fn answer(&mut self, tag: u64) -> Option<Result<Answer, Error>> {
+        self.settle();
+        self.answers.remove(&tag)
+    }
+
+    pub fn ask(&mut self, request: Request) -> Option<Result<Answer, Error>> {
+        let tag = self.begin(request);
+        self.answer(tag)
+    }
+
+    pub fn save(&mut self) {
+        self.groups.iter_mut().for_each(Primary::save);
+        self.settle();
+    }
+
+    pub fn pass(&mut self, milliseconds: u64) {
+        let end = self.now + Duration::from_millis(milliseconds);
+        self.settle();
+        while self.now < end {
+            self.now = self.lane.wake_at().map_or(end, |at| at.min(end)).max(self.now);
+            self.settle();
+        }
+    }
+
+    /// Passes messages until none is left.
+    pub fn settle(&mut self) {
+        let mut busy = true;
+        while std::mem::take(&mut busy) | self.collect() {
+            for group in 0..self.groups.len() {
+                busy |= !self.groups[group].frozen && self.groups[group].step();
+                busy |= self.deliver(group);
+            }
+        }
+    }
+
+    pub fn deliver(&mut self, group: usize) -> bool {
+        let from = Endpoint::Shard(self.groups[group].shard());
+        let Some(reply) = self.groups[group].outbox.pop_front() else { return false };
+        self.lane.handle_message(self.now, from, Message::ToLane(reply));
+        true
+    }
+
+    /// Takes what the lane has to say, unless it was killed before it could.
+    pub fn collect(&mut self) -> bool {
+        self.lane.advance(self.now);
+        let mut spoke = false;
+        while !self.host.is_killed()
+            && let Some(outgoing) = self.lane.poll_message()
+        {
+            self.carry(outgoing);
+            spoke = true;
+        }
+        while !self.host.is_killed()
+            && let Some(Completion { tag, result, .. }) = self.lane.poll_completion()
+        {
+            assert!(self.answers.insert(tag, result).is_none());
+        }
+        spoke
+    }
+
+    fn carry(&mut self, Outgoing { to, message, .. }: Outgoing) {
+        let leads = |group: &Primary| Endpoint::Shard(group.shard()) == to;
+        match message {
+            Message::Ping { sent } if self.groups.iter().any(|g| leads(g) && !g.frozen) => {
+                self.lane.handle_message(self.now, to, Message::Pong { sent });
+            }
+            Message::ToPrimary(message) => {
+                self.messages += 1;
+                let group = &mut self.groups[message.stream.group.0 as usize];
+                if let stream::Request::Locate { .. } = message.request {
+                    let reply = Reply::Located(group.route.clone());
+                    let located = Message::ToLane(ToLane { stream: message.stream, reply });
+                    self.lane.handle_message(self.now, to, located);
+                } else if leads(group) {
+                    group.inbox.push_back(message);
+                }
+            }
+            Message::ToManager(ToManager::StartLane { nonce, .. }) if self.managers_up => {
+                let (start, revision) = (self.starts + 1, self.revision);
+                self.hear_manager(FromManager::LaneStarted { nonce, start, revision });
+            }
+            Message::ToManager(ToManager::LaneReport(report))
+                if self.managers_up && report.revision < self.revision =>
+            {
+                self.push_grants(self.revision, self.grant.clone());
+            }
+            _ => {}
+        }
+    }
+}

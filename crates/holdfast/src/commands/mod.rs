@@ -8,6 +8,7 @@ mod local;
 mod manager;
 mod repair;
 mod server;
+mod simulate;
 mod status;
 mod verify;
 mod volume;
@@ -47,6 +48,8 @@ pub enum Command {
     Campaign(campaign::Campaign),
     /// Time how long guests wait when a drive, server or rack of a throwaway cluster fails.
     Stall(campaign::Stall),
+    /// Run whole clusters through faults in virtual time, each from one seed.
+    Simulate(simulate::Simulate),
 }
 
 impl Command {
@@ -66,6 +69,7 @@ impl Command {
             Self::Verify(verify) => verify.run(),
             Self::Campaign(campaign) => campaign.run(),
             Self::Stall(stall) => stall.run(),
+            Self::Simulate(simulate) => simulate.run(),
         }
     }
 }

@@ -1,0 +1,148 @@
+//! Guests start, lose their gateway, are deposed and die.
+//!
+//! Invariant: the history hears of each of these at the moment it happens, and of nothing else that
+//! would excuse a lost write.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use holdfast_checker::{Request, Scope};
+use holdfast_volume::GuestId;
+
+use super::Guest;
+use crate::trace::trace;
+use crate::world::{Core, Event, MachineId, Pid, World};
+
+impl World<'_> {
+    pub fn guests(&self) -> impl Iterator<Item = &Guest> {
+        self.processes.iter().flat_map(|process| &process.guests)
+    }
+
+    /// It begins by reading everything.
+    pub fn start_guest(&mut self, disk: usize, host: MachineId) {
+        let id = GuestId(self.fresh_number());
+        let own = &mut self.disks[disk];
+        own.host = Some(host);
+        let lanes = &self.machines[host].pids;
+        let pid = lanes.start + own.info.id.0 as usize % lanes.len();
+        self.processes[pid].guests.push(Guest {
+            disk,
+            generation: own.info.generation,
+            id,
+            deposed: false,
+            connections: Vec::new(),
+            unanswered: BTreeMap::new(),
+            backlog: own.workload.regions().map(Request::Read).collect(),
+            credit: 0,
+            refusals: 0,
+        });
+        self.prod(pid);
+    }
+
+    /// Disconnects without waiting for answers, and without a flush.
+    pub fn stop_guests(&mut self, which: impl Fn(&Guest) -> bool) {
+        for pid in 0..self.processes.len() {
+            let process = &mut self.processes[pid];
+            for guest in process.guests.extract_if(.., |guest| which(guest)) {
+                for (client, _) in guest.connections {
+                    if let Some(Core::Lane(lane)) = &mut process.core {
+                        lane.disconnect(client);
+                    }
+                }
+            }
+            self.prod(pid);
+        }
+    }
+
+    pub fn stop_deposed_guests(&mut self) {
+        self.stop_guests(|guest| guest.deposed);
+    }
+
+    pub fn depose_guest(&mut self, disk: usize) {
+        self.disks[disk].history.guest_died();
+        self.disks[disk].host = None;
+        for process in &mut self.processes {
+            for guest in process.guests.iter_mut().filter(|guest| guest.disk == disk) {
+                guest.deposed = true;
+            }
+            process.guests.retain(|guest| !guest.deposed || !guest.connections.is_empty());
+        }
+    }
+
+    pub(crate) fn disconnect_guests(&mut self, pid: Pid) {
+        let guests = &mut self.processes[pid].guests;
+        for guest in guests.iter_mut() {
+            for (_, connection) in guest.connections.drain(..) {
+                self.disks[guest.disk].history.connection_lost(connection);
+            }
+            let unanswered = std::mem::take(&mut guest.unanswered).into_values();
+            unanswered.rev().for_each(|sent| guest.backlog.push_front(sent.request));
+        }
+        guests.retain(|guest| !guest.deposed);
+    }
+
+    /// The hypervisor lost power. Its guests boot again with it, and remember nothing.
+    pub(crate) fn bury_guests(&mut self, host: MachineId) {
+        for disk in self.disks.iter_mut().filter(|disk| disk.host == Some(host) && !disk.remote) {
+            trace!(self, disk.info.name, "GUEST DIED");
+            disk.history.guest_died();
+        }
+        for pid in self.machines[host].pids.clone() {
+            let id = self.fresh_number();
+            for guest in &mut self.processes[pid].guests {
+                if !self.disks[guest.disk].remote {
+                    guest.id = GuestId(id << 32 | guest.disk as u64);
+                    guest.backlog = VecDeque::new();
+                }
+            }
+        }
+    }
+
+    /// Only what is read is judged, so this follows every fault that could have lost a write.
+    pub fn read_back(&mut self, everything: bool) {
+        for pid in 0..self.processes.len() {
+            for guest in self.processes[pid].guests.iter_mut().filter(|guest| !guest.deposed) {
+                let disk = &mut self.disks[guest.disk];
+                let mut extents = std::mem::take(&mut disk.touched);
+                if everything {
+                    guest.backlog.push_back(Request::Flush);
+                    extents = disk.workload.regions().collect();
+                }
+                guest.backlog.extend(extents.into_iter().map(Request::Read));
+            }
+        }
+        self.prod_guests();
+    }
+
+    pub(crate) fn pace_guests(&mut self) {
+        if !self.nemesis.guests_rest {
+            for guest in self.processes.iter_mut().flat_map(|process| &mut process.guests) {
+                guest.credit = self.dice.within(0..=2);
+            }
+            self.prod_guests();
+        }
+        let pace = self.scenario.load.pace;
+        let gap = self.dice.span(pace / 2, pace * 2);
+        self.after(gap, Event::Pace);
+    }
+
+    pub fn prod_guests(&mut self) {
+        for pid in 0..self.processes.len() {
+            if !self.processes[pid].guests.is_empty() {
+                self.prod(pid);
+            }
+        }
+    }
+
+    /// With fewer than two drives running, no group has enough copies, wherever they are.
+    pub(crate) fn track_outage(&mut self) {
+        let up = (0..self.slots.len()).filter(|&s| self.machines[self.machine_of_slot(s)].is_up());
+        let (too_few, now) = (up.take(2).count() < 2, self.elapsed());
+        for disk in &mut self.disks {
+            if too_few {
+                disk.outage.get_or_insert_with(|| disk.history.outage_began(now, Scope::Volume));
+            } else if let Some(outage) = disk.outage.take() {
+                disk.history.outage_ended(outage);
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Virtual machines, and the record of all that they send and get back.
+//!
+//! Invariant: a guest behaves as QEMU does. After a reconnect it resends what was unanswered, and
+//! never what was acknowledged.
+
+mod lifecycle;
+mod requests;
+mod workload;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_checker::{ConnectionId, Extent, History, OpId, OutageId, Request};
+use holdfast_manager::api::VolumeInfo;
+use holdfast_volume::{ClientId, GuestId};
+
+use crate::world::MachineId;
+pub use workload::Workload;
+
+/// A volume, as its successive guests have known it.
+pub struct Disk {
+    pub info: VolumeInfo,
+    pub workload: Workload,
+    pub history: History,
+    /// Its guest runs on another machine than its gateway.
+    pub remote: bool,
+    /// The machine whose memory may hold its unflushed writes.
+    pub host: Option<MachineId>,
+    pub deleted: bool,
+    /// Its history has had its verdict, because an operator then accepted a loss.
+    pub judged: bool,
+    /// What was written since the last read-back.
+    pub touched: Vec<Extent>,
+    /// It has a write that no flush has followed.
+    pub dirty: bool,
+    pub outage: Option<OutageId>,
+    pub longest_wait: Duration,
+}
+
+pub struct Guest {
+    pub disk: usize,
+    /// The attachment that it was started on.
+    generation: u64,
+    id: GuestId,
+    /// Its volume is being taken from it, so it may get errors, and cannot reconnect.
+    deposed: bool,
+    /// Empty while it is not connected.
+    connections: Vec<(ClientId, ConnectionId)>,
+    unanswered: BTreeMap<u64, Sent>,
+    /// Resends and read-backs, which go before anything new.
+    backlog: VecDeque<Request>,
+    /// How many new requests it may send.
+    credit: u32,
+    /// A deposed guest gives up after a few errors.
+    refusals: u32,
+}
+
+struct Sent {
+    op: OpId,
+    request: Request,
+    at: Time,
+}
+
+impl Guest {
+    pub fn is_idle(&self) -> bool {
+        self.unanswered.is_empty() && self.backlog.is_empty()
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.unanswered.values().any(|sent| sent.request.modifies())
+    }
+
+    /// It is connected, and waits for nothing that it sent before `time`.
+    pub fn is_served_since(&self, time: Time) -> bool {
+        self.deposed
+            || !self.connections.is_empty()
+                && self.backlog.is_empty()
+                && self.unanswered.values().all(|sent| sent.at >= time)
+    }
+
+    pub fn describe(&self) -> String {
+        let waiting: Vec<_> =
+            self.unanswered.values().map(|sent| sent.request.to_string()).collect();
+        let (connections, backlog) = (self.connections.len(), self.backlog.len());
+        format!("{connections} connections, {backlog} requests unsent, waiting for {waiting:?}")
+    }
+}

@@ -1,0 +1,154 @@
+//! Between guests and their lane.
+//!
+//! Invariant: every error that a guest gets has a cause that the run can name, or the run fails.
+
+use bytes::BytesMut;
+use holdfast_block::Time;
+use holdfast_checker::{Extent, Request, Scope};
+use holdfast_volume::{self as volume, Answer, ClientId, Completion, Error, Lane, Origin};
+
+use super::{Guest, Sent};
+use crate::Profile;
+use crate::trace::trace;
+use crate::world::{Pid, World};
+
+/// More than this many writes between two read-backs, and the oldest go unread until later.
+const MAX_TOUCHED: usize = 12;
+const MAX_REFUSALS: u32 = 20;
+
+impl World<'_> {
+    pub(crate) fn submit_requests(&mut self, pid: Pid, lane: &mut Lane, now: Time) -> bool {
+        let mut guests = std::mem::take(&mut self.processes[pid].guests);
+        let mut any = false;
+        for guest in &mut guests {
+            if guest.connections.is_empty() && !self.connect(guest, lane) {
+                continue;
+            }
+            while guest.unanswered.len() < self.disks[guest.disk].workload.depth
+                && self.submit(guest, lane, now)
+            {
+                any = true;
+            }
+        }
+        self.processes[pid].guests = guests;
+        any
+    }
+
+    fn connect(&mut self, guest: &mut Guest, lane: &mut Lane) -> bool {
+        let (volume, remote) = (self.disks[guest.disk].info.id, self.disks[guest.disk].remote);
+        let attached = |report: &holdfast_wire::control::VolumeReport| {
+            report.volume == volume && report.generation == guest.generation
+        };
+        if lane.volume(volume).is_none() || !lane.report().volumes.iter().any(attached) {
+            return false;
+        }
+        let origin = if remote { Origin::Remote } else { Origin::Local(guest.id) };
+        for _ in 0..self.disks[guest.disk].workload.connections {
+            let client = ClientId(self.fresh_number());
+            if let Err(error) = lane.connect(client, volume, origin) {
+                self.fail("a guest cannot connect", format!("to {volume}: {error}"));
+                return false;
+            }
+            guest.connections.push((client, self.disks[guest.disk].history.connect()));
+        }
+        true
+    }
+
+    fn submit(&mut self, guest: &mut Guest, lane: &mut Lane, now: Time) -> bool {
+        let (client, connection) = self.dice.pick(&guest.connections);
+        let eager = (guest.credit > 0 || self.nemesis.guests_rush) && !self.nemesis.guests_rest;
+        let has_work = eager && guest.refusals < MAX_REFUSALS || !guest.backlog.is_empty();
+        if !has_work || !lane.has_room(client) {
+            return false;
+        }
+        let (tag, elapsed) = (self.fresh_number(), self.elapsed());
+        let disk = &mut self.disks[guest.disk];
+        let request = guest.backlog.pop_front().unwrap_or_else(|| {
+            guest.credit = guest.credit.saturating_sub(1);
+            disk.workload.next(&mut self.dice)
+        });
+        let op = disk.history.send(elapsed, connection, request);
+        trace!(self, disk.info.name, "guest sends {op:?} {request}");
+        if let Some(extent) = request.extent().filter(|_| request.modifies()) {
+            disk.touched.retain(|earlier| *earlier != extent);
+            disk.touched.drain(..disk.touched.len().saturating_sub(MAX_TOUCHED - 1));
+            disk.touched.push(extent);
+        }
+        let translated = match request {
+            Request::Read(Extent { offset, length }) => {
+                volume::Request::Read { offset, length: length as u32 }
+            }
+            Request::Write { extent, fua } => {
+                let mut data = BytesMut::zeroed(extent.length as usize);
+                disk.history.fill(op, &mut data);
+                volume::Request::Write { offset: extent.offset, data: data.freeze(), fua }
+            }
+            Request::Zero { extent: Extent { offset, length }, fua } => {
+                volume::Request::Zero { offset, length: length as u32, fua }
+            }
+            Request::Flush => volume::Request::Flush,
+        };
+        guest.unanswered.insert(tag, Sent { op, request, at: self.now });
+        lane.submit(now, client, tag, translated);
+        true
+    }
+
+    pub(crate) fn answer_guests(&mut self, pid: Pid, lane: &mut Lane) -> bool {
+        let mut any = false;
+        while let Some(event) = lane.poll_event() {
+            trace!(self, self.processes[pid].name, "{event:?}");
+            any = true;
+        }
+        while let Some(completion) = lane.poll_completion() {
+            if self.machines[self.processes[pid].machine].memory.is_killed() {
+                break;
+            }
+            self.answer_guest(pid, completion);
+            any = true;
+        }
+        // The guests may have room, or a volume to connect to.
+        if any {
+            self.prod(pid);
+        }
+        any
+    }
+
+    fn answer_guest(&mut self, pid: Pid, Completion { client, tag, result }: Completion) {
+        let elapsed = self.elapsed();
+        let mut guests = self.processes[pid].guests.iter_mut();
+        let Some(guest) = guests.find(|g| g.connections.iter().any(|(own, _)| *own == client))
+        else {
+            return;
+        };
+        let Sent { op, request, at } = guest.unanswered.remove(&tag).expect("answered only once");
+        guest.refusals += u32::from(guest.deposed && result.is_err());
+        let (deposed, disk) = (guest.deposed, &mut self.disks[guest.disk]);
+        trace!(self, disk.info.name, "guest gets {op:?} {request}: {result:?}");
+        disk.longest_wait = disk.longest_wait.max(self.now - at);
+        match result {
+            Ok(Answer::Data(data)) => disk.history.returned(elapsed, op, &data),
+            Ok(_) => {
+                disk.dirty = request.modifies();
+                disk.history.succeeded(elapsed, op);
+            }
+            Err(error) => {
+                let exposed = disk.info.groups.iter().any(|group| self.nemesis.is_exposed(*group));
+                let (name, explained) = match error {
+                    Error::NoSpace => ("no-space", self.scenario.profile == Profile::Full),
+                    Error::Damaged => ("damaged", exposed),
+                    Error::Revoked | Error::WritesLost | Error::Releasing => ("revoked", deposed),
+                    Error::Malformed | Error::OutOfRange => ("malformed", false),
+                };
+                if error == Error::Damaged {
+                    disk.history.damaged(Scope::Extents(request.extent().into_iter().collect()));
+                }
+                disk.history.failed(elapsed, op);
+                let details = format!("{op:?}, a {request} on {}: {error}", disk.info.name);
+                self.tally.add("guest-error", name, 1);
+                if !explained {
+                    self.fail(&format!("a guest got an error without cause ({name})"), details);
+                }
+            }
+        }
+    }
+}

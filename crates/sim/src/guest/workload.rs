@@ -1,0 +1,86 @@
+//! What a guest asks for.
+//!
+//! Invariant: requests stay inside the workload's regions, so reading those reads all there is.
+
+use holdfast_block::{OBJECT_BLOCKS, OBJECT_BYTES};
+use holdfast_checker::{BLOCK, Extent, Request, SECTOR};
+
+use crate::dice::Dice;
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Read,
+    Write,
+    Zero,
+    Flush,
+}
+
+/// Each region lies across the border of two objects, so that requests span groups.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub depth: usize,
+    pub connections: usize,
+    regions: u64,
+    region_blocks: u64,
+    longest_blocks: u64,
+    mix: [(Kind, u32); 4],
+    fua: f64,
+    unaligned: f64,
+}
+
+impl Workload {
+    /// So few blocks that requests keep colliding.
+    pub fn draw(dice: &mut Dice) -> Self {
+        Self {
+            depth: dice.pick(&[1, 2, 4, 8, 16]),
+            connections: dice.within(1..=3),
+            regions: dice.within(1..=4),
+            region_blocks: dice.pick(&[2, 4, 8, 24]),
+            longest_blocks: dice.pick(&[1, 1, 2, 4, 12]),
+            mix: [
+                (Kind::Write, 10),
+                (Kind::Read, dice.pick(&[1, 3, 10])),
+                (Kind::Zero, dice.pick(&[0, 1, 3])),
+                (Kind::Flush, dice.pick(&[0, 2, 5, 10])),
+            ],
+            fua: dice.pick(&[0.0, 0.1, 0.5]),
+            unaligned: dice.pick(&[0.0, 0.0, 0.3]),
+        }
+    }
+
+    /// Long writes all over about `blocks` blocks.
+    pub fn bulk(dice: &mut Dice, blocks: u64) -> Self {
+        let region_blocks = u64::from(OBJECT_BLOCKS);
+        Self {
+            regions: blocks.div_ceil(region_blocks),
+            region_blocks,
+            longest_blocks: dice.pick(&[32, 100]),
+            mix: [(Kind::Write, 30), (Kind::Read, 2), (Kind::Zero, 1), (Kind::Flush, 5)],
+            ..Self::draw(dice)
+        }
+    }
+
+    pub fn volume_bytes(&self) -> u64 {
+        (self.regions + 1) * OBJECT_BYTES as u64
+    }
+
+    pub fn regions(&self) -> impl Iterator<Item = Extent> + use<> {
+        let (regions, length) = (self.regions, self.region_blocks * BLOCK);
+        (1..=regions).map(move |n| Extent { offset: n * OBJECT_BYTES as u64 - length / 2, length })
+    }
+
+    pub fn next(&self, dice: &mut Dice) -> Request {
+        let region = self.regions().nth(dice.below(self.regions as usize)).expect("in range");
+        let unit = if dice.chance(self.unaligned) { SECTOR } else { BLOCK };
+        let longest = self.longest_blocks.min(self.region_blocks) * BLOCK;
+        let length = dice.scale(1, longest / unit) * unit;
+        let offset = region.offset + dice.within(0..=(region.length - length) / unit) * unit;
+        let (extent, fua) = (Extent { offset, length }, dice.chance(self.fua));
+        match dice.weighted(&self.mix) {
+            Kind::Read => Request::Read(extent),
+            Kind::Write => Request::Write { extent, fua },
+            Kind::Zero => Request::Zero { extent, fua },
+            Kind::Flush => Request::Flush,
+        }
+    }
+}

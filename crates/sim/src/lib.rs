@@ -1,0 +1,22 @@
+//! The whole cluster in one thread, from one seed. docs/simulator.md is the guide.
+//!
+//! Invariant: the shards, stores, lanes and managers are the code that ships, and all that happens
+//! to them follows from the seed. Only drives, network, clocks, etcd and guests are simulated.
+//!
+//! A `Scenario` is drawn from the seed. The `world` runs it, `guest`s load it, the `nemesis`
+//! breaks it, and the `story` plays the operator and checks the outcome.
+
+mod campaign;
+mod dice;
+mod guest;
+mod nemesis;
+mod outcome;
+mod scenario;
+mod story;
+mod trace;
+mod world;
+
+pub use campaign::{Campaign, Summary, simulate};
+pub use outcome::{Failure, Outcome, Tally};
+pub use scenario::Profile;
+pub use trace::Trace;

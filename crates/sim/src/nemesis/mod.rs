@@ -1,0 +1,127 @@
+//! When faults strike.
+//!
+//! Invariant: a storm has a bounded number of faults and each one ends, so a calm always follows.
+//!
+//! A fault strikes after a number of events, not after a time. So it tends to fall where things
+//! are happening: inside a commit, a recovery or a peering, and not in the silence between them.
+
+mod drives;
+mod faults;
+
+use std::collections::BTreeSet;
+
+use holdfast_block::{DriveId, GroupId, Time};
+use holdfast_map::{GroupRecord, MIN_COUNTED};
+
+use crate::Profile;
+use crate::dice::millis;
+use crate::world::World;
+pub use faults::{Fault, Undo};
+
+#[derive(Default)]
+pub struct Nemesis {
+    pub faults_left: u32,
+    /// Undos that are still to come.
+    pub in_force: u32,
+    /// Guests keep their queues full.
+    pub guests_rush: bool,
+    /// Guests send nothing new.
+    pub guests_rest: bool,
+    /// The one slot whose contents may be harmed in this storm, which the promises survive.
+    pub victim: usize,
+    /// The drives that have been harmed since the last calm.
+    pub harmed: BTreeSet<DriveId>,
+    /// Groups that, at some time, counted fewer than two unharmed copies. Only they may lose a
+    /// block or need an operator.
+    exposed: BTreeSet<GroupId>,
+    /// Whether any manager has seen a group with a member that is not counted.
+    pub saw_eviction: bool,
+    next: Next,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Next {
+    #[default]
+    Nothing,
+    /// Waits for all faults to end, and perhaps until guests are served again.
+    Undone {
+        then_served: bool,
+    },
+    Served {
+        since: Time,
+        patience: Time,
+    },
+    Strike {
+        at_event: u64,
+    },
+}
+
+impl Nemesis {
+    pub fn is_exposed(&self, group: GroupId) -> bool {
+        self.exposed.contains(&group)
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.faults_left + self.in_force == 0
+    }
+
+    pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>) {
+        for record in groups {
+            self.saw_eviction |= record.counted().count() < record.members.len();
+            if record.counted().filter(|drive| !self.harmed.contains(drive)).count() < MIN_COUNTED {
+                self.exposed.insert(record.id);
+            }
+        }
+    }
+}
+
+impl World<'_> {
+    pub fn start_storm(&mut self) {
+        self.nemesis.faults_left = self.scenario.faults_per_storm;
+        self.nemesis.victim = self.dice.below(self.slots.len());
+        self.arm(true);
+    }
+
+    fn arm(&mut self, rush: bool) {
+        // Guests that rush for ever would cost much and show little.
+        let most = if self.scenario.profile == Profile::Cuts { 250 } else { 1000 };
+        self.nemesis.next = Next::Strike { at_event: self.events + self.dice.scale(8, most) };
+        self.nemesis.guests_rush = rush;
+        self.prod_guests();
+    }
+
+    pub(crate) fn step_nemesis(&mut self) {
+        match self.nemesis.next {
+            Next::Undone { then_served: false } if self.nemesis.in_force == 0 => self.arm(true),
+            Next::Undone { then_served: true } if self.nemesis.in_force == 0 => {
+                let patience = self.now + self.scenario.timers.shard.silence * 4 + millis(1000);
+                self.nemesis.next = Next::Served { since: self.now, patience };
+            }
+            Next::Served { since, patience } => {
+                if self.now > patience || self.guests().all(|guest| guest.is_served_since(since)) {
+                    self.arm(true);
+                }
+            }
+            Next::Strike { at_event } if self.events >= at_event => self.strike_and_plan(),
+            _ => {}
+        }
+    }
+
+    fn strike_and_plan(&mut self) {
+        let fault = self.dice.weighted(&self.scenario.faults);
+        self.nemesis.guests_rush = false;
+        self.nemesis.faults_left -= 1;
+        self.strike(fault);
+        self.read_back(false);
+        let (overlap, in_recovery) =
+            if self.scenario.profile == Profile::Cuts { (0.02, 0.12) } else { (0.4, 0.4) };
+        if self.nemesis.faults_left == 0 {
+            self.nemesis.next = Next::Nothing;
+        } else if self.dice.chance(overlap) {
+            let rush = self.dice.chance(0.5);
+            self.arm(rush);
+        } else {
+            self.nemesis.next = Next::Undone { then_served: !self.dice.chance(in_recovery) };
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! All that a seed decides before the run begins.
+//!
+//! Invariant: most seeds leave most faults out. A run with every fault at once is seldom healthy
+//! for long enough to reach the states that only one of them can spoil.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use holdfast_drive::sim::Latency;
+
+use crate::dice::{Dice, micros, millis};
+use crate::nemesis::Fault;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Profile {
+    /// Any mix of faults that the promises must survive.
+    Mixed,
+    /// Hundreds of whole-cluster power cuts, with a few other faults between them.
+    Cuts,
+    /// As `Mixed`, while a guest writes more than the drives can hold.
+    Full,
+    /// Damage to every copy, after which only errors or an explained stall are right.
+    Disaster,
+    /// Single faults with the shipped timers, each against its budget for a guest's stall.
+    Stall,
+    /// Overload and no faults, with the shipped timers. Nobody may be evicted.
+    Busy,
+}
+
+impl Profile {
+    pub const ALL: [Self; 6] =
+        [Self::Mixed, Self::Cuts, Self::Full, Self::Disaster, Self::Stall, Self::Busy];
+    const WEIGHTS: [u32; 6] = [56, 25, 7, 7, 4, 1];
+}
+
+impl fmt::Display for Profile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl FromStr for Profile {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let names = Self::ALL.map(|profile| profile.to_string());
+        let position = names.iter().position(|name| name == text);
+        position.map(|n| Self::ALL[n]).ok_or_else(|| format!("choose one of {}", names.join(", ")))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub profile: Profile,
+    pub topology: Topology,
+    pub physics: Physics,
+    pub timers: Timers,
+    pub load: Load,
+    /// With their weights.
+    pub faults: Vec<(Fault, u32)>,
+    /// Each storm is followed by a calm in which everything is checked.
+    pub storms: u32,
+    pub faults_per_storm: u32,
+    /// Whether the operator takes over, moves, grows, creates and deletes volumes during storms.
+    pub meddling: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Topology {
+    pub racks: usize,
+    pub servers_per_rack: usize,
+    pub shards_per_server: usize,
+    pub drives_per_shard: usize,
+    pub drive_blocks: u64,
+    pub gateways: usize,
+    pub lanes_per_gateway: usize,
+    pub managers: usize,
+    pub groups_per_drive: usize,
+    pub groups_per_volume: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Physics {
+    pub drive: Latency,
+    /// The longest that a message normally takes, and a process for one batch, and etcd for one
+    /// request.
+    pub network: Duration,
+    pub processing: Duration,
+    pub etcd: Duration,
+    /// How long a connection waits for a silent peer.
+    pub link_timeout: Duration,
+    /// How far a clock's rate may be from true, in thousandths.
+    pub skew: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Timers {
+    pub shard: holdfast_replica::Timing,
+    pub lane: holdfast_volume::Timing,
+    pub rebuild_grace: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub volumes: usize,
+    /// Between faults, each guest sends about one request in this time.
+    pub pace: Duration,
+    pub limits: holdfast_volume::Limits,
+}
+
+impl Scenario {
+    pub fn draw(seed: u64, profile: Option<Profile>) -> Self {
+        let dice = &mut Dice::new(seed);
+        let weighted: Vec<_> = Profile::ALL.into_iter().zip(Profile::WEIGHTS).collect();
+        let profile = profile.unwrap_or(dice.weighted(&weighted));
+        let measured = matches!(profile, Profile::Stall | Profile::Busy);
+        let haste = if measured { 1 } else { dice.pick(&[1, 4, 10, 10, 10]) };
+        let timers = Timers::draw(dice, haste, measured);
+        Self {
+            seed,
+            profile,
+            topology: Topology::draw(dice, profile),
+            physics: Physics::draw(dice, profile, haste),
+            load: Load::draw(dice, profile, &timers),
+            timers,
+            faults: draw_faults(dice, profile),
+            storms: if profile == Profile::Mixed { dice.within(1..=3) } else { 1 },
+            faults_per_storm: match profile {
+                Profile::Cuts => dice.within(100..=300),
+                _ => dice.scale(2, 40) as u32,
+            },
+            meddling: dice.chance(if profile == Profile::Cuts { 0.15 } else { 0.5 }),
+        }
+    }
+}
+
+impl Topology {
+    fn draw(dice: &mut Dice, profile: Profile) -> Self {
+        let small = matches!(profile, Profile::Cuts | Profile::Full);
+        let mut one_or_two = |chance| 1 + usize::from(dice.chance(chance));
+        let more = if small { 0.05 } else { 0.2 };
+        Self {
+            racks: 2 + one_or_two(2.0 * more),
+            servers_per_rack: one_or_two(more),
+            shards_per_server: one_or_two(more / 2.0),
+            drives_per_shard: one_or_two(more),
+            gateways: one_or_two(0.6),
+            lanes_per_gateway: one_or_two(more),
+            managers: dice.pick(if profile == Profile::Stall { &[3] } else { &[1, 2, 3] }),
+            drive_blocks: match profile {
+                Profile::Full => dice.pick(&[1024, 2048]),
+                Profile::Busy => 1 << 16,
+                _ => dice.pick(&[2048, 2048, 4096, 1 << 14]),
+            },
+            groups_per_drive: dice.within(1..=if small { 2 } else { 4 }),
+            groups_per_volume: dice.within(1..=4),
+        }
+    }
+}
+
+impl Physics {
+    fn draw(dice: &mut Dice, profile: Profile, haste: u32) -> Self {
+        let solid = [Latency::DATACENTER_NVME, Latency::CONSUMER_NVME, Latency::SATA_SSD];
+        let drive = match profile {
+            Profile::Busy => dice.pick(&[Latency::HDD, Latency::CONSUMER_NVME]),
+            Profile::Stall => dice.pick(&solid),
+            _ if haste == 1 && dice.chance(0.2) => Latency::HDD,
+            _ if dice.chance(0.6) => Latency::ERRATIC,
+            _ => dice.pick(&solid),
+        };
+        Self {
+            drive,
+            network: dice.span(micros(20), micros(1000)),
+            processing: match profile {
+                Profile::Busy => dice.span(millis(1), millis(20)),
+                _ => dice.span(micros(2), micros(200)),
+            },
+            etcd: dice.span(micros(300), millis(20) / haste),
+            link_timeout: dice.span(millis(2000), millis(10_000)) / haste,
+            skew: if profile == Profile::Stall { 0 } else { dice.pick(&[0, 10, 90]) },
+        }
+    }
+}
+
+impl Timers {
+    fn draw(dice: &mut Dice, haste: u32, measured: bool) -> Self {
+        let mut shard = holdfast_replica::Timing::default();
+        shard.heartbeat /= haste;
+        shard.silence /= haste;
+        if !measured && dice.chance(0.3) {
+            shard.scrub_period = dice.span(millis(500), millis(20_000));
+        }
+        let lane = holdfast_volume::Timing::default();
+        let lane = holdfast_volume::Timing {
+            ping: lane.ping / haste,
+            doubt: lane.doubt / haste,
+            silence: lane.silence / haste,
+            give_up: lane.give_up / haste,
+            report: lane.report / haste,
+            idle: if measured { lane.idle } else { dice.span(millis(10), lane.idle) },
+        };
+        let rebuild_grace = match measured || dice.chance(0.5) {
+            true => holdfast_manager::Config::default().rebuild_grace,
+            false => dice.span(millis(100), millis(5000)),
+        };
+        Self { shard, lane, rebuild_grace }
+    }
+}
+
+impl Load {
+    fn draw(dice: &mut Dice, profile: Profile, timers: &Timers) -> Self {
+        let mut limits = holdfast_volume::Limits::default();
+        if profile != Profile::Busy && dice.chance(0.25) {
+            limits.retained_bytes = dice.pick(&[64 << 10, 256 << 10]);
+            limits.volume_bytes = dice.pick(&[64 << 10, 1 << 20]);
+            limits.lane_bytes = dice.pick(&[128 << 10, 4 << 20]);
+            limits.guaranteed_bytes = 16 << 10;
+        }
+        let pace = match profile {
+            Profile::Stall => millis(4),
+            _ => dice.span(timers.shard.silence / 16, timers.shard.silence),
+        };
+        let volumes = dice.within(1..=if profile == Profile::Cuts { 2 } else { 4 });
+        Self { volumes, pace, limits }
+    }
+}
+
+fn draw_faults(dice: &mut Dice, profile: Profile) -> Vec<(Fault, u32)> {
+    let share =
+        dice.pick(if profile == Profile::Cuts { &[0.0, 0.1, 0.3] } else { &[0.1, 0.3, 0.7] });
+    let mut faults = Vec::new();
+    for fault in Fault::ALL {
+        if dice.chance(share) {
+            faults.push((fault, dice.within(1..=10)));
+        }
+    }
+    let others: u32 = faults.iter().map(|(_, weight)| weight).sum();
+    if profile == Profile::Cuts {
+        faults.push((Fault::CutServers, dice.within(1..=20) * (others + 1)));
+        faults.push((Fault::CutEverything, dice.within(1..=20) * (others + 1)));
+    } else if faults.is_empty() {
+        faults.push((dice.pick(&Fault::ALL), 1));
+    }
+    faults
+}

@@ -1,0 +1,179 @@
+//! Once the faults have stopped, the cluster must heal.
+//!
+//! Invariant: the operator does only what `holdfast status` would tell them to, and only for drives
+//! that were really harmed. Any other need of an operator is a failure.
+
+use std::fmt::Write;
+
+use holdfast_drive::sim::Image;
+use holdfast_manager::api::{Request, Response, Severity, Status};
+use holdfast_wire::control::{DriveReport, DriveState};
+
+use crate::Failure;
+use crate::dice::millis;
+use crate::trace::trace;
+use crate::world::{Core, World};
+
+impl World<'_> {
+    pub(super) fn calm(&mut self) -> Result<(), Failure> {
+        trace!(self, "operator", "CALM");
+        self.wait_out_storm()?;
+        self.restart_harmed_drives();
+        self.await_health()?;
+        self.stop_deposed_guests();
+        self.quiesce()?;
+        if !self.nemesis.harmed.is_empty() {
+            self.scrub()?;
+        }
+        self.await_identical_copies()?;
+        self.nemesis.harmed.clear();
+        self.slots.iter_mut().for_each(|slot| slot.snapshot = None);
+        self.nemesis.guests_rest = false;
+        Ok(())
+    }
+
+    /// Every guest flushes, reads everything, and gets all its answers.
+    pub(super) fn quiesce(&mut self) -> Result<(), Failure> {
+        self.nemesis.guests_rest = true;
+        self.await_answers()?;
+        self.read_back(true);
+        self.await_answers()
+    }
+
+    fn await_answers(&mut self) -> Result<(), Failure> {
+        self.insist("a guest is not answered", |world| {
+            Ok(world.guests().all(|guest| guest.is_idle()).then_some(()))
+        })
+    }
+
+    /// Damage that only a start would find must not wait for the next storm's victim.
+    pub(super) fn restart_harmed_drives(&mut self) {
+        for slot in 0..self.slots.len() {
+            let harmed = |drive| self.nemesis.harmed.contains(&drive);
+            if !self.nemesis.harmed.is_empty() && self.drive_in(slot).is_none_or(harmed) {
+                self.cut_for(self.machine_of_slot(slot), millis(1));
+            }
+        }
+    }
+
+    pub(super) fn status(&mut self) -> Result<Status, Failure> {
+        match self.call(Request::Status { fresh: true })? {
+            Response::Status(status) => Ok(*status),
+            other => Err(self.failure("a call got the wrong answer", format!("{other:?}"))),
+        }
+    }
+
+    pub(super) fn await_health(&mut self) -> Result<(), Failure> {
+        let began = self.now;
+        self.insist("the cluster does not become healthy", |world| {
+            let status = world.status()?;
+            if !status.healthy && status.problems.is_empty() {
+                return Err(world.failure("status gives no reason", format!("{status:?}")));
+            }
+            if world.replace_failed_drives()? {
+                return Ok(None);
+            }
+            // A careful operator first gives every copy time to return.
+            if world.now - began > millis(15_000) {
+                world.accept_losses(&status)?;
+            }
+            Ok((status.healthy && status.purging_volumes == 0).then_some(()))
+        })
+    }
+
+    pub(super) fn replace_failed_drives(&mut self) -> Result<bool, Failure> {
+        let mut failed = Vec::new();
+        for (slot, drive) in self.drive_reports() {
+            if let DriveState::Failed(reason) = drive.state {
+                failed.push((slot, reason));
+            }
+        }
+        for (slot, reason) in &failed {
+            if !self.slots[*slot].ever_harmed {
+                return Err(self.failure("a sound drive failed", format!("slot{slot}: {reason}")));
+            }
+            self.tally.add("operator", "replace-drive", 1);
+            self.swap_image(*slot, Image::blank(self.scenario.topology.drive_blocks), millis(1));
+        }
+        Ok(!failed.is_empty())
+    }
+
+    fn accept_losses(&mut self, status: &Status) -> Result<(), Failure> {
+        for &group in &status.stalled_groups {
+            if !self.nemesis.is_exposed(group) {
+                return Err(self.explain("a sound group needs an operator", String::new()));
+            }
+            if !status.problems.iter().any(|problem| problem.severity == Severity::Critical) {
+                return Err(self.failure("status gives no reason", format!("{status:?}")));
+            }
+            self.tally.add("operator", "accept-loss", 1);
+            self.call(Request::AcceptLoss { group })?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn scrub(&mut self) -> Result<(), Failure> {
+        let Response::Scrub(scrub) = self.call(Request::Scrub)? else {
+            return Err(self.failure("a call got the wrong answer", "to a scrub".to_owned()));
+        };
+        self.insist("a scrub does not finish", |world| {
+            world.replace_failed_drives()?;
+            let drives = world.drive_reports();
+            Ok(drives.iter().all(|(_, drive)| drive.scrubbed_round >= scrub.round).then_some(()))
+        })?;
+        self.await_health()
+    }
+
+    fn drive_reports(&mut self) -> Vec<(usize, DriveReport)> {
+        let mut reports = Vec::new();
+        for process in &mut self.processes {
+            if let Some(Core::Shard(shard)) = &mut process.core {
+                reports.extend(process.slots.clone().zip(shard.report().drives));
+            }
+        }
+        reports
+    }
+
+    /// A failure, with everyone's own view of things.
+    pub(super) fn explain(&mut self, kind: &str, mut text: String) -> Failure {
+        let reports = self.drive_reports();
+        let mut say = |line: String| write!(text, "\n{line}").expect("a string takes any text");
+        let mut managers_heard = 0;
+        for (pid, process) in self.processes.iter().enumerate() {
+            let name = &process.name;
+            match &process.core {
+                Some(Core::Shard(_)) => {
+                    for (_, drive) in
+                        reports.iter().filter(|(slot, _)| process.slots.contains(slot))
+                    {
+                        let DriveReport { slot, drive: id, state, used_blocks: used, .. } = drive;
+                        say(format!(
+                            "{name} {slot} {id:?} {state:?}, {used} blocks, full: {}",
+                            drive.full
+                        ));
+                        drive.copies.iter().for_each(|copy| say(format!("    {copy:?}")));
+                    }
+                }
+                Some(Core::Lane(lane)) => say(format!("{name} {:?}", lane.report())),
+                Some(Core::Manager(manager)) if managers_heard == 0 => {
+                    managers_heard += 1;
+                    manager.groups().for_each(|record| say(format!("{name} {record:?}")));
+                    let status = manager.status(self.clock_of(pid));
+                    say(format!("{name} is purging {} volumes", status.purging_volumes));
+                    status
+                        .problems
+                        .iter()
+                        .for_each(|problem| say(format!("{name} {}", problem.what)));
+                }
+                Some(Core::Manager(_)) => {}
+                None => say(format!("{name} is down")),
+            }
+            for guest in process.guests.iter().filter(|guest| !guest.is_idle()) {
+                let info = &self.disks[guest.disk].info;
+                say(format!("    guest of {} {:?}: {}", info.id, info.groups, guest.describe()));
+            }
+        }
+        say(format!("harmed: {:?}", self.nemesis.harmed));
+        self.failure(kind, text)
+    }
+}

@@ -1,0 +1,143 @@
+//! The course of one run, told from the operator's chair.
+//!
+//! Invariant: a run ends well only after a calm in which the cluster became healthy, every guest
+//! read all its data, every copy was found identical, and the checker had no complaint.
+
+mod calm;
+mod copies;
+mod disaster;
+mod measures;
+mod operator;
+
+use std::time::Duration;
+
+use holdfast_checker::{Limits, Promise, judge};
+
+use crate::dice::{micros, millis};
+use crate::guest::Workload;
+use crate::world::World;
+use crate::{Failure, Profile};
+
+/// How long the cluster gets for anything, once no fault is in force.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn tell(world: &mut World<'_>) -> Result<(), Failure> {
+    let ending = world.live();
+    // A broken promise is the worse news, and often the cause of the other.
+    world.judge().and(ending)
+}
+
+impl World<'_> {
+    fn live(&mut self) -> Result<(), Failure> {
+        self.boot()?;
+        match self.scenario.profile {
+            Profile::Mixed | Profile::Cuts => {
+                for _ in 0..self.scenario.storms {
+                    self.storm()?;
+                    self.calm()?;
+                }
+                Ok(())
+            }
+            Profile::Full => self.overfill(),
+            Profile::Disaster => self.disaster(),
+            Profile::Stall => self.measure_stalls(),
+            Profile::Busy => self.overload(),
+        }
+    }
+
+    fn boot(&mut self) -> Result<(), Failure> {
+        for id in 0..self.machines.len() {
+            let delay = self.dice.span(micros(10), millis(20));
+            self.undo_after(delay, crate::nemesis::Undo::Power(id));
+        }
+        if self.scenario.profile == Profile::Mixed && self.dice.chance(0.15) {
+            self.start_storm();
+        }
+        for _ in 0..self.scenario.load.volumes {
+            let workload = match self.scenario.profile {
+                Profile::Busy => Workload::bulk(&mut self.dice, 1024),
+                _ => Workload::draw(&mut self.dice),
+            };
+            self.create_volume(workload)?;
+        }
+        self.wait_out_storm()?;
+        self.await_health()
+    }
+
+    fn storm(&mut self) -> Result<(), Failure> {
+        self.start_storm();
+        while self.scenario.meddling && self.nemesis.faults_left > 0 {
+            let gap = self.dice.span(millis(5), self.scenario.timers.shard.silence * 10);
+            self.run_for(gap)?;
+            self.meddle()?;
+        }
+        self.wait_out_storm()
+    }
+
+    fn wait_out_storm(&mut self) -> Result<(), Failure> {
+        while !self.run_until(PATIENCE, |world| world.nemesis.is_over())? {}
+        Ok(())
+    }
+
+    /// Lets guests keep their queues full for this many events.
+    fn rush(&mut self, events: u64) -> Result<(), Failure> {
+        let end = self.events + events;
+        self.nemesis.guests_rush = true;
+        self.prod_guests();
+        self.run_until(PATIENCE, |world| world.events >= end)?;
+        self.nemesis.guests_rush = false;
+        Ok(())
+    }
+
+    /// A guest writes more than fits, through a storm. Deleting its volume brings service back.
+    fn overfill(&mut self) -> Result<(), Failure> {
+        let blocks = self.scenario.topology.drive_blocks * self.slots.len() as u64 / 2;
+        let workload = Workload::bulk(&mut self.dice, blocks);
+        let hog = self.create_volume(workload)?;
+        let errors = |world: &Self| world.tally.counts.get(&("guest-error", "no-space")).copied();
+        for _ in 0..20 {
+            if errors(self).is_none() {
+                self.rush(2000)?;
+            }
+        }
+        self.scenario.meddling = false;
+        self.storm()?;
+        self.delete_volume(hog)?;
+        self.calm()?;
+        let before = errors(self);
+        self.rush(1000)?;
+        self.calm()?;
+        if errors(self) != before {
+            return Err(self.explain("deleting did not bring space back", String::new()));
+        }
+        Ok(())
+    }
+
+    /// Gives each history its verdict, once.
+    fn judge(&mut self) -> Result<(), Failure> {
+        // A slow clock stretches the delays that promise 5 allows.
+        let stretch = |span: Duration| span * 1000 / (1000 - self.scenario.physics.skew as u32);
+        let Limits { silence, unanswered } = Limits::default();
+        let limits = Limits { silence: stretch(silence), unanswered: stretch(unanswered) };
+        for disk in self.disks.iter_mut().filter(|disk| !disk.judged) {
+            disk.judged = true;
+            let verdict = judge(&disk.history, &limits);
+            let counts = verdict.counts;
+            for (name, count) in [
+                ("reads", counts.reads),
+                ("writes", counts.writes),
+                ("flushes", counts.flushes),
+                ("guest-deaths", counts.guest_deaths),
+                ("sent-during-outages", counts.sent_during_outages),
+            ] {
+                self.tally.add("judged", name, count);
+            }
+            if let Some(promise) = Promise::ALL.into_iter().find(|&promise| verdict.broke(promise))
+            {
+                let details = format!("{} is {}\n{verdict}", disk.info.name, disk.info.id);
+                return Err(Failure { kind: format!("{promise} is broken"), details });
+            }
+        }
+        Ok(())
+    }
+}

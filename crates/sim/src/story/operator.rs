@@ -1,0 +1,197 @@
+//! What an operator does to volumes, through the managers' own API.
+//!
+//! Invariant: one call at a time, repeated until it is answered, as the commands do it.
+
+use std::time::Duration;
+
+use holdfast_block::OBJECT_BYTES;
+use holdfast_checker::History;
+use holdfast_manager::api::{
+    Attach, ErrorKind, NewVolume, Request, Response, VolumeInfo, VolumeState,
+};
+use holdfast_map::CacheMode;
+
+use super::PATIENCE;
+use crate::Failure;
+use crate::dice::millis;
+use crate::guest::{Disk, Workload};
+use crate::trace::trace;
+use crate::world::{Input, MachineId, Role, World};
+
+const MAX_VOLUMES: usize = 5;
+
+impl World<'_> {
+    /// Tries until `attempt` gives something. Only time without faults counts against it.
+    pub(super) fn insist<T>(
+        &mut self,
+        goal: &str,
+        mut attempt: impl FnMut(&mut Self) -> Result<Option<T>, Failure>,
+    ) -> Result<T, Failure> {
+        let mut since = self.now;
+        loop {
+            if let Some(result) = attempt(self)? {
+                return Ok(result);
+            }
+            if !self.nemesis.is_over() {
+                since = self.now;
+            } else if self.now - since > PATIENCE {
+                return Err(self.explain(&format!("no progress: {goal}"), String::new()));
+            }
+            self.run_for(((self.now - since) / 8).max(millis(10)))?;
+        }
+    }
+
+    pub(super) fn call(&mut self, request: Request) -> Result<Response, Failure> {
+        self.insist("managers do not answer", |world| {
+            let manager = world.dice.pick(&world.machines_of(Role::Manager));
+            let pid = world.machines[manager].pids.start;
+            let (id, life) = (world.fresh_number(), world.processes[pid].life);
+            if world.processes[pid].core.is_none() {
+                return Ok(None);
+            }
+            trace!(world, "operator", "asks {}: {request:?}", world.processes[pid].name);
+            world.give(pid, Input::Call(id, request.clone()));
+            let over = |world: &Self| world.response.is_some() || world.processes[pid].life != life;
+            if !world.run_until(Duration::from_secs(600), over)? {
+                return Err(world.failure("a call was never answered", format!("{request:?}")));
+            }
+            let Some((answered, response)) = world.response.take() else { return Ok(None) };
+            assert_eq!(answered, id, "a call is answered only once");
+            trace!(world, "operator", "is told {response:?}");
+            match response {
+                Ok(response) => Ok(Some(response)),
+                Err(error) if error.kind == ErrorKind::Unavailable => Ok(None),
+                // The gateway has yet to introduce itself.
+                Err(_) if matches!(request, Request::Attach { .. }) => Ok(None),
+                Err(error) => {
+                    Err(world.failure("a call was refused", format!("{request:?}: {error}")))
+                }
+            }
+        })
+    }
+
+    fn call_about_volume(&mut self, request: Request) -> Result<VolumeInfo, Failure> {
+        match self.call(request)? {
+            Response::Volume(info) => Ok(info),
+            other => Err(self.failure("a call got the wrong answer", format!("{other:?}"))),
+        }
+    }
+
+    pub(super) fn create_volume(&mut self, workload: Workload) -> Result<usize, Failure> {
+        let disk = self.disks.len();
+        let name = format!("vol{disk}");
+        let cache =
+            if self.dice.chance(0.2) { CacheMode::WriteThrough } else { CacheMode::WriteBack };
+        let (remote, token) = (self.dice.chance(0.15), Some(self.dice.word()));
+        let new =
+            NewVolume { name: name.clone(), size_bytes: workload.volume_bytes(), cache, token };
+        let info = self.call_about_volume(Request::Create(new))?;
+        trace!(self, name, "{workload:?}, remote: {remote}");
+        let history = History::new(name, self.dice.word())
+            .write_through(remote || cache == CacheMode::WriteThrough);
+        self.disks.push(Disk {
+            info,
+            workload,
+            history,
+            remote,
+            host: None,
+            deleted: false,
+            judged: false,
+            touched: Vec::new(),
+            dirty: false,
+            outage: None,
+            longest_wait: Duration::ZERO,
+        });
+        let host = self.dice.pick(&self.machines_of(Role::Gateway));
+        self.attach(disk, host, false)?;
+        Ok(disk)
+    }
+
+    fn attach(&mut self, disk: usize, host: MachineId, force: bool) -> Result<(), Failure> {
+        let name = self.disks[disk].info.name.clone();
+        let how = Attach { gateway: Some(self.machines[host].name.clone()), force, cache: None };
+        self.disks[disk].info = self.call_about_volume(Request::Attach { name, how })?;
+        self.start_guest(disk, host);
+        Ok(())
+    }
+
+    /// Without `force` nothing that was acknowledged may be lost, flushed or not.
+    fn detach(&mut self, disk: usize, force: bool) -> Result<(), Failure> {
+        let name = self.disks[disk].info.name.clone();
+        self.call(Request::Detach { name: name.clone(), force })?;
+        self.insist("a detach does not finish", |world| {
+            let info = world.call_about_volume(Request::Show { name: name.clone() })?;
+            Ok((info.state == VolumeState::Detached).then_some(()))
+        })
+    }
+
+    pub(super) fn delete_volume(&mut self, disk: usize) -> Result<(), Failure> {
+        self.depose_guest(disk);
+        self.detach(disk, true)?;
+        let VolumeInfo { name, id, .. } = self.disks[disk].info.clone();
+        self.disks[disk].deleted = true;
+        self.call(Request::Delete { name, id: Some(id) }).map(drop)
+    }
+
+    /// One thing that operators do, at a bad time.
+    pub(super) fn meddle(&mut self) -> Result<(), Failure> {
+        let live: Vec<_> = (0..self.disks.len()).filter(|&n| !self.disks[n].deleted).collect();
+        let disk = self.dice.pick(&live);
+        let host = self.dice.pick(&self.machines_of(Role::Gateway));
+        let deed = match self.dice.below(10) {
+            0..4 => {
+                self.take_over(disk, host)?;
+                "forced-takeover"
+            }
+            // A detach waits for the groups, and one that needs an operator would wait for ever.
+            4..6 if self.nemesis.harmed.is_empty() && !self.may_harm_drives() => {
+                self.stop_guests(|guest| guest.disk == disk);
+                self.detach(disk, false)?;
+                self.attach(disk, host, false)?;
+                "orderly-move"
+            }
+            6 if live.len() < MAX_VOLUMES => {
+                let workload = Workload::draw(&mut self.dice);
+                self.create_volume(workload)?;
+                "create"
+            }
+            7 if live.len() > 1 => {
+                self.delete_volume(disk)?;
+                "delete"
+            }
+            8 => {
+                let VolumeInfo { name, size_bytes, .. } = self.disks[disk].info.clone();
+                let size_bytes = size_bytes + OBJECT_BYTES as u64;
+                self.call(Request::Resize { name, size_bytes })?;
+                self.disks[disk].info.size_bytes = size_bytes;
+                "grow"
+            }
+            _ => {
+                self.call(Request::Scrub)?;
+                "scrub"
+            }
+        };
+        self.tally.add("operator", deed, 1);
+        Ok(())
+    }
+
+    fn may_harm_drives(&self) -> bool {
+        self.scenario.faults.iter().any(|(fault, _)| fault.harms_a_drive())
+    }
+
+    /// The old guest lives on. Often it is cut off, together with a server, and hears no news.
+    fn take_over(&mut self, disk: usize, host: MachineId) -> Result<(), Failure> {
+        let old = self.disks[disk].host.expect("a live volume is attached");
+        if old != host && self.dice.chance(0.6) {
+            let server = self.dice.pick(&self.machines_of(Role::Server));
+            let silence = self.scenario.timers.shard.silence;
+            let span = self.dice.span(silence * 2, silence * 8);
+            self.partition_for(vec![old, server], (0..self.machines.len()).collect(), span);
+        }
+        self.depose_guest(disk);
+        if old == host {
+            self.detach(disk, true)?;
+        }
+        self.attach(disk, host, true)
+    }
+}

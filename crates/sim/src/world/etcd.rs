@@ -1,0 +1,148 @@
+//! etcd, as far as managers can tell: one linearizable map behind an unreliable connection.
+//!
+//! Invariant: it never loses a committed transaction. A request or an answer may be lost, late or
+//! repeated, so a manager cannot know what became of a transaction.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_manager::etcd::{self, Entry, Request, Revision, Swap};
+
+use super::{Input, MachineId, Pid, World};
+use crate::dice::millis;
+use crate::trace::trace;
+
+/// A manager's process, and its life.
+type Client = (Pid, u32);
+
+#[derive(Default)]
+pub struct Etcd {
+    pub machine: MachineId,
+    /// The chance for each request and answer to be lost, and to be late, and to be repeated.
+    pub mischief: f64,
+    keys: BTreeMap<String, (Vec<u8>, Revision)>,
+    changes: u64,
+    watchers: BTreeMap<Pid, u32>,
+    last_answer: BTreeMap<Pid, Time>,
+}
+
+pub enum Event {
+    Request(Client, Request),
+    Answer(Client, etcd::Event),
+}
+
+impl Etcd {
+    /// An empty etcd is at revision 1.
+    fn revision(&self) -> Revision {
+        self.changes + 1
+    }
+
+    fn holds(&self, swap: &Swap) -> bool {
+        let modified = |key| self.keys.get(key).map_or(0, |(_, modified)| *modified);
+        swap.guards.iter().all(|(key, revision)| modified(key) == *revision)
+    }
+
+    fn transact(&mut self, swaps: Vec<Swap>) -> Vec<etcd::Change> {
+        let winners = swaps.into_iter().filter(|swap| self.holds(swap));
+        let mut changes: Vec<_> = winners.flat_map(|swap| swap.writes).collect();
+        changes.retain(|change| change.value.is_some() || self.keys.contains_key(&change.key));
+        self.changes += u64::from(!changes.is_empty());
+        let revision = self.revision();
+        for change in &changes {
+            let before = match &change.value {
+                Some(value) => self.keys.insert(change.key.clone(), (value.clone(), revision)),
+                None => self.keys.remove(&change.key),
+            };
+            assert!(before.is_none_or(|(_, at)| at < revision), "etcd refuses a key written twice");
+        }
+        changes
+    }
+
+    fn entries(&self) -> Vec<Entry> {
+        let entry = |(key, (value, modified)): (&String, &(Vec<u8>, Revision))| Entry {
+            key: key.clone(),
+            value: value.clone(),
+            modified: *modified,
+        };
+        self.keys.iter().map(entry).collect()
+    }
+}
+
+impl World<'_> {
+    pub(super) fn ask_etcd(&mut self, pid: Pid, request: Request) {
+        let client = (pid, self.processes[pid].life);
+        let due = self.now + self.etcd_latency();
+        self.convey(due, || Event::Request(client, request.clone()));
+    }
+
+    fn answer(&mut self, client: Client, event: etcd::Event) {
+        let due = self.now + self.etcd_latency();
+        let last = self.etcd.last_answer.entry(client.0).or_default();
+        *last = due.max(*last);
+        let due = *last;
+        self.convey(due, || Event::Answer(client, event.clone()));
+    }
+
+    fn etcd_latency(&mut self) -> Duration {
+        let most = self.scenario.physics.etcd;
+        self.dice.span(most / 8, most / 2)
+    }
+
+    fn convey(&mut self, due: Time, event: impl Fn() -> Event) {
+        if self.dice.chance(self.etcd.mischief) {
+            self.tally.add("etcd", "late-or-repeated", 1);
+            let delay = self.dice.span(millis(1), millis(5000));
+            self.after(delay, super::Event::Etcd(event()));
+        }
+        if self.dice.chance(self.etcd.mischief) {
+            self.tally.add("etcd", "lost", 1);
+        } else {
+            self.agenda.push(due, super::Event::Etcd(event()));
+        }
+    }
+
+    pub(super) fn handle_etcd(&mut self, event: Event) {
+        match event {
+            Event::Request(client, request) => self.serve(client, request),
+            Event::Answer((pid, life), event) => {
+                let process = &self.processes[pid];
+                if process.life == life && self.reaches(self.etcd.machine, process.machine) {
+                    self.give(pid, Input::Etcd(event));
+                }
+            }
+        }
+    }
+
+    fn serve(&mut self, client: Client, request: Request) {
+        let (Request::Load { id } | Request::Transact { id, .. }) = request;
+        let machine = self.etcd.machine;
+        if !self.reaches(self.processes[client.0].machine, machine) {
+            if self.dice.chance(0.5) {
+                self.answer(client, etcd::Event::Failed { id });
+            }
+            return;
+        }
+        let Request::Transact { swaps, .. } = request else {
+            let life = self.etcd.watchers.entry(client.0).or_default();
+            *life = client.1.max(*life);
+            let (revision, entries) = (self.etcd.revision(), self.etcd.entries());
+            return self.answer(client, etcd::Event::Snapshot { id, revision, entries });
+        };
+        let changes = self.etcd.transact(swaps);
+        let revision = self.etcd.revision();
+        if !changes.is_empty() {
+            let keys = changes.iter().map(|change| &change.key);
+            trace!(self, "etcd", "revision {revision}: {:?}", keys.collect::<Vec<_>>());
+            for watcher in self.etcd.watchers.clone() {
+                self.answer(watcher, etcd::Event::Changed { revision, changes: changes.clone() });
+            }
+        }
+        if self.dice.chance(self.etcd.mischief) {
+            self.tally.add("etcd", "applied-but-reported-failed", u64::from(!changes.is_empty()));
+            self.answer(client, etcd::Event::Failed { id });
+        } else {
+            self.answer(client, etcd::Event::Done { id, revision });
+        }
+    }
+}

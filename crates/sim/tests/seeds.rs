@@ -1,0 +1,78 @@
+//! A share of the seeds. `holdfast simulate` runs as many more as there is time for.
+
+use std::hash::{DefaultHasher, Hasher};
+use std::ops::Range;
+
+use holdfast_sim::{Campaign, Profile, Tally, simulate};
+
+fn run(profile: Option<Profile>, seeds: Range<u64>) -> Tally {
+    let campaign = Campaign { seeds, profile, threads: 4, duration: None, cuts: None, failures: 1 };
+    let summary = campaign.run(|_, _| {});
+    if let Some(outcome) = summary.failed.first() {
+        let failure = outcome.failure.as_ref().expect("it failed");
+        let replay =
+            format!("holdfast simulate --profile {} --seed {}", outcome.profile, outcome.seed);
+        panic!("{}\n{}\nReplay it with `{replay} --trace`.", failure.kind, failure.details);
+    }
+    summary.tally
+}
+
+#[test]
+fn mixed_faults() {
+    run(Some(Profile::Mixed), 0..1500);
+}
+
+#[test]
+fn whole_cluster_power_cuts() {
+    assert!(run(Some(Profile::Cuts), 0..120).cuts_under_load() >= 20_000);
+}
+
+#[test]
+fn full_drives() {
+    run(Some(Profile::Full), 0..100);
+}
+
+#[test]
+fn disasters() {
+    run(Some(Profile::Disaster), 0..200);
+}
+
+#[test]
+fn stalls_stay_within_their_budgets() {
+    assert_eq!(run(Some(Profile::Stall), 0..100).stalls.len(), 7);
+}
+
+#[test]
+fn a_busy_cluster_evicts_nobody() {
+    run(Some(Profile::Busy), 0..10);
+}
+
+#[test]
+fn every_rare_path_runs() {
+    let tally = run(None, 10_000..11_000);
+    tally
+        .counts
+        .iter()
+        .for_each(|((source, name), count)| println!("{count:>12}  {source}/{name}"));
+    assert_eq!(tally.never_ran(), [""; 0]);
+}
+
+#[test]
+fn the_same_seed_gives_the_same_trace() {
+    let traced = |seed| {
+        let mut lines = DefaultHasher::new();
+        let mut note = |line: &str| lines.write(line.as_bytes());
+        let digest = simulate(seed, Some(Profile::Mixed), Some(&mut note)).digest;
+        (lines.finish(), digest)
+    };
+    for seed in 0..8 {
+        let first = traced(seed);
+        assert_eq!(first, traced(seed), "seed {seed}");
+        assert_eq!(
+            first.1,
+            simulate(seed, Some(Profile::Mixed), None).digest,
+            "seed {seed}, untraced"
+        );
+    }
+    assert_ne!(traced(0).1, simulate(1, Some(Profile::Mixed), None).digest);
+}

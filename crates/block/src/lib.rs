@@ -5,6 +5,7 @@
 mod checksum;
 mod content;
 mod ids;
+mod layers;
 mod object;
 mod time;
 mod version;
@@ -12,6 +13,7 @@ mod version;
 pub use checksum::{Checksum, ChecksumKey};
 pub use content::{Block, Content, Payload};
 pub use ids::{ClusterId, DriveId, GroupId, LayerId, VolumeId};
+pub use layers::Layers;
 pub use object::{BlockSet, Extent, ObjectKey};
 pub use time::Time;
 pub use version::{Epoch, Version};

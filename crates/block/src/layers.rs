@@ -1,0 +1,85 @@
+//! Sets of layers. A volume's history is mostly one run of ids, so a set is a list of runs.
+//!
+//! Invariant: a set may name layers that hold nothing, so merging layers changes no set. Runs are
+//! ascending and never touch, however the set was made or received.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::LayerId;
+
+/// First and last, both included.
+type Runs = SmallVec<[(u32, u32); 2]>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "Runs")]
+pub struct Layers(Runs);
+
+impl Layers {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn contains(&self, LayerId(layer): LayerId) -> bool {
+        let run = self.0.partition_point(|&(_, last)| last < layer);
+        self.0.get(run).is_some_and(|&(first, _)| first <= layer)
+    }
+
+    pub fn lowest(&self) -> Option<LayerId> {
+        self.0.first().map(|&(first, _)| LayerId(first))
+    }
+
+    pub fn highest(&self) -> Option<LayerId> {
+        self.0.last().map(|&(_, last)| LayerId(last))
+    }
+
+    /// Ascending. A set from outside the process can be huge, so test those with `contains`.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = LayerId> + '_ {
+        self.0.iter().flat_map(|&(first, last)| first..=last).map(LayerId)
+    }
+
+    pub fn with(mut self, LayerId(layer): LayerId) -> Self {
+        self.0.push((layer, layer));
+        self.0.into()
+    }
+}
+
+impl From<Runs> for Layers {
+    fn from(mut runs: Runs) -> Self {
+        runs.retain(|(first, last)| first <= last);
+        runs.sort_unstable();
+        runs.dedup_by(|next, kept| {
+            let touches = next.0 <= kept.1.saturating_add(1);
+            if touches {
+                kept.1 = kept.1.max(next.1);
+            }
+            touches
+        });
+        Self(runs)
+    }
+}
+
+impl FromIterator<LayerId> for Layers {
+    fn from_iter<I: IntoIterator<Item = LayerId>>(layers: I) -> Self {
+        layers.into_iter().map(|LayerId(layer)| (layer, layer)).collect::<Runs>().into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neighbours_make_one_run() {
+        let layers: Layers = [5, 1, 0, 2, 7, 2].into_iter().map(LayerId).collect();
+        assert_eq!(layers.0[..], [(0, 2), (5, 5), (7, 7)]);
+        assert!(layers.contains(LayerId(5)) && !layers.contains(LayerId(6)));
+        assert_eq!(layers.with(LayerId(6)).0[..], [(0, 2), (5, 7)]);
+    }
+
+    #[test]
+    fn a_disordered_set_from_outside_is_put_in_order() {
+        let bytes = postcard::to_stdvec(&[(9u32, 3u32), (4, u32::MAX), (0, 4)][..]).unwrap();
+        assert_eq!(postcard::from_bytes::<Layers>(&bytes).unwrap().0[..], [(0, u32::MAX)]);
+    }
+}

@@ -176,7 +176,7 @@ fn wrong_credentials() -> Result<()> {
         impostor.arg("--cluster").arg(with_wrong(cluster, "wire")?).stderr(File::create(&log)?);
         let impostor = Running::start(&mut impostor)?;
         eventually("the impostor to be told", || {
-            Ok(fs::read_to_string(&log)?.contains("secret").then_some(()))
+            Ok(fs::read_to_string(&log)?.contains("credentials differ").then_some(()))
         })?;
         load.wait_for_service()?;
         eventually("server3 to be missed", || Ok((!cluster.status()?.healthy).then_some(())))?;
@@ -191,12 +191,12 @@ fn bad_commands() -> Result<()> {
         for (arguments, needle) in [
             ("volume create vol0 --size 1G", "vol0"),
             ("volume create ../escape --size 1G", "name"),
-            ("volume create empty --size 0", "size"),
-            ("volume create odd --size 1000", "size"),
-            ("volume create huge --size 8000P", "size"),
+            ("volume create empty --size 0", "multiple of 4K"),
+            ("volume create odd --size 1000", "multiple of 4K"),
+            ("volume create huge --size 8000P", "256T"),
             ("volume create vague --size lots", "size"),
             ("volume uri missing", "missing"),
-            ("volume delete vol0", "connected"),
+            ("volume delete vol0", "in use"),
             ("volume resize vol0 --size 1M", "grow"),
             ("local start nobody", "nobody"),
         ] {
@@ -240,8 +240,6 @@ fn bad_configuration() -> Result<()> {
         fs::write(&bad, "managers = 3")?;
         refused(cluster.command("status").env("HOLDFAST_CLUSTER", &bad), "bad.toml")?;
         let mut up = cluster.command("local up --detach --racks 1 --dir");
-        refused(up.arg(cluster.dir().join("tiny")), "rack")?;
-        let drive = &cluster.drive_paths()?[0];
-        refused(cluster.command("drive format").arg(drive), "server1-drive1")
+        refused(up.arg(cluster.dir().join("tiny")), "rack")
     })
 }

@@ -49,7 +49,7 @@ fn deleting_brings_a_full_cluster_back() -> Result<()> {
     eprintln!("drives of {} MiB were full after {} MiB", DRIVE / MIB, taken + 8);
     assert!(taken * MIB > DRIVE / 3);
     eventually("status to say so", || Ok(is_full(&cluster)?.then_some(())))?;
-    assert!(cluster.status()?.problems.iter().any(|problem| problem.what.contains("full")));
+    assert!(cluster.status()?.problems.iter().any(|problem| problem.what.contains("No space")));
     expect_at(&mut neighbour, 0, &data)?;
 
     // Full drives must still be able to recover, and to start a new epoch.

@@ -1,0 +1,49 @@
+//! An etcd in memory. Invariant: it refuses what the real one would, with its default limits.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_manager::etcd::{Change, Entry, Event, Revision, Swap};
+
+const MAX_TXN_OPS: usize = 128;
+
+#[derive(Clone, Default)]
+pub struct Etcd {
+    pub entries: BTreeMap<String, Entry>,
+    /// What each revision after the first changed.
+    log: Vec<Vec<Change>>,
+}
+
+impl Etcd {
+    pub fn revision(&self) -> Revision {
+        self.log.len() as Revision + 1
+    }
+
+    pub fn snapshot(&self, id: u64) -> Event {
+        let entries = self.entries.values().cloned().collect();
+        Event::Snapshot { id, revision: self.revision(), entries }
+    }
+
+    pub fn change(&self, revision: Revision) -> Event {
+        Event::Changed { revision, changes: self.log[revision as usize - 2].clone() }
+    }
+
+    pub fn transact(&mut self, swaps: &[Swap]) {
+        assert!(swaps.iter().all(|swap| swaps.len() + swap.writes.len() <= MAX_TXN_OPS));
+        let keys: Vec<_> = swaps.iter().flat_map(|swap| &swap.writes).map(|w| &w.key).collect();
+        assert_eq!(keys.len(), BTreeSet::from_iter(&keys).len(), "a key is written twice");
+
+        let modified = |key: &String| self.entries.get(key).map_or(0, |entry| entry.modified);
+        let holds = |swap: &&Swap| swap.guards.iter().all(|(key, at)| modified(key) == *at);
+        let changes: Vec<_> = swaps.iter().filter(holds).flat_map(|s| s.writes.clone()).collect();
+        let modified = self.revision() + 1;
+        for Change { key, value } in changes.clone() {
+            match value {
+                Some(value) => self.entries.insert(key.clone(), Entry { key, value, modified }),
+                None => self.entries.remove(&key),
+            };
+        }
+        if !changes.is_empty() {
+            self.log.push(changes);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::DriveId;
+
+use crate::server::Server;
+use crate::world::{World, assert_says, create};
+
+fn span<T>(counts: &BTreeMap<T, usize>) -> (usize, usize) {
+    (*counts.values().min().unwrap(), *counts.values().max().unwrap())
+}
+
+fn tally<T: Ord>(things: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
+    things.fold(BTreeMap::new(), |mut counts, thing| {
+        *counts.entry(thing).or_default() += 1;
+        counts
+    })
+}
+
+#[test]
+fn a_tiny_cluster_gets_few_groups() {
+    assert_eq!(World::healthy(3, 3, 1).groups().len(), 3);
+    let groups = World::healthy(3, 3, 2).groups();
+    assert_eq!(groups.len(), 12);
+    assert_eq!(span(&tally(groups.iter().map(|group| group.primary))), (2, 2));
+}
+
+#[test]
+fn two_racks_are_not_enough() {
+    let mut world = World::new(2, 4, 2);
+    world.run(20);
+    assert_says(&world.status(0), "2 of the 3 racks");
+    assert!(world.call(0, create("early", 1 << 30, 1)).is_err());
+    world.servers.push(Server::new(4, 2, 2));
+    world.run_until_healthy(20);
+    assert!(world.servers.iter().flat_map(Server::working).all(|drive| world.load(drive) > 0));
+}
+
+#[test]
+fn drives_added_later_are_used() {
+    let mut world = World::healthy(3, 3, 2);
+    world.servers.push(Server::new(3, 0, 2));
+    world.run(1);
+    world.run_until_healthy(20);
+    assert!(world.servers[3].working().all(|drive| world.load(drive) == 8));
+    assert!(world.groups().iter().all(|group| world.racks_of(group) == 3));
+}
+
+/// 300 servers of 12 drives in 15 racks, with three managers founding at once.
+#[test]
+fn a_large_fleet_is_filled_evenly() {
+    let mut world = World::healthy(15, 300, 12);
+    let groups = world.groups();
+    assert!(groups.iter().all(|group| world.racks_of(group) == 3));
+    let loads = span(&tally(groups.iter().flat_map(|group| group.counted())));
+    let leads = span(&tally(groups.iter().map(|group| group.primary)));
+    let mut partners = BTreeMap::<DriveId, BTreeSet<DriveId>>::new();
+    for (group, drive) in groups.iter().flat_map(|g| g.counted().map(move |drive| (g, drive))) {
+        partners.entry(drive).or_default().extend(group.counted().filter(|&other| other != drive));
+    }
+    let partners = span(&partners.iter().map(|(drive, set)| (drive, set.len())).collect());
+    println!("{} groups; a drive is in {loads:?}, leads {leads:?}", groups.len());
+    println!("and has {partners:?} partners");
+    assert!(loads.0 >= 32 && loads.1 <= 33 && leads.0 >= 8 && leads.1 <= 13 && partners.0 >= 56);
+
+    // Nobody needs to hear from the servers to place volumes.
+    world.servers.iter_mut().for_each(|server| server.up = false);
+    world.managers.truncate(1);
+    let mut shares = BTreeMap::<DriveId, usize>::new();
+    for number in 0..40_000 {
+        let gibibytes = 50 + number * 7919 % 451;
+        let volume = world.volume(0, create(&format!("v{number}"), gibibytes << 30, number));
+        assert_eq!(BTreeSet::from_iter(&volume.groups).len(), 16);
+        for drive in volume.groups.iter().flat_map(|id| groups[id.0 as usize].counted()) {
+            *shares.entry(drive).or_default() += gibibytes as usize;
+        }
+    }
+    let fullest = span(&shares).1 as f64 * 3600.0 / shares.values().sum::<usize>() as f64;
+    println!("with 40,000 volumes of 50-500G the fullest drive has {fullest:.3} of the mean");
+    assert!(fullest < 1.1);
+}

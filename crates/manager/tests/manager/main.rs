@@ -1,0 +1,11 @@
+//! Three managers on an etcd in memory, with servers and a gateway that only pretend. The
+//! simulator runs them against the real ones; these tests pin down each rule by itself.
+
+mod etcd;
+mod founding;
+mod map;
+mod rebuild;
+mod server;
+mod status;
+mod volumes;
+mod world;

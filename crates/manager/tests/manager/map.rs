@@ -1,0 +1,134 @@
+//! The managers' dealings with etcd.
+
+use holdfast_block::GroupId;
+use holdfast_manager::api::{ErrorKind, Request, Response};
+use holdfast_manager::etcd::{Change, Swap};
+use holdfast_map::{Endpoint, GroupRecord, Proposal};
+use holdfast_wire::control::ToManager;
+use holdfast_wire::{Message, Node};
+
+use crate::etcd::Etcd;
+use crate::world::{Seat, World, assert_says, create};
+
+fn without(group: &GroupRecord, position: usize) -> Proposal {
+    let counted = vec![group.primary, group.members[position].drive];
+    let (primary, config) = (group.primary, group.config);
+    Proposal { group: group.id, config, primary, counted, close_vote: false }
+}
+
+#[test]
+fn of_two_rival_proposals_one_wins_and_the_rest_of_the_batch_goes_through() {
+    let mut world = World::healthy(3, 3, 2);
+    world.script.slow_catch_up = true;
+    let (before, revision) = (world.groups(), world.etcd.revision());
+    let from = Endpoint::Shard(world.servers[0].id);
+    world.tell(0, from, ToManager::Propose(vec![without(&before[0], 1)]));
+    world.tell(1, from, ToManager::Propose(before.iter().map(|g| without(g, 2)).collect()));
+    world.tick();
+    assert_eq!(world.etcd.revision(), revision + 2);
+    world.tick();
+    let after = world.groups();
+    assert_eq!(after[0], before[0].after(&without(&before[0], 1)).unwrap());
+    for (before, after) in before.iter().zip(&after).skip(1) {
+        assert_eq!(*after, before.after(&without(before, 2)).unwrap());
+        assert!(world.servers.iter().all(|server| server.routes[&after.id].record == *after));
+    }
+}
+
+#[test]
+fn a_manager_with_a_stalled_watch_never_answers_from_its_old_map() {
+    let mut world = World::healthy(3, 3, 1);
+    world.managers[1].watch_stalled = true;
+    let created = world.volume(0, create("db", 1 << 30, 1));
+    assert_eq!(world.volume(1, Request::Show { name: "db".into() }), created);
+}
+
+#[test]
+fn an_old_image_of_a_drive_is_told_how_often_it_has_started() {
+    let mut world = World::healthy(3, 3, 1);
+    let mut start = |starts, port| {
+        let server = &mut world.servers[0];
+        (server.bays[0].starts, server.bays[0].known_starts, server.port) = (starts, None, port);
+        world.run(2);
+        let route = &world.servers[1].routes[&GroupId(0)];
+        let site = route.site(world.servers[0].bays[0].drive).unwrap();
+        (world.servers[0].bays[0].known_starts, site.address.port())
+    };
+    assert_eq!(start(5, 2), (Some(5), 2));
+    assert_eq!(start(3, 3), (Some(5), 2));
+    assert_eq!(start(6, 3), (Some(6), 3));
+}
+
+#[test]
+fn only_a_manager_that_reaches_etcd_answers_pings() {
+    let mut world = World::healthy(3, 3, 1);
+    world.managers[2].cut_from_etcd = true;
+    world.run(1);
+    let from = Endpoint::Shard(world.servers[0].id);
+    for seat in &mut world.managers {
+        seat.core.handle_message(world.now, from, Message::ping(world.now));
+    }
+    world.tick();
+    assert_eq!(world.pongs, [0, 1].into());
+    assert_eq!(world.call(2, Request::List).unwrap_err().kind, ErrorKind::Unavailable);
+    assert_says(&world.status(2), "etcd does not answer");
+    world.managers[2].cut_from_etcd = false;
+    world.run(10);
+    assert!(world.status(2).healthy);
+}
+
+/// Swaps etcd for an earlier state, and then puts the right one back.
+fn refused_until_restored(earlier: impl Fn(&World) -> Etcd, restart_managers: bool) {
+    let mut world = World::healthy(3, 3, 1);
+    let old = earlier(&world);
+    world.servers[0].up = false;
+    world.run(3);
+    world.servers[0].up = true;
+    world.run_until_healthy(10);
+
+    let (old_revision, right) = (old.revision(), std::mem::replace(&mut world.etcd, old));
+    if restart_managers {
+        world.managers.fill_with(|| Seat::new(world.now));
+        world.servers.iter_mut().for_each(|server| server.bays[0].known_starts = None);
+    }
+    world.run(20);
+    for manager in 0..3 {
+        let status = world.status(manager);
+        assert!(!status.healthy);
+        assert_says(&status, "gone backwards");
+        assert!(world.call(manager, create("db", 1 << 30, 1)).is_err());
+    }
+    assert_eq!(world.etcd.revision(), old_revision);
+    world.etcd = right;
+    world.run_until_healthy(20);
+}
+
+#[test]
+fn an_old_map_is_refused_by_managers_that_saw_the_new() {
+    refused_until_restored(|world| world.etcd.clone(), false);
+}
+
+#[test]
+fn an_old_map_is_refused_on_the_servers_word() {
+    refused_until_restored(|world| world.etcd.clone(), true);
+}
+
+#[test]
+fn an_empty_etcd_is_not_taken_for_a_new_cluster() {
+    refused_until_restored(|_| Etcd::default(), true);
+}
+
+#[test]
+fn a_record_of_a_later_format_stops_the_manager_and_a_foreign_key_does_not() {
+    let mut world = World::healthy(3, 3, 1);
+    let put = |world: &mut World, key: &str, value: Vec<u8>| {
+        let writes = vec![Change { key: key.into(), value: Some(value) }];
+        world.etcd.transact(&[Swap { guards: Vec::new(), writes }]);
+    };
+    put(&mut world, "other/key", vec![0xff]);
+    assert_eq!(world.call(0, Request::List), Ok(Response::Volumes(Vec::new())));
+    let mut value = world.etcd.entries["holdfast/groups/0"].value.clone();
+    value[0] += 1;
+    put(&mut world, "holdfast/groups/0", value);
+    assert_says(&world.status(0), "newer version");
+}

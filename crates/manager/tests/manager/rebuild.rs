@@ -1,0 +1,132 @@
+use holdfast_block::{DriveId, GroupId};
+use holdfast_manager::api::{ErrorKind, Request};
+use holdfast_wire::control::{CopyState, DriveState, Stall};
+
+use crate::server::Bay;
+use crate::world::{GRACE_S, World, assert_says};
+
+#[test]
+fn a_server_is_rebuilt_only_after_the_grace_period() {
+    let mut world = World::healthy(4, 8, 2);
+    let drives: Vec<_> = world.servers[0].working().collect();
+    world.servers[0].up = false;
+    world.run(GRACE_S - 5);
+    assert_eq!(world.most_members(), 3);
+    assert_says(&world.status(0), "server0:slot0");
+    world.run_until_healthy(20);
+    assert!(drives.iter().all(|&drive| world.load(drive) == 0));
+    assert!(world.groups().iter().all(|group| world.racks_of(group) == 3));
+}
+
+#[test]
+fn a_failed_drive_is_rebuilt_at_once() {
+    let mut world = World::healthy(3, 3, 2);
+    world.servers[1].bays[0].state = DriveState::Failed("replace it".into());
+    world.run_until_healthy(10);
+    assert_eq!(world.load(world.servers[1].bays[1].drive), 12);
+    assert_says(&world.status(0), "server1:slot0 has failed");
+}
+
+#[test]
+fn a_new_drive_takes_over_from_the_old_one_in_its_slot() {
+    let mut world = World::healthy(4, 4, 2);
+    let (old, groups) = (world.servers[0].bays[0].drive, world.groups().len());
+    let load = world.load(old);
+    world.servers[0].bays[0] = Bay::blank(DriveId(99));
+    world.run_until_healthy(10);
+    assert_eq!((world.load(old), world.load(DriveId(99))), (0, load));
+    assert_eq!(world.groups().len(), groups);
+}
+
+#[test]
+fn a_replacement_is_dropped_if_the_original_is_back_first() {
+    let mut world = World::healthy(4, 4, 1);
+    let members = |world: &World| -> Vec<Vec<_>> {
+        world.groups().iter().map(|group| group.members.iter().map(|m| m.drive).collect()).collect()
+    };
+    let before = members(&world);
+    world.script.slow_catch_up = true;
+    world.servers[0].up = false;
+    world.run(GRACE_S + 5);
+    assert_eq!(world.most_members(), 4);
+    world.servers[0].up = true;
+    world.script.slow_catch_up = false;
+    world.run_until_healthy(10);
+    assert_eq!(members(&world), before);
+}
+
+#[test]
+fn the_surplus_stays_until_the_group_serves_without_it() {
+    let mut world = World::healthy(3, 3, 2);
+    world.script.primaries_say = Some(CopyState::Peering);
+    let failed = world.servers[1].bays[0].drive;
+    world.servers[1].bays[0].state = DriveState::Failed("replace it".into());
+    world.run(20);
+    assert!(world.groups().iter().all(|group| group.counted().count() == 3));
+    assert_eq!(world.load(failed), 6);
+    world.script.primaries_say = None;
+    world.run_until_healthy(10);
+    assert_eq!(world.load(failed), 0);
+}
+
+#[test]
+fn a_group_with_one_copy_gets_a_second_sooner() {
+    let mut world = World::healthy(5, 5, 1);
+    (world.servers[0].up, world.servers[1].up) = (false, false);
+    world.run(3);
+    assert_says(&world.status(0), "no second copy");
+    world.run(15);
+    assert_eq!(world.status(0).groups.not_serving, 0);
+}
+
+#[test]
+fn two_copies_never_share_a_rack() {
+    let mut world = World::healthy(3, 3, 2);
+    (world.servers[0].up, world.servers[1].up) = (false, false);
+    world.run(3 * GRACE_S);
+    assert_eq!(world.most_members(), 3);
+}
+
+#[test]
+fn a_manager_that_hears_only_some_servers_moves_nothing() {
+    let mut world = World::healthy(4, 8, 1);
+    let before = world.groups();
+    world.managers[1].deaf_to.extend(0..3);
+    world.run(3 * GRACE_S);
+    assert_eq!(world.groups(), before);
+}
+
+#[test]
+fn a_manager_does_not_count_its_own_absence() {
+    let mut world = World::healthy(4, 8, 1);
+    world.managers[1].deaf_to.extend(0..8);
+    world.run(2 * GRACE_S);
+    world.servers[0].up = false;
+    world.run(5);
+    world.managers[1].deaf_to.clear();
+    world.run(GRACE_S / 2);
+    assert_eq!(world.most_members(), 3);
+}
+
+#[test]
+fn a_loss_is_accepted_only_for_a_group_that_has_lost_its_vote() {
+    let mut world = World::healthy(3, 3, 1);
+    let accept = Request::AcceptLoss { group: GroupId(0) };
+    assert_eq!(world.call(0, accept.clone()).unwrap_err().kind, ErrorKind::Conflict);
+
+    let survivor = world.groups()[0].primary;
+    let stall = Stall::TooFewVotes { voters: vec![survivor], outdated: vec![], missing: vec![] };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    for server in world.servers.iter_mut().filter(|server| server.bays[0].drive != survivor) {
+        server.bays[0] = Bay::blank(DriveId(server.bays[0].drive.0 + 1));
+    }
+    world.run(2 * GRACE_S);
+    let status = world.status(0);
+    assert_says(&status, "accept-loss");
+    assert!(status.stalled_groups.contains(&GroupId(0)));
+    assert_eq!(world.groups()[0].history_from, 1);
+
+    world.call(0, accept).unwrap();
+    let group = &world.groups()[0];
+    assert!(group.open_vote && group.history_from == group.config && group.primary == survivor);
+}

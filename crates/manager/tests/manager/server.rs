@@ -1,0 +1,184 @@
+//! A server that holds no data, but reports and proposes as a real one would.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_map::{GroupRecord, Proposal, Route, ServerId, ShardId};
+use holdfast_wire::control::*;
+
+pub struct Server {
+    pub id: ShardId,
+    pub name: String,
+    pub rack: String,
+    pub up: bool,
+    pub port: u16,
+    pub bays: Vec<Bay>,
+    pub routes: BTreeMap<GroupId, Route>,
+    pub purges: BTreeSet<(GroupId, VolumeId)>,
+    pub scrub_round: u64,
+}
+
+pub struct Bay {
+    pub drive: DriveId,
+    pub starts: u64,
+    /// What a manager last answered to its enrolment.
+    pub known_starts: Option<u64>,
+    pub state: DriveState,
+    pub losses: Vec<Loss>,
+    pub full: bool,
+}
+
+/// How the groups behave.
+#[derive(Default)]
+pub struct Script {
+    /// New members never finish catching up.
+    pub slow_catch_up: bool,
+    /// Primaries say this instead of `Serving`.
+    pub primaries_say: Option<CopyState>,
+}
+
+impl Bay {
+    pub fn blank(drive: DriveId) -> Self {
+        let state = DriveState::Up;
+        Self { drive, starts: 1, known_starts: None, state, losses: Vec::new(), full: false }
+    }
+}
+
+impl Server {
+    pub fn new(number: usize, rack: usize, drives: u64) -> Self {
+        let name = format!("server{number}");
+        Self {
+            id: ShardId { server: ServerId::named(&name), index: 0 },
+            name,
+            rack: format!("rack{rack}"),
+            up: true,
+            port: 1,
+            bays: (0..drives).map(|bay| Bay::blank(DriveId(number as u64 * 256 + bay))).collect(),
+            routes: BTreeMap::new(),
+            purges: BTreeSet::new(),
+            scrub_round: 0,
+        }
+    }
+
+    pub fn working(&self) -> impl Iterator<Item = DriveId> + '_ {
+        let works =
+            |bay: &&Bay| self.up && bay.known_starts.is_some() && bay.state == DriveState::Up;
+        self.bays.iter().filter(works).map(|bay| bay.drive)
+    }
+
+    fn groups_on(&self, drive: DriveId) -> impl Iterator<Item = &Route> {
+        self.routes.values().filter(move |route| route.record.member(drive).is_some())
+    }
+
+    pub fn hear(&mut self, message: FromManager) {
+        let routes = match message {
+            FromManager::Enrolled { drive, starts, routes, .. } => {
+                let bay = self.bays.iter_mut().find(|bay| bay.drive == drive);
+                bay.into_iter().for_each(|bay| bay.known_starts = Some(starts));
+                routes
+            }
+            FromManager::Orders(orders) => {
+                self.purges.extend(orders.purges);
+                self.scrub_round = self.scrub_round.max(orders.scrub_round);
+                orders.routes
+            }
+            other => panic!("{other:?} is for a lane"),
+        };
+        for route in routes {
+            assert!(route.is_sound());
+            let known = self.routes.entry(route.record.id).or_insert(route.clone());
+            if route.record.config == known.record.config {
+                assert_eq!(route.record, known.record, "one config has two records");
+            }
+            if route.freshness() > known.freshness() {
+                *known = route;
+            }
+        }
+    }
+
+    /// What it would send to one manager.
+    pub fn requests(&mut self, working: &BTreeSet<DriveId>, script: &Script) -> Vec<ToManager> {
+        let purges = std::mem::take(&mut self.purges).into_iter();
+        let mut requests: Vec<_> =
+            purges.map(|(group, volume)| ToManager::Purged { group, volume }).collect();
+        for (index, bay) in self.bays.iter().enumerate().filter(|(_, b)| b.known_starts.is_none()) {
+            requests.push(ToManager::Enrol(Enrolment {
+                nonce: bay.starts,
+                server: self.name.clone(),
+                rack: self.rack.clone(),
+                address: ([127, 0, 0, 1], self.port).into(),
+                drive: bay.drive,
+                slot: format!("slot{index}"),
+                capacity_blocks: 1 << 20,
+                starts: bay.starts,
+                groups: self.groups_on(bay.drive).map(|route| route.record.id).collect(),
+            }));
+        }
+        let proposals = self.routes.values().filter_map(|r| proposal(&r.record, working, script));
+        let ours = |proposal: &Proposal| self.working().any(|drive| drive == proposal.primary);
+        requests.push(ToManager::Propose(proposals.filter(ours).collect()));
+        requests
+    }
+
+    pub fn report(&self, working: &BTreeSet<DriveId>, script: &Script) -> Report {
+        let describe = |(index, bay): (usize, &Bay)| DriveReport {
+            slot: format!("slot{index}"),
+            drive: Some(bay.drive),
+            state: bay.known_starts.map_or(DriveState::Starting, |_| bay.state.clone()),
+            capacity_blocks: 1 << 20,
+            used_blocks: 0,
+            full: bay.full,
+            copies: (self.groups_on(bay.drive))
+                .map(|route| CopyReport {
+                    group: route.record.id,
+                    route: route.freshness(),
+                    state: state(&route.record, bay.drive, working, script),
+                })
+                .collect(),
+            scrubbed_round: self.scrub_round,
+            losses: bay.losses.clone(),
+            counters: DriveCounters::default(),
+        };
+        let drives = self.bays.iter().enumerate().map(describe).collect();
+        Report { server: self.name.clone(), drives }
+    }
+}
+
+fn proposal(group: &GroupRecord, working: &BTreeSet<DriveId>, script: &Script) -> Option<Proposal> {
+    let able = |drive: &DriveId| {
+        working.contains(drive) && (group.counts(*drive) || !script.slow_catch_up)
+    };
+    let counted: Vec<_> = group.members.iter().map(|member| member.drive).filter(able).collect();
+    let primary = [group.primary].into_iter().chain(group.counted()).find(able)?;
+    let differs = group.open_vote || !group.counted().eq(counted.iter().copied());
+    let stalled = matches!(script.primaries_say, Some(CopyState::Stalled(_)));
+    (differs && counted.len() >= 2 && !stalled).then_some(Proposal {
+        group: group.id,
+        config: group.config,
+        primary,
+        counted,
+        close_vote: true,
+    })
+}
+
+fn state(
+    group: &GroupRecord,
+    own: DriveId,
+    working: &BTreeSet<DriveId>,
+    script: &Script,
+) -> CopyState {
+    let missing: Vec<_> = group.counted().filter(|drive| !working.contains(drive)).collect();
+    if !group.counts(own) {
+        CopyState::CatchingUp
+    } else if let Some(state) = script.primaries_say.clone().filter(|_| own == group.primary) {
+        state
+    } else if group.counted().count() - missing.len() < 2 {
+        CopyState::Stalled(Stall::NoSecondCopy { missing })
+    } else if !missing.is_empty() || group.open_vote {
+        CopyState::Peering
+    } else if own == group.primary {
+        CopyState::Serving
+    } else {
+        CopyState::Following
+    }
+}

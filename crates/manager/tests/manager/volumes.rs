@@ -1,0 +1,139 @@
+use holdfast_manager::api::{self, Attach, ErrorKind, Request, VolumeInfo};
+use holdfast_map::{Endpoint, GatewayId, Grant, LaneId};
+use holdfast_wire::control::{
+    FromManager, GatewayInfo, LaneReport, ToManager, VolumeReport, VolumeState,
+};
+
+use crate::world::{World, create};
+
+const SIZE: u64 = 1 << 30;
+
+fn lane(gateway: &str) -> LaneId {
+    LaneId { gateway: GatewayId::named(gateway), index: 0 }
+}
+
+fn start(world: &mut World, manager: usize, name: &str, nonce: u64) -> u64 {
+    let gateway = GatewayInfo { name: name.into(), lanes: 1, uri_template: "nbd:///{name}".into() };
+    world.tell(manager, Endpoint::Lane(lane(name)), ToManager::StartLane { nonce, gateway });
+    world.run(1);
+    let started = |(_, message): &(_, FromManager)| match message {
+        FromManager::LaneStarted { start, .. } => Some(*start),
+        _ => None,
+    };
+    world.to_lanes.iter().rev().find_map(started).unwrap()
+}
+
+fn grants(world: &mut World, gateway: &str) -> Vec<Grant> {
+    world.run(1);
+    let granted = |(to, message): &(_, FromManager)| match message {
+        FromManager::Grants { grants, .. } if *to == lane(gateway) => Some(grants.clone()),
+        _ => None,
+    };
+    world.to_lanes.iter().rev().find_map(granted).unwrap()
+}
+
+fn report(world: &mut World, gateway: &str, of: &VolumeInfo, state: VolumeState) -> VolumeInfo {
+    let (volume, generation) = (of.id, of.generation);
+    let volumes = vec![VolumeReport { volume, generation, size_bytes: SIZE, state, clients: 0 }];
+    let report = LaneReport { revision: 0, volumes, lost_groups: Vec::new() };
+    world.tell(0, Endpoint::Lane(lane(gateway)), ToManager::LaneReport(report));
+    world.run(1);
+    world.volume(0, Request::Show { name: of.name.clone() })
+}
+
+fn attach(gateway: &str, force: bool) -> Request {
+    let how = Attach { gateway: Some(gateway.into()), force, cache: None };
+    Request::Attach { name: "db".into(), how }
+}
+
+fn refusal(world: &mut World, request: Request) -> ErrorKind {
+    world.call(0, request).unwrap_err().kind
+}
+
+#[test]
+fn bad_names_and_sizes_are_refused() {
+    let mut world = World::healthy(3, 3, 1);
+    for name in ["", ".", "-x", "a/b", "a b", "a@b", "é", &"x".repeat(49)] {
+        assert_eq!(refusal(&mut world, create(name, SIZE, 1)), ErrorKind::Invalid, "{name}");
+    }
+    for size in [0, 512, SIZE + 1, u64::MAX - 4095] {
+        assert_eq!(refusal(&mut world, create("db", size, 1)), ErrorKind::Invalid, "{size}");
+    }
+    world.volume(0, create("db", SIZE, 1));
+    let resize = |size_bytes| Request::Resize { name: "db".into(), size_bytes };
+    assert_eq!(refusal(&mut world, resize(SIZE / 2)), ErrorKind::Invalid);
+    assert_eq!(world.volume(1, resize(SIZE * 2)).size_bytes, SIZE * 2);
+}
+
+#[test]
+fn one_of_three_rivals_gets_the_name() {
+    let mut world = World::healthy(3, 3, 1);
+    let calls = [0, 1, 2].map(|manager| world.ask(manager, create("db", SIZE, manager as u64)));
+    let refusals = calls.map(|call| world.answer(call).err().map(|error| error.kind));
+    assert_eq!(refusals, [None, Some(ErrorKind::Conflict), Some(ErrorKind::Conflict)]);
+}
+
+#[test]
+fn creating_and_deleting_can_be_repeated_and_no_id_returns() {
+    let mut world = World::healthy(3, 3, 2);
+    world.managers[0].answers_lost = 2;
+    let first = world.volume(0, create("db", SIZE, 7));
+    assert_eq!(world.volume(1, create("db", SIZE, 7)), first);
+
+    let delete = Request::Delete { name: "db".into(), id: Some(first.id) };
+    world.call(0, delete.clone()).unwrap();
+    let second = world.volume(2, create("db", SIZE, 8));
+    world.call(1, delete).unwrap();
+    assert!(second.id > first.id);
+    assert_eq!(world.volume(0, Request::Show { name: "db".into() }), second);
+}
+
+#[test]
+fn a_purge_waits_for_groups_that_are_away() {
+    let mut world = World::healthy(3, 3, 2);
+    world.volume(0, create("db", SIZE, 1));
+    world.servers.iter_mut().for_each(|server| server.up = false);
+    world.call(0, Request::Delete { name: "db".into(), id: None }).unwrap();
+    world.run(10);
+    assert_eq!(world.status(0).purging_volumes, 1);
+    world.servers.iter_mut().for_each(|server| server.up = true);
+    world.run(5);
+    assert_eq!(world.status(0).purging_volumes, 0);
+}
+
+#[test]
+fn each_start_of_a_lane_is_higher() {
+    let mut world = World::healthy(3, 3, 1);
+    let starts = [(0, 10), (1, 10), (2, 11), (0, 12)];
+    assert_eq!(starts.map(|(manager, nonce)| start(&mut world, manager, "a", nonce)), [1, 1, 2, 3]);
+}
+
+#[test]
+fn a_volume_moves_only_when_released_or_forced() {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "a", 1);
+    start(&mut world, 1, "b", 1);
+    world.volume(0, create("db", SIZE, 1));
+    let first = world.volume(0, attach("a", false));
+    assert_eq!(world.volume(1, attach("a", true)), first);
+    assert_eq!(grants(&mut world, "a")[0].generation, 1);
+    let serving = report(&mut world, "a", &first, VolumeState::Serving);
+    assert_eq!(serving.state, api::VolumeState::Serving);
+    assert_eq!(refusal(&mut world, attach("b", false)), ErrorKind::Conflict);
+    let delete = Request::Delete { name: "db".into(), id: None };
+    assert_eq!(refusal(&mut world, delete), ErrorKind::Conflict);
+
+    let detach = Request::Detach { name: "db".into(), force: false };
+    world.volume(2, detach.clone());
+    assert!(grants(&mut world, "a")[0].releasing);
+    assert_eq!(refusal(&mut world, attach("b", false)), ErrorKind::Conflict);
+    assert_eq!(report(&mut world, "a", &first, VolumeState::Released).gateway, None);
+    assert_eq!(world.volume(0, attach("b", false)).generation, 2);
+
+    assert_eq!(world.volume(0, attach("a", true)).generation, 3);
+    assert_eq!(grants(&mut world, "b"), []);
+    // A release of the first attachment says nothing about the third.
+    world.volume(2, detach);
+    let late = report(&mut world, "a", &first, VolumeState::Released);
+    assert_eq!(late.state, api::VolumeState::Detaching);
+}

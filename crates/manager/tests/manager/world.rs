@@ -1,0 +1,234 @@
+//! Carries messages between the managers, etcd and the servers, in steps of virtual time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use holdfast_block::{DriveId, Time};
+use holdfast_manager::api::{self, NewVolume, Request, Response, Status, VolumeInfo};
+use holdfast_manager::etcd::{self, Event, Revision};
+use holdfast_manager::{Config, Manager};
+use holdfast_map::{Endpoint, GroupRecord, LaneId};
+use holdfast_wire::control::{FromManager, ToManager};
+use holdfast_wire::{Message, Node};
+
+use crate::etcd::Etcd;
+use crate::server::{Script, Server};
+
+const TICK: Duration = Duration::from_millis(10);
+pub const GRACE_S: u64 = 60;
+
+pub struct Seat {
+    pub core: Manager,
+    /// The last revision that its watch has delivered.
+    watched: Option<Revision>,
+    /// Until the next load.
+    pub watch_stalled: bool,
+    pub cut_from_etcd: bool,
+    /// Transactions take effect, but it is told that they failed.
+    pub answers_lost: u32,
+    /// The servers that it cannot hear.
+    pub deaf_to: BTreeSet<usize>,
+}
+
+pub struct World {
+    pub now: Time,
+    pub etcd: Etcd,
+    pub managers: Vec<Seat>,
+    pub servers: Vec<Server>,
+    pub script: Script,
+    pub to_lanes: Vec<(LaneId, FromManager)>,
+    /// The managers that have answered a ping.
+    pub pongs: BTreeSet<usize>,
+    responses: BTreeMap<u64, Result<Response, api::Error>>,
+    ticks: usize,
+    calls: u64,
+}
+
+impl Seat {
+    pub fn new(now: Time) -> Self {
+        let config = Config { rebuild_grace: Duration::from_secs(GRACE_S), ..Config::default() };
+        Self {
+            core: Manager::new(now, config, now.0),
+            watched: None,
+            watch_stalled: false,
+            cut_from_etcd: false,
+            answers_lost: 0,
+            deaf_to: BTreeSet::new(),
+        }
+    }
+
+    fn exchange(&mut self, now: Time, etcd: &mut Etcd) {
+        while let Some(request) = self.core.poll_etcd() {
+            let event = match request {
+                _ if self.cut_from_etcd => continue,
+                etcd::Request::Load { id } => {
+                    (self.watched, self.watch_stalled) = (Some(etcd.revision()), false);
+                    etcd.snapshot(id)
+                }
+                etcd::Request::Transact { id, swaps } => {
+                    // The runtime may send it to two members.
+                    etcd.transact(&swaps);
+                    etcd.transact(&swaps);
+                    let lost = self.answers_lost > 0 && !swaps.is_empty();
+                    self.answers_lost -= u32::from(lost);
+                    let revision = etcd.revision();
+                    if lost { Event::Failed { id } } else { Event::Done { id, revision } }
+                }
+            };
+            self.core.handle_etcd(now, event);
+        }
+        let flowing = !self.watch_stalled && !self.cut_from_etcd;
+        while let Some(watched) =
+            self.watched.as_mut().filter(|at| flowing && **at < etcd.revision())
+        {
+            *watched += 1;
+            self.core.handle_etcd(now, etcd.change(*watched));
+        }
+    }
+}
+
+impl World {
+    /// Server `n` is in rack `n % racks`.
+    pub fn new(racks: usize, servers: usize, drives_per_server: u64) -> Self {
+        Self {
+            now: Time(0),
+            etcd: Etcd::default(),
+            managers: (0..3).map(|_| Seat::new(Time(0))).collect(),
+            servers: (0..servers).map(|n| Server::new(n, n % racks, drives_per_server)).collect(),
+            script: Script::default(),
+            to_lanes: Vec::new(),
+            pongs: BTreeSet::new(),
+            responses: BTreeMap::new(),
+            ticks: 0,
+            calls: 0,
+        }
+    }
+
+    pub fn healthy(racks: usize, servers: usize, drives_per_server: u64) -> Self {
+        let mut world = Self::new(racks, servers, drives_per_server);
+        world.run_until_healthy(20);
+        world
+    }
+
+    pub fn run(&mut self, seconds: u64) {
+        (0..seconds * 100).for_each(|_| self.tick());
+    }
+
+    pub fn run_until_healthy(&mut self, seconds: u64) {
+        let deadline = self.now + Duration::from_secs(seconds);
+        while !self.status(0).healthy {
+            assert!(self.now < deadline, "{:#?}", self.status(0).problems);
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.now = self.now + TICK;
+        self.ticks += 1;
+        let working: BTreeSet<_> = self.servers.iter().flat_map(Server::working).collect();
+        for index in 0..self.servers.len() {
+            let (server, phase) = (&mut self.servers[index], self.ticks + index);
+            if !server.up || !phase.is_multiple_of(50) {
+                continue;
+            }
+            let from = Endpoint::Shard(server.id);
+            let report = ToManager::Report(server.report(&working, &self.script));
+            let requests = server.requests(&working, &self.script);
+            for (number, seat) in self.managers.iter_mut().enumerate() {
+                let asked = requests.iter().filter(|_| (phase / 50 + index) % 3 == number);
+                for message in asked.chain([&report]).filter(|_| !seat.deaf_to.contains(&index)) {
+                    seat.core.handle_message(self.now, from, Message::ToManager(message.clone()));
+                }
+            }
+        }
+        // All plan before any is heard by etcd, so that they collide.
+        self.managers.iter_mut().for_each(|seat| seat.core.advance(self.now));
+        for number in 0..self.managers.len() {
+            self.managers[number].exchange(self.now, &mut self.etcd);
+            self.deliver(number);
+        }
+    }
+
+    fn deliver(&mut self, number: usize) {
+        let core = &mut self.managers[number].core;
+        self.responses.extend(std::iter::from_fn(|| core.poll_response()));
+        while let Some(outgoing) = core.poll_message() {
+            let server = self.servers.iter_mut().find(|s| Endpoint::Shard(s.id) == outgoing.to);
+            match (outgoing.to, server.filter(|server| server.up), outgoing.message) {
+                (_, _, Message::Pong { .. }) => drop(self.pongs.insert(number)),
+                (Endpoint::Lane(lane), _, Message::FromManager(m)) => self.to_lanes.push((lane, m)),
+                (_, Some(server), Message::FromManager(message)) => server.hear(message),
+                (from, Some(_), Message::Ping { sent }) => {
+                    core.handle_message(self.now, from, Message::Pong { sent });
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn tell(&mut self, manager: usize, from: Endpoint, message: ToManager) {
+        self.managers[manager].core.handle_message(self.now, from, Message::ToManager(message));
+    }
+
+    pub fn ask(&mut self, manager: usize, request: Request) -> u64 {
+        self.calls += 1;
+        self.managers[manager].core.handle_call(self.now, self.calls, request);
+        self.calls
+    }
+
+    pub fn answer(&mut self, call: u64) -> Result<Response, api::Error> {
+        for _ in 0..1000 {
+            self.tick();
+            if let Some(response) = self.responses.remove(&call) {
+                return response;
+            }
+        }
+        panic!("the call was never answered");
+    }
+
+    pub fn call(&mut self, manager: usize, request: Request) -> Result<Response, api::Error> {
+        let call = self.ask(manager, request);
+        self.answer(call)
+    }
+
+    pub fn volume(&mut self, manager: usize, request: Request) -> VolumeInfo {
+        match self.call(manager, request) {
+            Ok(Response::Volume(volume)) => volume,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn status(&mut self, manager: usize) -> Status {
+        match self.call(manager, Request::Status { fresh: true }) {
+            Ok(Response::Status(status)) => *status,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn groups(&self) -> Vec<GroupRecord> {
+        self.managers[0].core.groups().cloned().collect()
+    }
+
+    pub fn racks_of(&self, group: &GroupRecord) -> usize {
+        let rack = |drive: DriveId| &self.servers[drive.0 as usize / 256].rack;
+        group.members.iter().map(|member| rack(member.drive)).collect::<BTreeSet<_>>().len()
+    }
+
+    pub fn load(&self, drive: DriveId) -> usize {
+        self.managers[0].core.groups().filter(|group| group.member(drive).is_some()).count()
+    }
+
+    pub fn most_members(&self) -> usize {
+        self.managers[0].core.groups().map(|group| group.members.len()).max().unwrap_or(0)
+    }
+}
+
+pub fn create(name: &str, size_bytes: u64, token: u64) -> Request {
+    let cache = Default::default();
+    Request::Create(NewVolume { name: name.into(), size_bytes, cache, token: Some(token) })
+}
+
+#[track_caller]
+pub fn assert_says(status: &Status, words: &str) {
+    let said = status.problems.iter().any(|p| p.what.contains(words) || p.remedy.contains(words));
+    assert!(said, "no {words:?} in {:#?}", status.problems);
+}

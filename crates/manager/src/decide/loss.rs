@@ -62,5 +62,6 @@ pub fn accept(view: View, id: GroupId, first_config: &mut Option<u32>) -> Result
     }
     let next = padded.after_accepting_loss(&survivors);
     let next = next.map_err(|why| ErrorKind::Conflict.because(format!("{id}: {why}")))?;
+    tracing::warn!(group = %id, ?survivors, "an operator is accepting a loss");
     Ok(Step::Edit(view.map.put(Record::Group(next))))
 }

@@ -33,7 +33,8 @@ pub fn review<'a>(
     let mut next = GroupRecord { config: group.config + 1, ..group.clone() };
     if let Some(position) = surplus(view, group) {
         // The newest member takes its place, and with it the turn to lead.
-        next.members.swap_remove(position);
+        let Member { drive, .. } = next.members.swap_remove(position);
+        tracing::info!(group = %group.id, %drive, "removing a surplus member");
         return Some(next);
     }
 
@@ -53,6 +54,7 @@ pub fn review<'a>(
         .find(|heir| !taken.contains(heir.rack));
     let chosen = heir.or_else(|| placer.best_outside(&taken))?;
     placer.take(chosen);
+    tracing::info!(group = %group.id, drive = %chosen.drive, "adding a member to rebuild onto");
     next.members.push(Member { drive: chosen.drive, counted_since: None });
     Some(next)
 }

@@ -117,6 +117,8 @@ impl Manager {
         if batch.is_empty() {
             upkeep.founding = false;
             upkeep.found_at = now + settle;
+        } else {
+            tracing::info!("founding {} groups from {}", batch.len(), batch[0].id);
         }
         batch
     }

@@ -5,13 +5,18 @@ use holdfast_wire::control::{CopyState, DriveState, Stall};
 use crate::server::Bay;
 use crate::world::{GRACE_S, World, assert_says};
 
+fn members(world: &World) -> Vec<Vec<DriveId>> {
+    world.groups().iter().map(|group| group.members.iter().map(|m| m.drive).collect()).collect()
+}
+
 #[test]
 fn a_server_is_rebuilt_only_after_the_grace_period() {
     let mut world = World::healthy(4, 8, 2);
     let drives: Vec<_> = world.servers[0].working().collect();
+    let before = members(&world);
     world.servers[0].up = false;
     world.run(GRACE_S - 5);
-    assert_eq!(world.most_members(), 3);
+    assert_eq!(members(&world), before);
     assert_says(&world.status(0), "server0:slot0");
     world.run_until_healthy(20);
     assert!(drives.iter().all(|&drive| world.load(drive) == 0));
@@ -41,9 +46,6 @@ fn a_new_drive_takes_over_from_the_old_one_in_its_slot() {
 #[test]
 fn a_replacement_is_dropped_if_the_original_is_back_first() {
     let mut world = World::healthy(4, 4, 1);
-    let members = |world: &World| -> Vec<Vec<_>> {
-        world.groups().iter().map(|group| group.members.iter().map(|m| m.drive).collect()).collect()
-    };
     let before = members(&world);
     world.script.slow_catch_up = true;
     world.servers[0].up = false;
@@ -99,13 +101,14 @@ fn a_manager_that_hears_only_some_servers_moves_nothing() {
 #[test]
 fn a_manager_does_not_count_its_own_absence() {
     let mut world = World::healthy(4, 8, 1);
+    let before = members(&world);
     world.managers[1].deaf_to.extend(0..8);
     world.run(2 * GRACE_S);
     world.servers[0].up = false;
     world.run(5);
     world.managers[1].deaf_to.clear();
     world.run(GRACE_S / 2);
-    assert_eq!(world.most_members(), 3);
+    assert_eq!(members(&world), before);
 }
 
 #[test]

@@ -201,11 +201,13 @@ impl Journal {
         self.start = cut.sequence;
         self.generation = generation;
         self.sessions_full = false;
+        self.is_sealed |= cut.ticket == self.submitted;
         while let Some(frame) = self.unsent.pop_front_if(|frame| frame.first < cut.sequence) {
             self.batch(frame.batch).records_sent = true;
+            // Only the superblock now knows of these changes. A seal will bear witness to it.
+            self.is_sealed = false;
         }
         self.unsent.iter_mut().for_each(|frame| frame.throttled = false);
-        self.is_sealed |= cut.ticket == self.submitted;
         self.advance_written();
         self.barriers.raise(cut);
         self.send_frames(io);

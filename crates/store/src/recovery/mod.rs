@@ -13,7 +13,7 @@ use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Request};
 use pages::{Loaded, PageLoader};
 use replay::Replay;
-use superblocks::Search;
+use superblocks::{Newest, Search};
 
 use crate::compaction::Compactor;
 use crate::disk::superblock::Superblock;
@@ -64,6 +64,8 @@ pub struct Recovery {
     fetcher: Fetcher<()>,
     /// Metadata is checked with the cluster's key, which the superblock supplies.
     key: holdfast_block::ChecksumKey,
+    /// Why the superblock in use may not be the whole story.
+    doubt: Option<String>,
     fetched: Fetched,
     stage: Stage,
 }
@@ -78,6 +80,7 @@ impl Recovery {
             io,
             fetcher: Fetcher::reading_through(Purpose::ReadForRecovery, READ_THROUGH_BLOCKS),
             key: holdfast_block::ChecksumKey::new([0; 32]),
+            doubt: None,
             fetched: Fetched::new(),
             stage: Stage::Flush,
         }
@@ -126,7 +129,8 @@ impl Recovery {
             Stage::Flush => Stage::Superblocks(Search::new(self.blocks)?),
             Stage::Superblocks(mut search) => match search.advance(fetched, &self.options)? {
                 Need::Blocks(wants) => self.read(wants, Stage::Superblocks(search)),
-                Need::Nothing(superblock) => {
+                Need::Nothing(Newest { superblock, doubt }) => {
+                    self.doubt = doubt;
                     self.key = superblock.identity.key.clone();
                     Stage::Pages(Box::new(PageLoader::new(superblock)))
                 }
@@ -135,7 +139,7 @@ impl Recovery {
                 Need::Blocks(wants) => self.read(wants, Stage::Pages(loader)),
                 Need::Nothing(()) => {
                     let (superblock, loaded) = loader.finish()?;
-                    Stage::Journal(Box::new(Replay::new(superblock, loaded)))
+                    Stage::Journal(Box::new(Replay::new(superblock, loaded, self.doubt.take())))
                 }
             },
             Stage::Journal(mut replay) => match replay.advance(fetched, &self.options)? {

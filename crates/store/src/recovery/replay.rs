@@ -56,11 +56,13 @@ pub struct Replay {
     end: u64,
     last_piece: Vec<u8>,
     rebuilt: Vec<(u64, Buffer)>,
+    /// A loss that the search for the superblock has come upon.
+    doubt: Option<String>,
     history_lost: bool,
 }
 
 impl Replay {
-    pub fn new(superblock: Superblock, loaded: Loaded) -> Self {
+    pub fn new(superblock: Superblock, loaded: Loaded, doubt: Option<String>) -> Self {
         let start = superblock.journal_start;
         Self {
             loaded,
@@ -77,6 +79,7 @@ impl Replay {
             end: start,
             last_piece: Vec::new(),
             rebuilt: Vec::new(),
+            doubt,
             history_lost: false,
             superblock,
         }
@@ -110,7 +113,7 @@ impl Replay {
                     window.map(|at| Want { address: address(at), expect: Expect::Anything });
                 return Ok(Need::Blocks(wants.collect()));
             }
-            if let Some(what) = self.loss() {
+            if let Some(what) = self.doubt.take().or_else(|| self.loss()) {
                 if !options.salvage {
                     return Err(OpenError::HistoryLost { what });
                 }

@@ -22,13 +22,30 @@ enum Reading {
     Signatures,
 }
 
+/// What one of the superblocks' places holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    Valid,
+    Damaged,
+    Unreadable,
+    Zeros,
+    SomethingElse,
+}
+
+/// The newest superblock that could be read.
+pub struct Newest {
+    pub superblock: Superblock,
+    /// What suggests that durable changes may be missing from it and its journal.
+    pub doubt: Option<String>,
+}
+
 pub struct Search {
     blocks: u64,
     reading: Reading,
     newest: Option<Box<Superblock>>,
     newer_format: Option<u32>,
-    saw_damage: bool,
-    saw_contents: bool,
+    /// The front's, then the back's, then the signatures'.
+    places: Vec<Place>,
 }
 
 impl Search {
@@ -41,8 +58,7 @@ impl Search {
             reading: Reading::Nothing,
             newest: None,
             newer_format: None,
-            saw_damage: false,
-            saw_contents: false,
+            places: Vec::new(),
         })
     }
 
@@ -50,12 +66,10 @@ impl Search {
         &mut self,
         fetched: Fetched,
         options: &OpenOptions,
-    ) -> Result<Need<Superblock>, OpenError> {
+    ) -> Result<Need<Newest>, OpenError> {
         for outcome in &fetched {
-            match outcome {
-                Ok(block) => self.examine(block)?,
-                Err(_) => self.saw_damage = true,
-            }
+            let place = outcome.as_ref().map_or(Ok(Place::Unreadable), |at| self.examine(at))?;
+            self.places.push(place);
         }
         // The drive may have grown since its format, so the front says where the back is.
         let formatted = self.newest.as_ref().map_or(self.blocks, |newest| newest.layout.blocks);
@@ -72,42 +86,70 @@ impl Search {
                 Some(expected) if expected != newest.identity.cluster => {
                     Err(OpenError::OtherCluster { found: newest.identity.cluster, expected })
                 }
-                _ => Ok(Need::Nothing(*newest)),
+                _ => self.judge(*newest).map(Need::Nothing),
             },
-            (Reading::Back, None) if !self.saw_contents && !self.saw_damage => {
+            (Reading::Back, None) if self.saw_only_zeros() => {
                 Ok(self.read(Reading::Signatures, SUPERBLOCK_SLOTS..SIGNATURE_BLOCKS))
             }
             (Reading::Back | Reading::Signatures, _) => Err(self.verdict()),
         }
     }
 
-    fn read(&mut self, reading: Reading, blocks: Range<u64>) -> Need<Superblock> {
+    fn read(&mut self, reading: Reading, blocks: Range<u64>) -> Need<Newest> {
         self.reading = reading;
         Need::Blocks(blocks.map(|address| Want { address, expect: Expect::Anything }).collect())
     }
 
-    fn examine(&mut self, block: &[u8]) -> Result<(), OpenError> {
-        self.saw_contents |= block.iter().any(|byte| *byte != 0);
-        match Superblock::decode(block) {
+    fn examine(&mut self, block: &[u8]) -> Result<Place, OpenError> {
+        Ok(match Superblock::decode(block) {
             Found::Valid(found) => {
                 if self.newest.as_ref().is_none_or(|newest| found.generation > newest.generation) {
                     self.newest = Some(found);
                 }
+                Place::Valid
             }
             Found::Newer { format, intact: true } => return Err(newer_format(format)),
-            Found::Newer { format, intact: false } => self.newer_format = Some(format),
-            Found::Damaged => self.saw_damage = true,
-            Found::Unrecognised => {}
-        }
-        Ok(())
+            Found::Newer { format, intact: false } => {
+                self.newer_format = Some(format);
+                Place::SomethingElse
+            }
+            Found::Damaged => Place::Damaged,
+            Found::Unrecognised if block.iter().all(|byte| *byte == 0) => Place::Zeros,
+            Found::Unrecognised => Place::SomethingElse,
+        })
+    }
+
+    /// A power cut can tear one slot's two copies, but it cannot explain any of these.
+    fn judge(&self, superblock: Superblock) -> Result<Newest, OpenError> {
+        let (front, back) = self.places.split_at(SUPERBLOCK_SLOTS as usize);
+        let next_slot = ((superblock.generation + 1) % SUPERBLOCK_SLOTS) as usize;
+        let successor = [front[next_slot], back[next_slot]];
+        // Whatever wipes or takes over a drive starts at the front, and seldom reaches the back.
+        let doubt = if front.iter().all(|place| *place == Place::Zeros) {
+            Some("the front of the drive")
+        } else if front.iter().all(|place| matches!(place, Place::Zeros | Place::SomethingElse)) {
+            return Err(self.newer_format.map_or(OpenError::Foreign, newer_format));
+        } else if successor.contains(&Place::Unreadable) && !successor.contains(&Place::Valid) {
+            Some("a superblock that may be the newest")
+        } else {
+            None
+        };
+        Ok(Newest { superblock, doubt: doubt.map(String::from) })
+    }
+
+    fn saw_only_zeros(&self) -> bool {
+        self.places.iter().all(|place| *place == Place::Zeros)
     }
 
     fn verdict(&self) -> OpenError {
+        let is_damage = |place: &Place| matches!(place, Place::Damaged | Place::Unreadable);
         match self.newer_format {
-            _ if self.saw_damage => Failure::Metadata { what: "the superblock".into() }.into(),
+            _ if self.places.iter().any(is_damage) => {
+                Failure::Metadata { what: "the superblock".into() }.into()
+            }
             Some(format) => newer_format(format),
-            None if self.saw_contents => OpenError::Foreign,
-            None => OpenError::Blank,
+            None if self.saw_only_zeros() => OpenError::Blank,
+            None => OpenError::Foreign,
         }
     }
 }

@@ -1,0 +1,195 @@
+//! Promise 4: every block of a drive is damaged in turn, in every way that drives damage blocks.
+//!
+//! Invariant: one bad block costs at most the object it belongs to, never the drive.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use holdfast_block::{Block, Content, Extent, Payload, Time, VolumeId};
+use holdfast_drive::sim::Image;
+use holdfast_store::{Change, Entry, OpenError};
+use rand::Rng;
+
+use crate::campaign::{Tally, campaign};
+use crate::model::{Cell, Damage, Place, State, Step, Value, pattern};
+use crate::rig::{Rig, SMALL};
+use crate::workload::{Workload, change, object, payload, write};
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    FlippedBit,
+    Zeroed,
+    Garbage,
+    Unreadable,
+    /// What a lost write leaves: the block's previous contents.
+    Stale,
+    /// What a misdirected write leaves: a neighbour's contents.
+    Neighbour,
+}
+
+const HARMS: [Harm; 6] =
+    [Harm::FlippedBit, Harm::Zeroed, Harm::Garbage, Harm::Unreadable, Harm::Stale, Harm::Neighbour];
+
+/// A quiet store with some history, and for each block what it held before its last write.
+fn used_store(seed: u64) -> (Rig, Image) {
+    let mut rig = Rig::small(seed);
+    let mut work = Workload::new(seed, rig.store().space().capacity);
+    let (mut seen, mut previous) = (rig.drive.image().clone(), Image::blank(SMALL));
+    let mut note_writes = |rig: &Rig| {
+        for block in (0..SMALL).filter(|n| seen.block(*n) != rig.drive.image().block(*n)) {
+            previous.set_block(block, seen.block(block));
+        }
+        seen = rig.drive.image().clone();
+    };
+    for _ in 0..200 {
+        work.run(&mut rig, 10);
+        note_writes(&rig);
+    }
+    let mut rest = |rig: &mut Rig, until: Time| {
+        rig.run_until(|rig| {
+            note_writes(rig);
+            rig.now >= until && rig.drive.in_flight().count() == 0
+        });
+    };
+    rest(&mut rig, Time(u64::MAX));
+    if seed % 2 == 0 {
+        // Long enough to seal the journal, and too short for a checkpoint to empty it.
+        rig.commit(change(Change::Delete { volume: VolumeId(0), layer: None }, 10_000));
+        rest(&mut rig, Time(u64::MAX));
+        let checkpoints = rig.store().stats().checkpoints;
+        (1..=4).for_each(|n| rig.commit(write(object(0), n, 2, 10_000 + u64::from(n))));
+        let sealed = rig.now + Duration::from_millis(50);
+        rest(&mut rig, sealed);
+        while rig.start_one() || rig.complete_one() {}
+        assert_eq!(rig.store().stats().checkpoints, checkpoints);
+    }
+    (rig, previous)
+}
+
+#[test]
+fn any_one_damaged_block_gives_right_data_or_a_named_loss() {
+    let tally = campaign(8, |seed, tally| {
+        let (mut source, previous) = used_store(seed);
+        source.damage = Damage::Possible;
+        let image = source.drive.image().clone();
+        let doubts = tally.count("journal's end in doubt");
+        for (block, harm) in (0..SMALL).flat_map(|block| HARMS.map(|harm| (block, harm))) {
+            let mut harmed = image.clone();
+            match harm {
+                Harm::Zeroed => harmed.set_block(block, &pattern(0)),
+                Harm::Garbage => harmed.set_block(block, &pattern(!block)),
+                Harm::Stale => harmed.set_block(block, previous.block(block)),
+                Harm::Neighbour => harmed.set_block(block, image.block((block + 1) % SMALL)),
+                Harm::FlippedBit | Harm::Unreadable => {}
+            }
+            let mut rig = source.twin(harmed, block);
+            match harm {
+                Harm::FlippedBit => rig.drive.rot(block),
+                Harm::Unreadable => rig.drive.make_unreadable(block),
+                _ if rig.drive.image().block(block) == image.block(block) => continue,
+                _ => {}
+            }
+            let _context = OnPanic(format!("block {block} was {harm:?}"));
+            survive(&mut rig, block, harm, tally);
+        }
+        assert!(tally.count("journal's end in doubt") - doubts <= 2 * (1 - seed % 2));
+    });
+    tally.require_each(&["harmless", "lost one block", "lost a map", "repaired"]);
+}
+
+struct OnPanic(String);
+
+impl Drop for OnPanic {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("{}", self.0);
+        }
+    }
+}
+
+fn survive(rig: &mut Rig, block: u64, harm: Harm, tally: &mut Tally) {
+    match (rig.open(false), harm) {
+        (Ok(()), _) => {}
+        // Until a checkpoint empties the journal, its seal or the block after it might be one more
+        // commit. The store must say so, and salvage must then find all that there really was.
+        (Err(OpenError::HistoryLost { what }), Harm::Unreadable) => {
+            assert!(what.ends_with(&format!("block {block}")), "{what}");
+            tally.hit("journal's end in doubt");
+            rig.open(true).unwrap();
+            let found = rig.survey();
+            let whole = State { starts: 0, ..rig.history.current.clone() };
+            return assert_eq!(whole.difference(&found, Damage::None), None);
+        }
+        (Err(error), _) => panic!("one bad block must not cost the drive: {error}"),
+    }
+    let found = rig.verify_whole();
+    let lost = losses(&rig.history.current, &found);
+    let objects: BTreeSet<Place> = lost.iter().map(|(place, ..)| *place).collect();
+    assert!(objects.len() <= 1, "one bad block cost {objects:?}");
+    tally.hit(["harmless", "lost one block", "lost a map"][lost.len().min(2)]);
+    if !lost.is_empty() {
+        tally.add("repaired", repair(rig, &found));
+    }
+}
+
+/// The truth about each block that was found lost.
+fn losses(truth: &State, found: &State) -> Vec<(Place, u16, Cell)> {
+    let wrong = found.cells().filter(|(place, index, cell)| truth.cell(*place, *index) != *cell);
+    wrong.map(|(place, index, _)| (place, index, truth.cell(place, index))).collect()
+}
+
+/// Does what another copy would: restores the lost blocks. After that nothing is excused, even
+/// through a power cut. False if the store is too full to take them.
+fn repair(rig: &mut Rig, found: &State) -> bool {
+    let lost = losses(&rig.history.current, found);
+    let (group, object) = lost[0].0;
+    let blocks = lost.iter().map(|&(_, index, Cell { version, value })| {
+        let content = match value {
+            Value::Absent => Content::Absent,
+            Value::Zero => Content::Zero,
+            Value::Lost => Content::Lost,
+            Value::Data { stamp } => {
+                let extent = Extent { object, first: index, count: 1 };
+                let Payload { checksums, bytes } = payload(extent, |_| stamp);
+                Content::Data { checksum: checksums[0], bytes }
+            }
+        };
+        (index, Block { version, content })
+    });
+    let change = Change::Restore { object, blocks: blocks.collect() };
+    if rig.submit(Step::Entry(Entry { group, change, head: None })).is_err() {
+        return false;
+    }
+    rig.run_until(|rig| rig.history.unacknowledged() == 0);
+    rig.power_cut();
+    rig.open(false).unwrap();
+    assert_eq!(rig.verify_whole(), rig.history.current);
+    rig.audit();
+    true
+}
+
+/// Damage met by a running store: by its readers, its checkpoints and its compaction.
+#[test]
+fn rot_under_a_running_store_is_never_served() {
+    let tally = campaign(1000, |seed, tally| {
+        let mut rig = Rig::varied(seed);
+        rig.damage = Damage::Possible;
+        let mut work = Workload::new(seed, rig.store().space().capacity);
+        let data = rig.store().layout().data.clone();
+        for _ in 0..20 {
+            work.run(&mut rig, 150);
+            match work.random.random_range(data.clone()) {
+                block if work.random.random_ratio(1, 4) => rig.drive.make_unreadable(block),
+                block => rig.drive.rot(block),
+            }
+        }
+        rig.settle();
+        rig.expect_current();
+        tally.add("damaged objects", rig.damaged.len() as u64);
+        rig.power_cut();
+        rig.open(false).expect("damaged data must not cost the drive");
+        rig.verify_whole();
+        tally.add("blocks stranded by a lost map", rig.audit().stranded);
+    });
+    tally.require_each(&["damaged objects", "blocks stranded by a lost map"]);
+}

@@ -1,0 +1,145 @@
+//! Corners that random histories do not reach, each suspected from reading the store's code.
+//!
+//! Invariant: each test first shows that it has reached its corner.
+
+use holdfast_block::{Extent, GroupId};
+use holdfast_drive::sim::SimDrive;
+use holdfast_store::{Change, Entry, OpenError, Refusal, Tuning};
+
+use crate::campaign::campaign;
+use crate::model::{Damage, Step, pattern};
+use crate::rig::{Rig, SMALL};
+use crate::workload::{Workload, change, object, version, write};
+
+/// A superblock can name only so many sessions, and only a checkpoint forgets any.
+#[test]
+fn hundreds_of_lives_too_short_for_a_checkpoint() {
+    let tally = campaign(3, |seed, tally| {
+        let tuning =
+            Tuning { journal_blocks: 400, checkpoint_blocks: 400, ..Tuning::for_drive(SMALL) };
+        let mut rig = Rig::formatted(seed, 2 * SMALL, tuning);
+        for life in 1..300 {
+            rig.commit(write(object(0), life % 256, 1, life.into()));
+            tally.add("commits that needed a checkpoint", rig.store().stats().checkpoints);
+            rig.power_cut();
+            rig.open(false).unwrap();
+            let mut twin = rig.twin(rig.drive.image().clone(), seed);
+            twin.open(false).unwrap();
+            twin.verify_whole();
+            rig.history = twin.history;
+        }
+    });
+    tally.require_each(&["commits that needed a checkpoint"]);
+}
+
+/// Changes that find no room in the ring become durable through a checkpoint alone, so its
+/// superblock is then the only sign that they ever existed.
+#[test]
+fn a_lost_superblock_is_not_taken_for_a_torn_one() {
+    let mut rig = Rig::small(1);
+    for sequence in 1..=1500 {
+        let value = Some(vec![sequence as u8; 90].into());
+        rig.submit(change(Change::Note { name: 0, value }, sequence)).unwrap();
+    }
+    rig.run_until(|rig| rig.history.unacknowledged() == 0);
+    assert_eq!(rig.store().stats().journal_blocks, 0);
+    lose_both_copies(&rig, |drive, block| drive.make_unreadable(block));
+    // Rot does look like a tear, until the idle store has written something after it.
+    rig.settle();
+    lose_both_copies(&rig, |drive, block| drive.rot(block));
+}
+
+fn lose_both_copies(rig: &Rig, harm: impl Fn(&mut SimDrive, u64)) {
+    for slot in 0..2 {
+        let mut twin = rig.twin(rig.drive.volatile().image_keeping(|_| false), 0);
+        [slot, SMALL - 2 + slot].into_iter().for_each(|block| harm(&mut twin.drive, block));
+        match twin.open(false) {
+            Ok(()) => drop(twin.verify_whole()),
+            Err(error) => assert!(matches!(error, OpenError::HistoryLost { .. }), "{error}"),
+        }
+    }
+}
+
+/// A store with acknowledged changes in its journal, whose first MiB is then overwritten.
+fn overwritten_front(stamp: u64) -> Rig {
+    let mut rig = Rig::small(1);
+    rig.commit(Step::Starts(7));
+    rig.settle();
+    rig.commit(change(Change::Note { name: 0, value: Some("acknowledged".into()) }, 1));
+    rig.power_cut();
+    let mut image = rig.drive.image().clone();
+    (0..256).for_each(|block| image.set_block(block, &pattern(stamp)));
+    rig.damage = Damage::Possible;
+    rig.twin(image, 0)
+}
+
+/// `dd if=/dev/zero count=1 bs=1M` takes the journal and leaves the copies at the far end, which
+/// describe an older store that looks whole.
+#[test]
+fn a_drive_wiped_at_the_front_does_not_pass_for_current() {
+    let mut rig = overwritten_front(0);
+    assert!(matches!(rig.open(false), Err(OpenError::HistoryLost { .. })));
+    rig.open(true).unwrap();
+    assert_eq!(rig.store().starts(), 0);
+    rig.power_cut();
+    rig.open(false).expect("salvage is needed only once");
+}
+
+/// Few things that take over a drive write to its last blocks.
+#[test]
+fn a_drive_reused_for_something_else_is_left_alone() {
+    let mut rig = overwritten_front(0xEF53);
+    assert_eq!(rig.open(true), Err(OpenError::Foreign));
+    assert_eq!(rig.drive.counters().writes, 0);
+}
+
+/// Heads, notes and markers take room although they carry no data.
+#[test]
+fn floods_without_data_are_refused_before_anything_overflows() {
+    let floods: [fn(u32) -> (GroupId, Change); 4] = [
+        |n| (GroupId(n), Change::Note { name: 0, value: None }),
+        |n| (GroupId(1), Change::Note { name: n.into(), value: Some(vec![1; 96].into()) }),
+        |n| (GroupId(1), zero(Extent { object: object(n), first: 0, count: 256 })),
+        |n| (GroupId(1), zero(Extent { object: object(n), first: 127, count: 2 })),
+    ];
+    fn zero(extent: Extent) -> Change {
+        Change::Zero { extent, version: version(1) }
+    }
+    campaign(16, |seed, _| {
+        let (mut rig, flood) = (Rig::small(seed), floods[seed as usize % floods.len()]);
+        let refused = (0..10_000).any(|n| {
+            let (group, change) = flood(n);
+            let entry = Entry { group, change, head: Some(version(1)) };
+            rig.idle(seed as u32 / 4 * 5);
+            match rig.store().submit(entry.clone()) {
+                Ok(ticket) => rig.history.push(ticket, Step::Entry(entry)),
+                Err(refusal) => return refusal == Refusal::Full,
+            }
+            false
+        });
+        assert!(refused);
+        rig.settle();
+        rig.power_cut();
+        rig.open(false).unwrap();
+        rig.verify_whole();
+        rig.commit(Step::Entry(Entry { group: GroupId(1), change: Change::DropGroup, head: None }));
+        rig.audit();
+        rig.commit(write(object(0), 0, 1, 2));
+    });
+}
+
+/// An absurdly long journal pushes all data beyond 2^32 blocks, which is 17.6 TB.
+#[test]
+fn addresses_beyond_32_bits() {
+    let tuning = Tuning { journal_blocks: 1 << 32, ..Tuning::for_drive(SMALL) };
+    let mut rig = Rig::formatted(1, (1 << 32) + (1 << 23), tuning);
+    assert!(rig.store().layout().data.start > 1 << 32);
+    let mut work = Workload::new(1, 500);
+    for _ in 0..2 {
+        work.run(&mut rig, 2000);
+        rig.power_cut();
+        rig.open(false).unwrap();
+        rig.verify();
+    }
+    assert!(rig.audit().data_blocks > 0);
+}

@@ -1,0 +1,161 @@
+//! A full drive refuses data, and nothing else.
+//!
+//! Invariant: whatever frees space can always be accepted, made durable and checkpointed.
+
+use holdfast_block::{Extent, OBJECT_BLOCKS, VolumeId};
+use holdfast_store::{Change, Refusal};
+use rand::{Rng, SeedableRng};
+
+use crate::campaign::campaign;
+use crate::model::Step;
+use crate::rig::Rig;
+use crate::workload::{Random, change, object, pick, version, write};
+
+/// Fresh blocks, `stride` apart, in runs of up to `longest`.
+struct Filler {
+    random: Random,
+    stride: u64,
+    longest: u16,
+    next: u64,
+    sequence: u64,
+}
+
+impl Filler {
+    fn new(seed: u64) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        let stride = pick(&mut random, &[1, 1, 7, 128, 256]);
+        let longest = pick(&mut random, &[1, 8, OBJECT_BLOCKS]);
+        Self { random, stride, longest, next: 0, sequence: 0 }
+    }
+
+    fn tick(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+
+    /// Submits at most `most` blocks, and returns how many.
+    fn write(&mut self, rig: &mut Rig, most: u64) -> Result<u64, Refusal> {
+        let (index, first) = ((self.next / 256) as u32, (self.next % 256) as u16);
+        let longest = u64::from(self.longest.min(OBJECT_BLOCKS - first)).min(most);
+        let count = self.random.random_range(1..=longest);
+        rig.submit(write(object(index), first, count as u16, self.tick()))?;
+        self.next += count - 1 + self.stride;
+        Ok(count)
+    }
+
+    /// Writes until even a quiet store refuses one block.
+    fn fill(&mut self, rig: &mut Rig) -> u64 {
+        let mut written = 0;
+        loop {
+            match self.write(rig, u64::MAX).or_else(|_| {
+                rig.settle();
+                self.write(rig, 1)
+            }) {
+                Ok(blocks) => written += blocks,
+                Err(refusal) => {
+                    assert_eq!(refusal, Refusal::Full);
+                    let space = rig.store().space();
+                    assert!(space.writable == 0 && !space.reclaiming, "{space:?}");
+                    return written;
+                }
+            }
+            rig.idle(self.random.random_range(0..8));
+        }
+    }
+}
+
+fn crash_and_verify(rig: &mut Rig) {
+    rig.power_cut();
+    rig.open(false).expect("a full drive opens");
+    rig.verify();
+}
+
+#[test]
+fn a_full_drive_checkpoints_deletes_and_comes_back() {
+    campaign(200, |seed, _| {
+        let (mut rig, mut filler) = (Rig::varied(seed), Filler::new(seed));
+        let empty = rig.store().space();
+        for _ in 0..3 {
+            let written = filler.fill(&mut rig);
+            assert!(written <= empty.capacity + 16, "{written} blocks fit in {empty:?}");
+            if filler.stride == 1 {
+                assert!(written * 100 >= empty.capacity * 95, "only {written} fit in {empty:?}");
+            }
+            crash_and_verify(&mut rig);
+
+            // Far more than the journal holds, so that it must be trimmed while the drive is full.
+            let checkpoints = rig.store().stats().checkpoints;
+            for _ in 0..150 {
+                let sequence = filler.tick();
+                rig.commit(change(Change::Note { name: 0, value: Some("epoch".into()) }, sequence));
+                rig.commit(Step::Starts(sequence));
+            }
+            assert!(rig.store().stats().checkpoints > checkpoints);
+
+            rig.commit(change(Change::Delete { volume: VolumeId(1), layer: None }, filler.tick()));
+            rig.idle(filler.random.random_range(0..60));
+            crash_and_verify(&mut rig);
+            rig.store().request_checkpoint();
+            rig.settle();
+            assert_eq!(rig.store().space(), empty, "space leaked");
+        }
+    });
+}
+
+#[test]
+fn trimming_a_full_drive_makes_room_without_being_asked() {
+    campaign(200, |seed, _| {
+        let (mut rig, mut filler) = (Rig::varied(seed), Filler::new(seed));
+        filler.fill(&mut rig);
+        // One block at a time and all at once is the order that needs the most new maps.
+        let cells: Vec<_> = rig.history.current.cells().collect();
+        for ((_, object), first, _) in cells {
+            let (extent, sequence) = (Extent { object, first, count: 1 }, filler.tick());
+            let trim = Change::Zero { extent, version: version(sequence) };
+            rig.submit(change(trim, sequence)).unwrap();
+        }
+        rig.settle();
+        assert_eq!(rig.store().space().used, 0);
+        rig.commit(write(object(0), 0, 1, filler.tick()));
+        crash_and_verify(&mut rig);
+        rig.audit();
+    });
+}
+
+/// A primary numbers a write only after every copy has promised room for it.
+#[test]
+fn promised_room_is_there_however_the_writes_scatter() {
+    campaign(400, |seed, _| {
+        let (mut rig, mut filler) = (Rig::varied(seed), Filler::new(seed));
+        loop {
+            let mut promised = rig.store().space().writable;
+            if promised == 0 {
+                break;
+            }
+            filler.stride = pick(&mut filler.random, &[1, 128, 256]);
+            while promised > 0 {
+                promised -= filler.write(&mut rig, promised).expect("room was promised");
+                rig.idle(filler.random.random_range(0..10));
+            }
+        }
+        rig.expect_current();
+        rig.audit();
+    });
+}
+
+#[test]
+fn a_nearly_full_drive_takes_overwrites_for_ever() {
+    campaign(40, |seed, _| {
+        let (mut rig, mut filler) = (Rig::varied(seed), Filler::new(seed));
+        let blocks = rig.store().space().capacity * 95 / 100;
+        for n in 0..5 * blocks {
+            let block = if n < blocks { n } else { filler.random.random_range(0..blocks) };
+            rig.run_until(|rig| rig.store().space().writable > 0);
+            let step = write(object((block / 256) as u32), (block % 256) as u16, 1, filler.tick());
+            rig.submit(step).expect("overwritten blocks come back");
+            rig.idle(filler.random.random_range(0..6));
+        }
+        rig.expect_current();
+        rig.audit();
+    });
+}

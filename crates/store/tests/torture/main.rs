@@ -1,0 +1,18 @@
+//! The store against its promises, on the simulated drive, through its public interface alone.
+//!
+//! Invariant: every run follows from one seed. A failure prints it, and `HOLDFAST_SEEDS=N` replays
+//! it; `HOLDFAST_SEEDS=A..B` runs other seeds, or more of them.
+
+mod campaign;
+mod model;
+mod rig;
+mod workload;
+
+mod bad_drives;
+mod bad_input;
+mod damage;
+mod edges;
+mod every_crash;
+mod full_drive;
+mod fuzz;
+mod power_cuts;

@@ -1,0 +1,136 @@
+//! Promises 1, 2 and 4 through power cuts and kills at seeded moments, on an honest drive.
+//!
+//! Invariant: after every crash the store is compared, whole, with the model.
+
+use holdfast_drive::Operation;
+use holdfast_store::Activity;
+use rand::Rng;
+
+use crate::campaign::{Tally, campaign};
+use crate::rig::Rig;
+use crate::workload::{Workload, pick};
+
+const CRASHES_PER_SEED: u32 = 40;
+
+#[test]
+fn a_hundred_thousand_cuts_lose_nothing_acknowledged() {
+    let tally = campaign(2900, |seed, tally| drop(live_and_crash(seed, tally)));
+    tally.require("power cuts", 100_000);
+    tally.require_each(&[
+        "cuts during a barrier",
+        "cuts during a checkpoint",
+        "cuts during a compaction",
+        "cuts during a journal wrap",
+        "cuts during a recovery",
+        "cuts of a full store",
+        "crashes that took changes",
+        "kills",
+        "writes dropped",
+        "writes torn",
+        "writes that landed after a kill",
+    ]);
+}
+
+/// The short run that `scripts/planted-bugs` uses.
+#[test]
+fn a_few_thousand_cuts_lose_nothing_acknowledged() {
+    campaign(150, |seed, tally| drop(live_and_crash(seed, tally)));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = |seed| {
+        let rig = live_and_crash(seed, &mut Tally::default());
+        (rig.drive.image().clone(), rig.drive.counters(), rig.now)
+    };
+    (0..4).for_each(|seed| assert_eq!(run(seed), run(seed)));
+}
+
+fn live_and_crash(seed: u64, tally: &mut Tally) -> Rig {
+    let mut rig = Rig::varied_or_large(seed);
+    let mut work = Workload::new(seed, rig.store().space().capacity);
+    for _ in 0..CRASHES_PER_SEED {
+        // Very short lives matter too: they crash on top of what the last crash left.
+        let longest = pick(&mut work.random, &[8, 30, 200, 200, 1500]);
+        let actions = work.random.random_range(0..longest);
+        work.run(&mut rig, actions);
+        aim(&mut rig, &mut work);
+        crash(&mut rig, &mut work, tally);
+        recover(&mut rig, &mut work, tally);
+        check(&mut rig, &mut work, tally);
+    }
+    rig.expect_current();
+    rig.audit();
+    let counters = rig.drive.counters();
+    tally.add("power cuts", counters.power_cuts);
+    tally.add("kills", counters.kills);
+    tally.add("writes dropped", counters.volatile_writes.dropped);
+    tally.add("writes torn", counters.volatile_writes.torn);
+    tally.add("writes that landed after a kill", counters.landed_after_kill);
+    rig
+}
+
+/// Carries on for a while in the hope of a rare moment, and a little way into it.
+fn aim(rig: &mut Rig, work: &mut Workload) {
+    let moments: [fn(Activity) -> bool; 4] =
+        [|now| now.checkpoint, |now| now.compaction, |now| now.journal_wrapping, |_| true];
+    let wanted = pick(&mut work.random, &moments);
+    for _ in 0..300 {
+        if wanted(rig.store().activity()) && work.random.random_ratio(1, 6) {
+            return;
+        }
+        work.act(rig);
+    }
+}
+
+fn crash(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
+    if work.random.random_ratio(1, 6) {
+        return rig.kill();
+    }
+    let activity = rig.store().activity();
+    let flushing = rig.drive.in_flight().any(|operation| matches!(operation, Operation::Barrier));
+    tally.add("cuts during a barrier", flushing);
+    tally.add("cuts during a checkpoint", activity.checkpoint);
+    tally.add("cuts during a compaction", activity.compaction);
+    tally.add("cuts during a journal wrap", activity.journal_wrapping);
+    tally.add("cuts of a full store", rig.store().space().writable == 0);
+    rig.power_cut();
+}
+
+fn recover(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
+    loop {
+        let interrupt = work.random.random_ratio(1, 3);
+        let events = if interrupt { work.random.random_range(1..80) } else { u32::MAX };
+        match rig.open_within(false, events) {
+            Some(result) => return result.expect("an honest drive always opens"),
+            None if work.random.random_ratio(1, 4) => rig.kill(),
+            None => {
+                tally.hit("cuts during a recovery");
+                rig.power_cut();
+            }
+        }
+    }
+}
+
+/// Reading a whole store gives it time to tidy up, which would hide a crash that comes straight
+/// after a recovery. So half of the time a twin is read instead. The twin gets none of the cache,
+/// since all that a recovered store holds must be durable.
+fn check(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
+    let lacking = if work.random.random() {
+        rig.verify()
+    } else {
+        let mut twin =
+            rig.twin(rig.drive.volatile().image_keeping(|_| false), work.random.random());
+        twin.open(false).expect("a recovered drive opens again");
+        let lacking = twin.verify();
+        twin.audit();
+        tally.hit("audits for leaks");
+        rig.history = twin.history;
+        assert_eq!(rig.store().starts(), rig.history.current.starts);
+        for (group, head) in rig.history.current.heads.clone() {
+            assert_eq!(rig.store().head(group), head, "a recovery showed what was not durable");
+        }
+        lacking
+    };
+    tally.add("crashes that took changes", lacking > 0);
+}

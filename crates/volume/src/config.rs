@@ -28,8 +28,9 @@ pub struct Timing {
     /// A stream that owes an answer and gives none for this long holds up flushes, and its
     /// group's other copies are asked who leads.
     pub doubt: Duration,
-    /// A flush waits until every primary has echoed a ping sent at most this long before it. This
-    /// is the delay in promise 5.
+    /// A flush waits until every primary has echoed a ping sent at most this long before it. A
+    /// primary can itself take 550 ms to notice that its followers are gone, and fall silent just
+    /// before it says so. The two together must stay under the second that promise 5 allows.
     pub silence: Duration,
     /// A stream or link that gives no answer for this long is started afresh.
     pub give_up: Duration,
@@ -44,7 +45,7 @@ impl Default for Timing {
         Self {
             ping: Duration::from_millis(200),
             doubt: Duration::from_millis(50),
-            silence: Duration::from_millis(900),
+            silence: Duration::from_millis(400),
             give_up: Duration::from_secs(2),
             report: Duration::from_secs(1),
             idle: Duration::from_secs(10),

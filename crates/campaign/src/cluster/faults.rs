@@ -24,6 +24,14 @@ impl Cluster {
         Ok(())
     }
 
+    /// SIGTERM, as for an upgrade.
+    pub fn stop(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
+        let victims = self.victims(names)?;
+        self.signal(&victims, Signal::TERM, "ZX")?;
+        self.note_stopped(victims);
+        Ok(())
+    }
+
     /// SIGSTOP. To the others, the processes fall silent with their connections open.
     pub fn freeze(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
         let victims = self.victims(names)?;

@@ -8,6 +8,7 @@ mod campaign;
 mod corruption;
 mod failover;
 mod flushes;
+mod gateway;
 mod local;
 mod lost_disks;
 mod power;

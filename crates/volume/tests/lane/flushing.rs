@@ -72,10 +72,10 @@ fn a_write_that_cannot_be_retained_waits_until_durable() {
 }
 
 #[test]
-fn a_flush_stalls_on_a_second_of_silence() {
+fn a_flush_stalls_on_silence() {
     let mut rig = Rig::new();
     rig.groups[1].frozen = true;
-    rig.pass(999);
+    rig.pass(401);
     let flush = rig.begin(Request::Flush);
     rig.pass(10_000);
     assert_eq!(rig.answer(flush), None);

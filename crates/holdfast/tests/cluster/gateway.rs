@@ -1,0 +1,152 @@
+//! The gateway as a process: starting, stopping, TCP, scarce memory, and clients that hang up.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::thread::{sleep, spawn};
+use std::time::Duration;
+
+use anyhow::Result;
+use holdfast_campaign::shell::{self, Cleanup, Running};
+use holdfast_campaign::{Cluster, PATIENCE, Role, eventually};
+use holdfast_nbd::client::Client;
+use holdfast_nbd::{Command, Errno, client};
+
+use crate::support::{BLOCK, MIB, connect, expect_at, is_root, noise, refused, save, spec};
+
+const GATEWAY: [&str; 1] = ["gateway1"];
+
+fn config_path(cluster: &Cluster) -> PathBuf {
+    cluster.dir().join("config/gateway1.toml")
+}
+
+fn retain_dir(cluster: &Cluster) -> Result<PathBuf> {
+    let config: toml::Table = fs::read_to_string(config_path(cluster))?.parse()?;
+    Ok(config["retain-dir"].as_str().expect("it is a path").into())
+}
+
+fn retained_files(dir: &Path) -> Result<usize> {
+    Ok(shell::script(r#"find "$1" -name '*.retained'"#, [dir])?.lines().count())
+}
+
+/// Replaces the cluster's gateway with one that has these further options.
+fn replace_gateway(cluster: &mut Cluster, options: &str) -> Result<Running> {
+    cluster.kill(&GATEWAY)?;
+    let config = config_path(cluster);
+    Running::start(
+        &mut cluster.command(&format!("gateway --config {} {options}", config.display())),
+    )
+}
+
+/// Drives that flush at once leave little to retain, but a deep queue always leaves some.
+fn write_in_one_burst(disk: &mut Client, data: &[u8]) -> Result<()> {
+    for (offset, block) in (0..).step_by(BLOCK).zip(data.chunks(BLOCK)) {
+        disk.submit(offset, Command::Write { offset, data: block.to_vec().into(), fua: false });
+    }
+    while disk.in_flight() > 0 {
+        assert!(disk.wait(PATIENCE)?.is_some_and(|completion| completion.result.is_ok()));
+    }
+    Ok(())
+}
+
+#[test]
+fn it_stops_cleanly_and_an_early_guest_waits_for_its_successor() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let (uri, data) = (cluster.volume("disk", "--size 64M")?, noise(1, 4 * MIB));
+    let (mut disk, retained) = (connect(&uri)?, retain_dir(&cluster)?);
+    eventually("a retained write", || {
+        write_in_one_burst(&mut disk, &data)?;
+        Ok((retained_files(&retained)? == 1).then_some(()))
+    })?;
+    disk.flush()?;
+    let twin = format!("gateway --config {}", config_path(&cluster).display());
+    refused(&mut cluster.command(&twin), "another gateway is using")?;
+    cluster.stop(&GATEWAY)?;
+    assert_eq!(retained_files(&retained)?, 0);
+
+    let managers = cluster.having(Role::Manager)?;
+    cluster.freeze(&managers)?;
+    let _successor = Running::start(&mut cluster.command(&twin))?;
+    let client::Address::Unix(socket) = uri.address.clone() else { unreachable!() };
+    eventually("the socket", || Ok(std::os::unix::net::UnixStream::connect(&socket).ok()))?;
+    let guest = spawn(move || expect_at(&mut connect(&uri)?, 0, &data));
+    sleep(Duration::from_millis(500));
+    assert!(!guest.is_finished());
+    cluster.start(&managers)?;
+    guest.join().expect("the guest does not panic")?;
+    cluster.finish()
+}
+
+#[test]
+fn over_tcp_every_lane_is_reached_and_nothing_depends_on_the_gateways_memory() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--lanes 3 --nbd-listen {address}"))?;
+    for seed in 0..3 {
+        let local = cluster.volume(&format!("disk{seed}"), "--size 64M")?;
+        let mut remote = connect(&format!("nbd://{address}/disk{seed}").parse()?)?;
+        let data = noise(seed, 4 * MIB);
+        write_in_one_burst(&mut remote, &data)?;
+        expect_at(&mut connect(&local)?, 0, &data)?;
+    }
+    assert_eq!(retained_files(&retain_dir(&cluster)?)?, 0);
+    let stranger = Client::connect(&format!("nbd://{address}/nothing").parse()?);
+    assert!(matches!(stranger, Err(client::Error::Refused(_))));
+    cluster.finish()
+}
+
+#[test]
+fn full_shared_memory_only_slows_writes() -> Result<()> {
+    if !is_root() {
+        return Ok(());
+    }
+    let mut cluster = Cluster::up(spec())?;
+    let (uri, data) = (cluster.volume("disk", "--size 64M")?, noise(1, 16 * MIB));
+    let scarce = cluster.dir().join("scarce");
+    shell::script(r#"mkdir "$1"; mount -t tmpfs -o size=100k none "$1""#, [&scarce])?;
+    let unmount = Cleanup::new(r#"umount --lazy "$1""#, [&scarce])?;
+    let gateway = replace_gateway(&mut cluster, &format!("--retain-dir {}", scarce.display()))?;
+    let mut disk = eventually("the gateway", || connect(&uri).map(Some))?;
+    write_in_one_burst(&mut disk, &data)?;
+    cluster.cut_servers(1)?;
+    cluster.start(&cluster.having(Role::Server)?)?;
+    expect_at(&mut disk, 0, &data)?;
+    drop((gateway, unmount));
+    cluster.finish()
+}
+
+/// The gateway finds the dead connection's requests and its end at the same moment, as it would
+/// after holding a flood back. Taking them could put them on top of the client's next writes.
+#[test]
+fn nothing_is_taken_from_a_client_that_has_hung_up() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let (uri, data) = (cluster.volume("disk", "--size 64M")?, noise(1, BLOCK));
+    let mut doomed = connect(&uri)?;
+    save(&mut doomed, &data)?;
+    cluster.freeze(&GATEWAY)?;
+    doomed.submit(1, Command::Write { offset: 0, data: noise(2, BLOCK).into(), fua: false });
+    assert!(doomed.send()?);
+    drop(doomed);
+    cluster.start(&GATEWAY)?;
+    expect_at(&mut connect(&uri)?, 0, &data)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_volume_grows_and_is_detached_under_its_client() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let (uri, data) = (cluster.volume("disk", "--size 1M")?, noise(1, BLOCK));
+    let mut disk = connect(&uri)?;
+    let refusal = disk.write(MIB as u64, data.clone());
+    assert!(matches!(refusal, Err(client::Error::Failed(why)) if why.errno == Errno::NoSpace));
+    cluster.run("volume resize disk --size 2M")?;
+    eventually("the growth", || Ok(disk.write(MIB as u64, data.clone()).ok()))?;
+    disk.flush()?;
+
+    cluster.run("volume detach disk --force")?;
+    eventually("the end", || Ok(Client::connect(&uri).err()))?;
+    assert!(disk.flush().is_err());
+    cluster.run("volume uri disk")?;
+    expect_at(&mut connect(&uri)?, MIB, &data)?;
+    cluster.finish()
+}

@@ -1,9 +1,11 @@
-//! Checks the free-space bitmap against the maps, and optionally all data against its checksums.
+//! Checks both copies of each page, the free-space bitmap against the maps, and optionally all
+//! data against its checksums.
 //!
 //! Invariant: an audit runs only while everything is folded and no checkpoint can start. It reads
 //! maps from the drive, never from the cache, and changes nothing.
 
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
 
 use crate::Audit;
 use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Marker, as_map};
@@ -16,15 +18,18 @@ use crate::store::State;
 const OBJECTS_IN_FLIGHT: usize = 32;
 /// Objects without stored maps need no I/O, so this bounds a step instead.
 const OBJECTS_PER_STEP: usize = 1024;
+const PAGES_PER_JOB: usize = 128;
 
 enum Job {
     Maps(ObjectRow),
     Data(Name),
+    Pages,
 }
 
 pub struct Auditor {
     with_data: bool,
     fetcher: Fetcher<Job>,
+    unchecked_pages: Range<u32>,
     after: Option<Name>,
     /// The blocks that maps name, as a bitmap.
     named: Vec<u64>,
@@ -37,6 +42,7 @@ impl Auditor {
         Self {
             with_data,
             fetcher: Fetcher::new(Purpose::ReadForAudit),
+            unchecked_pages: 0..state.superblock.layout.pages(),
             after: None,
             named: vec![0; state.space.segments().end],
             unreadable_maps: 0,
@@ -57,6 +63,10 @@ impl Auditor {
         for _ in 0..OBJECTS_PER_STEP {
             if self.fetcher.jobs() >= OBJECTS_IN_FLIGHT {
                 break;
+            }
+            if !self.unchecked_pages.is_empty() {
+                self.check_some_pages(state);
+                continue;
             }
             let from = self.after.map_or(Unbounded, Excluded);
             let Some(&row) = state.index.directory.iter_from(from).next() else {
@@ -98,7 +108,25 @@ impl Auditor {
             }
             Job::Data(name) if fetched.iter().any(Result::is_err) => self.note_damage(name),
             Job::Data(_) => {}
+            Job::Pages => {
+                let damaged = fetched.iter().filter(|outcome| outcome.is_err());
+                self.report.damaged_page_copies += damaged.count() as u64;
+            }
         }
+    }
+
+    fn check_some_pages(&mut self, state: &mut State) {
+        let mut wants = Vec::new();
+        for page in self.unchecked_pages.by_ref().take(PAGES_PER_JOB) {
+            let saved = state.pages.get(page);
+            let Some(side) = saved.side() else { continue };
+            wants.extend((0..2).map(|copy| Want {
+                address: state.superblock.layout.page_address(copy, side, page),
+                expect: Expect::Page(saved),
+            }));
+        }
+        wants.sort_unstable_by_key(|want| want.address);
+        self.fetch(state, Job::Pages, wants);
     }
 
     /// Returns the object's data blocks.

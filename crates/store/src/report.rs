@@ -63,6 +63,8 @@ pub struct Audit {
     pub doubly_used: u64,
     /// Blocks that are referred to, yet free.
     pub unallocated: u64,
+    /// Copies of the checkpoint's pages that are wrong or unreadable. The other copy still serves.
+    pub damaged_page_copies: u64,
     /// Objects with a lost block or map.
     pub damaged: Vec<(GroupId, ObjectKey)>,
 }
@@ -71,5 +73,9 @@ impl Audit {
     /// Whether the store's own bookkeeping is right. Damage is the drive's doing and does not count.
     pub fn is_sound(&self) -> bool {
         self.leaked == 0 && self.doubly_used == 0 && self.unallocated == 0
+    }
+
+    pub fn is_intact(&self) -> bool {
+        self.damaged.is_empty() && self.damaged_page_copies == 0
     }
 }

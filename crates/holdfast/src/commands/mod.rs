@@ -2,6 +2,7 @@
 
 mod bench;
 mod campaign;
+mod drive;
 mod gateway;
 mod init;
 mod local;
@@ -40,6 +41,8 @@ pub enum Command {
     Server(server::Server),
     /// Serve attached volumes to this machine's guests, over NBD.
     Gateway(gateway::Args),
+    /// Format, inspect, check or measure one drive, while no server uses it.
+    Drive(drive::Drive),
     /// Measure commit waits on any NBD server under open-loop load, checking every answer.
     Bench(bench::Args),
     /// Load NBD disks, record every answer, and judge the record against the five promises.
@@ -65,6 +68,7 @@ impl Command {
             Self::Init(init) => init.run(),
             Self::Server(server) => server.run(cluster),
             Self::Gateway(args) => gateway::run(args, cluster),
+            Self::Drive(drive) => drive.run(cluster),
             Self::Bench(args) => bench::run(args, cluster),
             Self::Verify(verify) => verify.run(),
             Self::Campaign(campaign) => campaign.run(),

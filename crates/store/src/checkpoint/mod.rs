@@ -9,6 +9,7 @@ mod pages;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use fold::Folder;
+pub use pages::rewrite_page;
 
 use crate::disk::rows::{GRAVEYARD, Name, NoteKey, NoteRow, Row};
 use crate::disk::superblock::Superblock;
@@ -77,6 +78,7 @@ impl Checkpoint {
     /// Cuts the journal and freezes the overlay.
     pub fn begin(state: &mut State) -> Self {
         let cut = state.journal.cut(&mut state.io);
+        pages::refresh_some(state);
         let index = &mut state.index;
         index.frozen = std::mem::take(&mut index.active);
         let notes = index.notes.cut(std::mem::take(&mut index.frozen.notes).into_iter());

@@ -5,6 +5,36 @@
 use crate::io::Purpose;
 use crate::store::State;
 
+/// Checkpoints that it takes to refresh every page once, on a drive with at least so many pages.
+const REFRESH_CHECKPOINTS: u32 = 1024;
+
+/// Has the next checkpoint write a page even if it has not changed.
+pub fn rewrite_page(state: &mut State, page: u32) {
+    let layout = &state.superblock.layout;
+    if layout.bitmap_pages.contains(&page) {
+        state.space.dirty.insert(page - layout.bitmap_pages.start);
+    } else if layout.object_pages.contains(&page) {
+        state.index.directory.dirty.insert(page - layout.object_pages.start);
+    } else if layout.note_pages.contains(&page) {
+        state.index.notes.saved.dirty.insert(page - layout.note_pages.start);
+    } else {
+        state.pages.dirty.insert(page);
+    }
+}
+
+/// Rewrites a few pages in rotation. A running store reads no pages, so a copy could otherwise lie
+/// rotten for years, until the other one went too.
+pub fn refresh_some(state: &mut State) {
+    let pages = u64::from(state.superblock.layout.pages());
+    let count = pages.div_ceil(REFRESH_CHECKPOINTS.into());
+    let first = state.superblock.generation % pages * count;
+    for page in (first..first + count).map(|page| (page % pages) as u32) {
+        if state.pages.get(page).side().is_some() {
+            rewrite_page(state, page);
+        }
+    }
+}
+
 /// Starts writing up to `most` pages. Returns the number of requests, or `None` if all are saved.
 pub fn write_some(state: &mut State, most: usize) -> Option<usize> {
     let mut any = false;

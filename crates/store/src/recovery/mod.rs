@@ -15,6 +15,7 @@ use pages::{Loaded, PageLoader};
 use replay::Replay;
 use superblocks::{Newest, Search};
 
+use crate::checkpoint::rewrite_page;
 use crate::compaction::Compactor;
 use crate::disk::superblock::Superblock;
 use crate::io::{Fetched, Fetcher, Io, Purpose, Want};
@@ -176,8 +177,8 @@ impl Recovery {
 impl Recovered {
     fn into_store(self) -> Store {
         let Self { loaded, superblock, last_piece } = self;
-        let Loaded { index, space, pages, stored_maps, needs_checkpoint } = loaded;
-        let state = State {
+        let Loaded { index, space, pages, stored_maps, needs_checkpoint, damaged_pages } = loaded;
+        let mut state = State {
             identity: superblock.identity.clone(),
             io: Io::default(),
             journal: Journal::new(&superblock, last_piece),
@@ -190,6 +191,7 @@ impl Recovered {
             events: VecDeque::new(),
             superblock,
         };
+        damaged_pages.into_iter().for_each(|page| rewrite_page(&mut state, page));
         Store::new(state, needs_checkpoint)
     }
 }

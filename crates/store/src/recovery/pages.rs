@@ -24,6 +24,8 @@ pub struct Loaded {
     pub pages: PageTree,
     pub stored_maps: u64,
     pub needs_checkpoint: bool,
+    /// Pages whose first copy was bad.
+    pub damaged_pages: Vec<u32>,
 }
 
 pub struct PageLoader {
@@ -78,25 +80,14 @@ impl PageLoader {
         Ok(self.read(0, pages))
     }
 
-    pub fn finish(mut self) -> Result<(Superblock, Loaded), OpenError> {
+    pub fn finish(self) -> Result<(Superblock, Loaded), OpenError> {
         let layout = &self.superblock.layout;
         let fits =
             self.directory.len() <= layout.max_objects && self.notes.len() <= layout.max_notes;
         if !(fits && self.directory.is_well_formed() && self.notes.is_well_formed()) {
             return Err(Failure::Metadata { what: "the directory".into() }.into());
         }
-        let mut space = Allocator::new(layout, self.bitmap);
-        for &page in &self.damaged {
-            if layout.bitmap_pages.contains(&page) {
-                space.dirty.insert(page - layout.bitmap_pages.start);
-            } else if layout.object_pages.contains(&page) {
-                self.directory.dirty.insert(page - layout.object_pages.start);
-            } else if layout.note_pages.contains(&page) {
-                self.notes.dirty.insert(page - layout.note_pages.start);
-            } else {
-                self.tree.dirty.insert(page);
-            }
-        }
+        let space = Allocator::new(layout, self.bitmap);
         let index = Index {
             directory: self.directory,
             frozen: Overlay::default(),
@@ -111,6 +102,7 @@ impl PageLoader {
             pages: self.tree,
             stored_maps: self.stored_maps,
             needs_checkpoint: !self.damaged.is_empty(),
+            damaged_pages: self.damaged,
         };
         Ok((self.superblock, loaded))
     }

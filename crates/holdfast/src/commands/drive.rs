@@ -1,0 +1,242 @@
+//! `holdfast drive`. Invariant: it takes the drive's lock, so it cannot run beside a server, and it
+//! erases nothing without `--force`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand, value_parser};
+use holdfast_block::{BLOCK_BYTES, DriveId};
+use holdfast_drive::Kind;
+use holdfast_offline::Summary;
+use holdfast_offline::bench::{self, Load, Plan, Report, Timings};
+use holdfast_runtime::{ClusterFile, entropy};
+use holdfast_store::{Audit, Identity};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::json;
+
+use crate::units::{format_size, parse_size};
+
+/// More damaged objects than this are listed only with `--json`.
+const MOST_LISTED: usize = 20;
+
+#[derive(Args)]
+pub struct Drive {
+    #[command(subcommand)]
+    action: Action,
+    /// Print the result as JSON.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Write an empty store for this cluster. A server does this by itself to a blank drive.
+    Format {
+        /// A block device or a file.
+        path: PathBuf,
+        /// Make a new file of this size first, such as 2G.
+        #[arg(long, value_parser = parse_size)]
+        size: Option<u64>,
+        /// Erase whatever the drive holds.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Show whose drive it is and what it holds. Changes nothing.
+    Inspect { path: PathBuf },
+    /// Verify every block and the free-space accounting. Changes nothing; fails if anything is wrong.
+    Check {
+        path: PathBuf,
+        /// Read only the maps, not the data.
+        #[arg(long)]
+        quick: bool,
+    },
+    /// Measure the store alone, in steady state, on a scratch file.
+    Bench(Bench),
+}
+
+#[derive(Args)]
+struct Bench {
+    /// Where to make the scratch file.
+    dir: PathBuf,
+    #[arg(long, value_parser = parse_size, default_value = "5.25G")]
+    size: u64,
+    /// The share of the capacity to fill.
+    #[arg(long, value_name = "PERCENT", default_value_t = 80, value_parser = value_parser!(u64).range(1..100))]
+    fill: u64,
+    /// How many times to overwrite the data at random before measuring.
+    #[arg(long, value_name = "TIMES", default_value_t = 2.0)]
+    overwrites: f64,
+    /// Numbers of 4 KiB writes to keep outstanding.
+    #[arg(long, value_delimiter = ',', default_value = "64,16,1", value_parser = value_parser!(u16).range(1..))]
+    depth: Vec<u16>,
+    /// Numbers of 4 KiB writes to start each second, whether or not earlier ones are done.
+    #[arg(long, value_delimiter = ',', default_value = "20000,1670", value_parser = value_parser!(u32).range(1..))]
+    rate: Vec<u32>,
+    /// How long to measure each.
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "10s")]
+    duration: Duration,
+}
+
+impl Drive {
+    pub fn run(self, cluster: Option<&Path>) -> Result<()> {
+        match self.action {
+            Action::Format { path, size, force } => {
+                let summary = format(&path, size, force, &ClusterFile::find(cluster)?)?;
+                show(self.json, json!(summary), || print_summary(&summary));
+            }
+            Action::Inspect { path } => {
+                let summary = holdfast_offline::inspect(&mut *open(&path)?)
+                    .with_context(|| format!("cannot inspect {}", path.display()))?;
+                show(self.json, json!(summary), || print_summary(&summary));
+            }
+            Action::Check { path, quick } => check(&path, !quick, self.json)?,
+            Action::Bench(bench) => {
+                let report = bench.run()?;
+                show(self.json, json!(report), || print_report(&report));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn open(path: &Path) -> Result<Box<dyn holdfast_drive::Drive + Send>> {
+    Ok(holdfast_drive::open(path, Kind::File)?)
+}
+
+fn show(as_json: bool, value: serde_json::Value, print_text: impl FnOnce()) {
+    if as_json { println!("{value:#}") } else { print_text() }
+}
+
+fn format(path: &Path, size: Option<u64>, force: bool, cluster: &ClusterFile) -> Result<Summary> {
+    if let Some(bytes) = size {
+        holdfast_drive::create(path, bytes, Kind::File)?;
+    }
+    let identity =
+        Identity { cluster: cluster.id, drive: DriveId(entropy()), key: cluster.checksum_key() };
+    holdfast_offline::format(&mut *open(path)?, identity, force)
+        .with_context(|| format!("cannot format {}", path.display()))
+}
+
+fn check(path: &Path, with_data: bool, as_json: bool) -> Result<()> {
+    let style =
+        ProgressStyle::with_template("checking {wide_bar} {pos}/{len} objects, {eta} left")?;
+    let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+    let progress = move |done, all| {
+        bar.set_length(all);
+        bar.set_position(done);
+    };
+    let (summary, audit) = holdfast_offline::check(&mut *open(path)?, with_data, progress)
+        .with_context(|| format!("cannot check {}", path.display()))?;
+    show(as_json, json!({ "store": summary, "audit": audit }), || print_audit(&audit));
+    ensure!(
+        audit.is_sound(),
+        "the drive's space accounting is wrong. Keep an image of it for a bug report, then format \
+         it with --force so that the other copies rebuild it"
+    );
+    ensure!(
+        audit.is_intact(),
+        "the drive has damage. Start its server and run `holdfast scrub --wait` to repair it from \
+         the other copies, and replace the drive if damage returns"
+    );
+    Ok(())
+}
+
+impl Bench {
+    fn run(self) -> Result<Report> {
+        let path = self.dir.join(format!("holdfast-bench-{}", std::process::id()));
+        eprintln!("writing a {} file", format_size(self.size));
+        holdfast_drive::create(&path, self.size, Kind::File)?;
+        let drive = open(&path);
+        // It stays open, and is gone however this process ends.
+        std::fs::remove_file(&path)?;
+        let depths = self.depth.into_iter().map(|depth| Load::Depth(depth.into()));
+        let plan = Plan {
+            fill_percent: self.fill,
+            overwrites: self.overwrites,
+            loads: depths.chain(self.rate.into_iter().map(Load::Rate)).collect(),
+            duration: self.duration,
+        };
+        Ok(bench::run(&mut *drive?, &plan, |stage| eprintln!("{stage}"))?)
+    }
+}
+
+fn print_summary(summary: &Summary) {
+    println!(
+        "drive     {} of cluster {}, format {}",
+        summary.drive, summary.cluster, summary.format
+    );
+    println!("size      {}", format_size(summary.size_bytes));
+    println!(
+        "used      {} of {}",
+        format_size(summary.used_bytes),
+        format_size(summary.capacity_bytes)
+    );
+    println!("objects   {} of at most {}", summary.objects, summary.layout.max_objects);
+    println!("starts    {}", summary.starts);
+    let memory = summary.peak_memory_bytes.map_or("?".into(), format_size);
+    println!("opened    in {:.2}s, with {memory} of memory", summary.open_seconds);
+    for group in &summary.groups {
+        println!("group     g{} at {}, {} notes", group.group, group.head, group.notes);
+    }
+}
+
+fn print_audit(audit: &Audit) {
+    let size = |blocks: u64| format_size(blocks * BLOCK_BYTES as u64);
+    let (data, maps) = (size(audit.data_blocks), size(audit.map_blocks));
+    println!("{} objects, with {data} of data and {maps} of maps", audit.objects);
+    let findings = [
+        (audit.leaked, "blocks are allocated, yet unused"),
+        (audit.stranded, "blocks belonged to maps that were lost"),
+        (audit.doubly_used, "blocks are used twice"),
+        (audit.unallocated, "blocks are used, yet free"),
+        (audit.damaged_page_copies, "copies of directory or bitmap pages are damaged"),
+        (audit.damaged.len() as u64, "objects are damaged"),
+    ];
+    for (count, finding) in findings.into_iter().filter(|(count, _)| *count > 0) {
+        println!("{count} {finding}");
+    }
+    for (group, object) in audit.damaged.iter().take(MOST_LISTED) {
+        println!(
+            "  {group}: volume {}, layer {}, MiB {}",
+            object.volume, object.layer, object.index
+        );
+    }
+    if audit.is_sound() && audit.is_intact() {
+        println!("no errors");
+    }
+}
+
+fn print_report(report: &Report) {
+    let timings = |name: String, t: &Timings| {
+        format!(
+            "{name:12} {:9.0} {:7} {:7} {:8} {:7} {:7.1}",
+            t.writes_per_second,
+            t.p50_micros,
+            t.p99_micros,
+            t.p999_micros,
+            t.max_micros,
+            t.cpu_micros_per_write
+        )
+    };
+    println!(
+        "load          writes/s  p50 µs  p99 µs p99.9 µs  max µs  CPU µs  written  (journal  maps  \
+         moved)  requests"
+    );
+    println!("{}", timings("bare drive".into(), &report.bare_drive));
+    for load in &report.loads {
+        let name = match load.load {
+            Load::Depth(depth) => format!("depth {depth}"),
+            Load::Rate(rate) => format!("{rate}/s"),
+        };
+        println!(
+            "{} {:7.2}× {:9.2} {:5.2} {:6.2} {:10.2}",
+            timings(name, &load.timings),
+            load.device_bytes_per_guest_byte,
+            load.of_which_journal,
+            load.of_which_maps,
+            load.of_which_compaction,
+            load.requests_per_write
+        );
+    }
+}

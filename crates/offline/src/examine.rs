@@ -1,0 +1,117 @@
+//! Format, inspect and check.
+//!
+//! Invariant: a drive is examined by the same recovery that a server runs, so what is reported is
+//! what a server would find.
+
+use std::time::Instant;
+
+use holdfast_block::{BLOCK_BYTES, Time};
+use holdfast_drive::{Drive, blocking};
+use holdfast_store::{Audit, FORMAT_VERSION, Format, Identity, Layout, OpenError, Store};
+use serde::Serialize;
+
+use crate::untouched::Untouched;
+use crate::{Error, Running};
+
+#[derive(Debug, Serialize)]
+pub struct Summary {
+    pub drive: String,
+    pub cluster: String,
+    pub format: u32,
+    pub size_bytes: u64,
+    pub capacity_bytes: u64,
+    /// Includes overwritten data that is still in the journal.
+    pub used_bytes: u64,
+    pub objects: u64,
+    /// 0 on a drive that is new, or that has lost durable changes and awaits a rebuild.
+    pub starts: u64,
+    pub groups: Vec<GroupSummary>,
+    pub layout: Layout,
+    /// What recovery took, and this process's peak memory after it.
+    pub open_seconds: f64,
+    pub peak_memory_bytes: Option<u64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct GroupSummary {
+    pub group: u32,
+    pub head: String,
+    pub notes: usize,
+}
+
+/// Writes an empty store. Without `force`, only onto a blank drive.
+pub fn format(drive: &mut dyn Drive, identity: Identity, force: bool) -> Result<Summary, Error> {
+    let format = Format::new(drive.blocks(), identity)?;
+    if !force && let Some(holds) = contents(drive) {
+        return Err(Error::NotBlank { holds });
+    }
+    blocking::run(drive, &mut Time(0), format)?;
+    inspect(drive)
+}
+
+pub fn inspect(drive: &mut dyn Drive) -> Result<Summary, Error> {
+    let started = Instant::now();
+    Ok(summarise(&Running::open(&mut Untouched::new(drive))?.store, started))
+}
+
+/// Reads every map, and `with_data` every block. `progress` gets objects done and in all.
+pub fn check(
+    drive: &mut dyn Drive,
+    with_data: bool,
+    mut progress: impl FnMut(u64, u64),
+) -> Result<(Summary, Audit), Error> {
+    let (started, mut drive) = (Instant::now(), Untouched::new(drive));
+    let mut running = Running::open(&mut drive)?;
+    let summary = summarise(&running.store, started);
+    running.store.start_audit(with_data);
+    loop {
+        running.turn(None)?;
+        if let Some(audit) = running.store.poll_audit() {
+            return Ok((summary, audit));
+        }
+        progress(running.store.audited_objects(), running.store.activity().objects);
+    }
+}
+
+/// What a format would erase.
+fn contents(drive: &mut dyn Drive) -> Option<String> {
+    Some(match inspect(drive) {
+        Err(Error::Open(OpenError::Blank)) => return None,
+        Ok(found) => format!("holds store {} of cluster {}", found.drive, found.cluster),
+        Err(Error::Open(OpenError::Foreign)) => {
+            "holds something that is not a Holdfast store".into()
+        }
+        Err(Error::Open(OpenError::NewerFormat { .. })) => "holds a store of a newer format".into(),
+        Err(_) => "is not blank, and may hold a damaged store".into(),
+    })
+}
+
+fn summarise(store: &Store, started: Instant) -> Summary {
+    let open_seconds = started.elapsed().as_secs_f64();
+    let bytes = |blocks| blocks * BLOCK_BYTES as u64;
+    let groups = store.groups().into_iter().map(|group| GroupSummary {
+        group: group.0,
+        head: format!("{:?}", store.head(group)),
+        notes: store.notes(group).count(),
+    });
+    Summary {
+        drive: store.identity().drive.to_string(),
+        cluster: store.identity().cluster.to_string(),
+        format: FORMAT_VERSION,
+        size_bytes: bytes(store.layout().blocks),
+        capacity_bytes: bytes(store.space().capacity),
+        used_bytes: bytes(store.space().used),
+        objects: store.activity().objects,
+        starts: store.starts(),
+        groups: groups.collect(),
+        layout: store.layout().clone(),
+        open_seconds,
+        peak_memory_bytes: peak_memory_bytes(),
+    }
+}
+
+fn peak_memory_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}

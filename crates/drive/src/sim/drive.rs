@@ -84,6 +84,10 @@ impl<M: Medium> SimDrive<M> {
         self.unreadable.insert(block);
     }
 
+    pub fn unreadable(&self) -> impl Iterator<Item = u64> {
+        self.unreadable.iter().copied()
+    }
+
     pub fn counters(&self) -> Counters {
         self.counters
     }

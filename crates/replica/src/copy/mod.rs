@@ -87,7 +87,14 @@ impl Roles {
             (Body::Pull { id, at_least, query }, _) => {
                 self.member.handle_pull(cx, from, epoch, id, at_least, query);
             }
-            (Body::Pulled { id, answer }, _) => self.member.handle_pulled(cx, id, answer),
+            (Body::Pulled { id, answer }, office) => {
+                self.member.handle_pulled(cx, id, answer);
+                if let (Some((object, blocks)), Office::Leader(leader)) =
+                    (self.member.damage.fetched.take(), office)
+                {
+                    leader.handle_fetched(object, &blocks);
+                }
+            }
             (Body::Poll { nonce, adrift, .. }, office) => {
                 self.member.handle_poll(cx, from, nonce);
                 if let (true, Office::Leader(leader)) = (adrift, office) {
@@ -145,9 +152,7 @@ impl Roles {
     pub fn handle_found(&mut self, cx: &mut Context, purpose: Purpose, found: Found) {
         match (purpose, found, &mut self.office) {
             (Purpose::GuestRead { id }, Found::Blocks(blocks), Office::Leader(leader)) => {
-                if let Some((object, damaged)) = leader.handle_blocks(cx, id, blocks) {
-                    self.member.damage.insist(object, damaged);
-                }
+                leader.handle_blocks(cx, id, blocks, &mut self.member.damage);
             }
             (Purpose::GuestRead { .. }, ..) => {}
             (purpose, found, _) => self.member.handle_found(cx, purpose, found),
@@ -182,7 +187,7 @@ impl Roles {
     pub fn advance(&mut self, cx: &mut Context) {
         self.member.advance(cx);
         if let Office::Leader(leader) = &mut self.office {
-            leader.advance(cx, |object| self.member.damage.is_repairing(object));
+            leader.advance(cx, &self.member.damage);
         }
     }
 

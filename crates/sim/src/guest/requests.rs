@@ -123,7 +123,12 @@ impl World<'_> {
         let Sent { op, request, at } = guest.unanswered.remove(&tag).expect("answered only once");
         guest.refusals += u32::from(guest.deposed && result.is_err());
         let (deposed, disk) = (guest.deposed, &mut self.disks[guest.disk]);
-        trace!(self, disk.info.name, "guest gets {op:?} {request}: {result:?}");
+        trace!(
+            self,
+            disk.info.name,
+            "guest gets {op:?} {request}: {:?}",
+            result.as_ref().map(drop)
+        );
         disk.longest_wait = disk.longest_wait.max(self.now - at);
         match result {
             Ok(Answer::Data(data)) => disk.history.returned(elapsed, op, &data),

@@ -33,6 +33,7 @@ impl Opened {
         let config = SimConfig { latency: Latency::INSTANT, ..SimConfig::default() };
         let (mut drive, mut now) =
             (SimDrive::with_image(original.image().clone(), config), Time(0));
+        original.unreadable().for_each(|block| drive.make_unreadable(block));
         let recovery = Recovery::new(drive.blocks(), OpenOptions::default());
         let store =
             blocking::run(&mut drive, &mut now, recovery).map_err(|error| error.to_string())?;

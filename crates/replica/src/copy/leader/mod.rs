@@ -12,7 +12,7 @@ mod streams;
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{Block, BlockSet, DriveId, Epoch, ObjectKey, VolumeId};
+use holdfast_block::{Block, DriveId, Epoch, ObjectKey, VolumeId};
 use holdfast_map::LaneId;
 use holdfast_wire::control::{CopyState, Stall};
 use holdfast_wire::peer::Ack;
@@ -25,6 +25,7 @@ use self::seat::Seat;
 use self::sequencer::Sequencer;
 use self::streams::{Opening, Streams};
 use super::canvass::Answer;
+use super::member::Damage;
 use crate::context::{Context, Rare};
 
 pub struct Leader {
@@ -147,17 +148,22 @@ impl Leader {
         }
     }
 
-    /// Returns the blocks that must be repaired before the read can be answered, if any.
     pub fn handle_blocks(
         &mut self,
         cx: &mut Context,
         id: u64,
         blocks: Vec<Block>,
-    ) -> Option<(ObjectKey, BlockSet)> {
-        let Phase::Serving(Serving { sequencer, streams, reads, .. }) = &mut self.phase else {
-            return None;
-        };
-        reads.handle_blocks(cx, sequencer, streams, id, blocks)
+        damage: &mut Damage,
+    ) {
+        if let Phase::Serving(Serving { sequencer, streams, reads, .. }) = &mut self.phase {
+            reads.handle_blocks(cx, sequencer, streams, id, blocks, damage);
+        }
+    }
+
+    pub fn handle_fetched(&mut self, object: ObjectKey, blocks: &[(u16, Block)]) {
+        if let Phase::Serving(serving) = &mut self.phase {
+            serving.reads.handle_fetched(object, blocks);
+        }
     }
 
     pub fn handle_lane_down(&mut self, cx: &mut Context, lane: LaneId) {
@@ -174,7 +180,7 @@ impl Leader {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, is_repairing: impl Fn(ObjectKey) -> bool) {
+    pub fn advance(&mut self, cx: &mut Context, damage: &Damage) {
         if let Phase::Peering(peering) = &mut self.phase {
             match peering.advance(cx) {
                 Outcome::Pending => {}
@@ -186,7 +192,7 @@ impl Leader {
         }
         if let Phase::Serving(Serving { sequencer, streams, reads, .. }) = &mut self.phase {
             streams.advance(cx, sequencer);
-            reads.advance(cx, sequencer, streams, is_repairing);
+            reads.advance(cx, sequencer, streams, damage);
         }
     }
 
@@ -244,7 +250,7 @@ impl Serving {
             Request::Write(write) => self.streams.write(cx, lane, stream, write),
             Request::Read { epoch, id, extent, with_data } => {
                 let Some(open) = self.streams.addressed(cx, lane, stream, epoch) else { return };
-                let read = GuestRead { stream, id, extent, with_data, tried: BlockSet::EMPTY };
+                let read = GuestRead { stream, id, extent, with_data };
                 open.read_blocks += read.window_cost();
                 let is_sound = extent.is_valid() && extent.object.volume == stream.volume;
                 if is_sound && open.read_blocks <= WINDOW_BLOCKS {

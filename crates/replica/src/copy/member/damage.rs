@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{BlockSet, ObjectKey, VolumeId};
+use holdfast_block::{Block, BlockSet, ObjectKey, VolumeId};
 
 const MAX_OBJECTS: usize = 4096;
 
@@ -15,6 +15,8 @@ pub struct Damage {
     suspects: BTreeMap<ObjectKey, BlockSet>,
     /// No counted copy had these when last asked.
     lost: BTreeMap<ObjectKey, BlockSet>,
+    /// What a repair has just been sent. It is current only until the next write, so take it at once.
+    pub fetched: Option<(ObjectKey, Vec<(u16, Block)>)>,
 }
 
 impl Damage {
@@ -57,6 +59,12 @@ impl Damage {
 
     pub fn is_repairing(&self, object: ObjectKey) -> bool {
         self.suspects.contains_key(&object)
+    }
+
+    /// Whether no counted copy had `blocks` when last asked, as far as there is room to remember.
+    pub fn is_beyond_repair(&self, object: ObjectKey, blocks: BlockSet) -> bool {
+        let lost = self.lost.get(&object).copied().unwrap_or_default();
+        blocks.without(lost).is_empty() || self.lost.len() >= MAX_OBJECTS
     }
 
     /// A repair has dealt with `tried`, and `lost` of them are beyond it.

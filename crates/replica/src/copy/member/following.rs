@@ -240,10 +240,11 @@ impl Following {
         cx: &mut Context,
         id: u64,
         answer: Option<Pulled>,
+        damage: &mut Damage,
     ) -> Result<(), Broken> {
         let position = self.position;
         if let Some(pull) = self.pulls().find(|pull| pull.awaits(id)) {
-            return Ok(pull.handle_pulled(cx, position, answer)?);
+            return Ok(pull.handle_pulled(cx, position, answer, damage)?);
         }
         match &mut self.stage {
             Stage::Syncing(sync) => Ok(sync.handle_pulled(cx, position, id, answer)?),

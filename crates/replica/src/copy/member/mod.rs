@@ -14,7 +14,7 @@ use holdfast_block::{DriveId, Epoch, Time, Version};
 use holdfast_wire::control::CopyState;
 use holdfast_wire::peer::{Body, Order, Pulled, Query, Standing};
 
-use self::damage::Damage;
+pub use self::damage::Damage;
 use self::following::{Broken, Following, History};
 use super::notes::{self, Ledger};
 use super::votes;
@@ -132,7 +132,7 @@ impl Member {
     }
 
     pub fn handle_pulled(&mut self, cx: &mut Context, id: u64, answer: Option<Pulled>) {
-        self.follow(cx, |following, cx, _, _| following.handle_pulled(cx, id, answer));
+        self.follow(cx, |following, cx, _, damage| following.handle_pulled(cx, id, answer, damage));
     }
 
     pub fn handle_found(&mut self, cx: &mut Context, purpose: Purpose, found: Found) {

@@ -13,6 +13,7 @@ use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
 use holdfast_wire::peer::{Body, Pulled, Query};
 
+use super::damage::Damage;
 use crate::context::{Context, Purpose, Rare};
 use crate::copy::{notes, other_counted};
 
@@ -153,6 +154,7 @@ impl Pull {
         cx: &mut Context,
         position: Position,
         answer: Option<Pulled>,
+        damage: &mut Damage,
     ) -> Result<(), Refusal> {
         let Some(Pulled::Blocks { blocks, rest }) = answer else {
             self.handle_no_answer(cx);
@@ -173,6 +175,9 @@ impl Pull {
             } else {
                 cx.count(Rare::PullOvertakenByWrite);
             }
+        }
+        if matches!(self.goal, Goal::Repair) {
+            damage.fetched = Some((self.object, usable.clone()));
         }
         match self.restore(cx, usable) {
             Err(Refusal::Full) => self.retry_soon(cx),

@@ -142,6 +142,8 @@ pub struct Follow {
     pub after: u64,
     /// The group is serving, so the sync should yield to guests. Otherwise they wait for it.
     pub background: bool,
+/// Another voter could be the source, so object rather than give up blocks that this one lost.
+pub may_object: bool,
 }
 
 /// The primary's state, as of one order.
@@ -203,6 +205,8 @@ pub struct Ack {
     pub serial: u64,
     /// The sync is finished and durable, and so is a counted copy's activation.
     pub ready: bool,
+/// The sync has stopped: going on would mark intact blocks lost, because the source is damaged.
+pub objects: bool,
     pub held: u64,
     pub durable: u64,
     /// The data blocks that the primary may send, counted from the `Follow`.

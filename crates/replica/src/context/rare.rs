@@ -33,6 +33,7 @@ rare_paths! {
     BlockRolledBack "block rolled back",
     PullOvertakenByWrite "pull overtaken by a write",
     SourceBlockDamaged "source block damaged",
+    DamagedSourcePassedOver "damaged authority passed over",
     FencePulled "fence pulled",
     BlockRepaired "block repaired",
     BlockUnrepairable "block unrepairable",

@@ -65,6 +65,10 @@ impl Canvass {
         self.answers.iter().find(|answer| answer.drive == drive)
     }
 
+    pub fn standings(&self) -> Vec<(DriveId, &Standing)> {
+        self.answers.iter().map(|it| (it.drive, &it.standing)).collect()
+    }
+
     pub fn tick(&mut self, cx: &mut Context) {
         self.answers.retain(|answer| !cx.suspects(answer.drive));
         if cx.now() < self.ask_at {
@@ -84,8 +88,7 @@ impl Canvass {
         if !record.counted().all(is_decided) {
             return None;
         }
-        let answers: Vec<_> = self.answers.iter().map(|it| (it.drive, &it.standing)).collect();
-        let verdict = votes::judge(record, &answers);
+        let verdict = votes::judge(record, &self.standings());
         // An uncounted member's answer matters only when the counted ones are not enough.
         let settled = matches!(verdict, Verdict::Proceed { .. } | Verdict::Recount { .. });
         (settled || record.members.iter().all(|member| is_decided(member.drive))).then_some(verdict)

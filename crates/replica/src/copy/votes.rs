@@ -3,6 +3,8 @@
 //! Invariant: an authority holds every write that was ever reported durable, even if one copy is
 //! an old image that nothing has exposed.
 
+use std::cmp::Reverse;
+
 use holdfast_block::{DriveId, Epoch};
 use holdfast_map::{GroupRecord, MIN_COUNTED};
 use holdfast_plant::planted;
@@ -68,6 +70,23 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &Standing)]) -> Verdict 
         Some(&(recruit, _)) => Verdict::Recruit { authority, recruit },
         None => Verdict::Stalled(Stall::NoSecondCopy { missing }),
     }
+}
+
+/// The voters that can take a damaged authority's place, the best first. Every voter holds all that
+/// was reported durable, unless it is an old image, so those that anyone can expose are left out.
+pub fn understudies(
+    record: &GroupRecord,
+    answers: &[(DriveId, &Standing)],
+    authority: DriveId,
+) -> Vec<DriveId> {
+    let is_complete =
+        |own: &Standing| answers.iter().all(|(_, said)| own.lineage.contains(said.settled));
+    let mut others = answers.to_vec();
+    others.retain(|&(drive, said)| {
+        drive != authority && !record.open_vote && votes(record, drive, said) && is_complete(said)
+    });
+    others.sort_by_key(|(_, said)| Reverse((said.activated, said.head)));
+    others.into_iter().map(|(drive, _)| drive).collect()
 }
 
 /// No sync from before this says anything about the group as it is now.

@@ -48,7 +48,10 @@ struct Serving {
 
 impl Leader {
     pub fn start(cx: &mut Context, above: Epoch) -> Self {
-        Self { phase: Phase::Peering(Peering::start(cx, above)), waiting: BTreeMap::new() }
+        Self {
+            phase: Phase::Peering(Peering::start(cx, above, Vec::new())),
+            waiting: BTreeMap::new(),
+        }
     }
 
     pub fn resign(mut self, cx: &mut Context, closure: &Closure) {
@@ -75,10 +78,14 @@ impl Leader {
     }
 
     fn restart(&mut self, cx: &mut Context, above: Epoch) {
-        if let Phase::Serving(serving) = &mut self.phase {
-            serving.streams.close_all(cx, None, &Closure::Reset);
-        }
-        self.phase = Phase::Peering(Peering::start(cx, above.max(self.epoch())));
+        let damaged = match &mut self.phase {
+            Phase::Peering(peering) => std::mem::take(&mut peering.damaged),
+            Phase::Serving(serving) => {
+                serving.streams.close_all(cx, None, &Closure::Reset);
+                Vec::new()
+            }
+        };
+        self.phase = Phase::Peering(Peering::start(cx, above.max(self.epoch()), damaged));
     }
 
     /// The copy may no longer be following.

@@ -14,10 +14,12 @@ use super::seat::Seat;
 use crate::context::{Context, Rare};
 use crate::copy::canvass::{Answer, Canvass, Question};
 use crate::copy::petition::Petition;
-use crate::copy::votes::Verdict;
+use crate::copy::votes::{self, Verdict};
 
 pub struct Peering {
     pub epoch: Epoch,
+    /// Sources that a copy has objected to since the group last served.
+    pub damaged: Vec<DriveId>,
     canvass: Canvass,
     syncing: Option<Syncing>,
     petition: Petition,
@@ -46,12 +48,12 @@ pub enum Outcome {
 }
 
 impl Peering {
-    pub fn start(cx: &mut Context, above: Epoch) -> Self {
+    pub fn start(cx: &mut Context, above: Epoch, damaged: Vec<DriveId>) -> Self {
         let config = cx.route.record.config;
         let epoch =
             Epoch { config, round: if above.config == config { above.round + 1 } else { 1 } };
         let canvass = Canvass::start(cx, Question::Prepare(epoch));
-        Self { epoch, canvass, syncing: None, petition: Petition::default(), stall: None }
+        Self { epoch, damaged, canvass, syncing: None, petition: Petition::default(), stall: None }
     }
 
     pub fn stall(&self, cx: &Context) -> Option<Stall> {
@@ -101,6 +103,11 @@ impl Peering {
         }
         let Some(syncing) = &mut self.syncing else { return Outcome::Pending };
         if syncing.seats.iter().any(|seat| cx.suspects(seat.drive)) {
+            return Outcome::Restart;
+        }
+        if syncing.seats.iter().any(|seat| seat.ack.objects) {
+            cx.count(Rare::DamagedSourcePassedOver);
+            self.damaged.push(syncing.follow.source);
             return Outcome::Restart;
         }
         let ready: Vec<_> =
@@ -166,10 +173,22 @@ impl Peering {
         }
     }
 
-    fn sync(&mut self, cx: &mut Context, source: DriveId, crew: Vec<DriveId>, is_recruiting: bool) {
+    fn sync(
+        &mut self,
+        cx: &mut Context,
+        authority: DriveId,
+        crew: Vec<DriveId>,
+        is_recruiting: bool,
+    ) {
+        let mut sources =
+            votes::understudies(&cx.route.record, &self.canvass.standings(), authority);
+        sources.insert(0, authority);
+        sources.retain(|drive| crew.contains(drive) && !self.damaged.contains(drive));
+        let (source, may_object) =
+            (sources.first().copied().unwrap_or(authority), sources.len() > 1);
         let answer = |drive| self.canvass.answer(drive).expect("a verdict names only those heard");
         let lineage = answer(source).standing.lineage.clone();
-        let follow = Follow { source, lineage, after: 0, background: false };
+        let follow = Follow { source, lineage, after: 0, background: false, may_object };
         let seat = |drive| {
             let pledge = answer(drive).pledge.expect("only promises are recorded");
             Seat::offer(cx, self.epoch, drive, pledge, follow.clone())

@@ -65,7 +65,8 @@ impl Roster {
             return None;
         }
         let (lineage, after) = (sequencer.lineage(), sequencer.last);
-        let follow = Follow { source: cx.me(), lineage, after, background: true };
+        let follow =
+            Follow { source: cx.me(), lineage, after, background: true, may_object: false };
         sequencer.seats.push(Seat::offer(cx, sequencer.epoch, drive, pledge, follow));
         None
     }

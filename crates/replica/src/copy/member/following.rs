@@ -280,6 +280,9 @@ impl Following {
             damage.retain_volumes(|volume| !notes::is_deleted(cx, volume));
             damage.try_again();
         }
+        if !self.ack.objects && self.pulls().any(|pull| pull.objects()) {
+            (self.ack.objects, self.ack_due) = (true, true);
+        }
         if let Stage::Sealing(ticket) = self.stage
             && (cx.is_durable(ticket) || planted("serves-before-activation-is-durable"))
         {

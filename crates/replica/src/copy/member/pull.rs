@@ -64,7 +64,7 @@ impl Asking {
 #[derive(Clone, Copy)]
 pub enum Goal {
     /// Match `source`. This copy is known to hold every write up to `complete_through`.
-    Sync { source: DriveId, complete_through: Version, background: bool },
+    Sync { source: DriveId, complete_through: Version, background: bool, may_object: bool },
     /// Replace the blocks that turn out to be damaged.
     Repair,
 }
@@ -97,6 +97,8 @@ enum Step {
         asking: Asking,
         since: Time,
     },
+    /// It goes no further, and waits for the primary to choose another source.
+    Objecting,
 }
 
 impl Pull {
@@ -278,6 +280,10 @@ impl Pull {
             if self.wanted.is_empty() {
                 self.sources.pop();
                 if self.doubtful.is_empty() || self.sources.is_empty() {
+                    if self.must_object() {
+                        self.step = Step::Objecting;
+                        return Ok(None);
+                    }
                     return self.give_up_on_doubtful(cx).map(Some);
                 }
                 self.wanted = std::mem::take(&mut self.doubtful);
@@ -293,6 +299,16 @@ impl Pull {
             });
         }
         Ok(None)
+    }
+
+    fn must_object(&self) -> bool {
+        let is_intact = |index: u16| self.own[usize::from(index)].is_some();
+        matches!(self.goal, Goal::Sync { may_object: true, .. })
+            && self.doubtful.iter().any(is_intact)
+    }
+
+    pub fn objects(&self) -> bool {
+        matches!(self.step, Step::Objecting)
     }
 
     fn give_up_on_doubtful(&mut self, cx: &mut Context) -> Result<BlockSet, Refusal> {

@@ -23,6 +23,7 @@ pub struct Sync {
     floor: Version,
     complete_through: Version,
     background: bool,
+    may_object: bool,
     step: Step,
     queue: VecDeque<ObjectKey>,
     pulls: Vec<Pull>,
@@ -68,6 +69,7 @@ impl Sync {
             floor: if planted("catch-up-trusts-own-head") { head } else { floor },
             complete_through: if is_prefix { head } else { floor },
             background: follow.background,
+            may_object: follow.may_object && !planted("damaged-authority-spreads-loss"),
             step,
             queue: VecDeque::new(),
             pulls: Vec::new(),
@@ -162,10 +164,10 @@ impl Sync {
                 cx.local.pace.give_back();
             }
         }
-        let Self { source, complete_through, background, .. } = *self;
+        let Self { source, complete_through, background, may_object, .. } = *self;
         while !self.queue.is_empty() && self.take_slot(cx) {
             let object = self.queue.pop_front().expect("checked above");
-            let goal = Goal::Sync { source, complete_through, background };
+            let goal = Goal::Sync { source, complete_through, background, may_object };
             self.pulls.push(Pull::start(cx, object, BlockSet::ALL, goal));
         }
         Ok(())

@@ -75,9 +75,7 @@ impl Auditor {
             self.after = Some(row.key());
             self.report.objects += 1;
             let wants = (0..MAPS_PER_OBJECT).filter_map(|half| match row.map(half) {
-                MapRef::Stored { address, checksum } => {
-                    Some(Want { address, expect: Expect::Map(checksum) })
-                }
+                MapRef::Stored(map) => Some(Want::map(map)),
                 MapRef::Uniform(_) => None,
             });
             self.fetch(state, Job::Maps(row), wants.collect());
@@ -137,7 +135,7 @@ impl Auditor {
         let mut is_damaged = false;
         for half in 0..MAPS_PER_OBJECT {
             let address = match row.map(half) {
-                MapRef::Stored { address, .. } => address,
+                MapRef::Stored(map) => map.address,
                 MapRef::Uniform(slot) => {
                     is_damaged |= slot.marker() == Some(Marker::Lost);
                     continue;

@@ -4,11 +4,12 @@
 //! block that it may refer to is reused until every read of its era has finished.
 
 use bytes::Bytes;
-use holdfast_block::{Block, Content, ObjectKey};
+use holdfast_block::{Block, Content, Layers, ObjectKey};
 use smallvec::SmallVec;
 
-use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Slot, as_map, map_of};
-use crate::disk::rows::{MapRef, Name};
+use crate::disk::map::{MAP_SLOTS, Slot, as_map};
+use crate::disk::rows::{Name, StoredMap};
+use crate::index::Whereabouts;
 use crate::io::{Expect, Fetched, Fetcher, Finished, Purpose, Want};
 use crate::store::State;
 use crate::{Event, Read};
@@ -17,11 +18,9 @@ use crate::{Event, Read};
 struct Locating {
     read: Read,
     era: usize,
-    /// For each block asked for, its slot if that is known.
-    slots: SmallVec<[(u16, Option<Slot>); 1]>,
-    /// The maps being read: which half, and where.
-    maps: SmallVec<[(usize, MapRef); MAPS_PER_OBJECT]>,
-    lost: Slot,
+    blocks: SmallVec<[(u16, Whereabouts); 1]>,
+    /// The maps being read.
+    maps: SmallVec<[StoredMap; 1]>,
 }
 
 /// A read that waits for data, which belongs wherever `blocks` has empty bytes.
@@ -59,36 +58,33 @@ impl Reader {
     }
 }
 
-pub fn start(state: &mut State, read: Read) {
-    let name = Name { group: read.group, object: read.object };
+pub fn start(state: &mut State, read: Read, below: &Layers) {
     let era = state.reader.era;
     state.reader.reads[era] += 1;
-    let patches = state.index.patches(name);
-    let pending = |index| patches.iter().flatten().find_map(|patch| patch.get(index));
-    let slots = read.blocks.iter().map(|index| (index, pending(index))).collect();
-    let row = state.index.row(name).copied();
-    let lost = row.map_or_else(Slot::absent, |row| row.lost_slot());
-    let mut job = Locating { read, era, slots, maps: SmallVec::new(), lost };
-    let mut wants = SmallVec::<[Want; MAPS_PER_OBJECT]>::new();
-    for half in 0..MAPS_PER_OBJECT {
-        if job.unknown_in(half).next().is_none() {
-            continue;
-        }
-        match row.map_or(MapRef::Uniform(Slot::absent()), |row| row.map(half)) {
-            MapRef::Uniform(slot) => job.learn(half, |_| slot),
-            map @ MapRef::Stored { address, checksum } => {
-                if let Some(cached) = state.index.cache.get(address, checksum) {
-                    job.learn(half, |at| as_map(cached)[at]);
-                } else {
-                    job.maps.push((half, map));
-                    wants.push(Want { address, expect: Expect::Map(checksum) });
-                }
+    let own = read.object.layer;
+    let ids = below.lowest().unwrap_or(own).min(own)..=below.highest().unwrap_or(own).max(own);
+    let mut layers = state.index.layers(Name { group: read.group, object: read.object }, ids);
+    layers.retain(|layer| layer.id == own || below.contains(layer.id));
+    let find = |index| layers.iter().rev().find_map(|layer| layer.find(index));
+    let absent = Whereabouts::Known(Slot::absent());
+    let blocks = read.blocks.iter().map(|index| (index, find(index).unwrap_or(absent))).collect();
+    drop(layers);
+
+    let mut job = Locating { read, era, blocks, maps: SmallVec::new() };
+    for n in 0..job.blocks.len() {
+        if let Whereabouts::InMap { map, .. } = job.blocks[n].1
+            && !job.maps.contains(&map)
+        {
+            match state.index.cache.get(map) {
+                Some(cached) => job.learn(map, Some(cached)),
+                None => job.maps.push(map),
             }
         }
     }
-    if wants.is_empty() {
+    if job.maps.is_empty() {
         load(state, &job);
     } else {
+        let wants: SmallVec<[Want; 1]> = job.maps.iter().map(|map| Want::map(*map)).collect();
         fetch(state, Job::Locating(Box::new(job)), wants);
     }
 }
@@ -101,13 +97,15 @@ pub fn finish(state: &mut State, finished: Finished) {
 }
 
 impl Locating {
-    fn unknown_in(&mut self, half: usize) -> impl Iterator<Item = &mut (u16, Option<Slot>)> {
-        self.slots.iter_mut().filter(move |(index, slot)| map_of(*index) == half && slot.is_none())
-    }
-
-    fn learn(&mut self, half: usize, slot_at: impl Fn(usize) -> Slot) {
-        for (index, slot) in self.unknown_in(half) {
-            *slot = Some(slot_at(usize::from(*index) % MAP_SLOTS));
+    /// Takes in a map's contents, or with `None` its loss.
+    fn learn(&mut self, learnt: StoredMap, bytes: Option<&Bytes>) {
+        for (index, whereabouts) in &mut self.blocks {
+            if let Whereabouts::InMap { map, if_lost } = *whereabouts
+                && map == learnt
+            {
+                let at = usize::from(*index) % MAP_SLOTS;
+                *whereabouts = Whereabouts::Known(bytes.map_or(if_lost, |map| as_map(map)[at]));
+            }
         }
     }
 }
@@ -121,11 +119,10 @@ fn fetch(state: &mut State, job: Job, wants: impl IntoIterator<Item = Want>) {
 fn resume(state: &mut State, job: Job, fetched: Fetched) {
     match job {
         Job::Locating(mut job) => {
-            for ((half, map), outcome) in std::mem::take(&mut job.maps).into_iter().zip(fetched) {
-                let lost = job.lost;
-                job.learn(half, |at| outcome.as_ref().map_or(lost, |bytes| as_map(bytes)[at]));
-                if let (MapRef::Stored { address, checksum }, Ok(bytes)) = (map, outcome) {
-                    state.index.cache.insert(address, checksum, Bytes::copy_from_slice(&bytes));
+            for (map, outcome) in std::mem::take(&mut job.maps).into_iter().zip(fetched) {
+                job.learn(map, outcome.as_ref().ok());
+                if let Ok(bytes) = outcome {
+                    state.index.cache.insert(map, Bytes::copy_from_slice(&bytes));
                 }
             }
             load(state, &job);
@@ -149,8 +146,8 @@ fn resume(state: &mut State, job: Job, fetched: Fetched) {
 fn load(state: &mut State, job: &Locating) {
     let Read { token, object, with_data, .. } = job.read;
     let mut wants = SmallVec::<[Want; 1]>::new();
-    let blocks = job.slots.iter().map(|(index, slot)| {
-        let slot = slot.expect("every slot has been learnt");
+    let blocks = job.blocks.iter().map(|(index, whereabouts)| {
+        let Whereabouts::Known(slot) = *whereabouts else { unreachable!("every map was learnt") };
         let mut block = slot.outline();
         if let (Content::Data { bytes, .. }, Some(address)) = (&mut block.content, slot.address())
             && with_data

@@ -9,9 +9,9 @@ use holdfast_plant::planted;
 use zerocopy::IntoBytes;
 
 use crate::Event;
-use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Map, Slot, as_map};
-use crate::disk::rows::{GRAVEYARD, MapRef, Name, ObjectRow, Row};
-use crate::io::{Expect, Fetched, Fetcher, Finished, Purpose, Want};
+use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Map, Marker, Slot, as_map};
+use crate::disk::rows::{GRAVEYARD, MapRef, Name, ObjectRow, Row, StoredMap};
+use crate::io::{Fetched, Fetcher, Finished, Purpose, Want};
 use crate::space::Stream;
 use crate::store::State;
 
@@ -25,9 +25,9 @@ enum Source {
     Skipped,
     /// The row says all there is to know.
     Uniform(Slot),
-    Reading,
+    Reading(StoredMap),
     Read(Bytes),
-    Damaged,
+    Damaged(StoredMap),
 }
 
 /// Works on one set of objects at a time.
@@ -71,15 +71,13 @@ impl Folder {
                 let is_patched = patch.is_some_and(|patch| patch.touches(half));
                 match row.map(half) {
                     MapRef::Uniform(slot) if is_patched => Source::Uniform(slot),
-                    MapRef::Stored { address, checksum } if is_patched || every_map => {
-                        index.cache.get(address, checksum).map_or_else(
-                            || {
-                                wants.push(Want { address, expect: Expect::Map(checksum) });
-                                Source::Reading
-                            },
-                            |map| Source::Read(map.clone()),
-                        )
-                    }
+                    MapRef::Stored(map) if is_patched || every_map => match index.cache.get(map) {
+                        Some(cached) => Source::Read(cached.clone()),
+                        None => {
+                            wants.push(Want::map(map));
+                            Source::Reading(map)
+                        }
+                    },
                     _ => Source::Skipped,
                 }
             });
@@ -110,21 +108,24 @@ impl Folder {
             let name = row.key();
             let (mut moved, mut damaged) = (false, false);
             for (half, mut source) in maps.into_iter().enumerate() {
-                if let Source::Reading = source {
+                if let Source::Reading(map) = source {
                     let read = fetched.next().expect("one outcome for each map that was read");
-                    source = read.map_or(Source::Damaged, Source::Read);
+                    source = read.map_or(Source::Damaged(map), Source::Read);
                 }
                 let mut map: Map = match &source {
-                    Source::Skipped | Source::Reading => continue,
+                    Source::Skipped | Source::Reading(_) => continue,
                     Source::Uniform(slot) => [*slot; MAP_SLOTS],
                     Source::Read(bytes) => *as_map(bytes),
-                    Source::Damaged => [row.lost_slot(); MAP_SLOTS],
+                    Source::Damaged(map) => std::array::from_fn(|at| match map.has(at as u16) {
+                        true => row.lost_slot(),
+                        false => Slot::absent(),
+                    }),
                 };
-                let is_lost = matches!(source, Source::Damaged);
+                let is_lost = matches!(source, Source::Damaged(_));
                 let is_patched = apply_patch(state, name, half, &mut map);
                 let is_forwarded = forward(state, name, &mut map);
-                let is_in_the_way = matches!(row.map(half), MapRef::Stored { address, .. }
-                    if state.compactor.is_vacating(address));
+                let is_in_the_way = matches!(row.map(half), MapRef::Stored(old)
+                    if state.compactor.is_vacating(old.address));
                 if is_lost || is_patched || is_forwarded || is_in_the_way {
                     writes.extend(replace_map(state, &mut row, half, &map));
                 }
@@ -173,7 +174,7 @@ fn apply_patch(state: &mut State, name: Name, half: usize, map: &mut Map) -> boo
     let State { index, space, compactor, .. } = state;
     let patch = index.frozen.patches.get(&name);
     let fill = match patch {
-        Some(patch) => patch.zeroed(half),
+        Some(patch) => patch.fill(half),
         None => (name.group == GRAVEYARD).then(Slot::absent),
     };
     let filled = fill.into_iter().flat_map(|slot| (0..MAP_SLOTS).map(move |at| (at, slot)));
@@ -216,7 +217,7 @@ fn replace_map(
     half: usize,
     map: &Map,
 ) -> Option<(u64, Bytes)> {
-    if let MapRef::Stored { address, .. } = row.map(half) {
+    if let MapRef::Stored(StoredMap { address, .. }) = row.map(half) {
         state.compactor.give_up(&mut state.space, address);
         state.index.cache.forget(address);
         state.stored_maps -= 1;
@@ -228,8 +229,11 @@ fn replace_map(
     let bytes = Bytes::copy_from_slice(map.as_bytes());
     let checksum = state.identity.key.of_bytes(&bytes);
     let address = state.space.allocate_one(Stream::Maps);
-    state.index.cache.insert(address, checksum, bytes.clone());
+    let is_present = |slot: &Slot| u128::from(slot.marker() != Some(Marker::Absent));
+    let present = map.iter().rev().fold(0, |bits, slot| bits << 1 | is_present(slot));
+    let stored = StoredMap { address, checksum, present };
+    state.index.cache.insert(stored, bytes.clone());
     state.stored_maps += 1;
-    row.set_map(half, MapRef::Stored { address, checksum });
+    row.set_map(half, MapRef::Stored(stored));
     Some((address, bytes))
 }

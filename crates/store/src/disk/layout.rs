@@ -23,7 +23,7 @@ pub const WORDS_PER_PAGE: usize = BLOCK_BYTES / 8;
 pub const SUPERBLOCK_SLOTS: u64 = 2;
 /// 4 MiB.
 pub const MIN_BLOCKS: u64 = 1024;
-/// 256 TiB. It keeps page numbers within 32 bits.
+/// 256 TiB. It keeps page numbers within 32 bits, and addresses within 40.
 const MAX_BLOCKS: u64 = 1 << 36;
 /// Below 64 MiB a drive serves tests, which want to see all background work all the time.
 const TEST_DRIVE_BLOCKS: u64 = 16 << 10;
@@ -44,7 +44,7 @@ pub struct Tuning {
 
 impl Tuning {
     pub fn for_drive(blocks: u64) -> Self {
-        let checkpoint_blocks = (blocks / 50).clamp(32, (512 << 10) + blocks / 8192);
+        let checkpoint_blocks = (blocks / 50).clamp(32, (512 << 10) + blocks / 16384);
         let compaction_segments = (blocks / 20 / SEGMENT_BLOCKS).clamp(2, 1 << 20);
         let compaction_blocks = compaction_segments * SEGMENT_BLOCKS;
         Self {
@@ -94,7 +94,7 @@ impl Layout {
         }
 
         let fewest_rows = (blocks / 4).min(2560);
-        let max_objects = (blocks / 16).clamp(fewest_rows, (512 << 10) + blocks / 220);
+        let max_objects = (blocks / 16).clamp(fewest_rows, (512 << 10) + blocks / 256);
         let max_notes = (blocks / 8).clamp(fewest_rows, (blocks / 32).clamp(72 << 10, 256 << 10));
         let after = |previous: &Range<u32>, count: u64| previous.end..previous.end + count as u32;
         let bitmap_pages = 0..blocks.div_ceil(BLOCK_BYTES as u64 * 8) as u32;

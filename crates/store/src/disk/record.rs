@@ -22,12 +22,33 @@ pub enum Record {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Action {
-    Write { extent: Extent, version: Version, checksums: Vec<Checksum>, runs: Runs },
-    Zero { extent: Extent, version: Version },
-    Restore { object: ObjectKey, blocks: Vec<(u16, Version, Restored)> },
-    Delete { volume: VolumeId, layer: Option<LayerId> },
-    Note { name: u64, value: Option<Bytes> },
+    Write {
+        extent: Extent,
+        version: Version,
+        checksums: Vec<Checksum>,
+        runs: Runs,
+    },
+    Zero {
+        extent: Extent,
+        version: Version,
+    },
+    Restore {
+        object: ObjectKey,
+        blocks: Vec<(u16, Version, Restored)>,
+    },
+    Delete {
+        volume: VolumeId,
+        layer: Option<LayerId>,
+    },
+    Note {
+        name: u64,
+        value: Option<Bytes>,
+    },
     DropGroup,
+    /// A restore of every block to absent.
+    Erase {
+        object: ObjectKey,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -83,7 +104,7 @@ impl Action {
             Self::Zero { extent, .. } => extent.is_valid(),
             Self::Restore { blocks, .. } => blocks.iter().all(|block| block.0 < OBJECT_BLOCKS),
             Self::Note { value, .. } => value.as_ref().is_none_or(|v| v.len() <= MAX_NOTE_BYTES),
-            Self::Delete { .. } | Self::DropGroup => true,
+            Self::Delete { .. } | Self::DropGroup | Self::Erase { .. } => true,
         }
     }
 
@@ -107,7 +128,7 @@ impl Action {
                     visit(*object, index, slot);
                 }
             }
-            Self::Zero { .. } | Self::Delete { .. } | Self::Note { .. } | Self::DropGroup => {}
+            _ => {}
         }
     }
 }

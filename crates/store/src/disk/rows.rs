@@ -4,11 +4,11 @@
 
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Checksum, GroupId, LayerId, ObjectKey, Version, VolumeId};
-use zerocopy::little_endian::{U32, U64};
+use zerocopy::little_endian::{U32, U64, U128};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned, transmute};
 
 use super::DiskVersion;
-use super::map::{MAPS_PER_OBJECT, Marker, Slot};
+use super::map::{MAP_SLOTS, MAPS_PER_OBJECT, Marker, Slot};
 use crate::MAX_NOTE_BYTES;
 
 pub trait Row: Copy + FromBytes + IntoBytes + Immutable + KnownLayout + Unaligned {
@@ -61,21 +61,40 @@ impl Name {
 pub enum MapRef {
     /// Every slot is this marker, so no block is spent on saying so.
     Uniform(Slot),
-    Stored {
-        address: u64,
-        checksum: Checksum,
-    },
+    Stored(StoredMap),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredMap {
+    pub address: u64,
+    pub checksum: Checksum,
+    /// One bit for each slot that is not absent.
+    pub present: u128,
+}
+
+impl StoredMap {
+    /// Whether the object's block `index`, which this map describes, is present.
+    pub fn has(&self, index: u16) -> bool {
+        self.present >> (usize::from(index) % MAP_SLOTS) & 1 != 0
+    }
 }
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub struct DiskMapRef {
-    /// A marker, with a version in `body`; or else `STORED`, with an address and a checksum.
-    kind: u8,
-    body: [U64; 2],
+    /// As in a slot: a marker, or an address.
+    place: [u8; 5],
+    checksum: U64,
+    /// A marker's version, or a stored map's `present`.
+    detail: U128,
 }
 
-const STORED: u8 = 3;
+impl DiskMapRef {
+    fn place(&self) -> u64 {
+        let [a, b, c, d, e] = self.place;
+        u64::from_le_bytes([a, b, c, d, e, 0, 0, 0])
+    }
+}
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -106,43 +125,47 @@ impl ObjectRow {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.maps.iter().all(|map| map.kind == Marker::Absent as u8)
+        self.maps.iter().all(|map| map.place() == Marker::Absent as u64)
     }
 
     pub fn raise_newest(&mut self, version: Version) {
         self.newest = DiskVersion::new(self.newest().max(version));
     }
 
-    /// What stands for each block of a map that cannot be read.
+    /// What stands for each present block of a map that cannot be read.
     pub fn lost_slot(&self) -> Slot {
         Slot::marked(Marker::Lost, self.newest())
     }
 
     pub fn map(&self, half: usize) -> MapRef {
-        let DiskMapRef { kind, body } = self.maps[half];
-        match Marker::from_code(kind.into()) {
+        let map = &self.maps[half];
+        match Marker::from_code(map.place()) {
             Some(marker) => {
-                let version: DiskVersion = transmute!(body);
+                let version: DiskVersion = transmute!(map.detail);
                 MapRef::Uniform(Slot::marked(marker, version.get()))
             }
-            None => MapRef::Stored { address: body[0].get(), checksum: Checksum(body[1].get()) },
+            None => MapRef::Stored(StoredMap {
+                address: map.place(),
+                checksum: Checksum(map.checksum.get()),
+                present: map.detail.get(),
+            }),
         }
     }
 
     pub fn set_map(&mut self, half: usize, map: MapRef) {
-        self.maps[half] = match map {
-            MapRef::Uniform(slot) => DiskMapRef {
-                kind: slot.marker().expect("data blocks never share a slot") as u8,
-                body: transmute!(DiskVersion::new(slot.version())),
-            },
-            MapRef::Stored { address, checksum } => {
-                DiskMapRef { kind: STORED, body: [address.into(), checksum.0.into()] }
+        let (place, checksum, detail) = match map {
+            MapRef::Uniform(slot) => {
+                let marker = slot.marker().expect("data blocks never share a slot");
+                (marker as u64, 0, transmute!(DiskVersion::new(slot.version())))
             }
+            MapRef::Stored(map) => (map.address, map.checksum.0, map.present.into()),
         };
+        let [place @ .., _, _, _] = place.to_le_bytes();
+        self.maps[half] = DiskMapRef { place, checksum: checksum.into(), detail };
     }
 
     pub fn has_stored(&self, half: usize) -> bool {
-        self.maps[half].kind >= STORED
+        Marker::from_code(self.maps[half].place()).is_none()
     }
 
     pub fn stored_maps(&self) -> u64 {

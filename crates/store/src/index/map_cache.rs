@@ -9,6 +9,8 @@ use bytes::Bytes;
 use holdfast_block::Checksum;
 use rustc_hash::FxHashMap;
 
+use crate::disk::rows::StoredMap;
+
 struct Cached {
     checksum: Checksum,
     map: Bytes,
@@ -28,14 +30,14 @@ impl MapCache {
         Self { maps: FxHashMap::default(), ages: VecDeque::new(), capacity }
     }
 
-    pub fn get(&mut self, address: u64, checksum: Checksum) -> Option<&Bytes> {
+    pub fn get(&mut self, StoredMap { address, checksum, .. }: StoredMap) -> Option<&Bytes> {
         let cached = self.maps.get_mut(&address).filter(|cached| cached.checksum == checksum)?;
         cached.used = true;
         Some(&cached.map)
     }
 
     /// `map` must not be part of a larger buffer, which it would keep alive.
-    pub fn insert(&mut self, address: u64, checksum: Checksum, map: Bytes) {
+    pub fn insert(&mut self, StoredMap { address, checksum, .. }: StoredMap, map: Bytes) {
         while (self.maps.len() >= self.capacity || self.ages.len() >= 4 * self.capacity)
             && let Some(oldest) = self.ages.pop_front()
         {

@@ -4,6 +4,7 @@
 //! active one. Only the running checkpoint changes the directory, and only by moving the frozen
 //! overlay into it, so when that is empty the directory is an exact cut of the journal.
 
+mod layers;
 mod map_cache;
 mod notes;
 mod overlay;
@@ -12,6 +13,7 @@ mod search;
 mod table;
 
 use holdfast_block::{Extent, GroupId, Version};
+pub use layers::Whereabouts;
 pub use map_cache::MapCache;
 pub use notes::Notes;
 pub use overlay::{Overlay, Patch, Scope};
@@ -61,6 +63,7 @@ impl Index {
                 }
             }
             Action::Zero { extent, version } => self.zero(group, *extent, *version),
+            Action::Erase { object } => self.erase(Name { group, object: *object }),
             Action::Delete { volume, layer } => {
                 self.active.delete(Scope { group, volume: Some(*volume), layer: *layer });
             }
@@ -83,14 +86,22 @@ impl Index {
     }
 
     /// The object's row, unless a pending deletion hides it.
-    pub fn row(&self, name: Name) -> Option<&ObjectRow> {
+    fn row(&self, name: Name) -> Option<&ObjectRow> {
         if self.is_deleted(name) { None } else { self.directory.get(name) }
     }
 
     /// The object's pending changes, newest first.
-    pub fn patches(&self, name: Name) -> [Option<&Patch>; 2] {
+    fn patches(&self, name: Name) -> [Option<&Patch>; 2] {
         let frozen = self.frozen.patches.get(&name).filter(|_| !self.active.deletes(name));
         [self.active.patches.get(&name), frozen]
+    }
+
+    /// False only if every block of the object is absent.
+    pub fn may_hold(&self, name: Name) -> bool {
+        match self.patches(name).into_iter().flatten().next() {
+            Some(newest) => !newest.is_erasure(),
+            None => self.row(name).is_some(),
+        }
     }
 
     /// What neither exists nor is already on its way to existing.
@@ -121,15 +132,21 @@ impl Index {
         name.group == GRAVEYARD || self.active.deletes(name) || self.frozen.deletes(name)
     }
 
+    fn erase(&mut self, name: Name) {
+        if self.may_hold(name) {
+            let (patch, tally) = self.patch(name, MapsNeeded::default());
+            (0..MAPS_PER_OBJECT).for_each(|half| tally.fill(patch, half, Slot::absent()));
+        }
+    }
+
     fn zero(&mut self, group: GroupId, extent: Extent, version: Version) {
         let name = Name { group, object: extent.object };
         let (patch, tally) = self.patch(name, maps_to_zero(extent));
         for half in 0..MAPS_PER_OBJECT {
-            let indices = indices_in(extent, half);
+            let (indices, slot) = (indices_in(extent, half), Slot::marked(Marker::Zero, version));
             if indices.len() == MAP_SLOTS {
-                tally.zero_map(patch, half, version);
+                tally.fill(patch, half, slot);
             } else {
-                let slot = Slot::marked(Marker::Zero, version);
                 indices.for_each(|index| tally.set(patch, index, slot));
             }
         }

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_block::{GroupId, LayerId, ObjectKey, Version, VolumeId};
 use smallvec::SmallVec;
 
-use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Marker, Slot, map_of};
+use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Slot, map_of};
 use crate::disk::rows::{Name, NoteKey};
 
-/// What zeroing a whole map weighs, in changed blocks. It is small in memory but frees much.
-const ZEROED_MAP_WEIGHT: u64 = 8;
+/// What zeroing or erasing a whole map weighs, in changed blocks. It is small in memory but frees much.
+const FILLED_MAP_WEIGHT: u64 = 8;
 
 /// The objects that a deletion removes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,9 +45,10 @@ impl Scope {
 /// The changes to one object.
 #[derive(Default)]
 pub struct Patch {
-    /// Ascending by index. They lie on top of `zeroed`.
+    /// Ascending by index. They lie on top of `fills`.
     slots: SmallVec<[(u8, Slot); 1]>,
-    zeroed: Option<Box<[Option<Version>; MAPS_PER_OBJECT]>>,
+    /// For each map, a marker that replaced all of its slots.
+    fills: Option<Box<[Option<Slot>; MAPS_PER_OBJECT]>>,
     pub newest: Version,
     /// Whether it sets any marker, in which case folding it may remove a map or the object.
     pub has_markers: bool,
@@ -60,13 +61,13 @@ impl Patch {
     pub fn get(&self, index: u16) -> Option<Slot> {
         match self.find(index) {
             Ok(at) => Some(self.slots[at].1),
-            Err(_) => self.zeroed(map_of(index)),
+            Err(_) => self.fill(map_of(index)),
         }
     }
 
     /// What every slot of a map became, before [`Patch::slots_in`].
-    pub fn zeroed(&self, half: usize) -> Option<Slot> {
-        Some(Slot::marked(Marker::Zero, self.zeroed.as_ref()?[half]?))
+    pub fn fill(&self, half: usize) -> Option<Slot> {
+        self.fills.as_ref()?[half]
     }
 
     pub fn slots_in(&self, half: usize) -> &[(u8, Slot)] {
@@ -74,7 +75,12 @@ impl Patch {
     }
 
     pub fn touches(&self, half: usize) -> bool {
-        self.zeroed(half).is_some() || !self.slots_in(half).is_empty()
+        self.fill(half).is_some() || !self.slots_in(half).is_empty()
+    }
+
+    /// Whether it leaves every block absent.
+    pub fn is_erasure(&self) -> bool {
+        self.slots.is_empty() && self.fills.as_deref() == Some(&[Some(Slot::absent()); _])
     }
 
     pub fn added_maps(&self) -> u64 {
@@ -115,11 +121,11 @@ impl Tally {
         }
     }
 
-    pub fn zero_map(&mut self, patch: &mut Patch, half: usize, version: Version) {
-        self.weight += ZEROED_MAP_WEIGHT;
-        patch.newest = patch.newest.max(version);
+    pub fn fill(&mut self, patch: &mut Patch, half: usize, marker: Slot) {
+        self.weight += FILLED_MAP_WEIGHT;
+        patch.newest = patch.newest.max(marker.version());
         patch.has_markers = true;
-        patch.zeroed.get_or_insert_default()[half] = Some(version);
+        patch.fills.get_or_insert_default()[half] = Some(marker);
         let replaced = patch.slots.drain(patch.positions_in(half));
         self.superseded.extend(replaced.filter_map(|(_, slot)| slot.address()));
     }

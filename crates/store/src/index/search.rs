@@ -24,13 +24,14 @@ impl Index {
             None => Included(Name::first_in(group)),
         };
         let newer = |(name, newest): (Name, Version)| (newest > version).then_some(name);
+        let exists = |name: &Name| self.may_hold(*name);
         let active = patched(&self.active, start, group).filter_map(newer);
         let frozen = patched(&self.frozen, start, group).filter_map(newer);
-        let mut names: Vec<Name> = active.take(limit).collect();
-        names.extend(frozen.filter(|name| !self.active.deletes(*name)).take(limit));
+        let mut names: Vec<Name> = active.filter(exists).take(limit).collect();
+        names.extend(frozen.filter(exists).take(limit));
         if !self.hides_saved(group) {
             let saved = self.directory.newer_from(start, version, |name| name.group == group);
-            names.extend(saved.map(Row::key).filter(|name| !self.is_deleted(*name)).take(limit));
+            names.extend(saved.map(Row::key).filter(exists).take(limit));
         }
         names.sort_unstable();
         names.dedup();
@@ -61,10 +62,10 @@ impl Index {
     fn has_objects(&self, group: GroupId) -> bool {
         let start = Included(Name::first_in(group));
         let saved = self.directory.iter_from(start).map(Row::key);
-        patched(&self.active, start, group).next().is_some()
-            || patched(&self.frozen, start, group).any(|(name, _)| !self.active.deletes(name))
-            || !self.hides_saved(group)
-                && saved.take_while(|name| name.group == group).any(|name| !self.is_deleted(name))
+        let pending =
+            patched(&self.active, start, group).chain(patched(&self.frozen, start, group));
+        let saved = saved.take_while(|name| name.group == group && !self.hides_saved(group));
+        pending.map(|(name, _)| name).chain(saved).any(|name| self.may_hold(name))
     }
 
     fn hides_saved(&self, group: GroupId) -> bool {

@@ -54,7 +54,10 @@ impl<R: Row> Table<R> {
     }
 
     pub fn iter_from(&self, start: Bound<R::Key>) -> impl Iterator<Item = &R> {
-        self.pages_from(start).flat_map(|page| &page.rows).skip_while(move |r| before(*r, start))
+        self.pages_from(start).enumerate().flat_map(move |(n, Page { rows, .. })| match n {
+            0 => &rows[rows.partition_point(|row| before(row, start))..],
+            _ => rows,
+        })
     }
 
     /// The rows from `start` that are newer than `version`, for as long as `goes_on` holds. Pages

@@ -9,6 +9,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::{Finished, Io, MAX_REQUEST_BLOCKS, Purpose};
+use crate::disk::rows::StoredMap;
 use crate::index::PageRef;
 
 /// A verdict of damage can be final, so a passing fault must not bring it about.
@@ -18,6 +19,12 @@ const ATTEMPTS: u8 = 3;
 pub struct Want {
     pub address: u64,
     pub expect: Expect,
+}
+
+impl Want {
+    pub fn map(map: StoredMap) -> Self {
+        Self { address: map.address, expect: Expect::Map(map.checksum) }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

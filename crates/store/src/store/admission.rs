@@ -124,7 +124,7 @@ fn needs(change: &Change) -> Option<(ObjectKey, usize, MapsNeeded)> {
             Some((extent.object, extent.count.into(), maps_to_write(*extent)))
         }
         Change::Zero { extent, .. } => Some((extent.object, 0, maps_to_zero(*extent))),
-        Change::Restore { object, blocks } if !blocks.is_empty() => {
+        Change::Restore { object, blocks } if !blocks.is_empty() && !erases(blocks) => {
             let has_data =
                 |(_, block): &&(u16, Block)| matches!(block.content, Content::Data { .. });
             let maps = std::array::from_fn(|half| blocks.iter().any(|b| map_of(b.0) == half));
@@ -132,6 +132,11 @@ fn needs(change: &Change) -> Option<(ObjectKey, usize, MapsNeeded)> {
         }
         _ => None,
     }
+}
+
+fn erases(blocks: &[(u16, Block)]) -> bool {
+    blocks.len() == usize::from(OBJECT_BLOCKS)
+        && blocks.iter().all(|(_, block)| block.content == Content::Absent)
 }
 
 /// Notes leave some rows to heads, so that many notes cannot stop a new group's writes.
@@ -159,6 +164,7 @@ fn place(state: &mut State, change: Change) -> Action {
             let runs = place_blocks(state, payload.bytes);
             Action::Write { extent, version, checksums: payload.checksums, runs }
         }
+        Change::Restore { object, blocks } if erases(&blocks) => Action::Erase { object },
         Change::Restore { object, blocks } => {
             let blocks = blocks.into_iter().map(|(index, Block { version, content })| {
                 let restored = match content {

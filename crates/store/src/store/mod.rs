@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 pub use background::Pace;
 use bytes::Bytes;
-use holdfast_block::{GroupId, ObjectKey, Time, Version};
+use holdfast_block::{GroupId, LayerId, Layers, ObjectKey, Time, Version};
 use holdfast_drive::{Completion, Request};
 
 use crate::compaction::Compactor;
@@ -88,8 +88,14 @@ impl Store {
     }
 
     pub fn read(&mut self, read: Read) {
+        self.read_through(read, &Layers::default());
+    }
+
+    /// Reads each block from the highest layer, of the object's own and `below`, in which it is not
+    /// absent. It costs no more I/O than reading from one layer.
+    pub fn read_through(&mut self, read: Read, below: &Layers) {
         if !self.has_failed {
-            reader::start(&mut self.state, read);
+            reader::start(&mut self.state, read, below);
         }
     }
 
@@ -107,8 +113,14 @@ impl Store {
 
     /// False only if every block of the object is absent. It needs no I/O.
     pub fn may_hold(&self, group: GroupId, object: ObjectKey) -> bool {
-        let (index, name) = (&self.state.index, Name { group, object });
-        index.row(name).is_some() || index.patches(name).iter().any(Option::is_some)
+        self.state.index.may_hold(Name { group, object })
+    }
+
+    /// Every layer for which [`Store::may_hold`] is true at the object's volume and index, ascending.
+    pub fn layers_at(&self, group: GroupId, object: ObjectKey) -> impl Iterator<Item = LayerId> {
+        let layers =
+            self.state.index.layers(Name { group, object }, LayerId(0)..=LayerId(u32::MAX));
+        layers.into_iter().filter(|layer| !layer.is_erased()).map(|layer| layer.id)
     }
 
     pub fn space(&self) -> Space {

@@ -4,6 +4,7 @@
 //! it; `HOLDFAST_SEEDS=A..B` runs other seeds, or more of them.
 
 mod campaign;
+mod layers;
 mod model;
 mod rig;
 mod workload;

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use holdfast_block::{
-    Block, BlockSet, ChecksumKey, ClusterId, Content, DriveId, GroupId, ObjectKey, Time, Version,
+    Block, BlockSet, ChecksumKey, ClusterId, Content, DriveId, GroupId, Layers, ObjectKey, Time,
+    Version,
 };
 use holdfast_drive::sim::{Image, Latency, Sector, SimConfig, SimDrive};
 use holdfast_drive::{Drive, blocking};
@@ -234,6 +235,18 @@ impl Rig {
         let truth = blocks.iter().map(|n| (n, self.history.current.cell(place, n))).collect();
         let token = self.ask(Question::Read { place, with_data, truth });
         self.store().read(Read { token, group: place.0, object: place.1, blocks, with_data });
+    }
+
+    pub fn read_through(&mut self, (group, object): Place, blocks: BlockSet, below: &Layers) {
+        let layers = below.clone().with(object.layer);
+        let cell = |layer, n| self.history.current.cell((group, ObjectKey { layer, ..object }), n);
+        let topmost = |n| {
+            let mut cells = layers.iter().rev().map(|layer| cell(layer, n));
+            cells.find(|cell| cell.value != Value::Absent).unwrap_or(cell(object.layer, n))
+        };
+        let truth = blocks.iter().map(|n| (n, topmost(n))).collect();
+        let token = self.ask(Question::Read { place: (group, object), with_data: true, truth });
+        self.store().read_through(Read { token, group, object, blocks, with_data: true }, below);
     }
 
     pub fn list(

@@ -37,11 +37,20 @@ impl World<'_> {
         Some(shard.store(Bay(slot - process.slots.start))?.identity().drive)
     }
 
+    pub fn list_as_harmed(&mut self, slot: usize, drive: DriveId) {
+        self.nemesis.harmed.insert(drive);
+        self.slots[slot].ever_harmed = true;
+        for process in &self.processes {
+            if let Some(Core::Manager(manager)) = &process.core {
+                self.nemesis.watch(manager.groups());
+            }
+        }
+    }
+
     pub fn harm_drive(&mut self, fault: Fault, slot: usize, span: Duration) {
         let Some(drive) = self.drive_in(slot) else { return };
         trace!(self, "nemesis", "harms {drive} in slot{slot}");
-        self.nemesis.harmed.insert(drive);
-        self.slots[slot].ever_harmed = true;
+        self.list_as_harmed(slot, drive);
         let chance = self.dice.pick(&[0.02, 0.2, 1.0]);
         let none = Faults::default();
         match fault {

@@ -8,10 +8,11 @@
 mod drives;
 mod faults;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{GroupRecord, MIN_COUNTED};
+use holdfast_map::{GroupRecord, MIN_COUNTED, Member};
+use holdfast_wire::control::{CopyState, Report};
 
 use crate::Profile;
 use crate::dice::millis;
@@ -31,9 +32,11 @@ pub struct Nemesis {
     pub victim: usize,
     /// The drives that have been harmed since the last calm.
     pub harmed: BTreeSet<DriveId>,
-    /// Groups that, at some time, counted fewer than two unharmed copies. Only they may lose a
+    /// Groups that, at some time, had a harmed member and not two other voters. Only they may lose a
     /// block or need an operator.
     exposed: BTreeSet<GroupId>,
+    /// The highest config in which each group was seen to serve. A copy counted since has no vote.
+    served: BTreeMap<GroupId, u32>,
     /// Whether any manager has seen a group with a member that is not counted.
     pub saw_eviction: bool,
     next: Next,
@@ -65,10 +68,25 @@ impl Nemesis {
         self.faults_left + self.in_force == 0
     }
 
+    pub fn overhear(&mut self, report: &Report) {
+        let copies = report.drives.iter().flat_map(|drive| &drive.copies);
+        for copy in copies.filter(|copy| copy.state == CopyState::Serving) {
+            let served = self.served.entry(copy.group).or_default();
+            *served = copy.route.0.max(*served);
+        }
+    }
+
     pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>) {
         for record in groups {
             self.saw_eviction |= record.counted().count() < record.members.len();
-            if record.counted().filter(|drive| !self.harmed.contains(drive)).count() < MIN_COUNTED {
+            let is_harmed = |member: &Member| self.harmed.contains(&member.drive);
+            let served = self.served.get(&record.id).copied().unwrap_or(0);
+            let votes = |member: &&Member| {
+                !is_harmed(member) && member.counted_since.is_some_and(|since| since <= served)
+            };
+            if record.members.iter().any(is_harmed)
+                && record.members.iter().filter(votes).count() < MIN_COUNTED
+            {
                 self.exposed.insert(record.id);
             }
         }

@@ -31,11 +31,8 @@ impl World<'_> {
         let (share, mostly) = (self.dice.pick(&[0.7, 1.0]), self.dice.below(3));
         let drives: Vec<_> = (0..self.slots.len()).map(|slot| self.drive_in(slot)).collect();
         for (slot, drive) in drives.into_iter().enumerate() {
-            if !self.dice.chance(share) {
-                continue;
-            }
-            self.nemesis.harmed.extend(drive);
-            self.slots[slot].ever_harmed = true;
+            let Some(drive) = drive.filter(|_| self.dice.chance(share)) else { continue };
+            self.list_as_harmed(slot, drive);
             let span = self.dice.span(millis(1), millis(2000));
             let kind = if self.dice.chance(0.7) { mostly } else { self.dice.below(3) };
             match (kind, self.slots[slot].snapshot.take()) {

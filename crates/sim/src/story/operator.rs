@@ -43,6 +43,10 @@ impl World<'_> {
 
     pub(super) fn call(&mut self, request: Request) -> Result<Response, Failure> {
         self.insist("managers do not answer", |world| {
+            // Until then, a cluster that lost a drive before it was founded has no groups.
+            if world.disks.is_empty() && world.nemesis.is_over() {
+                world.replace_failed_drives()?;
+            }
             let manager = world.dice.pick(&world.machines_of(Role::Manager));
             let pid = world.machines[manager].pids.start;
             let (id, life) = (world.fresh_number(), world.processes[pid].life);

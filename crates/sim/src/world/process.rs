@@ -12,7 +12,7 @@ use holdfast_manager::{Manager, api, etcd};
 use holdfast_map::{Endpoint, ManagerId};
 use holdfast_replica::{Bay, Shard};
 use holdfast_volume::Lane;
-use holdfast_wire::control::GatewayInfo;
+use holdfast_wire::control::{GatewayInfo, ToManager};
 use holdfast_wire::{Message, Node};
 
 use super::{CLUSTER, Event, MachineId, World};
@@ -233,6 +233,9 @@ impl World<'_> {
         while let Some(outgoing) = core.node().poll_message() {
             if self.machines[self.processes[pid].machine].memory.is_killed() {
                 return true;
+            }
+            if let Message::ToManager(ToManager::Report(report)) = &outgoing.message {
+                self.nemesis.overhear(report);
             }
             self.send(pid, outgoing);
             worked = true;

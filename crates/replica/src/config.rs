@@ -69,6 +69,11 @@ impl Timing {
         self.silence * 4
     }
 
+    /// Between signs of life in an idle group, where a drive can vanish behind a healthy server.
+    pub(crate) fn idle_check(&self) -> Duration {
+        self.patience() * 2
+    }
+
     pub(crate) fn report(&self) -> Duration {
         self.heartbeat * 10
     }

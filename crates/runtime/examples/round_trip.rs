@@ -101,6 +101,7 @@ fn write_of(count: u16) -> Message {
             count,
         },
         payload: Some(Payload { checksums: vec![Checksum(1); blocks], bytes }),
+        footing: stream::Footing::Ground,
         resend: false,
         report_held: false,
     };

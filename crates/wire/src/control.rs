@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{Grant, Proposal, Route};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,11 @@ pub enum ToManager {
     Purged {
         group: GroupId,
         volume: VolumeId,
+    },
+    /// Echoes a chore that is now durable in the group.
+    ChoreDone {
+        group: GroupId,
+        chore: Chore,
     },
     /// A lane has started and needs its `start`.
     StartLane {
@@ -83,8 +88,44 @@ pub struct Orders {
     pub routes: Vec<Route>,
     /// Deleted volumes, for the groups that the shard leads.
     pub purges: Vec<(GroupId, VolumeId)>,
+    /// Likewise for the groups that it leads. Repeated until `ChoreDone`.
+    pub chores: Vec<(GroupId, Chore)>,
     /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
     pub scrub_round: u64,
+}
+
+/// Brings a group up to date with a volume's layers. docs/snapshots.md explains them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chore {
+    pub volume: VolumeId,
+    /// Rises whenever a snapshot is deleted.
+    pub shape: u64,
+    /// Lower layers take no more writes, and may be read by anyone.
+    pub sealed_below: LayerId,
+    /// Of sealed layers only. A group works on one at a time, and ignores others meanwhile.
+    pub tidy: Option<Tidy>,
+}
+
+impl Chore {
+    /// A higher one supersedes a lower.
+    pub fn urgency(&self) -> (u64, LayerId) {
+        (self.shape, self.sealed_below)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tidy {
+    /// Whoever reads any of these layers reads all of them, so they move into the lowest.
+    Merge(Layers),
+    /// Nobody reads these.
+    Drop(Layers),
+}
+
+impl Tidy {
+    pub fn layers(&self) -> &Layers {
+        let (Self::Merge(layers) | Self::Drop(layers)) = self;
+        layers
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

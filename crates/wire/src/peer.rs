@@ -4,7 +4,8 @@
 //! all four. Orders and their answers also name a pledge, which no restart can reproduce.
 
 use holdfast_block::{
-    Block, BlockSet, DriveId, Epoch, Extent, GroupId, ObjectKey, Payload, Version, VolumeId,
+    Block, BlockSet, Content, DriveId, Epoch, Extent, GroupId, LayerId, ObjectKey, Payload,
+    Version, VolumeId,
 };
 use holdfast_map::{Claim, Route};
 use serde::{Deserialize, Serialize};
@@ -142,8 +143,8 @@ pub struct Follow {
     pub after: u64,
     /// The group is serving, so the sync should yield to guests. Otherwise they wait for it.
     pub background: bool,
-/// Another voter could be the source, so object rather than give up blocks that this one lost.
-pub may_object: bool,
+    /// Another voter could be the source, so object rather than give up blocks that this one lost.
+    pub may_object: bool,
 }
 
 /// The primary's state, as of one order.
@@ -168,7 +169,16 @@ pub enum Operation {
     },
     Fence {
         volume: VolumeId,
-        holder: Holder,
+        fence: Fence,
+    },
+    /// Moves blocks (indices ascending) down from a layer that is being merged.
+    Set {
+        object: ObjectKey,
+        blocks: Vec<(u16, Content)>,
+    },
+    /// Removes an object that no reader will miss. It leaves no trace; see [`Fence::tidied`].
+    Prune {
+        object: ObjectKey,
     },
     /// Stands for zeros written over an object that does not exist, which need no marker.
     Nothing,
@@ -179,23 +189,34 @@ impl Operation {
     pub fn data_blocks(&self) -> u64 {
         match self {
             Self::Write { extent, .. } => extent.count.into(),
-            Self::Zero { .. } | Self::Fence { .. } | Self::Nothing => 0,
+            Self::Set { blocks, .. } => {
+                blocks.iter().filter(|(_, it)| matches!(it, Content::Data { .. })).count() as u64
+            }
+            Self::Zero { .. } | Self::Fence { .. } | Self::Prune { .. } | Self::Nothing => 0,
         }
     }
 }
 
 /// Who may use a volume. Each value shuts out all lower ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Holder {
+    #[default]
+    Unclaimed,
     Gateway(Claim),
     /// The volume is deleted, and its data goes with it.
     Nobody,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// All that a group knows of a volume beside its blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fence {
-    pub holder: Holder,
+    /// Of the operation that set it.
     pub version: Version,
+    pub holder: Holder,
+    pub sealed_below: LayerId,
+    pub shape: u64,
+    /// No object of the volume has been pruned after this; `Version::MAX` while some may be.
+    pub tidied: Version,
 }
 
 /// Every number only rises during a pledge.
@@ -205,8 +226,8 @@ pub struct Ack {
     pub serial: u64,
     /// The sync is finished and durable, and so is a counted copy's activation.
     pub ready: bool,
-/// The sync has stopped: going on would mark intact blocks lost, because the source is damaged.
-pub objects: bool,
+    /// The sync has stopped: going on would mark intact blocks lost, because the source is damaged.
+    pub objects: bool,
     pub held: u64,
     pub durable: u64,
     /// The data blocks that the primary may send, counted from the `Follow`.

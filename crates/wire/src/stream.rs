@@ -3,7 +3,7 @@
 //! Invariant: a stream belongs to one epoch, its writes take effect in the order of their numbers
 //! with no gap, and nothing from it takes effect once a higher stream has opened.
 
-use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Payload, Version, VolumeId};
+use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Payload, Version, VolumeId};
 use holdfast_map::{Claim, Route};
 use serde::{Deserialize, Serialize};
 
@@ -44,15 +44,48 @@ pub enum Request {
     /// Sees every write of the stream that has been reported held.
     Read {
         epoch: Epoch,
-        id: u64,
-        extent: Extent,
-        with_data: bool,
+        read: Read,
+    },
+    /// Reads sealed layers, for a snapshot's export or for a clone. It needs no open stream: the
+    /// stream id names the layers' volume, and is otherwise only echoed. A lane's reads of this kind
+    /// share one window in each group. A `Closed` reply concerns one or more of them.
+    ReadSealed {
+        read: Read,
+        /// The volume's shape as the reader knows it, unless its snapshot cannot be deleted.
+        shape: Option<u64>,
     },
     /// Asks any copy for the route, without touching the stream. A follower that has no news holds
     /// the question for a moment, and answers at once if the route changes meanwhile.
     Locate {
         known_config: u32,
     },
+}
+
+/// Each block comes from the highest layer that has it, among the extent's own and `below`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Read {
+    pub id: u64,
+    pub extent: Extent,
+    pub below: Layers,
+    pub with_data: bool,
+}
+
+impl Read {
+    pub fn window_blocks(&self) -> u32 {
+        if self.with_data { self.extent.count.into() } else { 1 }
+    }
+}
+
+/// How a write's layer stands to the rest of its volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Footing {
+    /// Nothing lies beneath it, so zeros need no marker where nothing was written.
+    Ground,
+    /// It hides a lower layer, or a clone's parent.
+    Covering,
+    /// It copies a clone's parent into the layer beneath all the clone's own. That changes nothing
+    /// that anyone reads, so the layer may be sealed.
+    Underlay,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +96,7 @@ pub struct Write {
     pub extent: Extent,
     /// `None` writes zeros.
     pub payload: Option<Payload>,
+    pub footing: Footing,
     /// It may have taken effect on an earlier stream, so it waits for room and is never refused.
     pub resend: bool,
     /// Report when it is held, and not only when it is durable.
@@ -122,6 +156,10 @@ pub enum Closure {
     Fenced,
     /// The volume has been deleted.
     Deleted,
+    /// A write named a sealed layer, and had no effect. The lane's grant is out of date.
+    Sealed,
+    /// A snapshot of the volume has been deleted since the shape that the reader named.
+    Reshaped,
     /// The group holds less than `saved`. Keep trying: a better copy or an operator may come.
     Behind,
 }

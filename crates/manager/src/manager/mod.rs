@@ -111,7 +111,9 @@ impl Manager {
                     self.begin(now, Job::Propose(shard, proposal));
                 }
             }
-            ToManager::StartLane { .. } | ToManager::LaneReport(_) => {}
+            ToManager::ChoreDone { .. }
+            | ToManager::StartLane { .. }
+            | ToManager::LaneReport(_) => {}
         }
     }
 
@@ -153,6 +155,7 @@ impl Manager {
             let orders = Orders {
                 routes: self.map.routes(pending.routes),
                 purges: pending.purges.into_iter().collect(),
+                chores: Vec::new(),
                 scrub_round: self.map.scrub_round,
             };
             self.send(Endpoint::Shard(shard), Message::FromManager(FromManager::Orders(orders)));

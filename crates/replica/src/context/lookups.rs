@@ -3,8 +3,11 @@
 //! Invariant: each answer finds its purpose once. Purposes name their asker by a number that is
 //! never reused, so an answer that outlives its epoch finds nobody.
 
-use holdfast_block::{Block, BlockSet, DriveId, Epoch, GroupId, ObjectKey, Version};
+use holdfast_block::{
+    Block, BlockSet, Content, DriveId, Epoch, GroupId, LayerId, ObjectKey, Version, VolumeId,
+};
 use holdfast_store::{List, Read};
+use holdfast_wire::stream;
 use rustc_hash::FxHashMap;
 
 use super::Local;
@@ -20,6 +23,9 @@ pub struct Lookups {
 
 pub enum Purpose {
     GuestRead {
+        id: u64,
+    },
+    Tidying {
         id: u64,
     },
     /// This copy's side of a comparison that it started.
@@ -57,6 +63,18 @@ pub enum Found {
     Objects { objects: Vec<ObjectKey>, more: bool },
 }
 
+/// Which of the blocks `asked` for were `found` to be damaged.
+pub fn lost_among(asked: BlockSet, found: &[Block]) -> BlockSet {
+    let blocks = asked.iter().zip(found);
+    blocks.filter(|(_, block)| block.content == Content::Lost).map(|(index, _)| index).collect()
+}
+
+/// What to list after, to start at a volume's first object.
+pub fn before_volume(volume: VolumeId) -> Option<ObjectKey> {
+    let volume = VolumeId(volume.0.checked_sub(1)?);
+    Some(ObjectKey { volume, index: u32::MAX, layer: LayerId(u32::MAX) })
+}
+
 impl Lookups {
     pub fn finish(&mut self, token: u64) -> Option<(GroupId, Purpose)> {
         self.waiting.remove(&token)
@@ -80,6 +98,13 @@ impl Local {
     ) {
         let token = self.lookups.start(group, purpose);
         self.store.read(Read { token, group, object, blocks, with_data });
+    }
+
+    pub fn read_through(&mut self, group: GroupId, read: &stream::Read, purpose: Purpose) {
+        let (token, stream::Read { extent, below, .. }) =
+            (self.lookups.start(group, purpose), read);
+        let (object, blocks, with_data) = (extent.object, extent.blocks(), read.with_data);
+        self.store.read_through(Read { token, group, object, blocks, with_data }, below);
     }
 
     pub fn list(

@@ -20,8 +20,8 @@ use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::stream::{Reply, StreamId};
 
 pub use links::Links;
-pub use lookups::{Asker, Found, Lookups, Purpose};
-pub use pace::Pace;
+pub use lookups::{Asker, Found, Lookups, Purpose, before_volume, lost_among};
+pub use pace::{Pace, Slot};
 pub use post::Post;
 pub use rare::{Rare, RarePaths};
 pub use room::Reservations;

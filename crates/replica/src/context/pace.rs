@@ -3,6 +3,7 @@
 //! Invariant: a drive that guests are using has at most [`BUSY_SLOTS`] background steps under way.
 //! Each step is small and ends only when it is durable, so the drive's own speed sets the rate.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_block::Time;
@@ -13,8 +14,13 @@ const BUSY_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Pace {
-    taken: usize,
+    slots: Arc<()>,
     busy_until: Time,
+}
+
+/// Leave to run one background step. Dropping it gives it back.
+pub struct Slot {
+    _taken: Arc<()>,
 }
 
 impl Pace {
@@ -26,13 +32,9 @@ impl Pace {
         now < self.busy_until
     }
 
-    pub fn try_take(&mut self, now: Time) -> bool {
-        let free = self.taken < if self.is_busy(now) { BUSY_SLOTS } else { IDLE_SLOTS };
-        self.taken += usize::from(free);
-        free
-    }
-
-    pub fn give_back(&mut self) {
-        self.taken -= 1;
+    pub fn try_take(&self, now: Time) -> Option<Slot> {
+        let taken = Arc::strong_count(&self.slots) - 1;
+        let limit = if self.is_busy(now) { BUSY_SLOTS } else { IDLE_SLOTS };
+        (taken < limit).then(|| Slot { _taken: Arc::clone(&self.slots) })
     }
 }

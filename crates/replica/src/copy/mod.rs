@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{BlockSet, DriveId, ObjectKey, Time, VolumeId};
 use holdfast_map::{LaneId, Route, ShardId};
-use holdfast_wire::control::{CopyState, Loss};
+use holdfast_wire::control::{Chore, CopyState, Loss};
 use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
 
@@ -119,7 +119,7 @@ impl Roles {
                 leader.handle_unavailable(cx, from, epoch)
             }
             (Body::Unavailable, Office::Watch(watch)) => {
-                watch.handle_unavailable(cx, from, self.member.adrift_since().is_some());
+                watch.handle_unavailable(cx, from, self.member.is_adrift());
             }
             (Body::News(_) | Body::Ack { .. } | Body::Leave { .. } | Body::Unavailable, _) => {}
         }
@@ -138,7 +138,7 @@ impl Roles {
                     return cx.reply(lane, stream, Reply::Located(cx.route.clone()));
                 }
                 if let Office::Watch(watch) = office {
-                    watch.handle_rumour(cx, self.member.adrift_since().is_some());
+                    watch.handle_rumour(cx, self.member.is_adrift());
                 }
                 let until = cx.now() + cx.timing().heartbeat;
                 let waiting = self.locating.entry(stream.volume).or_insert((lane, stream, until));
@@ -151,19 +151,27 @@ impl Roles {
 
     pub fn handle_found(&mut self, cx: &mut Context, purpose: Purpose, found: Found) {
         match (purpose, found, &mut self.office) {
-            (Purpose::GuestRead { id }, Found::Blocks(blocks), Office::Leader(leader)) => {
-                leader.handle_blocks(cx, id, blocks, &mut self.member.damage);
+            (
+                Purpose::GuestRead { id } | Purpose::Tidying { id },
+                found,
+                Office::Leader(leader),
+            ) => {
+                leader.handle_found(cx, id, found, &mut self.member.damage);
             }
-            (Purpose::GuestRead { .. }, ..) => {}
             (purpose, found, _) => self.member.handle_found(cx, purpose, found),
         }
     }
 
     pub fn handle_shard_down(&mut self, cx: &mut Context, shard: ShardId) {
-        if let Office::Leader(leader) = &mut self.office {
-            cx.route.sites.iter().filter(|site| site.shard == shard).for_each(|site| {
-                leader.lose(cx, site.drive);
-            });
+        for site in cx.route.sites.iter().filter(|site| site.shard == shard) {
+            match &mut self.office {
+                Office::Leader(leader) => leader.lose(cx, site.drive),
+                // The server may come back at once, but without the drive.
+                Office::Watch(watch) if site.drive == cx.route.record.primary => {
+                    watch.handle_rumour(cx, self.member.is_adrift());
+                }
+                _ => {}
+            }
         }
     }
 
@@ -176,6 +184,12 @@ impl Roles {
     pub fn purge(&mut self, cx: &mut Context, volume: VolumeId) {
         if let Office::Leader(leader) = &mut self.office {
             leader.purge(cx, volume);
+        }
+    }
+
+    pub fn handle_chore(&mut self, chore: Chore) {
+        if let Office::Leader(leader) = &mut self.office {
+            leader.handle_chore(chore);
         }
     }
 
@@ -201,7 +215,7 @@ impl Roles {
         let busy = match &mut self.office {
             Office::Leader(leader) => leader.tick(cx),
             Office::Watch(watch) => {
-                watch.tick(cx, self.member.adrift_since());
+                watch.tick(cx, self.member.is_adrift(), self.member.last_contact);
                 watch.is_polling()
             }
             Office::None => false,

@@ -16,7 +16,6 @@ pub enum Verdict {
     /// Every counted copy is able. The others sync from `authority`, and all activate.
     Proceed {
         authority: DriveId,
-        lone_voter: bool,
     },
     /// The record must count these instead.
     Recount {
@@ -54,7 +53,7 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &Standing)]) -> Verdict 
     };
     let able_counted = drives(&|drive, said| record.counts(drive) && is_able(drive, said));
     if able_counted.len() == record.counted().count() {
-        return Verdict::Proceed { authority, lone_voter: voters.len() < MIN_COUNTED };
+        return Verdict::Proceed { authority };
     }
     if voters.len() >= MIN_COUNTED {
         return Verdict::Recount { counted: drives(&is_able) };
@@ -152,7 +151,7 @@ mod tests {
     #[test]
     fn the_longest_history_wins() {
         let verdict = judge(&record(&[A, B, C]), &[(A, &at(5)), (B, &at(9)), (C, &at(7))]);
-        assert_eq!(verdict, Verdict::Proceed { authority: B, lone_voter: false });
+        assert_eq!(verdict, Verdict::Proceed { authority: B });
     }
 
     #[test]

@@ -31,7 +31,7 @@ impl Watch {
         self.stall.clone().or_else(|| self.petition.stall(cx))
     }
 
-    /// A gateway is looking for the primary, so check on it.
+    /// Something suggests that the primary is gone, so check on it.
     pub fn handle_rumour(&mut self, cx: &mut Context, adrift: bool) {
         if cx.now() >= self.calm_until {
             self.start_poll(cx, adrift);
@@ -58,14 +58,14 @@ impl Watch {
         }
     }
 
-    /// `adrift_since` is when the copy was last pledged to anyone, if it is not now.
-    pub fn tick(&mut self, cx: &mut Context, adrift_since: Option<Time>) {
+    pub fn tick(&mut self, cx: &mut Context, adrift: bool, last_contact: Time) {
         let (now, silence) = (cx.now(), cx.timing().silence);
-        let neglected = adrift_since.is_some_and(|since| now - since > silence);
+        let neglected =
+            now - last_contact > if adrift { silence } else { cx.timing().idle_check() * 2 };
         // Answers go stale, so a poll that leads nowhere is started afresh.
         let stale = self.poll.take_if(|poll| now - poll.started > silence * 2).is_some();
         if stale || cx.suspects(cx.route.record.primary) || (neglected && now >= self.calm_until) {
-            self.start_poll(cx, adrift_since.is_some());
+            self.start_poll(cx, adrift);
         }
         if let Some(poll) = &mut self.poll {
             poll.tick(cx);

@@ -121,6 +121,9 @@ impl OpenDrive {
         for &(group, volume) in &orders.purges {
             self.copies.with(shared, group, |roles, cx| roles.purge(cx, volume));
         }
+        for (group, chore) in &orders.chores {
+            self.copies.with(shared, *group, |roles, _| roles.handle_chore(chore.clone()));
+        }
         self.scrub.handle_round(shared.now, orders.scrub_round);
     }
 

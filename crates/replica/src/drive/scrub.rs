@@ -7,13 +7,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use holdfast_block::{
-    Block, BlockSet, Content, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, Version,
-};
+use holdfast_block::{Block, Content, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, Version};
 use holdfast_store::Entry;
 
 use super::copies::Copies;
-use crate::context::{Found, Purpose, Shared};
+use crate::context::{Found, Purpose, Shared, lost_among};
 use crate::copy::notes;
 
 /// Not a group: the store keeps the scrub's bookmark under it.
@@ -73,11 +71,7 @@ impl Scrub {
 
     fn handle_blocks(&mut self, shared: &mut Shared, copies: &mut Copies, blocks: &[Block]) {
         let extent = self.place.extent().expect("a read was made of it");
-        let found = extent.indices().zip(blocks);
-        let lost: BlockSet = found
-            .filter(|(_, block)| block.content == Content::Lost)
-            .map(|(index, _)| index)
-            .collect();
+        let lost = lost_among(extent.blocks(), blocks);
         if !lost.is_empty() {
             let group = GroupId(self.place.group);
             copies.with(shared, group, |roles, _| roles.suspect_damage(extent.object, lost));

@@ -7,9 +7,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use holdfast_block::{Block, Content, Extent, Payload, Time};
+use holdfast_block::{Block, Content, Extent, Layers, Payload, Time};
 use holdfast_plant::planted;
-use holdfast_wire::stream::{Progress, Request, WINDOW_BLOCKS};
+use holdfast_wire::stream::{Progress, Read, Request, WINDOW_BLOCKS};
 
 use super::Channel;
 use super::piece::{Piece, Work, overlap};
@@ -127,7 +127,8 @@ impl Pipeline {
                 self.last_read_id += 1;
                 self.reading_blocks += piece.window_blocks();
                 let (id, with_data) = (self.last_read_id, piece.work.moves_data());
-                channel.ask(cx, Request::Read { epoch: channel.epoch, id, extent, with_data });
+                let read = Read { id, extent, below: Layers::default(), with_data };
+                channel.ask(cx, Request::Read { epoch: channel.epoch, read });
                 self.readings.push_back(Reading { id, sent_at: cx.now, piece });
             }
         }

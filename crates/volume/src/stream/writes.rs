@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use holdfast_block::{Extent, Payload, Time};
 use holdfast_plant::planted;
-use holdfast_wire::stream::{Request, WINDOW_BLOCKS, Write};
+use holdfast_wire::stream::{Footing, Request, WINDOW_BLOCKS, Write};
 
 use super::Channel;
 use super::piece::{Ack, overlap};
@@ -122,6 +122,7 @@ impl Writes {
             number: write.number,
             extent: write.extent,
             payload: write.payload.clone(),
+            footing: Footing::Ground,
             resend,
             report_held: !matches!(write.debt, Debt::Answer(_, Ack::WhenDurable)),
         };

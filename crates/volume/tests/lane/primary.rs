@@ -91,14 +91,19 @@ impl Primary {
             Request::Open { .. } => self.open(stream),
             _ if self.stream != Some(stream) => close(Closure::Reset),
             Request::Write(write) => self.write(write),
-            Request::Read { epoch, id, extent, with_data } => {
+            Request::Read {
+                epoch,
+                read: holdfast_wire::stream::Read { id, extent, with_data, .. },
+            } => {
                 self.reads += 1;
                 let places = extent.indices().map(|index| extent.object.volume_block(index));
                 let blocks = places.map(|block| self.read(block, with_data)).collect();
                 self.garble = self.garble.saturating_sub(1);
                 self.reply(Reply::Blocks { epoch, id, blocks });
             }
-            Request::Locate { .. } => unreachable!("the rig answers these"),
+            Request::Locate { .. } | Request::ReadSealed { .. } => {
+                unreachable!("the rig answers these")
+            }
         }
         true
     }

@@ -3,30 +3,35 @@
 //! Invariant: all that is known of an epoch is dropped when it ends, and it ends whenever a counted
 //! copy may have restarted or missed a message.
 
+mod chores;
+mod fences;
 mod peering;
 mod reads;
 mod roster;
 mod seat;
 mod sequencer;
 mod streams;
+mod tidying;
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{Block, DriveId, Epoch, ObjectKey, VolumeId};
+use holdfast_block::{Block, BlockSet, DriveId, Epoch, ObjectKey, VolumeId};
 use holdfast_map::LaneId;
-use holdfast_wire::control::{CopyState, Stall};
+use holdfast_wire::control::{Chore, CopyState, Stall};
 use holdfast_wire::peer::Ack;
-use holdfast_wire::stream::{Closure, Reply, Request, StreamId, WINDOW_BLOCKS};
+use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
 
+use self::chores::Chores;
+use self::fences::Fences;
 use self::peering::{Outcome, Peering};
-use self::reads::{GuestRead, Reads};
+use self::reads::{GuestRead, Judges, Reads, Right};
 use self::roster::Roster;
 use self::seat::Seat;
 use self::sequencer::Sequencer;
 use self::streams::{Opening, Streams};
 use super::canvass::Answer;
 use super::member::Damage;
-use crate::context::{Context, Rare};
+use crate::context::{Context, Found, Rare};
 
 pub struct Leader {
     phase: Phase,
@@ -35,28 +40,30 @@ pub struct Leader {
 }
 
 enum Phase {
-    Peering(Peering),
-    Serving(Serving),
+    Peering(Box<Peering>),
+    Serving(Box<Serving>),
 }
 
 struct Serving {
     sequencer: Sequencer,
     streams: Streams,
+    fences: Fences,
     reads: Reads,
+    chores: Chores,
     roster: Roster,
 }
 
 impl Leader {
     pub fn start(cx: &mut Context, above: Epoch) -> Self {
         Self {
-            phase: Phase::Peering(Peering::start(cx, above, Vec::new())),
+            phase: Phase::Peering(Box::new(Peering::start(cx, above, Vec::new()))),
             waiting: BTreeMap::new(),
         }
     }
 
     pub fn resign(mut self, cx: &mut Context, closure: &Closure) {
         if let Phase::Serving(serving) = &mut self.phase {
-            serving.streams.close_all(cx, None, closure);
+            serving.close_all(cx, closure);
         }
         for Opening { lane, id, .. } in self.waiting.into_values() {
             cx.reply(lane, id, Reply::Closed(closure.clone()));
@@ -81,11 +88,11 @@ impl Leader {
         let damaged = match &mut self.phase {
             Phase::Peering(peering) => std::mem::take(&mut peering.damaged),
             Phase::Serving(serving) => {
-                serving.streams.close_all(cx, None, &Closure::Reset);
+                serving.close_all(cx, &Closure::Reset);
                 Vec::new()
             }
         };
-        self.phase = Phase::Peering(Peering::start(cx, above.max(self.epoch()), damaged));
+        self.phase = Phase::Peering(Box::new(Peering::start(cx, above.max(self.epoch()), damaged)));
     }
 
     /// The copy may no longer be following.
@@ -118,9 +125,7 @@ impl Leader {
     pub fn handle_answer(&mut self, cx: &mut Context, nonce: u64, answer: Answer) {
         let outbid = match &mut self.phase {
             Phase::Peering(peering) => peering.handle_answer(nonce, answer),
-            Phase::Serving(Serving { roster, sequencer, .. }) => {
-                roster.handle_answer(cx, sequencer, nonce, answer)
-            }
+            Phase::Serving(it) => it.roster.handle_answer(cx, &mut it.sequencer, nonce, answer),
         };
         if let Some(promised) = outbid.filter(|promised| promised.config == self.epoch().config) {
             cx.count(Rare::RoundOutbid);
@@ -155,15 +160,21 @@ impl Leader {
         }
     }
 
-    pub fn handle_blocks(
-        &mut self,
-        cx: &mut Context,
-        id: u64,
-        blocks: Vec<Block>,
-        damage: &mut Damage,
-    ) {
-        if let Phase::Serving(Serving { sequencer, streams, reads, .. }) = &mut self.phase {
-            reads.handle_blocks(cx, sequencer, streams, id, blocks, damage);
+    pub fn handle_found(&mut self, cx: &mut Context, id: u64, found: Found, damage: &mut Damage) {
+        let Phase::Serving(serving) = &mut self.phase else { return };
+        let Serving { sequencer, streams, fences, reads, chores, .. } = &mut **serving;
+        match (found, &mut chores.tidying) {
+            (found, Some(tidying)) if tidying.awaits(id) => tidying.handle_found(cx, found, damage),
+            (Found::Blocks(blocks), _) => {
+                reads.handle_blocks(
+                    cx,
+                    &mut Judges { sequencer, streams, fences },
+                    id,
+                    blocks,
+                    damage,
+                );
+            }
+            (Found::Objects { .. }, _) => {}
         }
     }
 
@@ -183,7 +194,14 @@ impl Leader {
     /// Managers repeat the order, so it is not kept across peering.
     pub fn purge(&mut self, cx: &mut Context, volume: VolumeId) {
         if let Phase::Serving(serving) = &mut self.phase {
-            serving.streams.purge(cx, volume);
+            serving.streams.close_deleted(cx, volume);
+            serving.chores.purges.insert(volume);
+        }
+    }
+
+    pub fn handle_chore(&mut self, chore: Chore) {
+        if let Phase::Serving(serving) = &mut self.phase {
+            serving.chores.add(chore);
         }
     }
 
@@ -197,20 +215,20 @@ impl Leader {
                 }
             }
         }
-        if let Phase::Serving(Serving { sequencer, streams, reads, .. }) = &mut self.phase {
-            streams.advance(cx, sequencer);
-            reads.advance(cx, sequencer, streams, damage);
+        if let Phase::Serving(serving) = &mut self.phase {
+            serving.advance(cx, damage);
         }
     }
 
     fn serve(&mut self, cx: &mut Context, sequencer: Sequencer) {
         tracing::debug!(group = %cx.group(), epoch = ?sequencer.epoch, "serving");
-        let mut streams = Streams::default();
+        let (mut streams, fences, reads, chores): (Streams, _, _, _) = Default::default();
         for opening in std::mem::take(&mut self.waiting).into_values() {
-            streams.open(cx, &sequencer, opening);
+            streams.open(cx, &sequencer, &fences, opening);
         }
-        let (reads, roster) = (Reads::default(), Roster::new(cx));
-        self.phase = Phase::Serving(Serving { sequencer, streams, reads, roster });
+        let roster = Roster::new(cx);
+        self.phase =
+            Phase::Serving(Box::new(Serving { sequencer, streams, fences, reads, chores, roster }));
         cx.shared.post.has_news = true;
     }
 
@@ -221,12 +239,7 @@ impl Leader {
             Phase::Serving(it) if it.sequencer.counted().any(|seat| cx.suspects(seat.drive)) => {
                 self.restart(cx, Epoch::ZERO);
             }
-            Phase::Serving(Serving { sequencer, streams, reads, roster }) => {
-                sequencer.tick(cx);
-                roster.tick(cx, sequencer);
-                let is_waiting = streams.is_waiting() || reads.is_waiting();
-                return is_waiting || !sequencer.is_idle() || roster.is_busy(sequencer);
-            }
+            Phase::Serving(serving) => return serving.tick(cx),
         }
         true
     }
@@ -250,23 +263,53 @@ impl Serving {
         stream: StreamId,
         request: Request,
     ) {
-        match request {
+        let Self { sequencer, streams, fences, reads, .. } = self;
+        let (right, read) = match request {
             Request::Open { saved } => {
-                self.streams.open(cx, &self.sequencer, Opening { lane, id: stream, saved });
+                return streams.open(cx, sequencer, fences, Opening { lane, id: stream, saved });
             }
-            Request::Write(write) => self.streams.write(cx, lane, stream, write),
-            Request::Read { epoch, id, extent, with_data } => {
-                let Some(open) = self.streams.addressed(cx, lane, stream, epoch) else { return };
-                let read = GuestRead { stream, id, extent, with_data };
-                open.read_blocks += read.window_cost();
-                let is_sound = extent.is_valid() && extent.object.volume == stream.volume;
-                if is_sound && open.read_blocks <= WINDOW_BLOCKS {
-                    self.reads.start(cx, &mut self.sequencer, read);
-                } else {
-                    open.close(cx, Closure::Reset);
-                }
+            Request::Write(write) => return streams.write(cx, lane, stream, write),
+            Request::Locate { .. } => {
+                return cx.reply(lane, stream, Reply::Located(cx.route.clone()));
             }
-            Request::Locate { .. } => cx.reply(lane, stream, Reply::Located(cx.route.clone())),
+            Request::Read { epoch, read } => match streams.addressed(cx, lane, stream, epoch) {
+                Some(_) => (Right::OpenStream, read),
+                None => return,
+            },
+            Request::ReadSealed { read, shape } => (Right::SealedLayers { shape }, read),
+        };
+        let read = GuestRead { lane, stream, right, read, tried: BlockSet::EMPTY };
+        reads.add(cx, &mut Judges { sequencer, streams, fences }, read);
+    }
+
+    fn advance(&mut self, cx: &mut Context, damage: &Damage) {
+        let Self { sequencer, streams, fences, reads, chores, .. } = self;
+        streams.advance(cx, sequencer, fences);
+        if chores.is_waiting() {
+            chores.advance(cx, sequencer, fences, damage);
         }
+        if reads.is_waiting() {
+            reads.advance(cx, &mut Judges { sequencer, streams, fences }, damage);
+        }
+    }
+
+    fn tick(&mut self, cx: &mut Context) -> bool {
+        let reading_since = self.reads.in_store_since();
+        if reading_since.is_some_and(|since| cx.now() - since > cx.timing().retry()) {
+            self.sequencer.sound_out(cx);
+        }
+        self.sequencer.tick(cx);
+        self.roster.tick(cx, &mut self.sequencer);
+        let is_waiting =
+            self.streams.is_waiting() || self.reads.is_waiting() || self.chores.is_waiting();
+        is_waiting
+            || reading_since.is_some()
+            || !self.sequencer.is_idle()
+            || self.roster.is_busy(&self.sequencer)
+    }
+
+    fn close_all(&mut self, cx: &mut Context, closure: &Closure) {
+        self.streams.close_all(cx, None, closure);
+        self.reads.close_all(cx, closure);
     }
 }

@@ -145,10 +145,7 @@ impl Peering {
         let Some(verdict) = self.canvass.verdict(cx) else { return };
         let last_stall = self.stall.take();
         match verdict {
-            Verdict::Proceed { authority, lone_voter } => {
-                if lone_voter {
-                    cx.count(Rare::LoneVoterTrusted);
-                }
+            Verdict::Proceed { authority } => {
                 self.sync(cx, authority, cx.route.record.counted().collect(), false);
             }
             Verdict::Recruit { authority, recruit } => {

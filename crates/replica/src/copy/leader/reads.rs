@@ -1,142 +1,237 @@
-//! Guests' reads at the primary.
+//! Guests' reads at the primary: of an attached volume through its stream, and of sealed layers by
+//! anyone.
 //!
 //! Invariant: the store is read only under the lease, and a damaged block is reported lost only
 //! if the other counted copies have been asked for it and lack it too.
 
-use holdfast_block::{Block, BlockSet, Content, Extent, ObjectKey};
-use holdfast_wire::stream::{Reply, StreamId};
-use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 
+use holdfast_block::{Block, BlockSet, Content, ObjectKey, Time};
+use holdfast_map::LaneId;
+use holdfast_plant::planted;
+use holdfast_wire::peer::Holder;
+use holdfast_wire::stream::{Closure, Read, Reply, StreamId, WINDOW_BLOCKS};
+
+use super::fences::Fences;
 use super::sequencer::Sequencer;
 use super::streams::Streams;
-use crate::context::{Context, Purpose, Rare};
+use crate::context::{Context, Purpose, Rare, lost_among};
 use crate::copy::member::Damage;
 
 pub struct GuestRead {
+    pub lane: LaneId,
     pub stream: StreamId,
-    pub id: u64,
-    pub extent: Extent,
-    pub with_data: bool,
+    pub right: Right,
+    pub read: Read,
+    /// The blocks that a repair has already been tried on.
+    pub tried: BlockSet,
 }
 
-impl GuestRead {
-    pub fn window_cost(&self) -> u32 {
-        if self.with_data { self.extent.count.into() } else { 1 }
-    }
+/// What entitles a read to its answer.
+#[derive(Clone, Copy)]
+pub enum Right {
+    OpenStream,
+    SealedLayers { shape: Option<u64> },
 }
 
-/// A read, and what there is for it so far.
-struct Found {
+/// A read that met damage, and what there is for it so far.
+struct Damaged {
     read: GuestRead,
     blocks: Vec<Block>,
+    /// The damage is in one or more of these.
+    objects: Vec<ObjectKey>,
 }
 
-impl Found {
+impl Damaged {
     fn lost(&self) -> BlockSet {
-        let found = self.read.extent.indices().zip(&self.blocks);
-        found.filter(|(_, block)| block.content == Content::Lost).map(|(index, _)| index).collect()
-    }
-
-    fn reply(self, cx: &mut Context, sequencer: &Sequencer, streams: &mut Streams) {
-        let Self { read, blocks } = self;
-        if let Some(stream) = streams.get(read.stream) {
-            stream.read_blocks -= read.window_cost();
-            stream.reply(cx, Reply::Blocks { epoch: sequencer.epoch, id: read.id, blocks });
-        }
+        lost_among(self.read.read.extent.blocks(), &self.blocks)
     }
 }
 
 #[derive(Default)]
 pub struct Reads {
-    for_lease: Vec<GuestRead>,
-    in_store: FxHashMap<u64, GuestRead>,
-    for_repair: Vec<Found>,
+    /// For the lease, or for a fence to be durable.
+    waiting: Vec<GuestRead>,
+    /// With when each went there.
+    in_store: BTreeMap<u64, (GuestRead, Time)>,
+    for_repair: Vec<Damaged>,
+    /// The window that each lane's reads of sealed layers share.
+    sealed_blocks: BTreeMap<LaneId, u32>,
+}
+
+/// What a read is judged by.
+pub struct Judges<'a> {
+    pub sequencer: &'a mut Sequencer,
+    pub streams: &'a mut Streams,
+    pub fences: &'a Fences,
 }
 
 impl Reads {
-    pub fn start(&mut self, cx: &mut Context, sequencer: &mut Sequencer, read: GuestRead) {
-        if !sequencer.holds_lease(cx) {
-            cx.count(Rare::ReadWaitedForLease);
-            return self.for_lease.push(read);
+    pub fn add(&mut self, cx: &mut Context, judges: &mut Judges, read: GuestRead) {
+        let Some(window) = self.window(judges.streams, &read) else { return };
+        *window += read.read.window_blocks();
+        let extent = read.read.extent;
+        if *window <= WINDOW_BLOCKS
+            && extent.is_valid()
+            && extent.object.volume == read.stream.volume
+        {
+            self.try_start(cx, judges, read);
+        } else {
+            self.refuse(cx, judges.streams, &read, Closure::Reset);
         }
-        let (id, group, extent) = (cx.shared.nonce(), cx.group(), read.extent);
+    }
+
+    /// `None` if the read's stream has ended.
+    fn window<'a>(&'a mut self, streams: &'a mut Streams, read: &GuestRead) -> Option<&'a mut u32> {
+        match read.right {
+            Right::OpenStream => Some(&mut streams.get(read.stream)?.read_blocks),
+            Right::SealedLayers { .. } => Some(self.sealed_blocks.entry(read.lane).or_default()),
+        }
+    }
+
+    fn try_start(&mut self, cx: &mut Context, judges: &mut Judges, read: GuestRead) {
+        let volume = read.stream.volume;
+        if let Right::SealedLayers { shape } = read.right {
+            let fence = judges.fences.get(cx, volume);
+            let top = read.read.below.highest().max(Some(read.read.extent.object.layer));
+            let refusal = if fence.holder == Holder::Nobody {
+                Some(Closure::Deleted)
+            } else if shape.is_some_and(|shape| shape < fence.shape) && !planted("shape-ignored") {
+                Some(Closure::Reshaped)
+            } else {
+                (top >= Some(fence.sealed_below)).then_some(Closure::Reset)
+            };
+            if let Some(closure) = refusal {
+                return self.refuse(cx, judges.streams, &read, closure);
+            }
+            if !judges.fences.is_durable(judges.sequencer, volume) {
+                return self.waiting.push(read);
+            }
+        } else if judges.streams.get(read.stream).is_none() {
+            return;
+        }
+        if !judges.sequencer.holds_lease(cx) {
+            cx.count(Rare::ReadWaitedForLease);
+            return self.waiting.push(read);
+        }
+        let (id, group) = (cx.shared.nonce(), cx.group());
         cx.local.pace.note_guest(cx.shared.now);
-        cx.local.read(
-            group,
-            extent.object,
-            extent.blocks(),
-            read.with_data,
-            Purpose::GuestRead { id },
-        );
-        self.in_store.insert(id, read);
+        cx.local.read_through(group, &read.read, Purpose::GuestRead { id });
+        self.in_store.insert(id, (read, cx.now()));
+    }
+
+    fn refuse(
+        &mut self,
+        cx: &mut Context,
+        streams: &mut Streams,
+        read: &GuestRead,
+        closure: Closure,
+    ) {
+        match (read.right, streams.get(read.stream)) {
+            (Right::OpenStream, Some(stream)) => stream.close(cx, closure),
+            _ => self.answer(cx, streams, read, Reply::Closed(closure)),
+        }
+    }
+
+    fn answer(&mut self, cx: &mut Context, streams: &mut Streams, read: &GuestRead, reply: Reply) {
+        if let Some(window) = self.window(streams, read) {
+            *window -= read.read.window_blocks();
+            cx.reply(read.lane, read.stream, reply);
+        }
     }
 
     /// Answers the read, or has its damaged blocks repaired first.
     pub fn handle_blocks(
         &mut self,
         cx: &mut Context,
-        sequencer: &Sequencer,
-        streams: &mut Streams,
+        judges: &mut Judges,
         id: u64,
         blocks: Vec<Block>,
         damage: &mut Damage,
     ) {
-        let Some(read) = self.in_store.remove(&id) else { return };
-        let found = Found { read, blocks };
-        if found.lost().is_empty() {
-            return found.reply(cx, sequencer, streams);
+        let Some((mut read, _)) = self.in_store.remove(&id) else { return };
+        let lost = lost_among(read.read.extent.blocks(), &blocks);
+        if !lost.is_empty() {
+            let objects = objects_of(cx, &read.read);
+            let hopeful =
+                objects.iter().fold(lost, |rest, &it| rest.without(damage.beyond_repair(it)));
+            if !hopeful.union(lost.without(read.tried)).is_empty() {
+                objects.iter().for_each(|&object| damage.insist(object, lost));
+                read.tried = read.tried.union(lost);
+                return self.for_repair.push(Damaged { read, blocks, objects });
+            }
         }
-        damage.insist(found.read.extent.object, found.lost());
-        self.for_repair.push(found);
+        self.deliver(cx, judges, &read, blocks);
+    }
+
+    fn deliver(
+        &mut self,
+        cx: &mut Context,
+        judges: &mut Judges,
+        read: &GuestRead,
+        blocks: Vec<Block>,
+    ) {
+        let reply = Reply::Blocks { epoch: judges.sequencer.epoch, id: read.read.id, blocks };
+        self.answer(cx, judges.streams, read, reply);
     }
 
     /// Waiting reads take the blocks from here, since the drive that lost them may do so again.
     pub fn handle_fetched(&mut self, object: ObjectKey, fetched: &[(u16, Block)]) {
-        for found in self.for_repair.iter_mut().filter(|found| found.read.extent.object == object) {
-            let lost = found.lost();
+        for damaged in self.for_repair.iter_mut().filter(|it| it.objects.contains(&object)) {
+            let (lost, read) = (damaged.lost(), &damaged.read.read);
             for (index, block) in fetched.iter().filter(|(index, _)| lost.contains(*index)) {
-                let own = &mut found.blocks[usize::from(index - found.read.extent.first)];
-                own.clone_from(block);
-                if let (false, Content::Data { bytes, .. }) =
-                    (found.read.with_data, &mut own.content)
-                {
+                let own = &mut damaged.blocks[usize::from(index - read.extent.first)];
+                // Among several layers, only the version shows which one the read had reached.
+                if damaged.objects.len() == 1 || own.version == block.version {
+                    own.clone_from(block);
+                }
+                if let (false, Content::Data { bytes, .. }) = (read.with_data, &mut own.content) {
                     bytes.clear();
                 }
             }
         }
     }
 
-    pub fn is_waiting(&self) -> bool {
-        !(self.for_lease.is_empty() && self.for_repair.is_empty())
+    /// When the oldest read that the store has not answered went there.
+    pub fn in_store_since(&self) -> Option<Time> {
+        self.in_store.values().next().map(|&(_, since)| since)
     }
 
-    pub fn advance(
-        &mut self,
-        cx: &mut Context,
-        sequencer: &mut Sequencer,
-        streams: &mut Streams,
-        damage: &Damage,
-    ) {
-        if !self.is_waiting() {
-            return;
-        }
-        self.for_repair.retain(|found| streams.get(found.read.stream).is_some());
-        let is_over = |found: &mut Found| {
-            found.lost().is_empty() || !damage.is_repairing(found.read.extent.object)
-        };
-        for found in self.for_repair.extract_if(.., is_over) {
-            if damage.is_beyond_repair(found.read.extent.object, found.lost()) {
-                found.reply(cx, sequencer, streams);
+    pub fn is_waiting(&self) -> bool {
+        !(self.waiting.is_empty() && self.for_repair.is_empty())
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, judges: &mut Judges, damage: &Damage) {
+        for damaged in std::mem::take(&mut self.for_repair) {
+            if damaged.lost().is_empty() {
+                self.deliver(cx, judges, &damaged.read, damaged.blocks);
+            } else if damaged.objects.iter().any(|&object| damage.is_repairing(object)) {
+                self.for_repair.push(damaged);
             } else {
-                // A write replaced the block meanwhile, or the drive's error has passed.
-                self.for_lease.push(found.read);
+                self.waiting.push(damaged.read);
             }
         }
-        self.for_lease.retain(|read| streams.get(read.stream).is_some());
-        if !self.for_lease.is_empty() && sequencer.holds_lease(cx) {
-            for read in std::mem::take(&mut self.for_lease) {
-                self.start(cx, sequencer, read);
+        for read in std::mem::take(&mut self.waiting) {
+            self.try_start(cx, judges, read);
+        }
+    }
+
+    /// The epoch is over. Streams are told for themselves.
+    pub fn close_all(&self, cx: &mut Context, closure: &Closure) {
+        let in_store = self.in_store.values().map(|(read, _)| read);
+        let for_repair = self.for_repair.iter().map(|damaged| &damaged.read);
+        for read in self.waiting.iter().chain(in_store).chain(for_repair) {
+            if matches!(read.right, Right::SealedLayers { .. }) {
+                cx.reply(read.lane, read.stream, Reply::Closed(closure.clone()));
             }
         }
     }
+}
+
+/// The objects that a read looks at.
+fn objects_of(cx: &Context, read: &Read) -> Vec<ObjectKey> {
+    let top = read.extent.object;
+    let layers = cx.local.store.layers_at(cx.group(), top);
+    let seen = layers.filter(|&layer| layer == top.layer || read.below.contains(layer));
+    seen.map(|layer| ObjectKey { layer, ..top }).collect()
 }

@@ -125,10 +125,14 @@ impl Roster {
             return self.dismiss(cx, sequencer, drive);
         }
         if seat.ack.ready {
-            let (sequence, since) = *joiner.trial.get_or_insert((sequencer.last, now));
-            if seat.ack.durable >= sequence {
-                joiner.has_passed |= now - since <= tolerance;
-                joiner.trial = None;
+            match joiner.trial {
+                Some((sequence, _)) if seat.ack.durable < sequence => {}
+                Some((_, since)) if now - since <= tolerance => joiner.has_passed = true,
+                _ if joiner.has_passed => {}
+                _ => {
+                    sequencer.sound_out(cx);
+                    joiner.trial = Some((sequencer.last, now));
+                }
             }
         }
     }

@@ -40,8 +40,15 @@ pub struct Sequencer {
 /// Whom to tell about an operation.
 #[derive(Clone, Copy)]
 pub enum Origin {
-    Write { volume: VolumeId, stream: u64, number: u64, blocks: u32, report_held: bool },
-    Fence,
+    Write {
+        volume: VolumeId,
+        stream: u64,
+        number: u64,
+        blocks: u32,
+        report_held: bool,
+    },
+    /// Whoever cares watches the watermark.
+    Group,
 }
 
 struct InFlight {
@@ -149,6 +156,13 @@ impl Sequencer {
         self.last
     }
 
+    /// Gives every drive something to flush, if there is nothing, so that they can be compared.
+    pub fn sound_out(&mut self, cx: &mut Context) {
+        if self.is_idle() {
+            self.append(cx, Operation::Nothing, Origin::Group);
+        }
+    }
+
     fn pulse(&self, cx: &Context) -> Pulse {
         Pulse { sequence: self.last, settled: self.settled(), sent: cx.now().0 }
     }
@@ -218,7 +232,7 @@ impl Sequencer {
         age < LEASE || planted("reads-without-lease")
     }
 
-    /// Prods copies that owe an answer, in case a message was lost unnoticed.
+    /// Prods quiet copies, soon if they owe an answer, in case a message was lost unnoticed.
     pub fn tick(&mut self, cx: &mut Context) {
         let pulse = self.pulse(cx);
         for seat in &mut self.seats {
@@ -226,7 +240,8 @@ impl Sequencer {
                 || seat.ack.allowance < seat.wanted
                 || seat.ack.room != Room::Plenty
                 || !seat.counted;
-            if owes && seat.needs_prod(cx.now(), cx.timing().heartbeat) {
+            let span = if owes { cx.timing().heartbeat } else { cx.timing().idle_check() };
+            if seat.needs_prod(cx.now(), span) {
                 seat.order(cx, self.epoch, Order::Confirm { pulse, wanted: seat.wanted });
             }
         }

@@ -9,16 +9,15 @@ use std::collections::{BTreeMap, VecDeque};
 use holdfast_block::{Epoch, Version, VolumeId};
 use holdfast_map::LaneId;
 use holdfast_plant::planted;
-use holdfast_wire::control::ToManager;
 use holdfast_wire::peer::{Holder, Operation, Room};
 use holdfast_wire::stream::{
-    Closure, MAX_WRITE_BLOCKS, Progress, Reply, StreamId, WINDOW_BLOCKS, Write,
+    Closure, Footing, MAX_WRITE_BLOCKS, Progress, Reply, StreamId, WINDOW_BLOCKS, Write,
 };
 
+use super::fences::Fences;
 use super::sequencer::{Origin, Sequencer};
 use crate::config::LEASE_WAIT;
 use crate::context::{Context, Rare};
-use crate::copy::notes;
 
 /// A gateway's request to open a stream.
 #[derive(Clone, Copy)]
@@ -31,11 +30,8 @@ pub struct Opening {
 #[derive(Default)]
 pub struct Streams {
     streams: BTreeMap<VolumeId, Stream>,
-    /// The fences numbered in this epoch, which the store may not show yet.
-    fences: BTreeMap<VolumeId, (Holder, u64)>,
-    /// Volumes whose stream waits for its fence, or whose delete does.
+    /// Volumes whose stream waits for its fence.
     fencing: Vec<VolumeId>,
-    purging: Vec<VolumeId>,
     /// Volumes with queued writes, served one write each in turn.
     turns: VecDeque<VolumeId>,
     /// Volumes with progress to report.
@@ -75,6 +71,28 @@ impl Stream {
             self.reply(cx, Reply::Closed(closure));
         }
     }
+
+    fn fence_in(&mut self, cx: &mut Context, sequencer: &mut Sequencer, fences: &mut Fences) {
+        let StreamId { volume, claim, .. } = self.id;
+        match fences.get(cx, volume).holder {
+            _ if self.state != State::Fencing => {}
+            Holder::Nobody => self.close(cx, Closure::Deleted),
+            Holder::Gateway(fenced) if fenced == claim => {
+                if fences.is_durable(sequencer, volume) || planted("fence-not-awaited") {
+                    self.state = State::Open;
+                    self.reply(cx, Reply::Opened { epoch: sequencer.epoch });
+                }
+            }
+            Holder::Gateway(fenced)
+                if fenced.generation < claim.generation
+                    && cx.now() - sequencer.started < LEASE_WAIT
+                    && !planted("takeover-skips-lease") =>
+            {
+                cx.count(Rare::TakeoverWaitedForLease);
+            }
+            _ => fences.change(cx, sequencer, volume, |it| it.holder = Holder::Gateway(claim)),
+        }
+    }
 }
 
 impl Streams {
@@ -103,20 +121,21 @@ impl Streams {
         found
     }
 
-    fn holder(&self, cx: &Context, volume: VolumeId) -> Option<Holder> {
-        let numbered = self.fences.get(&volume).map(|&(holder, _)| holder);
-        numbered.or_else(|| notes::fence(cx, volume).map(|fence| fence.holder))
-    }
-
-    pub fn open(&mut self, cx: &mut Context, sequencer: &Sequencer, opening: Opening) {
+    pub fn open(
+        &mut self,
+        cx: &mut Context,
+        sequencer: &Sequencer,
+        fences: &Fences,
+        opening: Opening,
+    ) {
         let Opening { lane, id, saved } = opening;
         let current = self.streams.get(&id.volume);
-        let highest =
-            self.holder(cx, id.volume).max(current.map(|it| Holder::Gateway(it.id.claim)));
+        let asking = current.map_or(Holder::Unclaimed, |stream| Holder::Gateway(stream.id.claim));
+        let highest = fences.get(cx, id.volume).holder.max(asking);
         let is_forgiven = saved.epoch.config < cx.route.record.history_from;
         let refusal = match current {
-            _ if highest == Some(Holder::Nobody) => Closure::Deleted,
-            _ if highest > Some(Holder::Gateway(id.claim)) && !planted("old-claim-accepted") => {
+            _ if highest == Holder::Nobody => Closure::Deleted,
+            _ if highest > Holder::Gateway(id.claim) && !planted("old-claim-accepted") => {
                 cx.count(Rare::ClaimFenced);
                 Closure::Fenced
             }
@@ -182,12 +201,9 @@ impl Streams {
         }
     }
 
-    pub fn purge(&mut self, cx: &mut Context, volume: VolumeId) {
+    pub fn close_deleted(&mut self, cx: &mut Context, volume: VolumeId) {
         if let Some(stream) = self.streams.get_mut(&volume) {
             stream.close(cx, Closure::Deleted);
-        }
-        if !self.purging.contains(&volume) {
-            self.purging.push(volume);
         }
     }
 
@@ -198,94 +214,20 @@ impl Streams {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !(self.fencing.is_empty() && self.purging.is_empty() && self.turns.is_empty())
+        !(self.fencing.is_empty() && self.turns.is_empty())
     }
 
-    pub fn advance(&mut self, cx: &mut Context, sequencer: &mut Sequencer) {
+    pub fn advance(&mut self, cx: &mut Context, sequencer: &mut Sequencer, fences: &mut Fences) {
         self.report_progress(cx, sequencer);
-        let mut purging = std::mem::take(&mut self.purging);
-        purging.retain(|&volume| !self.advance_purge(cx, sequencer, volume));
-        self.purging = purging;
-        let mut fencing = std::mem::take(&mut self.fencing);
-        fencing.retain(|&volume| !self.advance_fencing(cx, sequencer, volume));
-        self.fencing = fencing;
-        self.take_turns(cx, sequencer);
+        self.fencing.retain(|volume| {
+            let stream = self.streams.get_mut(volume).expect("streams are never removed");
+            stream.fence_in(cx, sequencer, fences);
+            stream.state == State::Fencing
+        });
+        self.take_turns(cx, sequencer, fences);
     }
 
-    fn fence(
-        &mut self,
-        cx: &mut Context,
-        sequencer: &mut Sequencer,
-        volume: VolumeId,
-        holder: Holder,
-    ) {
-        if sequencer.make_room(cx, 0) {
-            let sequence = sequencer.append(cx, Operation::Fence { volume, holder }, Origin::Fence);
-            self.fences.insert(volume, (holder, sequence));
-        }
-    }
-
-    /// Says whether it is done. The delete is numbered afresh in each epoch, because this copy
-    /// alone may have it from an earlier one.
-    fn advance_purge(
-        &mut self,
-        cx: &mut Context,
-        sequencer: &mut Sequencer,
-        volume: VolumeId,
-    ) -> bool {
-        match self.fences.get(&volume) {
-            Some(&(Holder::Nobody, sequence)) if sequence <= sequencer.durable => {
-                let purged = ToManager::Purged { group: cx.group(), volume };
-                cx.shared.post.for_manager.push(purged);
-                return true;
-            }
-            Some((Holder::Nobody, _)) => {}
-            _ => self.fence(cx, sequencer, volume, Holder::Nobody),
-        }
-        false
-    }
-
-    /// Says whether it is done.
-    fn advance_fencing(
-        &mut self,
-        cx: &mut Context,
-        sequencer: &mut Sequencer,
-        volume: VolumeId,
-    ) -> bool {
-        let holder = self.holder(cx, volume);
-        let stream = self.streams.get_mut(&volume).expect("streams are never removed");
-        let claim = stream.id.claim;
-        if stream.state != State::Fencing {
-            return true;
-        }
-        match holder {
-            Some(Holder::Nobody) => stream.close(cx, Closure::Deleted),
-            Some(Holder::Gateway(fenced)) if fenced == claim => {
-                let is_pending = |&(_, sequence): &(Holder, u64)| sequence > sequencer.durable;
-                if self.fences.get(&volume).is_some_and(is_pending) && !planted("fence-not-awaited")
-                {
-                    return false;
-                }
-                stream.state = State::Open;
-                stream.reply(cx, Reply::Opened { epoch: sequencer.epoch });
-            }
-            Some(Holder::Gateway(fenced))
-                if fenced.generation < claim.generation
-                    && cx.now() - sequencer.started < LEASE_WAIT
-                    && !planted("takeover-skips-lease") =>
-            {
-                cx.count(Rare::TakeoverWaitedForLease);
-                return false;
-            }
-            _ => {
-                self.fence(cx, sequencer, volume, Holder::Gateway(claim));
-                return false;
-            }
-        }
-        true
-    }
-
-    fn take_turns(&mut self, cx: &mut Context, sequencer: &mut Sequencer) {
+    fn take_turns(&mut self, cx: &mut Context, sequencer: &mut Sequencer, fences: &Fences) {
         // Volumes that have had to pass since the last write went out.
         let mut passed = 0;
         // Smaller writes must not keep using up the room that a larger one waits for.
@@ -297,7 +239,9 @@ impl Streams {
             let blocks = if write.payload.is_some() { write.extent.count.into() } else { 0 };
             let room = if blocks == 0 || write.resend { Room::Plenty } else { sequencer.room() };
             let may_go = room == Room::Plenty && (blocks == 0 || waiting_for_room.is_none());
-            if room == Room::Full {
+            if is_sealed(cx, fences, write) {
+                stream.close(cx, Closure::Sealed);
+            } else if room == Room::Full {
                 refuse(cx, stream);
                 passed = 0;
             } else if may_go && sequencer.make_room(cx, blocks) {
@@ -363,6 +307,13 @@ fn is_sound(cx: &Context, id: StreamId, Write { extent, payload, .. }: &Write) -
             .is_none_or(|it| extent.count <= MAX_WRITE_BLOCKS && it.verifies(key, *extent))
 }
 
+fn is_sealed(cx: &Context, fences: &Fences, write: &Write) -> bool {
+    let object = write.extent.object;
+    write.footing != Footing::Underlay
+        && object.layer < fences.get(cx, object.volume).sealed_below
+        && !planted("seal-ignored")
+}
+
 fn window_cost(write: &Write) -> u32 {
     if write.payload.is_some() { write.extent.count.into() } else { 1 }
 }
@@ -378,10 +329,11 @@ fn refuse(cx: &mut Context, stream: &mut Stream) {
 fn number(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream) {
     let write = stream.queue.pop_front().expect("the caller looked at it");
     let blocks = window_cost(&write);
-    let Write { number, extent, payload, report_held, .. } = write;
+    let Write { number, extent, payload, footing, report_held, .. } = write;
+    let needs_marker = footing == Footing::Covering && !planted("trim-uncovers-ancestor");
     let operation = match payload {
         Some(payload) => Operation::Write { extent, payload },
-        None if sequencer.may_hold(cx, extent.object) => Operation::Zero { extent },
+        None if needs_marker || sequencer.may_hold(cx, extent.object) => Operation::Zero { extent },
         None => Operation::Nothing,
     };
     let (volume, stream) = (stream.id.volume, stream.serial);

@@ -29,12 +29,7 @@ impl Damage {
     /// For damage met while answering another copy, which must not start them asking each other
     /// for ever.
     pub fn suspect_unless_lost(&mut self, object: ObjectKey, blocks: BlockSet) {
-        if self.lost.len() < MAX_OBJECTS {
-            self.suspect(
-                object,
-                blocks.without(self.lost.get(&object).copied().unwrap_or_default()),
-            );
-        }
+        self.suspect(object, blocks.without(self.beyond_repair(object)));
     }
 
     /// For a guest's read, which waits for the repair and so bounds itself.
@@ -61,10 +56,12 @@ impl Damage {
         self.suspects.contains_key(&object)
     }
 
-    /// Whether no counted copy had `blocks` when last asked, as far as there is room to remember.
-    pub fn is_beyond_repair(&self, object: ObjectKey, blocks: BlockSet) -> bool {
-        let lost = self.lost.get(&object).copied().unwrap_or_default();
-        blocks.without(lost).is_empty() || self.lost.len() >= MAX_OBJECTS
+    /// The blocks that no counted copy had when last asked, as far as there is room to remember.
+    pub fn beyond_repair(&self, object: ObjectKey) -> BlockSet {
+        if self.lost.len() >= MAX_OBJECTS {
+            return BlockSet::ALL;
+        }
+        self.lost.get(&object).copied().unwrap_or_default()
     }
 
     /// A repair has dealt with `tried`, and `lost` of them are beyond it.

@@ -6,12 +6,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use holdfast_block::{Epoch, Extent, Time, Version};
+use holdfast_block::{Block, BlockSet, Epoch, OBJECT_BLOCKS, ObjectKey, Time, Version};
 use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
-use holdfast_wire::peer::{
-    Ack, Body, Fence, Follow, Lineage, Operation, Order, Pulled, Pulse, Room,
-};
+use holdfast_wire::peer::{Ack, Body, Follow, Lineage, Operation, Order, Pulled, Pulse, Room};
 
 use super::allowance::Allowance;
 use super::damage::Damage;
@@ -114,9 +112,6 @@ impl Following {
 
     pub fn end(self, cx: &mut Context) {
         self.allowance.end(cx);
-        if let Stage::Syncing(sync) = self.stage {
-            sync.end(cx);
-        }
     }
 
     pub fn is_ready(&self) -> bool {
@@ -191,25 +186,17 @@ impl Following {
             return Err(Broken::Overdrawn);
         }
         let version = self.position.epoch.at(sequence);
-        let ticket = match operation {
-            Operation::Write { extent, payload } => {
-                let ticket =
-                    cx.submit(Change::Write { extent, version, payload }, Some(version))?;
-                self.touch(extent, damage);
-                ticket
+        let ticket = if let Operation::Fence { volume, fence } = operation {
+            let ticket = notes::set_fence(cx, volume, Some(fence), Some(version))?;
+            damage.retain_volumes(|volume| !notes::is_deleted(cx, volume));
+            ticket
+        } else {
+            let change = change_for(operation, version);
+            if let Some((object, blocks)) = blocks_of(&change) {
+                damage.overwritten(object, blocks);
+                self.pulls().for_each(|pull| pull.touch(object, blocks));
             }
-            Operation::Zero { extent } => {
-                let ticket = cx.submit(Change::Zero { extent, version }, Some(version))?;
-                self.touch(extent, damage);
-                ticket
-            }
-            Operation::Nothing => cx.submit(notes::nothing(), Some(version))?,
-            Operation::Fence { volume, holder } => {
-                let fence = Some(Fence { holder, version });
-                let ticket = notes::set_fence(cx, volume, fence, Some(version))?;
-                damage.retain_volumes(|volume| !notes::is_deleted(cx, volume));
-                ticket
-            }
+            cx.submit(change, Some(version))?
         };
         self.position.held = sequence;
         self.unflushed.push_back(Unflushed {
@@ -221,18 +208,12 @@ impl Following {
         Ok(())
     }
 
-    fn touch(&mut self, extent: Extent, damage: &mut Damage) {
-        let blocks = extent.blocks();
-        damage.overwritten(extent.object, blocks);
-        self.pulls().for_each(|pull| pull.touch(extent.object, blocks));
-    }
-
     fn pulls(&mut self) -> impl Iterator<Item = &mut Pull> {
-        match &mut self.stage {
-            Stage::Syncing(sync) => sync.pulls(),
-            _ => &mut self.repairs,
-        }
-        .iter_mut()
+        let syncing = match &mut self.stage {
+            Stage::Syncing(sync) => Some(sync.pulls()),
+            _ => None,
+        };
+        syncing.into_iter().flatten().chain(&mut self.repairs)
     }
 
     pub fn handle_pulled(
@@ -362,6 +343,36 @@ impl Following {
         self.ack_due = false;
         let ack = Body::Ack { pledge: self.pledge, ack: self.ack };
         cx.send(cx.route.record.primary, self.position.epoch, ack);
+    }
+}
+
+fn change_for(operation: Operation, version: Version) -> Change {
+    match operation {
+        Operation::Write { extent, payload } => Change::Write { extent, version, payload },
+        Operation::Zero { extent } => Change::Zero { extent, version },
+        Operation::Set { object, blocks } => {
+            let block = |(index, content)| (index, Block { version, content });
+            Change::Restore { object, blocks: blocks.into_iter().map(block).collect() }
+        }
+        Operation::Prune { object } => {
+            let blocks = BlockSet::ALL.iter().map(|index| (index, Block::ABSENT)).collect();
+            Change::Restore { object, blocks }
+        }
+        Operation::Nothing | Operation::Fence { .. } => notes::nothing(),
+    }
+}
+
+/// The blocks that a change replaces. A malformed one, which the store will refuse, has none.
+fn blocks_of(change: &Change) -> Option<(ObjectKey, BlockSet)> {
+    match change {
+        Change::Write { extent, .. } | Change::Zero { extent, .. } => {
+            extent.is_valid().then(|| (extent.object, extent.blocks()))
+        }
+        Change::Restore { object, blocks } => {
+            let indices = blocks.iter().map(|&(index, _)| index);
+            Some((*object, indices.filter(|&index| index < OBJECT_BLOCKS).collect()))
+        }
+        _ => None,
     }
 }
 

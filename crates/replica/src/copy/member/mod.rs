@@ -24,7 +24,8 @@ pub struct Member {
     history: History,
     promised: Epoch,
     pledge: Option<Pledge>,
-    last_pledged: Time,
+    /// When the primary last spoke, or the pledge to it ended.
+    pub last_contact: Time,
     pub damage: Damage,
 }
 
@@ -44,7 +45,7 @@ impl Member {
             history: History::new(ledger),
             promised: ledger.activated.max(store.head(group).epoch),
             pledge: None,
-            last_pledged: cx.now(),
+            last_contact: cx.now(),
             damage: Damage::default(),
         }
     }
@@ -53,12 +54,12 @@ impl Member {
         self.promised
     }
 
-    pub fn adrift_since(&self) -> Option<Time> {
-        self.pledge.is_none().then_some(self.last_pledged)
+    pub fn is_adrift(&self) -> bool {
+        self.pledge.is_none()
     }
 
     pub fn end_pledge(&mut self, cx: &mut Context) {
-        self.last_pledged = cx.now();
+        self.last_contact = cx.now();
         if let Some(following) = self.pledge.take().and_then(|pledge| pledge.following) {
             following.end(cx);
         }
@@ -101,6 +102,7 @@ impl Member {
         if !is_current || epoch != self.promised || from != cx.route.record.primary {
             return cx.send(from, epoch, Body::Leave { pledge: token });
         }
+        self.last_contact = cx.now();
         if let (Order::Follow(follow), None) = (&order, self.following()) {
             let is_voter = votes::votes(&cx.route.record, cx.me(), &self.standing(cx));
             let following = Following::start(cx, epoch, token, follow, &self.history, is_voter);

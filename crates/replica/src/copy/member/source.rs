@@ -8,7 +8,7 @@ use holdfast_wire::peer::{Body, Pulled, Query};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::damage::Damage;
-use crate::context::{Asker, Context, Found, Purpose};
+use crate::context::{Asker, Context, Found, Purpose, lost_among};
 use crate::copy::notes;
 
 const PAGE_FENCES: usize = 2048;
@@ -46,9 +46,8 @@ pub fn resume(cx: &mut Context, pledge: u64, purpose: Purpose, found: Found, dam
         (Purpose::FetchFor { asker, object, blocks, rest }, Found::Blocks(found))
             if asker.pledge == pledge =>
         {
-            let blocks: Vec<_> = blocks.iter().zip(found).collect();
-            let lost = blocks.iter().filter(|(_, block)| block.content == Content::Lost);
-            damage.suspect_unless_lost(object, lost.map(|&(index, _)| index).collect());
+            damage.suspect_unless_lost(object, lost_among(blocks, &found));
+            let blocks = blocks.iter().zip(found).collect();
             send(cx, asker, Pulled::Blocks { blocks, rest });
         }
         _ => {}

@@ -1,7 +1,8 @@
 //! Making a whole copy identical to another: first the fences, then every object that may differ.
 //!
 //! Invariant: an object that holds nothing newer than `floor` on either copy is the same on both,
-//! so comparing the others is enough.
+//! unless it was pruned from one. So it is enough to compare the others, and to see which objects
+//! exist in volumes that have been tidied since.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -12,7 +13,7 @@ use holdfast_wire::peer::{Fence, Follow, Holder, Pulled, Query, Room};
 
 use super::damage::Damage;
 use super::pull::{Asking, Goal, Position, Pull};
-use crate::context::{Context, Purpose, Rare};
+use crate::context::{Context, Purpose, Rare, Slot, before_volume};
 use crate::copy::notes::{self, Ledger};
 
 /// Objects compared at once while guests wait.
@@ -26,7 +27,11 @@ pub struct Sync {
     may_object: bool,
     step: Step,
     queue: VecDeque<ObjectKey>,
-    pulls: Vec<Pull>,
+    pulls: Vec<(Pull, Option<Slot>)>,
+    /// Volumes whose objects are still to be listed in full, after the changed ones.
+    tidied: Vec<VolumeId>,
+    /// The one of those that is being listed.
+    census: Option<VolumeId>,
 }
 
 enum Step {
@@ -73,17 +78,13 @@ impl Sync {
             step,
             queue: VecDeque::new(),
             pulls: Vec::new(),
+            tidied: Vec::new(),
+            census: None,
         }
     }
 
-    pub fn end(self, cx: &mut Context) {
-        if self.background {
-            self.pulls.iter().for_each(|_| cx.local.pace.give_back());
-        }
-    }
-
-    pub fn pulls(&mut self) -> &mut Vec<Pull> {
-        &mut self.pulls
+    pub fn pulls(&mut self) -> impl Iterator<Item = &mut Pull> {
+        self.pulls.iter_mut().map(|(pull, _)| pull)
     }
 
     pub fn handle_pulled(
@@ -100,6 +101,12 @@ impl Sync {
             }
             (&mut Step::Fences { after, .. }, Some(Pulled::Fences { fences, more })) => {
                 let through = fences.last().map(|&(volume, _)| volume).filter(|_| more);
+                let tidied = fences.iter().filter(|(_, fence)| {
+                    fence.tidied > self.floor
+                        && fence.holder != Holder::Nobody
+                        && !planted("pruned-objects-return")
+                });
+                self.tidied.extend(tidied.map(|&(volume, _)| volume));
                 adopt_fences(cx, position, after, through, fences.into_iter().collect())?;
                 self.step = match through {
                     Some(_) => Step::Fences { after: through, asking: Asking::new(cx) },
@@ -129,22 +136,38 @@ impl Sync {
         position: Position,
         damage: &mut Damage,
     ) -> Result<bool, Refusal> {
-        self.merge_pages();
+        self.merge_pages(cx);
         self.advance_pulls(cx, position, damage)?;
         self.ask(cx, position);
         Ok(matches!(self.step, Step::Listed) && self.queue.is_empty() && self.pulls.is_empty())
     }
 
     /// Queues both sides' objects, as far as both pages reach.
-    fn merge_pages(&mut self) {
+    fn merge_pages(&mut self, cx: &mut Context) {
         let Step::Listing { own: Some(own), theirs: Some(theirs), .. } = &self.step else { return };
-        let pages = [own, theirs];
-        let reach =
-            pages.iter().filter(|page| page.more).filter_map(|page| page.objects.last()).min();
-        let objects: BTreeSet<_> = pages.iter().flat_map(|page| &page.objects).collect();
-        self.queue
-            .extend(objects.into_iter().filter(|&object| reach.is_none_or(|it| object <= it)));
-        self.step = reach.map_or(Step::Listed, |&last| Step::Paused { after: Some(last) });
+        let unfinished = [own, theirs].into_iter().filter(|page| page.more);
+        let reach = unfinished.filter_map(|page| page.objects.last().copied()).min();
+        let within = |page: &Page| -> BTreeSet<_> {
+            let reached =
+                page.objects.iter().copied().filter(|&it| reach.is_none_or(|last| it <= last));
+            reached
+                .filter(|object| self.census.is_none_or(|volume| object.volume == volume))
+                .collect()
+        };
+        let (own, theirs) = (within(own), within(theirs));
+        if self.census.is_none() {
+            self.queue.extend(own.union(&theirs));
+        } else if own != theirs {
+            cx.count(Rare::PrunedObjectPulled);
+            self.queue.extend(own.symmetric_difference(&theirs));
+        }
+        self.step = match reach.filter(|last| self.census.is_none_or(|it| last.volume == it)) {
+            Some(last) => Step::Paused { after: Some(last) },
+            None => {
+                self.census = self.tidied.pop();
+                self.census.map_or(Step::Listed, |it| Step::Paused { after: before_volume(it) })
+            }
+        };
     }
 
     fn advance_pulls(
@@ -154,37 +177,35 @@ impl Sync {
         damage: &mut Damage,
     ) -> Result<(), Refusal> {
         let mut next = 0;
-        while let Some(pull) = self.pulls.get_mut(next) {
+        while let Some((pull, _)) = self.pulls.get_mut(next) {
             let Some(lost) = pull.advance(cx, position)? else {
                 next += 1;
                 continue;
             };
-            damage.suspect(self.pulls.swap_remove(next).object, lost);
-            if self.background {
-                cx.local.pace.give_back();
-            }
+            damage.suspect(self.pulls.swap_remove(next).0.object, lost);
         }
         let Self { source, complete_through, background, may_object, .. } = *self;
-        while !self.queue.is_empty() && self.take_slot(cx) {
-            let object = self.queue.pop_front().expect("checked above");
+        while let Some(&object) = self.queue.front() {
+            let slot = if background { self.background_slot(cx) } else { None };
+            if (background && slot.is_none()) || self.pulls.len() >= URGENT_PULLS {
+                break;
+            }
+            self.queue.pop_front();
             let goal = Goal::Sync { source, complete_through, background, may_object };
-            self.pulls.push(Pull::start(cx, object, BlockSet::ALL, goal));
+            self.pulls.push((Pull::start(cx, object, BlockSet::ALL, goal), slot));
         }
         Ok(())
     }
 
-    fn take_slot(&self, cx: &mut Context) -> bool {
-        if self.background {
-            // On a full drive, one pull at a time may still free space, by bringing trims.
-            let is_tight = cx.local.reservations.room(cx.local.store.space()) != Room::Plenty;
-            (!is_tight || self.pulls.is_empty()) && cx.local.pace.try_take(cx.shared.now)
-        } else {
-            self.pulls.len() < URGENT_PULLS
-        }
+    /// On a full drive, one pull at a time may still free space, by bringing trims.
+    fn background_slot(&self, cx: &Context) -> Option<Slot> {
+        let is_tight = cx.local.reservations.room(cx.local.store.space()) != Room::Plenty;
+        cx.local.pace.try_take(cx.now()).filter(|_| !is_tight || self.pulls.is_empty())
     }
 
     fn ask(&mut self, cx: &mut Context, position: Position) {
-        let (group, newer_than) = (cx.group(), self.floor);
+        let group = cx.group();
+        let newer_than = if self.census.is_some() { Version::ZERO } else { self.floor };
         if let (Step::Paused { after }, true) = (&self.step, self.queue.is_empty()) {
             let (after, asking) = (*after, Asking::new(cx));
             cx.local.list(group, after, newer_than, Purpose::OwnSide { id: asking.id });

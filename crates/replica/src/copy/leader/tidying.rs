@@ -1,0 +1,237 @@
+//! Giving back the space of layers that nobody reads on their own any more.
+//!
+//! Invariant: no step changes what any reader sees, even if it survives a cut on some copies only.
+//! So layers move down one at a time, lowest first, and an object is removed only once its blocks
+//! are durable in the layer beneath on every counted copy.
+
+use std::collections::VecDeque;
+
+use holdfast_block::{Block, BlockSet, Content, LayerId, ObjectKey, Version, VolumeId};
+use holdfast_plant::planted;
+use holdfast_wire::control::{Chore, Tidy};
+use holdfast_wire::peer::{Holder, Operation};
+use holdfast_wire::stream::MAX_WRITE_BLOCKS;
+
+use super::fences::Fences;
+use super::sequencer::{Origin, Sequencer};
+use crate::context::{Context, Found, Purpose, Rare, Slot, before_volume, lost_among};
+use crate::copy::member::Damage;
+
+/// Removing an object costs little, but must not fill the queue that guests' writes share.
+const PRUNES_AT_ONCE: u64 = 16;
+
+pub struct Tidying {
+    pub chore: Chore,
+    tidy: Tidy,
+    pass: Pass,
+    step: Step,
+    slot: Option<Slot>,
+}
+
+/// One walk over the volume's objects.
+#[derive(Default)]
+struct Pass {
+    /// The layer being moved down. The first pass of a merge only finds the lowest.
+    layer: Option<LayerId>,
+    next_layer: Option<LayerId>,
+    listed_through: Option<ObjectKey>,
+    is_listed: bool,
+    objects: VecDeque<ObjectKey>,
+}
+
+enum Step {
+    Beginning,
+    Next,
+    Listing {
+        id: u64,
+    },
+    Reading {
+        id: u64,
+        was_repaired: bool,
+    },
+    Repairing,
+    Copying(VecDeque<(u16, Content)>),
+    /// Once this operation is durable.
+    Pruning {
+        after: u64,
+    },
+    Pausing {
+        until_durable: u64,
+    },
+    Ending,
+}
+
+impl Tidying {
+    /// `None` if the chore reaches into layers that may still be written.
+    pub fn start(chore: Chore) -> Option<Self> {
+        let tidy =
+            chore.tidy.clone().filter(|tidy| tidy.layers().highest() < Some(chore.sealed_below))?;
+        Some(Self { chore, tidy, pass: Pass::default(), step: Step::Beginning, slot: None })
+    }
+
+    /// Says whether it is finished.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        sequencer: &mut Sequencer,
+        fences: &mut Fences,
+        damage: &Damage,
+    ) -> bool {
+        let volume = self.chore.volume;
+        loop {
+            let fence = fences.get(cx, volume);
+            if fence.holder == Holder::Nobody {
+                return true;
+            }
+            self.step = match &mut self.step {
+                Step::Beginning if fence.tidied != Version::MAX => {
+                    fences.change(cx, sequencer, volume, |fence| fence.tidied = Version::MAX);
+                    return false;
+                }
+                Step::Ending if fence.tidied == Version::MAX => {
+                    fences.change(cx, sequencer, volume, |fence| fence.tidied = fence.version);
+                    return false;
+                }
+                Step::Ending => return fences.is_durable(sequencer, volume),
+                Step::Beginning if fences.is_durable(sequencer, volume) => Step::Next,
+                Step::Pausing { until_durable } if *until_durable <= sequencer.durable => {
+                    Step::Next
+                }
+                Step::Next => match self.next(cx, sequencer) {
+                    Some(step) => step,
+                    None => return false,
+                },
+                Step::Repairing if !damage.is_repairing(self.pass.objects[0]) => {
+                    self.read(cx, true)
+                }
+                Step::Copying(blocks) if blocks.is_empty() => {
+                    Step::Pruning { after: sequencer.last }
+                }
+                Step::Copying(blocks) => {
+                    let layer = self.tidy.layers().lowest().expect("it has the layer being moved");
+                    if !copy_some(
+                        cx,
+                        sequencer,
+                        ObjectKey { layer, ..self.pass.objects[0] },
+                        blocks,
+                    ) {
+                        return false;
+                    }
+                    continue;
+                }
+                Step::Pruning { after }
+                    if *after <= sequencer.durable && sequencer.make_room(cx, 0) =>
+                {
+                    let object = self.pass.objects.pop_front().expect("it is being worked on");
+                    cx.count(Rare::ObjectPruned);
+                    sequencer.append(cx, Operation::Prune { object }, Origin::Group);
+                    self.slot = None;
+                    let is_batched = !sequencer.last.is_multiple_of(PRUNES_AT_ONCE);
+                    if is_batched {
+                        Step::Next
+                    } else {
+                        Step::Pausing { until_durable: sequencer.last }
+                    }
+                }
+                _ => return false,
+            };
+        }
+    }
+
+    /// `None` while guests leave no time for it.
+    fn next(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Step> {
+        if !self.pass.objects.is_empty() {
+            if matches!(self.tidy, Tidy::Drop(_)) || planted("merge-drops-data") {
+                return Some(Step::Pruning { after: 0 });
+            }
+            self.slot = Some(cx.local.pace.try_take(cx.shared.now)?);
+            return Some(self.read(cx, false));
+        }
+        if !self.pass.is_listed {
+            let (id, group) = (cx.shared.nonce(), cx.group());
+            let after = self.pass.listed_through.or(before_volume(self.chore.volume));
+            cx.local.list(group, after, Version::ZERO, Purpose::Tidying { id });
+            return Some(Step::Listing { id });
+        }
+        let Some(layer) = self.pass.next_layer else { return Some(Step::Ending) };
+        self.pass = Pass { layer: Some(layer), ..Pass::default() };
+        Some(Step::Pausing { until_durable: sequencer.last })
+    }
+
+    fn read(&self, cx: &mut Context, was_repaired: bool) -> Step {
+        let (id, group) = (cx.shared.nonce(), cx.group());
+        cx.local.read(group, self.pass.objects[0], BlockSet::ALL, true, Purpose::Tidying { id });
+        Step::Reading { id, was_repaired }
+    }
+
+    pub fn awaits(&self, answer: u64) -> bool {
+        matches!(self.step, Step::Listing { id } | Step::Reading { id, .. } if id == answer)
+    }
+
+    pub fn handle_found(&mut self, cx: &Context, found: Found, damage: &mut Damage) {
+        match (&self.step, found) {
+            (Step::Listing { .. }, Found::Objects { objects, more }) => {
+                self.pass.take_page(&self.tidy, self.chore.volume, &objects, more);
+                self.step = Step::Next;
+            }
+            (&Step::Reading { was_repaired, .. }, Found::Blocks(blocks)) => {
+                let lost = lost_among(BlockSet::ALL, &blocks);
+                let object = self.pass.objects[0];
+                let is_hopeless =
+                    was_repaired && lost.without(damage.beyond_repair(object)).is_empty();
+                if !lost.is_empty() && !is_hopeless {
+                    self.step = Step::Repairing;
+                    return damage.insist(object, lost);
+                }
+                // A member that is away may have the block. Its return ends the epoch, and this wait.
+                let record = &cx.route.record;
+                let is_final = lost.is_empty() || record.counted().count() == record.members.len();
+                let present = (0..).zip(blocks).filter(|(_, block)| *block != Block::ABSENT);
+                self.step = match is_final {
+                    true => Step::Copying(
+                        present.map(|(index, block)| (index, block.content)).collect(),
+                    ),
+                    false => Step::Pausing { until_durable: u64::MAX },
+                };
+                self.slot.take_if(|_| !is_final);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Pass {
+    fn take_page(&mut self, tidy: &Tidy, volume: VolumeId, objects: &[ObjectKey], more: bool) {
+        self.listed_through = objects.last().copied();
+        self.is_listed = !more || objects.last().is_none_or(|last| last.volume != volume);
+        let is_concerned =
+            |it: &&ObjectKey| it.volume == volume && tidy.layers().contains(it.layer);
+        for &object in objects.iter().filter(is_concerned) {
+            if matches!(tidy, Tidy::Drop(_)) || Some(object.layer) == self.layer {
+                self.objects.push_back(object);
+            } else if Some(object.layer) > self.layer.or(tidy.layers().lowest()) {
+                self.next_layer =
+                    Some(self.next_layer.map_or(object.layer, |it| it.min(object.layer)));
+            }
+        }
+    }
+}
+
+/// Numbers one write's worth of `blocks`, if there is room. A merge frees more than it takes, so
+/// like a resend it may use the drives' reserve.
+fn copy_some(
+    cx: &mut Context,
+    sequencer: &mut Sequencer,
+    object: ObjectKey,
+    blocks: &mut VecDeque<(u16, Content)>,
+) -> bool {
+    let count = blocks.len().min(MAX_WRITE_BLOCKS.into());
+    let operation = Operation::Set { object, blocks: blocks.range(..count).cloned().collect() };
+    let fits = sequencer.make_room(cx, operation.data_blocks());
+    if fits {
+        cx.count(Rare::BlocksMergedDown);
+        sequencer.append(cx, operation, Origin::Group);
+        blocks.drain(..count);
+    }
+    fits
+}

@@ -10,6 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::eventually;
 
@@ -67,6 +68,10 @@ pub struct Running(Child);
 impl Running {
     pub fn start(command: &mut Command) -> Result<Self> {
         spawn(command.stdin(Stdio::null())).map(Self)
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill_process(Pid::from_child(&self.0), signal)?)
     }
 }
 

@@ -194,6 +194,10 @@ impl Driver {
                     self.send(probe, now);
                 }
                 Activity::Flushes => self.send(Request::Flush, now),
+                Activity::Reads => {
+                    let probe = self.generator.read();
+                    self.send(probe, now);
+                }
                 _ => {}
             }
         }

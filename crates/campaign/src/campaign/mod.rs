@@ -18,8 +18,10 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::Serialize;
 
 use self::fault::{Dice, Drive, Fault, Round};
-use crate::{Cluster, Load, Spec};
+use crate::{Cluster, Drives, Load, Spec};
 
+/// The seed picks one. Slow flushes leave a cut more to destroy; fast ones make tighter races.
+const LATENCIES: [&str; 4] = ["erratic", "hdd", "consumer-nvme", "40ms"];
 const SLOW_DRIVE: Duration = Duration::from_millis(400);
 
 pub struct Plan {
@@ -50,7 +52,13 @@ struct Campaign {
 }
 
 pub fn run(plan: &Plan) -> Result<Report> {
-    let cluster = Cluster::up(plan.spec.clone())?;
+    let mut spec = plan.spec.clone();
+    if spec.drives == Drives::Sim && !spec.options.iter().any(|it| it.starts_with("--sim-latency"))
+    {
+        let latency = LATENCIES[plan.workload.seed as usize % LATENCIES.len()];
+        spec.options.push(format!("--sim-latency={latency}"));
+    }
+    let cluster = Cluster::up(spec)?;
     let load = Load::start(&cluster, plan.volumes, &plan.workload)?;
     let mut campaign =
         Campaign { load, cluster, misbehaving: Vec::new(), rounds: 0, faults: BTreeMap::new() };

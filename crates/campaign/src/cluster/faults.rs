@@ -137,12 +137,13 @@ impl Cluster {
 
     /// Keeps a copy of a stopped or frozen server's drive, for [`Self::roll_back_drive`].
     pub fn save_drive(&self, drive: &Path) -> Result<()> {
-        copy(&self.medium(drive), &drive.with_extension("old"))
+        let paths = [self.medium(drive), drive.with_extension("old")];
+        shell::run(Command::new("cp").arg("--sparse=always").args(paths)).map(drop)
     }
 
     /// Takes a stopped server's drive back to when it was saved.
     pub fn roll_back_drive(&mut self, drive: &Path) -> Result<()> {
-        copy(&drive.with_extension("old"), &self.unplug(drive))
+        Ok(fs::rename(drive.with_extension("old"), self.unplug(drive))?)
     }
 
     /// Deletes a stopped etcd member's data.
@@ -152,7 +153,8 @@ impl Cluster {
         Ok(fs::remove_dir_all(data_dir.context("only etcd has a data folder")?)?)
     }
 
-    fn medium(&self, drive: &Path) -> PathBuf {
+    /// The file that holds what a drive keeps through a power cut.
+    pub fn medium(&self, drive: &Path) -> PathBuf {
         if self.spec.drives == Drives::Cached { Cache::image(drive) } else { drive.into() }
     }
 
@@ -191,8 +193,4 @@ impl Cluster {
             self.stopped.insert(victim.name);
         }
     }
-}
-
-fn copy(from: &Path, to: &Path) -> Result<()> {
-    shell::run(Command::new("cp").arg("--sparse=always").args([from, to])).map(drop)
 }

@@ -61,7 +61,7 @@ impl Spec {
             racks: 3,
             servers_per_rack: 1,
             drives_per_server: 2,
-            drive_bytes: 512 << 20,
+            drive_bytes: 256 << 20,
             drives: Drives::Sim,
             namespaces: false,
             options: Vec::new(),
@@ -137,9 +137,14 @@ impl Cluster {
 
     /// `holdfast` with these space-separated arguments, aimed at this cluster.
     pub fn command(&self, arguments: &str) -> Command {
+        self.command_at(Site::Hypervisor, arguments)
+    }
+
+    /// The same, in a site's network namespace if the cluster has them.
+    pub fn command_at(&self, site: Site, arguments: &str) -> Command {
         let mut command = match &self.network {
             Some(network) => {
-                let [program, namespace] = network.prefix(Site::Hypervisor);
+                let [program, namespace] = network.prefix(site);
                 let mut command = Command::new(program);
                 command.arg(namespace).arg(&self.spec.program);
                 command

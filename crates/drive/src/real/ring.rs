@@ -94,6 +94,7 @@ impl Ring {
                     opcode::Write::new(fd, buffer[done..].as_ptr(), length(&buffer[done..]));
                 write.offset(offset).rw_flags(flags as i32).build()
             }
+            _ if holdfast_plant::planted("barrier-not-sent") => opcode::Nop::new().build(),
             _ => opcode::Fsync::new(fd).flags(types::FsyncFlags::DATASYNC).build(),
         };
         // SAFETY: the entry covers only the slot's own buffer, whose heap memory stays in place

@@ -80,7 +80,7 @@ struct Shape {
     servers_per_rack: usize,
     #[arg(long, default_value_t = 2)]
     drives_per_server: usize,
-    #[arg(long, default_value = "512M", value_parser = parse_size)]
+    #[arg(long, default_value = "512M" , value_parser = parse_size)]
     drive_size: u64,
     /// Further options for `holdfast local up`.
     #[arg(last = true)]

@@ -22,8 +22,7 @@ struct Scene {
 
 impl Scene {
     fn new() -> Result<Self> {
-        let spec =
-            Spec { drives: Drives::File, drives_per_server: 1, drive_bytes: 256 << 20, ..spec() };
+        let spec = Spec { drives: Drives::File, drives_per_server: 1, ..spec() };
         let cluster = Cluster::up(spec)?;
         let mut disk = connect(&cluster.volume("precious", &format!("--size {SIZE}"))?)?;
         let data = noise(1, SIZE);

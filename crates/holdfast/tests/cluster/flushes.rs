@@ -1,14 +1,15 @@
 //! When a flush may succeed, and what it may cost.
 
+use std::collections::{HashMap, HashSet};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, eventually};
+use holdfast_campaign::{Cluster, Drives, PATIENCE, Spec, eventually};
 use holdfast_drive::sim;
 use holdfast_verify::Activity;
 
-use crate::support::{MIB, connect, loaded, noise, save, spec};
+use crate::support::{BLOCK, MIB, connect, loaded, noise, save, spec};
 
 /// Well beyond the second for which a flush with nothing to save may go on succeeding.
 const OUTAGE: Duration = Duration::from_secs(4);
@@ -18,7 +19,7 @@ const OUTAGE: Duration = Duration::from_secs(4);
 fn two_of_three(strike: impl Fn(&mut Cluster, &[&str]) -> Result<()>) -> Result<()> {
     let (mut cluster, mut load) = loaded(spec())?;
     for pair in [["server1", "server2"], ["server2", "server3"], ["server3", "server1"]] {
-        load.guests[0].drain(holdfast_campaign::PATIENCE)?;
+        load.guests[0].drain(PATIENCE)?;
         load.guests[0].set_activity(Activity::Flushes)?;
         sleep(Duration::from_millis(200));
         strike(&mut cluster, &pair)?;
@@ -70,5 +71,23 @@ fn clean_flushes_cause_no_drive_io() -> Result<()> {
         }
         Ok((requests()? == before).then_some(()))
     })?;
+    cluster.finish()
+}
+
+/// Looks beneath Holdfast altogether: at what got through a cache that is not ours.
+#[test]
+fn a_flush_reaches_the_media() -> Result<()> {
+    let mut cluster = Cluster::up(Spec { drives: Drives::Cached, drives_per_server: 1, ..spec() })?;
+    let data = noise(1, 4 * MIB);
+    save(&mut connect(&cluster.volume("disk", "--size 4M")?)?, &data)?;
+    cluster.cut_servers(0)?;
+    let mut copies: HashMap<_, _> = data.chunks(BLOCK).map(|block| (block, 0)).collect();
+    for drive in cluster.drive_paths()? {
+        let medium = std::fs::read(cluster.medium(&drive))?;
+        let held: HashSet<_> = medium.chunks(BLOCK).collect();
+        copies.iter_mut().for_each(|(block, count)| *count += usize::from(held.contains(block)));
+    }
+    // On a busy machine a copy may be dropped from the count, but never two.
+    assert!(copies.values().all(|&count| count >= 2));
     cluster.finish()
 }

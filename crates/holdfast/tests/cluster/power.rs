@@ -1,12 +1,21 @@
 //! Power cuts and crashes under load leave a clean history.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use holdfast_campaign::{Cluster, Drives, Role, Spec};
+use holdfast_drive::sim::{Faults, set_faults};
 use holdfast_verify::Activity;
 
-use crate::support::{loaded, spec};
+use crate::support::{loaded, spec, spec_with};
 
 const ROUNDS: u64 = 6;
+
+/// A promise that is made too early is broken only if the cut comes before the drives have caught
+/// up with it. At the default latency that is one write or so, and the planted bugs went unnoticed.
+fn slow_flushes() -> Spec {
+    spec_with("--sim-latency 40ms")
+}
 
 /// Strikes again and again. The guests survive, so they keep even their unflushed writes.
 fn guests_survive(spec: Spec, strike: impl Fn(&mut Cluster, u64) -> Result<()>) -> Result<u64> {
@@ -21,7 +30,7 @@ fn guests_survive(spec: Spec, strike: impl Fn(&mut Cluster, u64) -> Result<()>) 
 
 #[test]
 fn all_servers_lose_power() -> Result<()> {
-    let unanswered = guests_survive(spec(), Cluster::cut_servers)?;
+    let unanswered = guests_survive(slow_flushes(), Cluster::cut_servers)?;
     assert_eq!(unanswered, 0, "the guests' connections should have held");
     Ok(())
 }
@@ -34,15 +43,12 @@ fn all_servers_lose_power_on_the_real_drive_path() -> Result<()> {
 
 #[test]
 fn the_gateway_is_killed() -> Result<()> {
-    guests_survive(spec(), |cluster, _| cluster.kill(&["gateway1"])).map(drop)
+    guests_survive(slow_flushes(), |cluster, _| cluster.kill(&["gateway1"])).map(drop)
 }
 
 #[test]
 fn the_gateway_and_all_servers_die_together() -> Result<()> {
-    // Slow drives leave more writes acknowledged but not durable, which only the gateway's
-    // retained copies can bring back.
-    let spec = crate::support::spec_with("--sim-latency 20ms");
-    guests_survive(spec, |cluster, round| {
+    guests_survive(slow_flushes(), |cluster, round| {
         let servers = cluster.having(Role::Server)?;
         cluster.freeze(&[&servers[..], &["gateway1".into()]].concat())?;
         cluster.kill(&["gateway1"])?;
@@ -54,7 +60,7 @@ fn the_gateway_and_all_servers_die_together() -> Result<()> {
 #[test]
 fn everything_loses_power_and_starts_in_any_order() -> Result<()> {
     use Role::*;
-    let (mut cluster, mut load) = loaded(crate::support::spec_with("--sim-latency 2ms"))?;
+    let (mut cluster, mut load) = loaded(slow_flushes())?;
     cluster.cut_servers(0)?;
     cluster.start(&cluster.out_of_action())?;
     load.wait_for_service()?;
@@ -79,5 +85,27 @@ fn everything_loses_power_and_starts_in_any_order() -> Result<()> {
     cluster.run_local_up()?;
     load.set_activity(Activity::Mixed)?;
     load.wait_for_service()?;
+    load.conclude(cluster).map(drop)
+}
+
+/// A flush must wait for the slowest copy, since the fastest may be the one that never comes back.
+#[test]
+fn everything_loses_power_and_the_fastest_server_stays_off() -> Result<()> {
+    let (mut cluster, mut load) = loaded(spec())?;
+    for round in 0..ROUNDS {
+        let fastest = format!("server{}", round % 3 + 1);
+        for process in cluster.processes()? {
+            let delay = Duration::from_millis(if process.name == fastest { 0 } else { 15 });
+            process.drives.iter().try_for_each(|drive| set_faults(drive, Faults::slow(delay)))?;
+        }
+        load.wait_for_service()?;
+        cluster.cut_everything(round)?;
+        load.reboot()?;
+        cluster.drive_paths()?.iter().try_for_each(|drive| set_faults(drive, Faults::default()))?;
+        cluster.start(&cluster.names(|process| process.name != fastest)?)?;
+        load.wait_for_service()?;
+        cluster.start(&[fastest])?;
+        cluster.wait_healthy()?;
+    }
     load.conclude(cluster).map(drop)
 }

@@ -82,7 +82,7 @@ pub struct Standing {
     pub caught_up_in: Epoch,
     /// It has been dropped again and again, and asks to be left out for now.
     pub resting: bool,
-    /// It is pledged to the primary and their link works.
+    /// It is pledged to the primary, and has lately heard from it.
     pub hears_primary: bool,
 }
 

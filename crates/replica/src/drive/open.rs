@@ -124,7 +124,7 @@ impl OpenDrive {
         for (group, chore) in &orders.chores {
             self.copies.with(shared, *group, |roles, _| roles.handle_chore(chore.clone()));
         }
-        self.scrub.handle_round(shared.now, orders.scrub_round);
+        self.scrub.handle_round(orders.scrub_round);
     }
 
     fn learn(&mut self, shared: &mut Shared, route: &Route, is_current: bool) {

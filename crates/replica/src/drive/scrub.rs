@@ -23,6 +23,7 @@ pub struct Scrub {
     pub finished_round: u64,
     /// The round that this pass began after. Higher than `finished_round` while someone waits.
     round: u64,
+    asked_round: u64,
     place: Place,
     is_reading: bool,
     next_at: Time,
@@ -44,17 +45,15 @@ impl Scrub {
         let (round, group) = notes::load(&copies.local.store, NOTES, BOOKMARK).unwrap_or_default();
         let place = Place { group, ..Place::default() };
         let next_at = shared.now + leisurely_pause(shared, copies);
-        Self { finished_round: round, round, place, is_reading: false, next_at }
+        Self { finished_round: round, round, asked_round: round, place, is_reading: false, next_at }
     }
 
     pub fn is_hurried(&self) -> bool {
-        self.round > self.finished_round
+        self.asked_round > self.finished_round
     }
 
-    pub fn handle_round(&mut self, now: Time, round: u64) {
-        if round > self.round && !self.is_reading {
-            (self.round, self.place, self.next_at) = (round, Place::default(), now);
-        }
+    pub fn handle_round(&mut self, round: u64) {
+        self.asked_round = self.asked_round.max(round);
     }
 
     pub fn handle_found(&mut self, shared: &mut Shared, copies: &mut Copies, found: Found) {
@@ -92,6 +91,10 @@ impl Scrub {
     }
 
     pub fn advance(&mut self, shared: &mut Shared, copies: &mut Copies) {
+        if self.asked_round > self.round && !self.is_reading {
+            (self.round, self.place) = (self.asked_round, Place::default());
+            self.next_at = shared.now;
+        }
         if self.is_reading || shared.now < self.next_at {
             return;
         }

@@ -214,7 +214,8 @@ impl Member {
             unbroken,
             caught_up_in,
             resting: cx.now() < cx.local.resting_until,
-            hears_primary: self.pledge.is_some() && !cx.suspects(record.primary),
+            hears_primary: self.pledge.is_some()
+                && cx.now() - self.last_contact < cx.timing().silence,
         }
     }
 }

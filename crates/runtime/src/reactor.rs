@@ -93,12 +93,12 @@ impl Reactor {
         }
     }
 
-    /// Queues a message until the next [`flush`](Self::flush).
+    /// Queues a message, until the next [`flush`](Self::flush) at the latest.
     pub fn send(&mut self, outgoing: Outgoing) {
         self.transport.send(outgoing);
     }
 
-    /// Writes once to each connection that has something queued, and dials where there is none.
+    /// Writes to each connection that has something queued, and dials where there is none.
     pub fn flush(&mut self) {
         self.transport.flush();
     }

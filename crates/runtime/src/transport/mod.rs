@@ -36,6 +36,8 @@ use crate::{ClusterFile, now};
 const MAX_UNSENT_BYTES: usize = 256 << 20;
 /// The most that one connection can bring in a turn, so that a busy one cannot starve the rest.
 const READ_BYTES: usize = 1 << 20;
+/// So much is written without waiting for the end of the turn, while it is still in the cache.
+const WRITE_EARLY_BYTES: usize = 128 << 10;
 const TIDY_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Debug, PartialEq, Eq)]
@@ -169,6 +171,10 @@ impl Transport {
             Ok(()) if link.outbox.unsent_bytes() > MAX_UNSENT_BYTES => {
                 self.break_link(to, Breakage::Overflow);
             }
+            Ok(()) if link.outbox.unsent_bytes() >= WRITE_EARLY_BYTES => {
+                self.write(to);
+                self.list_for_flush(to);
+            }
             Ok(()) => self.list_for_flush(to),
         }
     }
@@ -179,17 +185,22 @@ impl Transport {
             let Some(link) = self.links.get_mut(&peer) else { continue };
             link.listed = false;
             match link.state {
-                State::Up { token, .. } => {
-                    let connection = self.connections.get_mut(&token).expect("the link is up");
-                    if let Err(breakage) = connection.write(&mut link.outbox) {
-                        self.break_link(peer, breakage);
-                    }
-                }
                 State::Idle if link.outbox.unsent_bytes() > 0 => self.dial(peer),
-                _ => {}
+                _ => self.write(peer),
             }
         }
         self.to_flush = to_flush;
+    }
+
+    fn write(&mut self, peer: Endpoint) {
+        if let Some(link) = self.links.get_mut(&peer)
+            && let State::Up { token, .. } = link.state
+        {
+            let connection = self.connections.get_mut(&token).expect("the link is up");
+            if let Err(breakage) = connection.write(&mut link.outbox) {
+                self.break_link(peer, breakage);
+            }
+        }
     }
 
     fn list_for_flush(&mut self, peer: Endpoint) {

@@ -52,7 +52,7 @@ fn used_store(seed: u64) -> (Rig, Image) {
         });
     };
     rest(&mut rig, Time(u64::MAX));
-    if seed % 2 == 0 {
+    if seed.is_multiple_of(2) {
         // Long enough to seal the journal, and too short for a checkpoint to empty it.
         rig.commit(change(Change::Delete { volume: VolumeId(0), layer: None }, 10_000));
         rest(&mut rig, Time(u64::MAX));

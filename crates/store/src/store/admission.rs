@@ -57,7 +57,8 @@ impl Room {
         if objects > 0 && blocks >= BLOCKS_PER_MAP * maps.len() as i64 {
             return true;
         }
-        if data == 0 {
+        // Promised data is never refused: the maps for any markers beside it come from the spares.
+        if data as u64 <= self.writable(state) {
             let layout = &state.superblock.layout;
             blocks = (blocks + layout.spare_blocks() as i64).max(0);
             objects += layout.spare_objects() as i64;

@@ -45,7 +45,12 @@ fn a_lost_superblock_is_not_taken_for_a_torn_one() {
     assert_eq!(rig.store().stats().journal_blocks, 0);
     lose_both_copies(&rig, |drive, block| drive.make_unreadable(block));
     // Rot does look like a tear, until the idle store has written something after it.
-    rig.settle();
+    while rig.store().stats().journal_blocks == 0 {
+        rig.now = rig.store().wake_at().expect("a seal is due").max(rig.now);
+        rig.start_one();
+    }
+    while rig.start_one() || rig.complete_one() {}
+    assert_eq!(rig.store().stats().checkpoints, 1);
     lose_both_copies(&rig, |drive, block| drive.rot(block));
 }
 

@@ -2,14 +2,14 @@
 //!
 //! Invariant: whatever frees space can always be accepted, made durable and checkpointed.
 
-use holdfast_block::{Extent, OBJECT_BLOCKS, VolumeId};
+use holdfast_block::{Block, Content, Extent, OBJECT_BLOCKS, Payload, VolumeId};
 use holdfast_store::{Change, Refusal};
 use rand::{Rng, SeedableRng};
 
 use crate::campaign::campaign;
 use crate::model::Step;
 use crate::rig::Rig;
-use crate::workload::{Random, change, object, pick, version, write};
+use crate::workload::{Random, change, object, payload, pick, version, write};
 
 /// Fresh blocks, `stride` apart, in runs of up to `longest`.
 struct Filler {
@@ -139,6 +139,28 @@ fn promised_room_is_there_however_the_writes_scatter() {
             }
         }
         rig.expect_current();
+        rig.audit();
+    });
+}
+
+/// The marker needs a map of its own, which the promise did not count.
+#[test]
+fn the_last_promised_block_can_be_restored_beside_a_marker() {
+    campaign(3, |seed, _| {
+        let (mut rig, mut filler) = (Rig::small(seed), Filler::new(seed));
+        filler.stride = 1;
+        while rig.store().space().writable > 1 {
+            filler.write(&mut rig, 1).unwrap();
+        }
+        // The promise is rounded down, so use up what the rounding hides.
+        (0..seed).for_each(|_| drop(filler.write(&mut rig, 1)));
+        assert_eq!(rig.store().space().writable, 1);
+        let (object, version) = (object(999), version(filler.tick()));
+        let Payload { checksums, bytes } = payload(Extent { object, first: 0, count: 1 }, |_| 1);
+        let data = Block { version, content: Content::Data { checksum: checksums[0], bytes } };
+        let blocks = vec![(0, data), (255, Block { version, content: Content::Zero })];
+        rig.commit(change(Change::Restore { object, blocks }, filler.tick()));
+        crash_and_verify(&mut rig);
         rig.audit();
     });
 }

@@ -4,6 +4,8 @@
 
 mod admission;
 mod background;
+#[cfg(test)]
+mod full_size;
 
 use std::collections::VecDeque;
 

@@ -3,6 +3,7 @@
 //! Invariant: every run follows from one seed. A failure prints it, and `HOLDFAST_SEEDS=N` replays
 //! it; `HOLDFAST_SEEDS=A..B` runs other seeds, or more of them.
 
+mod budgets;
 mod campaign;
 mod layers;
 mod model;

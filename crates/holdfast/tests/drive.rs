@@ -1,0 +1,132 @@
+//! `holdfast drive`, as an operator runs it.
+//!
+//! Invariant: a command that refuses, and one that only looks, leaves the drive as it was.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::{Command, Output};
+
+use holdfast_block::{BLOCK_BYTES, Epoch, Extent, GroupId, ObjectKey, Payload};
+use holdfast_drive::Kind;
+use holdfast_offline::Running;
+use holdfast_store::{Change, Entry};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const FILLER: u8 = 0xA7;
+
+struct Shell {
+    dir: TempDir,
+}
+
+impl Shell {
+    fn new() -> Self {
+        let shell = Self { dir: TempDir::new().unwrap() };
+        assert!(shell.run("init --dir . --manager 127.0.0.1").status.success());
+        shell
+    }
+
+    fn drive(&self) -> PathBuf {
+        self.dir.path().join("d")
+    }
+
+    fn run(&self, arguments: &str) -> Output {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_holdfast"));
+        command.current_dir(&self.dir).env("HOLDFAST_CLUSTER", "cluster.toml");
+        command.args(arguments.split(' ')).output().unwrap()
+    }
+
+    fn json(&self, arguments: &str) -> Value {
+        let output = self.run(&format!("{arguments} --json"));
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    fn refuses(&self, arguments: &str, reason: &str) -> Output {
+        let before = fs::read(self.drive()).unwrap();
+        let output = self.run(arguments);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains(reason), "{arguments}: {said}");
+        assert!(fs::read(self.drive()).unwrap() == before, "{arguments} changed the drive");
+        output
+    }
+
+    /// Leaves one block durable in the journal, as a crash would.
+    fn write_a_block(&self) {
+        let mut drive = holdfast_drive::open(&self.drive(), Kind::File).unwrap();
+        let mut running = Running::open(&mut *drive).unwrap();
+        let extent = Extent { object: ObjectKey::default(), first: 3, count: 1 };
+        let bytes = vec![FILLER; BLOCK_BYTES].into();
+        let payload = Payload::seal(&running.store.identity().key, extent, bytes);
+        let change = Change::Write { extent, version: Epoch::ZERO.at(1), payload };
+        let ticket = running.store.submit(Entry { group: GroupId(5), change, head: None }).unwrap();
+        while !running.store.durable().covers(ticket) {
+            running.turn(None).unwrap();
+        }
+    }
+
+    fn tidy(&self) {
+        let mut drive = holdfast_drive::open(&self.drive(), Kind::File).unwrap();
+        Running::open(&mut *drive).unwrap().settle().unwrap();
+    }
+
+    fn overwrite(&self, offset: u64, bytes: &[u8]) {
+        let file = fs::File::options().write(true).open(self.drive()).unwrap();
+        file.write_all_at(bytes, offset).unwrap();
+    }
+}
+
+#[test]
+fn format_erases_only_a_blank_drive_unless_forced() {
+    let shell = Shell::new();
+    fs::write(shell.drive(), vec![0; 8 << 20]).unwrap();
+    shell.refuses("drive inspect d", "blank");
+    shell.overwrite(64 << 10, b"some file system");
+    shell.refuses("drive format d", "not a Holdfast store");
+    let first = shell.json("drive format d --force");
+    shell.refuses("drive format d", first["drive"].as_str().unwrap());
+    shell.refuses("drive format d --size 8M --force", "already exists");
+    assert_ne!(shell.json("drive format d --force")["drive"], first["drive"]);
+}
+
+#[test]
+fn inspect_and_check_replay_the_journal_without_writing() {
+    let shell = Shell::new();
+    shell.json("drive format d --size 8M");
+    shell.write_a_block();
+    let before = fs::read(shell.drive()).unwrap();
+    assert_eq!(shell.json("drive inspect d")["groups"][0]["group"], 5);
+    assert_eq!(shell.json("drive check d")["audit"]["data_blocks"], 1);
+    assert!(fs::read(shell.drive()).unwrap() == before);
+}
+
+#[test]
+fn check_names_what_is_damaged() {
+    let shell = Shell::new();
+    shell.json("drive format d --size 8M");
+    shell.write_a_block();
+    shell.tidy();
+    let image = fs::read(shell.drive()).unwrap();
+    let data = image.chunks(BLOCK_BYTES).position(|block| block == [FILLER; BLOCK_BYTES]).unwrap();
+    shell.overwrite((data * BLOCK_BYTES) as u64, &[0]);
+    shell.json("drive check d --quick");
+    let output = shell.refuses("drive check d", "holdfast scrub");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("g5: volume v0, layer l0, MiB 0"));
+
+    // The second copy of every page lies between the data and the last two blocks.
+    let data_end = shell.json("drive inspect d")["layout"]["data"]["end"].as_u64().unwrap();
+    let start = data_end as usize * BLOCK_BYTES;
+    shell.overwrite(start as u64, &vec![1; image.len() - 2 * BLOCK_BYTES - start]);
+    let output = shell.refuses("drive check d --quick", "damage");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("pages are damaged"));
+}
+
+#[test]
+fn the_benchmark_reports_each_load_and_cleans_up() {
+    let shell = Shell::new();
+    let files = || fs::read_dir(&shell.dir).unwrap().count();
+    let before = files();
+    let report = shell.json("drive bench . --size 16M --depth 64 --rate 100 --duration 200ms");
+    assert_eq!((report["loads"].as_array().unwrap().len(), files()), (2, before));
+}

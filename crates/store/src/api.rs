@@ -154,6 +154,11 @@ pub enum Failure {
          then replace it"
     )]
     Write { block: u64, source: DriveError },
+    #[error(
+        "{maps} block maps could not be read, so the drive is offline. Check the kernel log, then \
+         restart its server or replace it"
+    )]
+    Unreadable { maps: u64 },
     #[error("every copy of {what} is damaged, so the drive is offline. Format or replace it")]
     Metadata { what: String },
 }

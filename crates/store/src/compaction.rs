@@ -173,8 +173,17 @@ impl Compactor {
             phase => phase == Phase::Copied,
         };
         if sweeps {
-            self.phase = Phase::Sweeping { after: None };
+            self.start_sweep();
         }
+    }
+
+    /// Takes on no more segments. A census has use for a sweep even if there are none.
+    pub fn start_sweep(&mut self) {
+        self.phase = Phase::Sweeping { after: None };
+    }
+
+    pub fn has_swept(&self) -> bool {
+        self.phase == Phase::Swept
     }
 
     pub fn end_checkpoint(&mut self) {
@@ -237,7 +246,7 @@ impl Compactor {
 
     /// After the sweep, retires up to `most` victims. True if there are more.
     pub fn retire_victims(&mut self, space: &mut Allocator, most: usize) -> bool {
-        if self.phase != Phase::Swept {
+        if !self.has_swept() {
             return false;
         }
         for mut victim in self.victims.drain(self.victims.len().saturating_sub(most)..) {

@@ -57,7 +57,8 @@ pub struct Audit {
     pub map_blocks: u64,
     /// Allocated blocks that nothing refers to, beyond what lost maps explain.
     pub leaked: u64,
-    /// Allocated blocks that only a lost map can have referred to.
+    /// Allocated blocks that only a lost map can have referred to. A running store frees them
+    /// once they could come to a thousandth of its data.
     pub stranded: u64,
     /// Blocks referred to more than once.
     pub doubly_used: u64,

@@ -8,12 +8,16 @@ use bytes::Bytes;
 use holdfast_plant::planted;
 use zerocopy::IntoBytes;
 
-use crate::Event;
 use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Map, Marker, Slot, as_map};
 use crate::disk::rows::{GRAVEYARD, MapRef, Name, ObjectRow, Row, StoredMap};
-use crate::io::{Fetched, Fetcher, Finished, Purpose, Want};
+use crate::io::{Fetched, Fetcher, Finished, Purpose, Unavailable, Want};
 use crate::space::Stream;
 use crate::store::State;
+use crate::{Event, Failure};
+
+/// Beyond this the drive, and not a sector, is at fault. It may recover, and a checkpoint that went
+/// on would turn every map it met into a lasting loss.
+const MAX_UNREADABLE_MAPS: u64 = 16;
 
 struct Job {
     row: ObjectRow,
@@ -41,6 +45,7 @@ pub struct Folder {
     /// Objects whose data compaction has moved.
     pub objects_moved: u64,
     pub maps_lost: u64,
+    maps_unreadable: u64,
 }
 
 impl Folder {
@@ -52,6 +57,7 @@ impl Folder {
             writes_in_flight: 0,
             objects_moved: 0,
             maps_lost: 0,
+            maps_unreadable: 0,
         }
     }
 
@@ -110,6 +116,7 @@ impl Folder {
             for (half, mut source) in maps.into_iter().enumerate() {
                 if let Source::Reading(map) = source {
                     let read = fetched.next().expect("one outcome for each map that was read");
+                    self.maps_unreadable += u64::from(read == Err(Unavailable::Unreadable));
                     source = read.map_or(Source::Damaged(map), Source::Read);
                 }
                 let mut map: Map = match &source {
@@ -124,10 +131,13 @@ impl Folder {
                 let is_lost = matches!(source, Source::Damaged(_));
                 let is_patched = apply_patch(state, name, half, &mut map);
                 let is_forwarded = forward(state, name, &mut map);
-                let is_in_the_way = matches!(row.map(half), MapRef::Stored(old)
-                    if state.compactor.is_vacating(old.address));
+                let is_in_the_way =
+                    row.map(half).address().is_some_and(|at| state.compactor.is_vacating(at));
                 if is_lost || is_patched || is_forwarded || is_in_the_way {
                     writes.extend(replace_map(state, &mut row, half, &map));
+                }
+                if let Some(census) = &mut state.census {
+                    census.see(&map, row.map(half).address());
                 }
                 self.maps_lost += u64::from(is_lost);
                 damaged |= is_lost;
@@ -141,6 +151,9 @@ impl Folder {
             }
             self.objects_moved += u64::from(moved);
             self.rows.push(row);
+        }
+        if self.maps_unreadable > MAX_UNREADABLE_MAPS {
+            state.fail(Failure::Unreadable { maps: self.maps_unreadable });
         }
         self.new_maps.extend(writes.iter().map(|(address, _)| *address));
         self.writes_in_flight = state.io.write_blocks(Purpose::WriteMaps, 0, &writes);
@@ -217,7 +230,7 @@ fn replace_map(
     half: usize,
     map: &Map,
 ) -> Option<(u64, Bytes)> {
-    if let MapRef::Stored(StoredMap { address, .. }) = row.map(half) {
+    if let Some(address) = row.map(half).address() {
         state.compactor.give_up(&mut state.space, address);
         state.index.cache.forget(address);
         state.stored_maps -= 1;

@@ -3,11 +3,13 @@
 //! Invariant: nothing that the last durable checkpoint or its journal refers to is overwritten
 //! until both copies of the new superblock are durable. The phases below are that order.
 
+mod census;
 mod fold;
 mod pages;
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
+pub use census::Census;
 use fold::Folder;
 pub use pages::rewrite_page;
 
@@ -76,7 +78,14 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     /// Cuts the journal and freezes the overlay.
-    pub fn begin(state: &mut State) -> Self {
+    ///
+    /// With `must_finish`, compaction's round ends too, however little it has to show.
+    pub fn begin(state: &mut State, must_finish: bool) -> Self {
+        if Census::is_due(state) && state.compactor.sweep().is_none() {
+            state.census = Some(Census::new(state));
+            state.compactor.start_sweep();
+        }
+        state.compactor.begin_checkpoint(state.stored_maps, must_finish);
         let cut = state.journal.cut(&mut state.io);
         pages::refresh_some(state);
         let index = &mut state.index;
@@ -156,6 +165,10 @@ impl Checkpoint {
             Phase::Sweep { quota } => next_unless(self.sweep(state, quota, pace), Phase::Fold),
             Phase::Fold => next_unless(self.fold(state, pace), Phase::Retire),
             Phase::Retire => {
+                if state.compactor.has_swept() && state.census.is_some() {
+                    self.superblock.maps_lost -= Census::judge_some(state, items * 16).unwrap_or(0);
+                    return Step::Stop(Progress::Worked);
+                }
                 if retire(state, items) {
                     return Step::Stop(Progress::Worked);
                 }

@@ -64,6 +64,15 @@ pub enum MapRef {
     Stored(StoredMap),
 }
 
+impl MapRef {
+    pub fn address(self) -> Option<u64> {
+        match self {
+            Self::Uniform(_) => None,
+            Self::Stored(map) => Some(map.address),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoredMap {
     pub address: u64,

@@ -55,7 +55,7 @@ pub struct Superblock {
     /// The pages hold the effect of every journal block below this, and of no other.
     pub journal_start: u64,
     pub starts: u64,
-    /// Maps that were found damaged. Each may have left its data blocks allocated.
+    /// Maps that were found damaged since the last census. Each may have left its data blocks allocated.
     pub maps_lost: u64,
     /// Oldest first.
     pub sessions: Vec<Session>,

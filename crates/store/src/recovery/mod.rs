@@ -186,6 +186,8 @@ impl Recovered {
             space,
             pages,
             compactor: Compactor::new(superblock.layout.tuning),
+            census: None,
+            has_failed: false,
             reader: Reader::new(),
             stored_maps,
             events: VecDeque::new(),

@@ -10,7 +10,7 @@ use holdfast_block::Time;
 use super::{Room, State};
 use crate::Audit;
 use crate::audit::Auditor;
-use crate::checkpoint::{Checkpoint, Progress};
+use crate::checkpoint::{Census, Checkpoint, Progress};
 use crate::io::{Finished, Purpose};
 
 /// Without a change for this long, background work has the drive to itself.
@@ -147,8 +147,7 @@ impl Background {
                 || is_short && could_reclaim(state)
                 || has_work && self.is_due(now, changed_at + CHECKPOINT_AFTER);
             if must_finish || self.checkpoint_requested || self.checkpoint_is_due(state) {
-                state.compactor.begin_checkpoint(state.stored_maps, must_finish);
-                let checkpoint = self.checkpoint.insert(Checkpoint::begin(state));
+                let checkpoint = self.checkpoint.insert(Checkpoint::begin(state, must_finish));
                 (self.cut_sequence, self.cut_ticket) = (checkpoint.cut().sequence, submitted);
                 self.checkpoint_requested = false;
             }
@@ -169,6 +168,7 @@ impl Background {
             || !index.active.deletions.is_empty()
             || state.compactor.sweep().is_some()
             || index.has_graves()
+            || Census::is_due(state)
     }
 
     fn step_checkpoint(&mut self, now: Time, state: &mut State, room: &mut Room, pace: Pace) {
@@ -233,7 +233,11 @@ impl Background {
 }
 
 fn could_reclaim(state: &State) -> bool {
-    state.index.active.changes_objects() || state.compactor.is_active() || state.index.has_graves()
+    state.index.active.changes_objects()
+        || state.compactor.is_active()
+        || state.index.has_graves()
+        || state.census.is_some()
+        || Census::is_due(state)
 }
 
 /// Whether writers may soon wait for the space that overwritten blocks still take.

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use holdfast_block::{GroupId, LayerId, Layers, ObjectKey, Time, Version};
 use holdfast_drive::{Completion, Request};
 
+use crate::checkpoint::Census;
 use crate::compaction::Compactor;
 use crate::disk::layout::Layout;
 use crate::disk::record::Record;
@@ -25,7 +26,8 @@ use crate::journal::Journal;
 use crate::reader::{self, Reader};
 use crate::space::Allocator;
 use crate::{
-    Activity, Audit, Durable, Entry, Event, Identity, List, Read, Refusal, Space, Stats, Ticket,
+    Activity, Audit, Durable, Entry, Event, Failure, Identity, List, Read, Refusal, Space, Stats,
+    Ticket,
 };
 use admission::Room;
 use background::Background;
@@ -41,17 +43,26 @@ pub struct State {
     pub space: Allocator,
     pub pages: PageTree,
     pub compactor: Compactor,
+    /// Rides on the compactor's sweep.
+    pub census: Option<Census>,
     pub reader: Reader,
     /// Blocks that the directory's maps take.
     pub stored_maps: u64,
     pub events: VecDeque<Event>,
+    pub has_failed: bool,
+}
+
+impl State {
+    pub fn fail(&mut self, failure: Failure) {
+        self.has_failed = true;
+        self.events.push_back(Event::Failed(failure));
+    }
 }
 
 pub struct Store {
     state: Box<State>,
     room: Room,
     background: Box<Background>,
-    has_failed: bool,
 }
 
 impl Store {
@@ -61,7 +72,6 @@ impl Store {
             room: Room::measure(&state),
             background: Box::new(Background::new(&state, needs_checkpoint)),
             state: Box::new(state),
-            has_failed: false,
         }
     }
 
@@ -79,7 +89,7 @@ impl Store {
     /// Data is refused as full beyond [`Space::writable`]. Other changes are refused only if they
     /// add an object, a map or a note, and a further reserve for those is used up too.
     pub fn submit(&mut self, entry: Entry) -> Result<Ticket, Refusal> {
-        if self.has_failed {
+        if self.state.has_failed {
             return Err(Refusal::Failed);
         }
         admission::admit(&mut self.state, &mut self.room, entry)
@@ -96,13 +106,13 @@ impl Store {
     /// Reads each block from the highest layer, of the object's own and `below`, in which it is not
     /// absent. It costs no more I/O than reading from one layer.
     pub fn read_through(&mut self, read: Read, below: &Layers) {
-        if !self.has_failed {
+        if !self.state.has_failed {
             reader::start(&mut self.state, read, below);
         }
     }
 
     pub fn list(&mut self, list: List) {
-        if self.has_failed {
+        if self.state.has_failed {
             return;
         }
         let List { token, group, after, newer_than, limit } = list;
@@ -164,7 +174,7 @@ impl Store {
 
     /// Ordered with the other changes.
     pub fn set_starts(&mut self, starts: u64) -> Result<Ticket, Refusal> {
-        if self.has_failed {
+        if self.state.has_failed {
             return Err(Refusal::Failed);
         }
         let record = Record::Starts(starts);
@@ -175,7 +185,7 @@ impl Store {
     /// Call until `None` after each batch of other calls: what was submitted since the last time
     /// is written together. Also runs timers.
     pub fn poll_io(&mut self, now: Time) -> Option<Request> {
-        if self.has_failed {
+        if self.state.has_failed {
             return None;
         }
         let state = &mut *self.state;
@@ -190,16 +200,13 @@ impl Store {
     }
 
     pub fn handle_completion(&mut self, _now: Time, completion: Completion) {
-        if self.has_failed {
+        if self.state.has_failed {
             return;
         }
         let state = &mut *self.state;
         let finished = match state.io.finish(completion) {
             Ok(finished) => finished,
-            Err(failure) => {
-                self.has_failed = true;
-                return state.events.push_back(Event::Failed(failure));
-            }
+            Err(failure) => return state.fail(failure),
         };
         match finished.purpose {
             Purpose::Barrier => state.journal.finish_barrier(),
@@ -216,7 +223,7 @@ impl Store {
     /// When to call `poll_io` even if nothing happens, which may be at once. `None` once an idle
     /// store has gone quiet.
     pub fn wake_at(&self) -> Option<Time> {
-        self.background.wake_at().filter(|_| !self.has_failed)
+        self.background.wake_at().filter(|_| !self.state.has_failed)
     }
 
     pub fn stats(&self) -> Stats {

@@ -2,6 +2,8 @@
 //!
 //! Invariant: these are counts in simulated time, so they hold on a machine of any speed.
 
+use std::time::Duration;
+
 use holdfast_block::OBJECT_BLOCKS;
 use holdfast_drive::sim::{Latency, SimConfig, SimDrive};
 use holdfast_drive::{Drive, blocking};
@@ -14,6 +16,9 @@ use crate::workload::{Random, object, write};
 
 /// 256 MiB.
 const BLOCKS: u64 = 64 << 10;
+/// Computing takes no simulated time. Unpaced, a million writes would arrive each second, and
+/// compaction would rightly stand aside.
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A store with no model beside it, which would take most of the time.
 struct Bare {
@@ -33,7 +38,7 @@ impl Bare {
         Self { drive, store, now, sequence: 0 }
     }
 
-    /// Submits the writes together, and runs until they are durable.
+    /// Submits the writes together, and runs until they are durable and the next batch is due.
     fn commit(&mut self, writes: impl Iterator<Item = (u32, u16, u16)>) {
         let tickets = writes.map(|(index, first, count)| {
             self.sequence += 1;
@@ -43,13 +48,16 @@ impl Bare {
             self.store.submit(entry).unwrap()
         });
         let last = tickets.last().unwrap();
-        while !self.store.durable().covers(last) {
+        let next_due = self.now + BATCH_INTERVAL;
+        while !self.store.durable().covers(last) || self.now < next_due {
             while let Some(request) = self.store.poll_io(self.now) {
                 self.drive.submit(self.now, request);
             }
             match blocking::wait(&mut self.drive, &mut self.now) {
                 Some(completion) => self.store.handle_completion(self.now, completion),
-                None => self.now = self.now.max(self.store.wake_at().unwrap()),
+                None => {
+                    self.now = self.store.wake_at().unwrap_or(next_due).min(next_due).max(self.now)
+                }
             }
         }
     }

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_block::{Block, Content, Extent, Payload, Time, VolumeId};
-use holdfast_drive::sim::Image;
-use holdfast_store::{Change, Entry, OpenError};
+use holdfast_drive::sim::{Faults, Image};
+use holdfast_store::{Change, Entry, Failure, OpenError, Tuning};
 use rand::Rng;
 
 use crate::campaign::{Tally, campaign};
@@ -192,4 +192,48 @@ fn rot_under_a_running_store_is_never_served() {
         tally.add("blocks stranded by a lost map", rig.audit().stranded);
     });
     tally.require_each(&["damaged objects", "blocks stranded by a lost map"]);
+}
+
+#[test]
+fn the_blocks_of_lost_maps_come_back() {
+    let tally = campaign(300, |seed, tally| {
+        let mut rig = Rig::varied(seed);
+        rig.damage = Damage::Possible;
+        let room = rig.store().space();
+        let mut work = Workload::new(seed, room.capacity);
+        let data = rig.store().layout().data.clone();
+        for _ in 0..10 {
+            work.run(&mut rig, 300);
+            (0..20).for_each(|_| rig.drive.rot(work.random.random_range(data.clone())));
+        }
+        rig.expect_current();
+        tally.add("damaged objects", rig.damaged.len() as u64);
+        for group in rig.store().groups() {
+            rig.commit(Step::Entry(Entry { group, change: Change::DropGroup, head: None }));
+        }
+        rig.settle();
+        assert_eq!(rig.store().space(), room);
+    });
+    tally.require_each(&["damaged objects"]);
+}
+
+#[test]
+fn a_spell_of_read_errors_takes_the_drive_offline_and_costs_no_map() {
+    let mut rig = Rig::formatted(1, 4 * SMALL, Tuning::for_drive(4 * SMALL));
+    (0..100).for_each(|n| rig.commit(write(object(n), 0, 1, 1 + u64::from(n))));
+    rig.settle();
+    rig.power_cut();
+    rig.open(false).unwrap();
+    rig.verify();
+    rig.damage = Damage::Possible;
+    rig.drive.set_faults(Faults { read_error: 1.0, ..Faults::default() });
+    (0..100).for_each(|n| rig.submit(write(object(n), 1, 1, 101 + u64::from(n))).unwrap());
+    rig.settle();
+    assert!(matches!(rig.failure, Some(Failure::Unreadable { .. })));
+
+    rig.drive.set_faults(Faults::default());
+    rig.damage = Damage::None;
+    rig.kill();
+    rig.open(false).unwrap();
+    rig.verify();
 }

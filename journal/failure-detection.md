@@ -23,10 +23,16 @@ Managers only batch the swaps, so any of them will do and none holds a lock.
 | Pings unanswered | Dead after 450 ms | Leaves half the budget for etcd and peering. Only answers to our own pings count, so one-way cuts show at both ends. |
 | One copy alone holds up the oldest write | It runs up a debt while it is over 50 ms late and over four times slower than the others; dropped at 450 ms | Catches a hung drive behind a healthy server, and one that is slow again and again. If all are slow, nobody is. |
 | A drive request outstanding for 1.8 s | The drive withdraws its copies | The comparison above needs two other copies. |
+| A gateway has not heard the primary for 450 ms, but the followers have | A follower takes over, drops nobody, and stays 14 s | Otherwise one broken path stalls that hypervisor until it heals. |
 | Our own thread overslept | The time is excused | A server that wakes from a pause would otherwise accuse everyone. |
 
 A drive that is dropped while running rests before it is counted again: not at all the first time, then from 0.9 s doubling
 to 14 s. The drive keeps that score itself, since primaries change.
+
+We first judged drives only by writes in flight, and servers only by pings. The simulator found both holes: a guest that was
+only reading waited 1.8 s on a slow primary, and a drive wiped behind a healthy server was never missed by an idle group. Now
+a slow read makes the primary number an empty operation, so there is something to compare, and idle groups confirm each other
+every 3.6 s.
 
 ## Stale reads
 

@@ -127,6 +127,8 @@ impl Routes {
         if trouble >= LOST_AFTER {
             self.lost.insert(id);
         }
+        let link = self.groups[&id].primary().map(|site| &self.links[&site.shard]);
+        let unheard_for = link.and_then(|link| link.trouble(now)).unwrap_or_default();
         let group = self.group(id);
         let (Some(route), Some((volume, claim))) = (&group.route, group.asker) else { return };
         if group.searched_at.is_some_and(|at| now - at < pause_after(trouble)) {
@@ -135,7 +137,8 @@ impl Routes {
         group.searched_at = Some(now);
         let stream = StreamId { group: id, volume, claim, number: 0 };
         for site in route.sites.iter().filter(|site| site.drive != route.record.primary) {
-            agenda.ask(site, stream, Request::Locate { known_config: route.record.config });
+            let known_config = route.record.config;
+            agenda.ask(site, stream, Request::Locate { known_config, unheard_for });
         }
     }
 
@@ -222,6 +225,11 @@ impl Routes {
 }
 
 impl Link {
+    /// How long it has been down or owed an echo.
+    fn trouble(&self, now: Time) -> Option<Duration> {
+        self.owed_since.into_iter().chain(self.down_since).min().map(|since| now - since)
+    }
+
     fn new(address: SocketAddr) -> Self {
         Self {
             address,

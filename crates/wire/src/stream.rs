@@ -3,6 +3,8 @@
 //! Invariant: a stream belongs to one epoch, its writes take effect in the order of their numbers
 //! with no gap, and nothing from it takes effect once a higher stream has opened.
 
+use std::time::Duration;
+
 use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Payload, Version, VolumeId};
 use holdfast_map::{Claim, Route};
 use serde::{Deserialize, Serialize};
@@ -58,6 +60,9 @@ pub enum Request {
     /// the question for a moment, and answers at once if the route changes meanwhile.
     Locate {
         known_config: u32,
+        /// How long the primary's server has left the lane's pings unanswered. If the others still
+        /// hear it, one of them takes over for the lane's sake.
+        unheard_for: Duration,
     },
 }
 

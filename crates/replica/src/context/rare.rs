@@ -27,6 +27,7 @@ rare_paths! {
     JoinerDismissed "joiner dismissed",
     JoinerCounted "joiner counted",
     PrimaryHandedBack "primary handed back",
+    PrimaryMovedForGateway "primary moved for a gateway",
     FlappingDamped "flapping damped",
     BlockPulled "block pulled",
     BlockRolledBack "block rolled back",

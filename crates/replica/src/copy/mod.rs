@@ -133,12 +133,12 @@ impl Roles {
         request: Request,
     ) {
         match (request, &mut self.office) {
-            (Request::Locate { known_config }, office) => {
+            (Request::Locate { known_config, unheard_for }, office) => {
                 if known_config < cx.route.record.config || matches!(office, Office::Leader(_)) {
                     return cx.reply(lane, stream, Reply::Located(cx.route.clone()));
                 }
                 if let Office::Watch(watch) = office {
-                    watch.handle_rumour(cx, self.member.is_adrift());
+                    watch.handle_complaint(cx, unheard_for, self.member.is_adrift());
                 }
                 let until = cx.now() + cx.timing().heartbeat;
                 let waiting = self.locating.entry(stream.volume).or_insert((lane, stream, until));

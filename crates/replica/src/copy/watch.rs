@@ -1,7 +1,9 @@
 //! A counted follower's watch over its primary.
 //!
-//! Invariant: it proposes to take over only after a poll has shown that the primary does not
+//! Invariant: it proposes to drop the primary only after a poll has shown that the primary does not
 //! answer and that the copies which do are enough. So an isolated copy deposes nobody.
+
+use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
 use holdfast_wire::control::Stall;
@@ -11,6 +13,9 @@ use super::petition::Petition;
 use super::votes::Verdict;
 use crate::context::{Context, Rare};
 
+/// In units of the timing's silence: how long a copy that took over for a gateway's sake stays.
+const STAND_IN_FOR: u32 = 32;
+
 #[derive(Default)]
 pub struct Watch {
     poll: Option<Canvass>,
@@ -18,6 +23,10 @@ pub struct Watch {
     calm_until: Time,
     /// Since when the polls have found no primary.
     vacant_since: Option<Time>,
+    /// When a gateway began to say that it cannot hear the primary, and when the primary last
+    /// answered a poll.
+    complained: Option<Time>,
+    answered: Time,
     petition: Petition,
     stall: Option<Stall>,
 }
@@ -38,6 +47,23 @@ impl Watch {
         }
     }
 
+    /// A gateway is waiting for the primary. If only their link is broken, it would wait for ever.
+    pub fn handle_complaint(&mut self, cx: &mut Context, unheard_for: Duration, adrift: bool) {
+        self.handle_rumour(cx, adrift);
+        let (now, timing) = (cx.now(), cx.timing());
+        if unheard_for < timing.heartbeat * 2 {
+            return;
+        }
+        self.complained.take_if(|since| now - *since > unheard_for);
+        let since = *self.complained.get_or_insert(now);
+        // One complaint proves nothing: the gateway may itself have been paused.
+        let is_lasting = unheard_for > timing.silence && now - since > timing.heartbeat * 2;
+        if is_lasting && self.answered > since && !adrift {
+            cx.local.keeps_office_until = now + timing.silence * STAND_IN_FOR;
+            self.petition.hand_over(cx, cx.me(), Rare::PrimaryMovedForGateway);
+        }
+    }
+
     pub fn handle_unavailable(&mut self, cx: &mut Context, drive: DriveId, adrift: bool) {
         if drive == cx.route.record.primary {
             self.start_poll(cx, adrift);
@@ -51,7 +77,8 @@ impl Watch {
     pub fn handle_answer(&mut self, cx: &mut Context, nonce: u64, answer: Answer) {
         let Some(poll) = self.poll.as_mut().filter(|poll| poll.asked(nonce)) else { return };
         if answer.drive == cx.route.record.primary {
-            *self = Self { calm_until: cx.now() + cx.timing().heartbeat, ..Self::default() };
+            let (calm_until, answered) = (cx.now() + cx.timing().heartbeat, cx.now());
+            *self = Self { calm_until, answered, complained: self.complained, ..Self::default() };
         } else {
             poll.record(answer);
             self.decide(cx);

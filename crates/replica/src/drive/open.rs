@@ -54,6 +54,7 @@ impl OpenDrive {
             counters: Default::default(),
             patient_until: shared.now,
             resting_until: shared.now,
+            keeps_office_until: shared.now,
             awaiting: VecDeque::new(),
         });
         Self {

@@ -23,7 +23,7 @@ impl World<'_> {
         let (server, slot) =
             (self.dice.pick(&self.machines_of(Role::Server)), self.dice.below(self.slots.len()));
         let span = self.dice.span(millis(1500), millis(3000));
-        let (fault, budget) = match self.dice.below(7) {
+        let (fault, budget) = match self.dice.below(8) {
             0 => {
                 self.kill_for(server, span);
                 ("server killed", AFTER_A_KILL)
@@ -47,6 +47,10 @@ impl World<'_> {
             5 => {
                 self.afflict(slot, Faults::hung(), span);
                 ("drive hangs", AFTER_SILENCE)
+            }
+            6 => {
+                self.partition_for(vec![server], self.machines_of(Role::Gateway), span);
+                ("server cut off from gateways only", AFTER_SILENCE)
             }
             _ => {
                 let delay = self.dice.span(millis(200), millis(2000));

@@ -103,6 +103,7 @@ impl Roster {
             let counted = cx.route.record.counted().chain(joining).collect();
             self.petition.recount(cx, counted, Rare::JoinerCounted);
         } else if first != cx.me()
+            && cx.now() >= cx.local.keeps_office_until
             && sequencer.counted().any(|seat| seat.drive == first && seat.debt.is_zero())
             && cx.now() - sequencer.started > cx.timing().silence
         {

@@ -1,6 +1,6 @@
 //! Real managers on real etcd, with servers that only pretend, so that a fleet fits on one machine.
 //!
-//! Invariant: the tests assert nothing about speed. The ignored one prints the timings that
+//! Invariant: the tests assert nothing about speed. The ignored ones print the timings that
 //! journal/managers-without-a-leader.md quotes.
 
 mod api;
@@ -47,25 +47,36 @@ fn the_map_changes_while_etcds_leader_is_silent() -> Result<()> {
     Ok(())
 }
 
-#[test]
-#[ignore = "a measurement, for a quiet machine"]
-fn at_full_size() -> Result<()> {
+/// 300 servers of 12 drives in 15 racks.
+fn full_size() -> Result<(ControlPlane, Fleet)> {
     let plane = ControlPlane::start()?;
     let began = Instant::now();
     let fleet = Fleet::start(&plane.file, 15, 300, 12)?;
     let groups = plane.client.wait_healthy(LIMIT, |_| {})?.groups.total;
     println!("3,600 drives enrolled and {groups} groups healthy in {:?}", began.elapsed());
+    Ok((plane, fleet))
+}
 
+#[test]
+#[ignore = "a measurement, for a quiet machine"]
+fn a_rack_fails_at_full_size() -> Result<()> {
+    let (plane, fleet) = full_size()?;
+    println!("a rack fails: {:?} ms", fail_racks(&plane, &fleet, 10, false)?);
+    println!("and etcd's leader with it: {:?} ms", fail_racks(&plane, &fleet, 10, true)?);
+    Ok(())
+}
+
+#[test]
+#[ignore = "a measurement, for a quiet machine"]
+fn volumes_at_full_size() -> Result<()> {
+    let (plane, _fleet) = full_size()?;
     let began = Instant::now();
     for number in 0..40_000 {
         plane.client.create(&format!("v{number}"), 275 << 30, CacheMode::default())?;
     }
     println!("40,000 volumes created one at a time in {:?}", began.elapsed());
-
     let began = Instant::now();
     plane.client.status(false)?;
     println!("status in {:?}", began.elapsed());
-    println!("a rack fails: {:?} ms", fail_racks(&plane, &fleet, 10, false)?);
-    println!("and etcd's leader with it: {:?} ms", fail_racks(&plane, &fleet, 10, true)?);
     Ok(())
 }

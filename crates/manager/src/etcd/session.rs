@@ -111,6 +111,9 @@ impl<T> Session<T> {
 
     /// Stops all edits until etcd shows a map that answers the refusal.
     pub fn refuse(&mut self, now: Time, refusal: Refusal) {
+        if let Refusal::Revision { seen, .. } = refusal {
+            self.highest_revision = self.highest_revision.max(seen);
+        }
         self.refusal.get_or_insert(refusal);
         self.load = None;
         self.load_at = Some(now + PAUSE_AFTER_REFUSAL);

@@ -68,6 +68,9 @@ impl Manager {
     }
 
     pub(super) fn handle_lane_report(&mut self, now: Time, lane: LaneId, report: LaneReport) {
+        if report.revision > self.map.revision {
+            self.begin(now, Job::DoubtRevision(report.revision));
+        }
         if report.revision < self.map.grants_changed(lane) || !report.lost_groups.is_empty() {
             self.grant(now, lane, report.lost_groups);
         }

@@ -12,7 +12,7 @@ use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo};
 
 use super::{Call, Manager};
 use crate::decide::{Step, starts, volumes};
-use crate::etcd::Priority;
+use crate::etcd::{Priority, Revision};
 use crate::mirror::{Edit, Record, Refusal};
 
 /// Several times the proposals of a rack's failure at the largest size.
@@ -36,6 +36,8 @@ pub enum Job {
     Purged(VolumeId, GroupId),
     /// A server has known the group in this config, which the mirror had not reached.
     Doubt(GroupId, u32),
+    /// Likewise, a lane has been granted volumes at this revision.
+    DoubtRevision(Revision),
     Call(Box<Call>),
     /// Planned once. If it is lost, reports will show the need again.
     Upkeep,
@@ -84,6 +86,13 @@ impl Manager {
         match job {
             Job::Propose(_, Proposal { group, config, .. }) | Job::Doubt(group, config) => {
                 self.insist_on(now, *group, *config)?;
+                None
+            }
+            &mut Job::DoubtRevision(seen) => {
+                let found = self.map.revision;
+                if found < seen {
+                    self.session.refuse(now, Refusal::Revision { seen, found });
+                }
                 None
             }
             Job::Enrol(shard, enrolment) => {

@@ -3,8 +3,8 @@
 use holdfast_block::GroupId;
 use holdfast_manager::api::{ErrorKind, Request, Response};
 use holdfast_manager::etcd::{Change, Swap};
-use holdfast_map::{Endpoint, GroupRecord, Proposal};
-use holdfast_wire::control::ToManager;
+use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, Proposal};
+use holdfast_wire::control::{LaneReport, ToManager};
 use holdfast_wire::{Message, Node};
 
 use crate::etcd::Etcd;
@@ -111,6 +111,22 @@ fn an_old_map_is_refused_by_managers_that_saw_the_new() {
 #[test]
 fn an_old_map_is_refused_on_the_servers_word() {
     refused_until_restored(|world| world.etcd.clone(), true);
+}
+
+/// No group has changed, so the servers cannot tell, but a volume's id would be used again.
+#[test]
+fn an_old_map_is_refused_on_a_gateways_word() {
+    let mut world = World::healthy(3, 3, 1);
+    let old = world.etcd.clone();
+    world.volume(0, create("db", 1 << 30, 1));
+    let revision = std::mem::replace(&mut world.etcd, old).revision();
+    world.managers.fill_with(|| Seat::new(world.now));
+    world.run(1);
+    let lane = Endpoint::Lane(LaneId { gateway: GatewayId(1), index: 0 });
+    let report = LaneReport { revision, volumes: Vec::new(), lost_groups: Vec::new() };
+    world.tell(0, lane, ToManager::LaneReport(report));
+    world.run(10);
+    assert_says(&world.status(0), "gone backwards");
 }
 
 #[test]

@@ -41,7 +41,12 @@ pub fn parse(command: Command, mut arguments: Vec<OsString>) -> Result<ArgMatche
     arguments.extend(flags_from(path, daemon, given).with_context(blame)?);
     match command.try_get_matches_from(arguments) {
         Err(error) if !error.use_stderr() => error.exit(),
-        parsed => parsed.with_context(blame),
+        Err(error) => {
+            let text = error.to_string();
+            let complaint = text.split("\n\n").next().unwrap_or_default();
+            bail!("{}: {}", blame(), complaint.trim_start_matches("error: "))
+        }
+        Ok(matches) => Ok(matches),
     }
 }
 

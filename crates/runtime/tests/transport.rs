@@ -183,6 +183,15 @@ fn strangers_are_dropped_and_peers_do_not_notice() {
 }
 
 #[test]
+fn a_peer_gets_through_behind_a_crowd_of_callers() {
+    let cluster = cluster();
+    let (mut a, mut b) = (Peer::new(&cluster, 0), Peer::new(&cluster, 1));
+    let _crowd: Vec<_> = (0..120).map(|_| TcpStream::connect(b.address).unwrap()).collect();
+    a.send(b.place(), ping(0));
+    run_until(&mut a, &mut b, (0, 1));
+}
+
+#[test]
 fn failed_dials_are_reported_and_paced() {
     let mut a = Peer::new(&cluster(), 0);
     let nobody = (Peer::new(&cluster(), 1).endpoint, "127.0.0.1:1".parse().unwrap());

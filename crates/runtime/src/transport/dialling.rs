@@ -19,6 +19,8 @@ use crate::now;
 
 /// Beyond this the oldest caller is dropped, so that idle strangers cannot lock peers out.
 const MAX_OPENINGS: usize = 2048;
+/// A flood of callers must not keep the thread from its connections.
+const ACCEPTS_PER_TURN: usize = 32;
 const RETRY_ACCEPT_AFTER: Duration = Duration::from_millis(100);
 
 impl Transport {
@@ -44,21 +46,23 @@ impl Transport {
     }
 
     pub(super) fn accept(&mut self) {
-        while let Some(listener) = &self.listener {
-            let opened = listener.accept().and_then(|(stream, from)| self.open(stream, from, None));
-            match opened {
+        let mut pause = Duration::ZERO;
+        for _ in 0..ACCEPTS_PER_TURN {
+            let Some(listener) = &self.listener else { return };
+            match listener.accept().and_then(|(stream, from)| self.open(stream, from, None)) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
                 Err(error) => {
-                    // Callers may still be waiting, and no new event will say so.
                     self.log.record(now(), "from a new caller", &error.into());
-                    if !self.timers.iter().any(|timer| timer.0.1 == Timer::Accept) {
-                        self.set_timer(now() + RETRY_ACCEPT_AFTER, Timer::Accept);
-                    }
-                    return;
+                    pause = RETRY_ACCEPT_AFTER;
+                    break;
                 }
                 Ok(_) if self.openings.len() > MAX_OPENINGS => self.drop_oldest_caller(),
                 Ok(_) => {}
             }
+        }
+        // Callers may still be waiting, and no new event will say so.
+        if !self.timers.iter().any(|timer| timer.0.1 == Timer::Accept) {
+            self.set_timer(now() + pause, Timer::Accept);
         }
     }
 

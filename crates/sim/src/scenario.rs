@@ -20,6 +20,8 @@ pub enum Profile {
     Cuts,
     /// As `Mixed`, while a guest writes more than the drives can hold.
     Full,
+    /// One of a few scripted conspiracies of faults, each aimed at one rule.
+    Ambush,
     /// Damage to every copy, after which only errors or an explained stall are right.
     Disaster,
     /// Single faults with the shipped timers, each against its budget for a guest's stall.
@@ -29,9 +31,16 @@ pub enum Profile {
 }
 
 impl Profile {
-    pub const ALL: [Self; 6] =
-        [Self::Mixed, Self::Cuts, Self::Full, Self::Disaster, Self::Stall, Self::Busy];
-    const WEIGHTS: [u32; 6] = [56, 25, 7, 7, 4, 1];
+    pub const ALL: [Self; 7] = [
+        Self::Mixed,
+        Self::Cuts,
+        Self::Full,
+        Self::Ambush,
+        Self::Disaster,
+        Self::Stall,
+        Self::Busy,
+    ];
+    const WEIGHTS: [u32; 7] = [50, 25, 5, 10, 5, 4, 1];
 }
 
 impl fmt::Display for Profile {
@@ -140,13 +149,17 @@ impl Topology {
     fn draw(dice: &mut Dice, profile: Profile) -> Self {
         let small = matches!(profile, Profile::Cuts | Profile::Full);
         let mut one_or_two = |chance| 1 + usize::from(dice.chance(chance));
-        let more = if small { 0.05 } else { 0.2 };
+        let more = match profile {
+            Profile::Ambush => 0.0,
+            _ if small => 0.05,
+            _ => 0.2,
+        };
         Self {
             racks: 2 + one_or_two(2.0 * more),
             servers_per_rack: one_or_two(more),
             shards_per_server: one_or_two(more / 2.0),
             drives_per_shard: one_or_two(more),
-            gateways: one_or_two(0.6),
+            gateways: one_or_two(if profile == Profile::Ambush { 1.0 } else { 0.6 }),
             lanes_per_gateway: one_or_two(more),
             managers: dice.pick(if profile == Profile::Stall { &[3] } else { &[1, 2, 3] }),
             drive_blocks: match profile {

@@ -33,6 +33,11 @@ fn full_drives() {
 }
 
 #[test]
+fn ambushes() {
+    run(Some(Profile::Ambush), 0..400);
+}
+
+#[test]
 fn disasters() {
     run(Some(Profile::Disaster), 0..200);
 }

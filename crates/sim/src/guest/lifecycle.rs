@@ -104,13 +104,20 @@ impl World<'_> {
                 let disk = &mut self.disks[guest.disk];
                 let mut extents = std::mem::take(&mut disk.touched);
                 if everything {
-                    guest.backlog.push_back(Request::Flush);
                     extents = disk.workload.regions().collect();
                 }
                 guest.backlog.extend(extents.into_iter().map(Request::Read));
+                guest.backlog.extend(everything.then_some(Request::Flush));
             }
         }
         self.prod_guests();
+    }
+
+    pub fn read_as_deposed_guests(&mut self) {
+        let guests = self.processes.iter_mut().flat_map(|process| &mut process.guests);
+        for guest in guests.filter(|guest| guest.deposed) {
+            guest.backlog.extend(self.disks[guest.disk].workload.regions().map(Request::Read));
+        }
     }
 
     pub(crate) fn pace_guests(&mut self) {

@@ -44,7 +44,7 @@ pub struct Guest {
     generation: u64,
     id: GuestId,
     /// Its volume is being taken from it, so it may get errors, and cannot reconnect.
-    deposed: bool,
+    pub deposed: bool,
     /// Empty while it is not connected.
     connections: Vec<(ClientId, ConnectionId)>,
     unanswered: BTreeMap<u64, Sent>,

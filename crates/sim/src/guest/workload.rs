@@ -35,7 +35,7 @@ impl Workload {
             depth: dice.pick(&[1, 2, 4, 8, 16]),
             connections: dice.within(1..=3),
             regions: dice.within(1..=4),
-            region_blocks: dice.pick(&[2, 4, 8, 24]),
+            region_blocks: dice.pick(&[2, 4, 8, 24, 24, 60]),
             longest_blocks: dice.pick(&[1, 1, 2, 4, 12]),
             mix: [
                 (Kind::Write, 10),

@@ -50,7 +50,9 @@ faults! {
     CutPath = "cut-one-path",
     ResetLinks = "reset-links",
     BadNetwork = "bad-network",
-    EtcdDown = "etcd-down",
+    /// Messages are recorded now, and all arrive again later.
+    Replay = "replay-old-messages",
+    EtcdDown =  "etcd-down",
     BadEtcd = "bad-etcd",
     FillSharedMemory = "fill-shared-memory",
     HangDrive = "hang-drive",
@@ -71,6 +73,7 @@ pub enum Undo {
     Pause(MachineId),
     Wall(u64),
     Network,
+    Recording,
     Etcd,
     SharedMemory(MachineId),
     Drive(usize),
@@ -129,6 +132,11 @@ impl World<'_> {
             Fault::BadNetwork => {
                 self.network.mischief = self.dice.pick(&[0.005, 0.03, 0.2]);
                 self.undo_after(span, Undo::Network);
+            }
+            Fault::Replay => {
+                self.start_recording();
+                self.reset_some_links(0.5);
+                self.undo_after(span * 2, Undo::Recording);
             }
             Fault::EtcdDown => self.cut_for(self.etcd.machine, span),
             Fault::BadEtcd => {
@@ -208,20 +216,29 @@ impl World<'_> {
         span: Duration,
     ) {
         rest.retain(|id| !side.contains(id));
+        let ways = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        self.tally.add("fault", "one-way-partition", u64::from(ways.0 != ways.1));
+        let wall = self.build_wall(&side, &rest, ways);
+        self.undo_after(span, wall);
+    }
+
+    pub fn build_wall(
+        &mut self,
+        side: &[MachineId],
+        rest: &[MachineId],
+        (outward, inward): (bool, bool),
+    ) -> Undo {
         let id = self.fresh_number();
-        let (outward, inward) =
-            self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
-        self.tally.add("fault", "one-way-partition", u64::from(outward != inward));
-        for (built, from, to) in [(outward, &side, &rest), (inward, &rest, &side)] {
+        for (built, from, to) in [(outward, side, rest), (inward, rest, side)] {
             if built {
                 let names = |ids: &[MachineId]| -> Vec<_> {
                     ids.iter().map(|&id| self.machines[id].name.clone()).collect()
                 };
                 trace!(self, "nemesis", "WALL {id} from {:?} to {:?}", names(from), names(to));
-                self.network.walls.push(Wall { id, from: from.clone(), to: to.clone() });
+                self.network.walls.push(Wall { id, from: from.to_vec(), to: to.to_vec() });
             }
         }
-        self.undo_after(span, Undo::Wall(id));
+        Undo::Wall(id)
     }
 
     pub fn undo_after(&mut self, span: Duration, undo: Undo) {
@@ -241,6 +258,10 @@ impl World<'_> {
                 self.retransmit();
             }
             Undo::Network => self.network.mischief = 0.0,
+            Undo::Recording => {
+                let recording = self.stop_recording();
+                self.replay(recording);
+            }
             Undo::Etcd => self.etcd.mischief = 0.0,
             Undo::SharedMemory(id) => {
                 self.machines[id].memory.set_full(false);

@@ -39,6 +39,8 @@ pub struct Nemesis {
     served: BTreeMap<GroupId, u32>,
     /// Whether any manager has seen a group with a member that is not counted.
     pub saw_eviction: bool,
+    /// When a rush that outlasts its fault ends.
+    rush_until_event: Option<u64>,
     next: Next,
 }
 
@@ -104,11 +106,14 @@ impl World<'_> {
         // Guests that rush for ever would cost much and show little.
         let most = if self.scenario.profile == Profile::Cuts { 250 } else { 1000 };
         self.nemesis.next = Next::Strike { at_event: self.events + self.dice.scale(8, most) };
-        self.nemesis.guests_rush = rush;
+        (self.nemesis.guests_rush, self.nemesis.rush_until_event) = (rush, None);
         self.prod_guests();
     }
 
     pub(crate) fn step_nemesis(&mut self) {
+        if self.nemesis.rush_until_event.take_if(|end| self.events >= *end).is_some() {
+            self.nemesis.guests_rush = false;
+        }
         match self.nemesis.next {
             Next::Undone { then_served: false } if self.nemesis.in_force == 0 => self.arm(true),
             Next::Undone { then_served: true } if self.nemesis.in_force == 0 => {
@@ -127,7 +132,9 @@ impl World<'_> {
 
     fn strike_and_plan(&mut self) {
         let fault = self.dice.weighted(&self.scenario.faults);
-        self.nemesis.guests_rush = false;
+        // A lost message or a lying drive matters only if writes meet it.
+        let more = if self.scenario.profile == Profile::Cuts { 0 } else { self.dice.scale(1, 600) };
+        self.nemesis.rush_until_event = Some(self.events + more);
         self.nemesis.faults_left -= 1;
         self.strike(fault);
         self.read_back(false);

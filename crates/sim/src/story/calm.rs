@@ -7,6 +7,7 @@ use std::fmt::Write;
 
 use holdfast_drive::sim::Image;
 use holdfast_manager::api::{Request, Response, Severity, Status};
+use holdfast_map::GroupRecord;
 use holdfast_wire::control::{DriveReport, DriveState};
 
 use crate::Failure;
@@ -42,7 +43,7 @@ impl World<'_> {
 
     fn await_answers(&mut self) -> Result<(), Failure> {
         self.insist("a guest is not answered", |world| {
-            Ok(world.guests().all(|guest| guest.is_idle()).then_some(()))
+            Ok(world.guests().all(|guest| guest.deposed || guest.is_idle()).then_some(()))
         })
     }
 
@@ -124,7 +125,17 @@ impl World<'_> {
         self.await_health()
     }
 
-    fn drive_reports(&mut self) -> Vec<(usize, DriveReport)> {
+    /// The newest map that any manager has.
+    pub(super) fn groups(&self) -> Vec<GroupRecord> {
+        let maps = self.processes.iter().filter_map(|process| match &process.core {
+            Some(Core::Manager(manager)) => Some(manager.groups().cloned().collect::<Vec<_>>()),
+            _ => None,
+        });
+        let age = |map: &Vec<GroupRecord>| map.iter().map(|record| record.config).sum::<u32>();
+        maps.max_by_key(age).unwrap_or_default()
+    }
+
+    pub(super) fn drive_reports(&mut self) -> Vec<(usize, DriveReport)> {
         let mut reports = Vec::new();
         for process in &mut self.processes {
             if let Some(Core::Shard(shard)) = &mut process.core {

@@ -11,7 +11,7 @@ use holdfast_store::{Event, List, OpenOptions, Read, Recovery, Store};
 
 use crate::Failure;
 use crate::dice::millis;
-use crate::world::{Core, World};
+use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Held {
@@ -114,13 +114,7 @@ impl World<'_> {
                 copies.insert((group, opened.store.identity().drive), opened.contents(group));
             }
         }
-        let manager = self.processes.iter().find_map(|process| match &process.core {
-            Some(Core::Manager(manager)) => Some(manager),
-            _ => None,
-        });
-        let mut compared = 0;
-        let records: Vec<_> =
-            manager.expect("everything runs in a calm").groups().cloned().collect();
+        let (records, mut compared) = (self.groups(), 0);
         for record in &records {
             let (group, primary) = (record.id, record.primary);
             let truth = copies.remove(&(group, primary)).unwrap_or_default();

@@ -3,6 +3,7 @@
 //! Invariant: a run ends well only after a calm in which the cluster became healthy, every guest
 //! read all its data, every copy was found identical, and the checker had no complaint.
 
+mod ambush;
 mod calm;
 mod copies;
 mod disaster;
@@ -39,6 +40,7 @@ impl World<'_> {
                 Ok(())
             }
             Profile::Full => self.overfill(),
+            Profile::Ambush => self.ambush(),
             Profile::Disaster => self.disaster(),
             Profile::Stall => self.measure_stalls(),
             Profile::Busy => self.overload(),

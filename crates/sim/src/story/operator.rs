@@ -111,7 +111,12 @@ impl World<'_> {
         Ok(disk)
     }
 
-    fn attach(&mut self, disk: usize, host: MachineId, force: bool) -> Result<(), Failure> {
+    pub(super) fn attach(
+        &mut self,
+        disk: usize,
+        host: MachineId,
+        force: bool,
+    ) -> Result<(), Failure> {
         let name = self.disks[disk].info.name.clone();
         let how = Attach { gateway: Some(self.machines[host].name.clone()), force, cache: None };
         self.disks[disk].info = self.call_about_volume(Request::Attach { name, how })?;

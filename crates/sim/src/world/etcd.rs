@@ -21,10 +21,15 @@ pub struct Etcd {
     pub machine: MachineId,
     /// The chance for each request and answer to be lost, and to be late, and to be repeated.
     pub mischief: f64,
-    keys: BTreeMap<String, (Vec<u8>, Revision)>,
-    changes: u64,
+    pub contents: Contents,
     watchers: BTreeMap<Pid, u32>,
     last_answer: BTreeMap<Pid, Time>,
+}
+
+#[derive(Clone, Default)]
+pub struct Contents {
+    keys: BTreeMap<String, (Vec<u8>, Revision)>,
+    changes: u64,
 }
 
 pub enum Event {
@@ -32,7 +37,7 @@ pub enum Event {
     Answer(Client, etcd::Event),
 }
 
-impl Etcd {
+impl Contents {
     /// An empty etcd is at revision 1.
     fn revision(&self) -> Revision {
         self.changes + 1
@@ -126,11 +131,11 @@ impl World<'_> {
         let Request::Transact { swaps, .. } = request else {
             let life = self.etcd.watchers.entry(client.0).or_default();
             *life = client.1.max(*life);
-            let (revision, entries) = (self.etcd.revision(), self.etcd.entries());
+            let (revision, entries) = (self.etcd.contents.revision(), self.etcd.contents.entries());
             return self.answer(client, etcd::Event::Snapshot { id, revision, entries });
         };
-        let changes = self.etcd.transact(swaps);
-        let revision = self.etcd.revision();
+        let changes = self.etcd.contents.transact(swaps);
+        let revision = self.etcd.contents.revision();
         if !changes.is_empty() {
             let keys = changes.iter().map(|change| &change.key);
             trace!(self, "etcd", "revision {revision}: {:?}", keys.collect::<Vec<_>>());

@@ -14,6 +14,8 @@ use super::{Input, MachineId, Pid, World};
 use crate::dice::micros;
 use crate::trace::trace;
 
+const MAX_RECORDED: usize = 500;
+
 /// The lower pid first.
 type Pair = (Pid, Pid);
 
@@ -27,6 +29,7 @@ pub struct Network {
     pub walls: Vec<Wall>,
     /// The chance that a message is lost, and that it is repeated, and that it is held back.
     pub mischief: f64,
+    recording: Option<Vec<Event>>,
 }
 
 /// Nothing gets from any of `from` to any of `to`.
@@ -95,6 +98,11 @@ impl World<'_> {
                 self.dial(from, to, right_place)
             }
         };
+        if let Some(recording) =
+            self.network.recording.as_mut().filter(|it| it.len() < MAX_RECORDED)
+        {
+            recording.push(Event::Stray { from, to, message: message.clone() });
+        }
         let mischief = self.network.mischief;
         let patience = self.scenario.physics.link_timeout;
         if self.dice.chance(mischief) {
@@ -114,6 +122,20 @@ impl World<'_> {
             let delay = self.dice.span(micros(10), patience);
             self.later(delay, Event::Stray { from, to, message });
         }
+    }
+
+    pub fn start_recording(&mut self) {
+        self.network.recording.get_or_insert_default();
+    }
+
+    pub fn stop_recording(&mut self) -> Vec<Event> {
+        self.network.recording.take().unwrap_or_default()
+    }
+
+    /// In the order in which they were first sent.
+    pub fn replay(&mut self, recording: Vec<Event>) {
+        let gap = self.dice.span(micros(1), micros(300));
+        (0..).zip(recording).for_each(|(place, event)| self.later(gap * place, event));
     }
 
     fn later(&mut self, delay: Duration, event: Event) {

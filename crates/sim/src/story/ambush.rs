@@ -1,0 +1,209 @@
+//! Conspiracies of faults that chance alone would seldom hatch.
+//!
+//! Invariant: each is aimed at one rule of the protocol, and ends in the same calm as any storm.
+//! They were written for the planted bugs that random storms missed.
+//!
+//! The cluster has three servers of one drive each, so a slot's number is its server's too.
+
+use std::time::Duration;
+
+use holdfast_drive::sim::Faults;
+use holdfast_map::GroupRecord;
+use holdfast_wire::control::{CopyState, Stall};
+
+use crate::Failure;
+use crate::dice::{micros, millis};
+use crate::trace::trace;
+use crate::world::{Role, World};
+
+/// The first volume's first group: its primary, and its followers.
+type Cast = [usize; 3];
+type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
+
+impl<'a> World<'a> {
+    pub(super) fn ambush(&mut self) -> Result<(), Failure> {
+        let plots: [(_, Plot<'a>); 8] = [
+            ("old-image-leads", Self::old_image_leads),
+            ("old-image-returns-first", Self::old_image_returns_first),
+            ("two-old-images", Self::two_old_images),
+            ("frozen-primary-wakes", Self::frozen_primary_wakes),
+            ("new-guest-sees-a-tail", Self::new_guest_sees_a_tail),
+            ("cut-while-recruiting", Self::cut_while_recruiting),
+            ("old-stream-replayed", Self::old_stream_replayed),
+            ("old-map-restored", Self::old_map_restored),
+        ];
+        let (name, plot) = plots[self.scenario.seed as usize % plots.len()];
+        self.work()?;
+        let primary = self.first_group().primary;
+        let mut cast = if self.dice.chance(0.5) { [0, 1, 2] } else { [2, 1, 0] };
+        cast.sort_by_key(|&slot| self.drive_in(slot) != Some(primary));
+        trace!(self, "nemesis", "AMBUSH {name} on servers {cast:?}");
+        self.tally.add("ambush", name, 1);
+        plot(self, cast)?;
+        self.read_back(true);
+        self.calm()
+    }
+
+    fn first_group(&self) -> GroupRecord {
+        let group = self.disks[0].info.groups[0];
+        self.groups().into_iter().find(|record| record.id == group).expect("a manager runs")
+    }
+
+    fn silence(&self) -> Duration {
+        self.scenario.timers.shard.silence
+    }
+
+    /// Some writes, all of them saved.
+    fn work(&mut self) -> Result<(), Failure> {
+        self.nemesis.guests_rest = false;
+        let events = self.dice.within(200..=800);
+        self.rush(events)?;
+        self.quiesce()
+    }
+
+    /// So that no gateway remembers what was saved, and the copies must know it by themselves.
+    fn cut_hypervisors(&mut self) {
+        self.machines_of(Role::Gateway).into_iter().for_each(|id| self.cut_for(id, micros(100)));
+    }
+
+    /// All lose power. `late` returns only when the others have given up waiting for it.
+    fn cut_servers(&mut self, late: Option<usize>) {
+        for id in 0..3 {
+            self.cut_for(id, if Some(id) == late { self.silence() * 10 } else { millis(1) });
+        }
+    }
+
+    fn roll_back(&mut self, slots: &[usize], late: Option<usize>) {
+        for &slot in slots {
+            self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
+        }
+        self.cut_hypervisors();
+        self.cut_servers(late);
+        for &slot in slots {
+            let image = self.slots[slot].snapshot.take().expect("the plot took one");
+            self.swap_image(slot, image, millis(1));
+        }
+    }
+
+    /// An image from since the last start, which no start count exposes, must lose the vote.
+    fn old_image_leads(&mut self, [a, ..]: Cast) -> Result<(), Failure> {
+        self.take_snapshot(a);
+        self.work()?;
+        self.roll_back(&[a], None);
+        Ok(())
+    }
+
+    /// One of two counted copies is such an image, and must wait for the other.
+    fn old_image_returns_first(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        self.kill(c);
+        self.work()?;
+        let (old, good) = self.dice.pick(&[(a, b), (b, a)]);
+        self.take_snapshot(old);
+        self.work()?;
+        self.roll_back(&[old], Some(good));
+        self.revive(c);
+        Ok(())
+    }
+
+    /// Two images from before the last start must not outvote the one good copy.
+    fn two_old_images(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        self.take_snapshot(a);
+        self.take_snapshot(b);
+        self.cut_servers(None);
+        self.await_health()?;
+        self.work()?;
+        self.roll_back(&[a, b], Some(c));
+        Ok(())
+    }
+
+    /// It sleeps through its own replacement and a takeover, and its old guest then reads.
+    fn frozen_primary_wakes(&mut self, [a, ..]: Cast) -> Result<(), Failure> {
+        let old = self.disks[0].host.expect("it is attached");
+        let new = self.machines_of(Role::Gateway).into_iter().find(|&id| id != old);
+        let others: Vec<_> = (0..self.machines.len()).filter(|id| ![a, old].contains(id)).collect();
+        self.stop_guests(|guest| guest.disk != 0);
+        self.work()?;
+        let wall = self.build_wall(&[a, old], &others, (true, true));
+        self.pause(a);
+        self.pause(old);
+        self.depose_guest(0);
+        self.attach(0, new.expect("there are two"), true)?;
+        self.work()?;
+        self.read_as_deposed_guests();
+        self.resume(a);
+        self.resume(old);
+        self.undo_after(self.silence() * 2, wall);
+        Ok(())
+    }
+
+    /// A dead guest's last writes are on the primary alone. What the next guest reads must stay.
+    fn new_guest_sees_a_tail(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        let span = self.silence() / 2;
+        self.afflict(b, Faults::hung(), span + micros(1));
+        self.afflict(c, Faults::hung(), span + micros(1));
+        self.nemesis.guests_rest = false;
+        self.nemesis.guests_rush = true;
+        self.prod_guests();
+        self.run_for(span / 8)?;
+        (self.nemesis.guests_rush, self.nemesis.guests_rest) = (false, true);
+        self.cut_hypervisors();
+        self.read_back(true);
+        self.run_for(span - span / 8)?;
+        self.cut_servers(Some(a));
+        self.wait_out_storm()
+    }
+
+    /// A lone survivor brings in a second copy. A cut at any step must not call for an operator.
+    fn cut_while_recruiting(&mut self, [_, b, c]: Cast) -> Result<(), Failure> {
+        self.kill(c);
+        self.work()?;
+        self.afflict(c, Faults::slow(self.silence() / 8), self.silence() * 20);
+        self.kill(b);
+        self.revive(c);
+        let config = self.first_group().config + self.dice.within(1..=2);
+        self.run_until(self.silence() * 20, |world| world.first_group().config >= config)?;
+        self.cut_servers(None);
+        self.revive(b);
+        Ok(())
+    }
+
+    /// A whole earlier conversation arrives again in a new epoch, before its gateway does.
+    fn old_stream_replayed(&mut self, [a, ..]: Cast) -> Result<(), Failure> {
+        self.start_recording();
+        self.reset_some_links(1.0);
+        self.work()?;
+        let recording = self.stop_recording();
+        self.work()?;
+        let gateways = self.machines_of(Role::Gateway);
+        gateways.iter().for_each(|&id| self.pause(id));
+        self.kill_for(a, millis(1));
+        self.await_health()?;
+        self.replay(recording);
+        self.run_for(self.silence())?;
+        gateways.iter().for_each(|&id| self.resume(id));
+        Ok(())
+    }
+
+    /// etcd is restored from an old backup. The servers must refuse it, and say so.
+    fn old_map_restored(&mut self, [a, ..]: Cast) -> Result<(), Failure> {
+        let mut other = self.etcd.contents.clone();
+        self.kill(a);
+        self.work()?;
+        self.revive(a);
+        self.await_health()?;
+        for is_old in [true, false] {
+            self.cut_servers(None);
+            self.machines_of(Role::Manager).into_iter().for_each(|id| self.cut_for(id, millis(50)));
+            self.run_for(millis(40))?;
+            std::mem::swap(&mut self.etcd.contents, &mut other);
+            self.run_for(self.silence() * 10)?;
+            let refusal = CopyState::Stalled(Stall::MapWentBackwards);
+            let reports = self.drive_reports();
+            let mut copies = reports.iter().flat_map(|(_, drive)| &drive.copies);
+            if copies.any(|copy| copy.state == refusal) != is_old {
+                return Err(self.explain("an old map is not told from a new one", String::new()));
+            }
+        }
+        Ok(())
+    }
+}

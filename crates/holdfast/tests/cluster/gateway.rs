@@ -121,14 +121,14 @@ fn full_shared_memory_only_slows_writes() -> Result<()> {
 fn nothing_is_taken_from_a_client_that_has_hung_up() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     let (uri, data) = (cluster.volume("disk", "--size 64M")?, noise(1, BLOCK));
-    let mut doomed = connect(&uri)?;
+    let (mut doomed, mut survivor) = (connect(&uri)?, connect(&uri)?);
     save(&mut doomed, &data)?;
     cluster.freeze(&GATEWAY)?;
     doomed.submit(1, Command::Write { offset: 0, data: noise(2, BLOCK).into(), fua: false });
     assert!(doomed.send()?);
     drop(doomed);
     cluster.start(&GATEWAY)?;
-    expect_at(&mut connect(&uri)?, 0, &data)?;
+    expect_at(&mut survivor, 0, &data)?;
     cluster.finish()
 }
 

@@ -13,6 +13,7 @@ use std::{io, mem};
 
 use holdfast_block::{Time, VolumeId};
 use holdfast_nbd::server::Exports;
+use holdfast_plant::planted;
 use holdfast_volume::{ClientId, Lane};
 use holdfast_wire::Node;
 use mio::Token;
@@ -114,7 +115,7 @@ impl LaneThread {
         signals.extend(events.map(|e| (e.token(), e.is_read_closed(), e.is_write_closed())));
         for (token, half_closed, closed) in signals.drain(..) {
             match self.connections.get_mut(&token) {
-                Some(_) if closed => self.close(token),
+                Some(_) if closed && !planted("hung-up-client-obeyed") => self.close(token),
                 Some(connection) => {
                     connection.half_closed |= half_closed;
                     connection.handle_readable();

@@ -22,11 +22,11 @@ const GATEWAY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The volumes to OVERWRITE, on any NBD server. `{n}` stands for 0, 1, ... up to --volumes.
-    /// With none, it makes volumes on the cluster and deletes them afterwards.
+    /// The volumes to OVERWRITE, on any NBD server. An n in curly braces stands for 0, 1, ... up to
+    /// --volumes. With none, it makes volumes on the cluster and deletes them afterwards.
     #[arg(value_name = "URI")]
     uris: Vec<String>,
-    /// How many volumes to make, or how many a URI with `{n}` stands for.
+    /// How many volumes to make, or how many a URI with an n in curly braces stands for.
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
     volumes: u16,
     /// Print JSON, which adds each volume's figures and a time series.

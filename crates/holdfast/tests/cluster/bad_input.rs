@@ -240,6 +240,7 @@ fn bad_configuration() -> Result<()> {
         fs::write(&bad, "managers = 3")?;
         refused(cluster.command("status").env("HOLDFAST_CLUSTER", &bad), "bad.toml")?;
         let mut up = cluster.command("local up --detach --racks 1 --dir");
-        refused(up.arg(cluster.dir().join("tiny")), "rack")
+        refused(up.arg(cluster.dir().join("tiny")), "rack")?;
+        refused(cluster.command("drive format").arg(&cluster.drive_paths()?[0]), "server1-drive1")
     })
 }

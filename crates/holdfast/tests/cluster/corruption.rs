@@ -6,6 +6,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, bail};
+use holdfast_campaign::shell::Running;
 use holdfast_campaign::{Cluster, Drives, Spec, eventually, shell};
 use holdfast_nbd::Errno;
 use holdfast_nbd::client::{Client, Error};
@@ -84,6 +85,23 @@ fn a_scrub_repairs_what_nobody_reads() -> Result<()> {
         scene.corrupt(drive, &[spared_on(drive), spared_on((drive + 1) % 3)].concat())?;
     }
     expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
+#[test]
+fn the_background_scrub_needs_no_command() -> Result<()> {
+    let mut scene = Scene::new()?;
+    scene.cluster.kill(&["server1"])?;
+    let mut hurried = scene.cluster.command("server --scrub-period 5s --config");
+    let server = Running::start(hurried.args(scene.cluster.process("server1")?.config))?;
+    // Only now, or recovery might come across the damage first.
+    scene.cluster.wait_healthy()?;
+    scene.corrupt(0, &spared_on(1))?;
+    eventually("the scrub to find and repair the damage", || {
+        let drives = scene.cluster.status()?.drives;
+        Ok(drives.iter().any(|it| it.counters.repaired_blocks >= 16).then_some(()))
+    })?;
+    drop(server);
     scene.cluster.finish()
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use holdfast_campaign::{Cluster, Role, Spec, Status, eventually, shell};
 use holdfast_nbd::Command;
-use holdfast_nbd::client::Client;
+use holdfast_nbd::client::{Answer, Client, Completion};
 
 use crate::support::{MIB, connect, expect_at, loaded, noise, refused, save, spec};
 
@@ -165,5 +165,43 @@ fn a_wiped_etcd_member_does_not_vote() -> Result<()> {
     cluster.start(&cluster.out_of_action())?;
     cluster.wait_healthy()?;
     assert!(cluster.run("volume list")?.contains("precious"));
+    cluster.finish()
+}
+
+/// All of etcd is restored from a backup, in which server3 still counts and the volume has had
+/// fewer attachments. The cluster may stall, but it may not believe that map over its drives.
+#[test]
+fn a_map_that_goes_backwards_gives_no_wrong_answer() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    let uri = cluster.volume("disk", "--size 16M")?;
+    save(&mut connect(&uri)?, &noise(1, 16 * MIB))?;
+    let etcd = cluster.having(Role::Etcd)?;
+    cluster.kill(&etcd)?;
+    shell::script(r#"cp -a --sparse=always "$1/etcd" "$1/backup""#, [cluster.dir()])?;
+    cluster.start(&etcd)?;
+    cluster.wait_healthy()?;
+
+    cluster.run("volume detach disk")?;
+    cluster.run("volume attach disk")?;
+    cluster.kill(&["server3"])?;
+    let newest = noise(2, 16 * MIB);
+    save(&mut connect(&uri)?, &newest)?;
+    cluster.cut_everything(1)?;
+    shell::script(r#"rm -r "$1/etcd"; mv "$1/backup" "$1/etcd""#, [cluster.dir()])?;
+    cluster.start(&cluster.out_of_action())?;
+
+    let mut disk = eventually("the gateway", || connect(&uri).map(Some))?;
+    (0..16)
+        .for_each(|index| disk.submit(index, Command::Read { offset: index << 20, length: 4096 }));
+    let mut served = 0;
+    while let Ok(Some(Completion { cookie, result })) = disk.wait(STALL) {
+        if let Ok(Answer::Data(data)) = result {
+            assert!(data == newest[cookie as usize * MIB..][..4096], "old data came back");
+            served += 1;
+        }
+    }
+    let problems = cluster.status()?.problems;
+    eprintln!("{served} of 16 reads were served; {problems:#?}");
+    assert!(served == 16 || !problems.is_empty(), "status must say why the volume is not served");
     cluster.finish()
 }

@@ -42,6 +42,17 @@ impl Layers {
         self.0.push((layer, layer));
         self.0.into()
     }
+
+    /// The layers that are in one of the two sets and not in the other.
+    pub fn differences(&self, other: &Self) -> Self {
+        // Membership flips at each run's start and after its end, so equal edges cancel out.
+        let runs = self.0.iter().chain(&other.0);
+        let mut edges: Vec<u64> =
+            runs.flat_map(|&(first, last)| [first.into(), u64::from(last) + 1]).collect();
+        edges.sort_unstable();
+        let spans = edges.chunks_exact(2).filter(|edge| edge[0] < edge[1]);
+        spans.map(|edge| (edge[0] as u32, (edge[1] - 1) as u32)).collect::<Runs>().into()
+    }
 }
 
 impl From<Runs> for Layers {
@@ -75,6 +86,15 @@ mod tests {
         assert_eq!(layers.0[..], [(0, 2), (5, 5), (7, 7)]);
         assert!(layers.contains(LayerId(5)) && !layers.contains(LayerId(6)));
         assert_eq!(layers.with(LayerId(6)).0[..], [(0, 2), (5, 7)]);
+    }
+
+    #[test]
+    fn differences_are_what_only_one_set_has() {
+        let set =
+            |bits: u32| (0..6).filter(|n| bits >> n & 1 == 1).map(LayerId).collect::<Layers>();
+        for (a, b) in (0..64).flat_map(|a| (0..64).map(move |b| (a, b))) {
+            assert_eq!(set(a).differences(&set(b)), set(a ^ b));
+        }
     }
 
     #[test]

@@ -26,3 +26,5 @@ pub use manager::Manager;
 
 /// The copies of each group, and so the racks that a cluster needs.
 const COPIES: usize = 3;
+/// A name becomes part of a socket's path, which Linux limits to 107 bytes.
+const LONGEST_NAME: usize = 48;

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a volume's groups never change, and its [`Claim`]s only rise.
 
-use holdfast_block::{GroupId, LayerId, VolumeId};
+use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,14 +11,21 @@ pub struct VolumeSpec {
     pub name: String,
     /// A multiple of 4 KiB. It can only grow.
     pub size_bytes: u64,
-    /// Distinct and not empty. Objects are striped over them in turn.
+    /// Distinct. Objects are striped over them in turn. Only a snapshot's export has none.
     pub groups: Vec<GroupId>,
-    /// The layer that takes writes.
+    /// The layer that takes writes. It only rises.
     pub layer: LayerId,
+    /// The layers that show through it.
+    pub below: Layers,
     pub cache: CacheMode,
 }
 
 impl VolumeSpec {
+    /// An export keeps nothing of its own: it is read-only, and all it shows is its [`Backing`].
+    pub fn is_export(&self) -> bool {
+        self.groups.is_empty()
+    }
+
     /// The position in `groups` of the group that holds this object.
     pub fn stripe_of(&self, object_index: u32) -> usize {
         object_index as usize % self.groups.len()
@@ -44,6 +51,36 @@ pub struct Grant {
     pub generation: u64,
     /// A detach is waiting for the gateway to make its writes durable and let go.
     pub releasing: bool,
+    pub backing: Backing,
+}
+
+/// What a clone or an export reads of other volumes. Empty for any other volume.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backing {
+    /// A block that the volume itself lacks comes from the first of these that has it.
+    pub sources: Vec<Source>,
+    /// The gateway is to copy the sources into the clone's layer 0.
+    pub flatten: bool,
+    /// For an export: each other snapshot of the first source, with the layers that only one of
+    /// the two reads.
+    pub baselines: Vec<(String, Layers)>,
+}
+
+/// The sealed layers that make up one snapshot in one volume.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub volume: VolumeId,
+    pub size_bytes: u64,
+    pub groups: Vec<GroupId>,
+    pub layers: Layers,
+    /// The volume's shape, unless the snapshot cannot be deleted while this reader needs it.
+    pub shape: Option<u64>,
+}
+
+impl Source {
+    pub fn group_of(&self, object_index: u32) -> GroupId {
+        self.groups[object_index as usize % self.groups.len()]
+    }
 }
 
 /// The right to write a volume. A group obeys only the highest claim it has been shown.

@@ -6,6 +6,8 @@ use bytes::Bytes;
 
 /// The metadata context that tells data from holes.
 pub const BASE_ALLOCATION: &str = "base:allocation";
+/// How the name of each metadata context that tells changed blocks from unchanged ones begins.
+pub const DIRTY_BITMAP: &str = "qemu:dirty-bitmap:";
 
 /// One request to a disk. With `fua`, the reply must wait until that command's effect is durable.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +54,8 @@ impl Extent {
     pub const HOLE: u32 = 1 << 0;
     /// In `base:allocation`: the run reads as zeros.
     pub const ZERO: u32 = 1 << 1;
+    /// In a dirty bitmap: the run has changed.
+    pub const DIRTY: u32 = 1 << 0;
 
     pub fn data(length: u32) -> Self {
         Self { length, flags: 0 }

@@ -12,7 +12,7 @@ mod command;
 mod protocol;
 pub mod server;
 
-pub use command::{BASE_ALLOCATION, Command, Errno, Extent};
+pub use command::{BASE_ALLOCATION, Command, DIRTY_BITMAP, Errno, Extent};
 
 /// Offsets and lengths must be multiples of this.
 pub const MINIMUM_BLOCK: u32 = 512;

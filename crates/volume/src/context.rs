@@ -6,12 +6,13 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use holdfast_block::{Time, VolumeId};
+use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, ShardId, Site};
 use holdfast_wire::stream::{Request, StreamId, ToPrimary};
 use holdfast_wire::{Message, Outgoing};
 
 use crate::routes::Routes;
+use crate::sealed::Descent;
 use crate::{Completion, Config, Host};
 
 pub struct Context {
@@ -21,6 +22,9 @@ pub struct Context {
     pub routes: Routes,
     pub agenda: Agenda,
     pub completions: VecDeque<Completion>,
+    /// Reads that have fallen through their volumes, for the lane to take further.
+    pub descents: VecDeque<Descent>,
+    /// Also numbers the reads of sealed layers.
     pub streams_opened: u64,
     /// Something has changed that a manager may be waiting to hear.
     pub has_news: bool,
@@ -34,8 +38,16 @@ pub struct StreamKey {
     pub stripe: usize,
 }
 
+/// Whoever must start again when a group's primary moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RouteUser {
+    Stream(StreamKey),
+    Sealed(GroupId),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Sleeper {
+    Sealed(GroupId),
     Stream(StreamKey),
     Link(ShardId),
 }
@@ -109,6 +121,12 @@ rare_paths! {
     PrimaryMoved => "gateway: primary moved",
     GaveUp => "gateway: silent stream or link restarted",
     Fenced => "gateway: fenced",
+    LayerLeftUnderLoad => "gateway: snapshot cut with requests in flight",
+    ReadFellThrough => "gateway: clone's read fell through to a parent",
+    PatchFellThrough => "gateway: partial block merged with a parent's",
+    SealedReadRepeated => "gateway: read of sealed layers repeated",
+    SourceOutdated => "gateway: export's grant outdated",
+    FlatteningBegun => "gateway: flattening begun",
 }
 
 #[derive(Default)]

@@ -52,6 +52,13 @@ pub enum Request {
         offset: u64,
         length: u32,
     },
+    /// Of an export: which parts may differ from another snapshot of the same volume. The answer is
+    /// like that to `Status`, with a hole wherever they are the same.
+    Changes {
+        offset: u64,
+        length: u32,
+        since: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,6 +94,10 @@ pub enum Error {
     NoSpace,
     #[error("no intact copy of a block is left; see `holdfast status`, and overwrite the block")]
     Damaged,
+    #[error("a snapshot is read-only; clone it to write")]
+    ReadOnly,
+    #[error("the snapshot to compare with does not exist; see `holdfast snapshot list`")]
+    NoBaseline,
     #[error("the volume is being detached and takes no more writes")]
     Releasing,
     #[error("this gateway no longer serves the volume; see `holdfast volume show`")]
@@ -100,6 +111,11 @@ pub enum Error {
 pub enum Event {
     Attached(VolumeSpec),
     Grown(VolumeSpec),
+    /// An export can now be compared with these snapshots, and with no others.
+    Baselines {
+        volume: VolumeId,
+        names: Vec<String>,
+    },
     /// Its clients' requests have all been answered, and any more will fail.
     Detached {
         volume: VolumeId,

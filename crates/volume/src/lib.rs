@@ -13,6 +13,7 @@ mod host;
 mod lane;
 mod retention;
 mod routes;
+mod sealed;
 mod stream;
 mod volume;
 

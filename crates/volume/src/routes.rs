@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Timing;
 use crate::config::pause_after;
-use crate::context::{Agenda, Alarm, Sleeper, StreamKey};
+use crate::context::{Agenda, Alarm, RouteUser, Sleeper};
 
 /// After this long, the copies that the lane knows of may all be gone, so managers are asked too.
 const LOST_AFTER: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ pub struct Group {
     pub saved: Version,
     /// A stream that speaks for the group when asking for its route.
     asker: Option<(VolumeId, Claim)>,
-    streams: BTreeSet<StreamKey>,
+    streams: BTreeSet<RouteUser>,
     searched_at: Option<Time>,
 }
 
@@ -63,13 +63,13 @@ struct Link {
 }
 
 impl Routes {
-    pub fn join(&mut self, group: GroupId, stream: StreamKey, claim: Claim) {
+    pub fn join(&mut self, group: GroupId, stream: RouteUser, asker: (VolumeId, Claim)) {
         let group = self.groups.entry(group).or_default();
         group.streams.insert(stream);
-        group.asker = Some((stream.volume, claim));
+        group.asker = Some(asker);
     }
 
-    pub fn leave(&mut self, id: GroupId, stream: StreamKey) {
+    pub fn leave(&mut self, id: GroupId, stream: RouteUser) {
         let group = self.group(id);
         group.streams.remove(&stream);
         if group.streams.is_empty() {
@@ -91,7 +91,7 @@ impl Routes {
     }
 
     /// Takes the route if it is news. Returns the streams that must move to another primary.
-    pub fn adopt(&mut self, now: Time, route: Route, agenda: &mut Agenda) -> Vec<StreamKey> {
+    pub fn adopt(&mut self, now: Time, route: Route, agenda: &mut Agenda) -> Vec<RouteUser> {
         let id = route.record.id;
         let Some(group) = self.groups.get_mut(&id) else { return Vec::new() };
         let is_news = group.route.as_ref().is_none_or(|old| old.freshness() < route.freshness());
@@ -142,6 +142,11 @@ impl Routes {
         }
     }
 
+    /// Has the lane's next report ask for fresh grants and routes.
+    pub fn report_lost(&mut self, id: GroupId) {
+        self.lost.insert(id);
+    }
+
     /// The groups to ask managers about.
     pub fn take_lost(&mut self) -> Vec<GroupId> {
         let unrouted = self.groups.iter().filter(|(_, group)| group.route.is_none());
@@ -167,7 +172,7 @@ impl Routes {
     }
 
     /// Records a pong. Returns the streams that can now open, and the volumes that waited for it.
-    pub fn echo(&mut self, shard: ShardId, sent: Time) -> (Vec<StreamKey>, BTreeSet<VolumeId>) {
+    pub fn echo(&mut self, shard: ShardId, sent: Time) -> (Vec<RouteUser>, BTreeSet<VolumeId>) {
         let Some(link) = self.links.get_mut(&shard) else { return Default::default() };
         link.echoed = link.echoed.max(Some(sent));
         link.owed_since = None;
@@ -177,7 +182,7 @@ impl Routes {
     }
 
     /// Returns the streams that have just been cut.
-    pub fn link_down(&mut self, now: Time, shard: ShardId, agenda: &mut Agenda) -> Vec<StreamKey> {
+    pub fn link_down(&mut self, now: Time, shard: ShardId, agenda: &mut Agenda) -> Vec<RouteUser> {
         let Some(link) = self.links.get_mut(&shard).filter(|link| link.down_since.is_none()) else {
             return Vec::new();
         };
@@ -187,7 +192,7 @@ impl Routes {
         self.streams_at(shard)
     }
 
-    fn streams_at(&self, shard: ShardId) -> Vec<StreamKey> {
+    fn streams_at(&self, shard: ShardId) -> Vec<RouteUser> {
         let groups = self.links[&shard].groups.iter();
         groups.flat_map(|id| self.groups[id].streams.iter().copied()).collect()
     }

@@ -95,7 +95,7 @@ pub struct Orders {
 }
 
 /// Brings a group up to date with a volume's layers. docs/snapshots.md explains them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Chore {
     pub volume: VolumeId,
     /// Rises whenever a snapshot is deleted.
@@ -113,7 +113,7 @@ impl Chore {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Tidy {
     /// Whoever reads any of these layers reads all of them, so they move into the lowest.
     Merge(Layers),
@@ -241,6 +241,10 @@ pub struct VolumeReport {
     pub size_bytes: u64,
     pub state: VolumeState,
     pub clients: u32,
+    /// No request to a lower layer is left, every write to one is durable, and none will follow.
+    pub vacated_below: LayerId,
+    /// The lane's start, once it has copied all of a clone's parents and no longer reads them.
+    pub flattened_by: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

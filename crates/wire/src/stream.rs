@@ -161,7 +161,7 @@ pub enum Closure {
     Fenced,
     /// The volume has been deleted.
     Deleted,
-    /// A write named a sealed layer, and had no effect. The lane's grant is out of date.
+    /// A stream's write or read named a sealed layer, and had no effect. The lane's grant is out of date.
     Sealed,
     /// A snapshot of the volume has been deleted since the shape that the reader named.
     Reshaped,

@@ -10,6 +10,7 @@ mod manager;
 mod repair;
 mod server;
 mod simulate;
+mod snapshot;
 mod status;
 mod verify;
 mod volume;
@@ -24,6 +25,8 @@ pub enum Command {
     Local(local::Local),
     /// Create, attach and delete virtual disks.
     Volume(volume::Args),
+    /// Take, list, delete and roll back to snapshots of volumes.
+    Snapshot(snapshot::Args),
     /// Say how the cluster is, and what to do about anything that is wrong.
     Status(status::Args),
     /// Wait for the cluster to reach a state.
@@ -60,6 +63,7 @@ impl Command {
         match self {
             Self::Local(local) => local.run(cluster),
             Self::Volume(args) => volume::run(args, cluster),
+            Self::Snapshot(args) => snapshot::run(args, cluster),
             Self::Status(args) => status::run(args, cluster),
             Self::Wait(wait) => status::wait(wait, cluster),
             Self::Scrub(args) => repair::scrub(args, cluster),

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use clap::{Subcommand, ValueEnum};
-use holdfast_manager::api::{Attach, VolumeInfo};
+use holdfast_manager::api::{Attach, SnapshotName, VolumeInfo};
 use holdfast_map::CacheMode;
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::manager::Client;
@@ -36,6 +36,17 @@ enum Action {
         #[arg(long, value_enum, default_value = "write-back")]
         cache: Cache,
     },
+    /// Make a volume that starts as a snapshot. It takes space only for what it changes.
+    Clone {
+        #[arg(value_name = "VOLUME@NAME")]
+        snapshot: SnapshotName,
+        name: String,
+        #[arg(long, value_enum, default_value = "write-back")]
+        cache: Cache,
+    },
+    /// Copy into a clone all that it reads from its parents, so that they can be deleted. For any
+    /// volume, also give back space that deleted snapshots left. Its guest carries on meanwhile.
+    Flatten { name: String },
     /// List the volumes.
     List,
     /// Describe one volume.
@@ -49,7 +60,7 @@ enum Action {
     /// Delete a volume and its data for good. Refused while a client is connected.
     Delete {
         name: String,
-        /// Delete it even from under a guest, or from a gateway that does not answer.
+        /// Delete it with its snapshots, and even from under a guest, or from a gateway that does not answer.
         #[arg(long)]
         force: bool,
     },
@@ -66,14 +77,16 @@ enum Action {
         #[arg(long, value_enum)]
         cache: Option<Cache>,
     },
-    /// Take a volume from its gateway, which first makes every write durable.
+    /// Take a volume from its gateway, which first makes every write durable. Given
+    /// VOLUME@NAME, end that snapshot's exports.
     Detach {
         name: String,
         /// Do not wait for the gateway. Writes not yet flushed there are lost.
         #[arg(long)]
         force: bool,
     },
-    /// Print a volume's NBD URI, attaching it here if it is attached nowhere.
+    /// Print a volume's NBD URI, attaching it here if it is attached nowhere. Given
+    /// VOLUME@NAME, export that snapshot here, read-only.
     Uri { name: String },
 }
 
@@ -105,10 +118,22 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
         Action::Create { name, size, cache } => {
             changed(client.create(&name, size, cache.into())?, "Created")
         }
-        Action::Resize { name, size } => changed(client.resize(&name, size, timeout)?, "Resized"),
-        Action::Detach { name, force } => {
-            changed(client.detach(&name, force, timeout)?, "Detached")
+        Action::Clone { snapshot, name, cache } => {
+            changed(client.clone_snapshot(&snapshot, &name, cache.into())?, "Created")
         }
+        Action::Flatten { name } => {
+            eprintln!("Flattening {name}; interrupting this command does not stop it");
+            changed(client.flatten(&name, timeout)?, "Flattened")
+        }
+        Action::Resize { name, size } => changed(client.resize(&name, size, timeout)?, "Resized"),
+        Action::Detach { name, force } => match name.parse() {
+            Ok(snapshot) => {
+                let snapshot = client.unexport(&snapshot)?;
+                eprintln!("Ended the exports of {name}");
+                if json { print_json(&snapshot) } else { Ok(()) }
+            }
+            Err(_) => changed(client.detach(&name, force, timeout)?, "Detached"),
+        },
         Action::Delete { name, force } => {
             client.delete(&name, force, timeout)?;
             eprintln!("Deleted {name}");
@@ -120,7 +145,10 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             if json { print_json(&volume) } else { print_table([[volume.uri.unwrap_or_default()]]) }
         }
         Action::Uri { name } => {
-            let uri = client.uri(&name, timeout)?;
+            let uri = match name.parse() {
+                Ok(snapshot) => client.export(&snapshot, timeout)?,
+                Err(_) => client.uri(&name, timeout)?,
+            };
             if json { print_json(&uri) } else { print_table([[uri]]) }
         }
         Action::List if json => print_json(&client.list()?),
@@ -157,6 +185,10 @@ fn show(volume: VolumeInfo) -> anyhow::Result<()> {
         ("uri", volume.uri),
         ("clients", Some(volume.clients.to_string())),
         ("generation", Some(volume.generation.to_string())),
+        ("snapshots", Some(volume.snapshots.to_string())),
+        ("parents", Some(volume.parents.join(" ")).filter(|parents| !parents.is_empty())),
+        ("flattening", volume.flattening.then(|| "yes".to_owned())),
+        ("tidying", volume.tidying.then(|| "yes".to_owned())),
         ("groups", Some(groups.join(" "))),
     ];
     print_table(fields.into_iter().filter_map(|(label, value)| Some([label.to_owned(), value?])))

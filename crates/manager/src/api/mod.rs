@@ -3,12 +3,14 @@
 //! Invariant: every request can be repeated, to any manager, and is judged against a map at least
 //! as new as the request. None waits for a gateway: the caller watches [`VolumeInfo::state`].
 
+mod snapshots;
 mod status;
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_map::CacheMode;
 use serde::{Deserialize, Serialize};
 
+pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
 pub use status::{
     DriveCondition, DriveStatus, GatewayStatus, GroupCounts, LostBlock, Problem, Severity, Status,
 };
@@ -28,8 +30,8 @@ pub enum Request {
         name: String,
         size_bytes: u64,
     },
-    /// Refused while the volume is attached. With `id`, a repeat succeeds, and cannot delete a
-    /// later volume of the same name.
+    /// Takes its snapshots with it. Refused while the volume is attached, or a clone needs it. With
+    /// `id`, a repeat succeeds, and cannot delete a later volume of the same name.
     Delete {
         name: String,
         id: Option<VolumeId>,
@@ -42,6 +44,47 @@ pub enum Request {
     Detach {
         name: String,
         force: bool,
+    },
+    /// The caller then watches [`SnapshotInfo::state`]. `token` is as in [`NewVolume`].
+    CreateSnapshot {
+        snapshot: SnapshotName,
+        token: Option<u64>,
+        unix_time: u64,
+    },
+    ShowSnapshot {
+        snapshot: SnapshotName,
+    },
+    ListSnapshots {
+        volume: Option<String>,
+    },
+    /// Refused while a clone needs it. `id` is as in `Delete`.
+    DeleteSnapshot {
+        snapshot: SnapshotName,
+        id: Option<u64>,
+    },
+    /// Makes a detached volume read as the snapshot does. Later snapshots stay. A repeat with the
+    /// same token does not undo what has been written since.
+    Rollback {
+        snapshot: SnapshotName,
+        token: Option<u64>,
+    },
+    Clone {
+        snapshot: SnapshotName,
+        clone: NewClone,
+    },
+    /// Has a clone's gateway, whenever it has one, copy what the clone reads of its parents. The
+    /// caller watches [`VolumeInfo::parents`]. It also merges the layers that deleted snapshots left.
+    Flatten {
+        name: String,
+    },
+    /// Has a gateway serve the snapshot, read-only.
+    Export {
+        snapshot: SnapshotName,
+        gateway: Option<String>,
+    },
+    /// Ends its exports on every gateway.
+    Unexport {
+        snapshot: SnapshotName,
     },
     /// With `fresh`, only reports that servers sent after this request count, which takes about a
     /// second.
@@ -84,6 +127,8 @@ pub struct Attach {
 pub enum Response {
     Volume(VolumeInfo),
     Volumes(Vec<VolumeInfo>),
+    Snapshot(SnapshotInfo),
+    Snapshots(Vec<SnapshotInfo>),
     Status(Box<Status>),
     Scrub(ScrubRound),
     Done {},
@@ -109,6 +154,12 @@ pub struct VolumeInfo {
     pub clients: u32,
     /// Why the state is [`VolumeState::Failed`].
     pub failure: Option<String>,
+    pub snapshots: usize,
+    /// The snapshots that a clone reads through to, nearest first.
+    pub parents: Vec<String>,
+    pub flattening: bool,
+    /// Space is still to come back from a deleted snapshot or a rollback.
+    pub tidying: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

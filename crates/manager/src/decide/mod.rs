@@ -3,10 +3,13 @@
 //! Invariant: each looks only at the state, never at how its last edit fared, so it can be asked
 //! again after any outcome. It is finished when the map shows what it wanted.
 
+pub mod clones;
 pub mod founding;
+pub mod layers;
 pub mod loss;
 pub mod placement;
 pub mod rebuild;
+pub mod snapshots;
 pub mod starts;
 pub mod volumes;
 

@@ -3,17 +3,16 @@
 //! Invariant: an id is never reused, and every attachment has a higher generation than the last.
 //! Only force takes a volume from a gateway that has not said its writes are durable.
 
-use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, VolumeId};
+use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{GatewayId, VolumeSpec};
 use holdfast_wire::control;
 
-use super::Step;
+use super::{Step, clones, layers};
+use crate::LONGEST_NAME;
 use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
 use crate::fleet::View;
-use crate::mirror::{Attachment, Edit, GatewayRecord, Key, Mirror, Record, VolumeRecord};
+use crate::mirror::{Attachment, Edit, GatewayRecord, History, Key, Mirror, Record, VolumeRecord};
 
-/// A name becomes part of a socket's path, which Linux limits to 107 bytes.
-const LONGEST_NAME: usize = 48;
 const LARGEST_BYTES: u64 = 256 << 40;
 
 type Outcome<'a> = Result<Step<&'a VolumeRecord>, Error>;
@@ -26,30 +25,55 @@ pub fn find<'a>(map: &'a Mirror, name: &str) -> Result<&'a VolumeRecord, Error> 
 }
 
 pub fn create<'a>(map: &'a Mirror, new: &NewVolume, token: u64, stripes: usize) -> Outcome<'a> {
-    check_name(&new.name)?;
     check_size(new.size_bytes)?;
-    if let Some(volume) = map.volume_named(&new.name) {
-        let taken = format!("a volume named {:?} already exists; choose another name", new.name);
-        let ours = volume.token == token;
-        return ours.then_some(Step::Done(volume)).ok_or(ErrorKind::Conflict.because(taken));
+    if let Some(made) = made_before(map, &new.name, token)? {
+        return Ok(Step::Done(made));
     }
+    let volume = blank(map, new, token, stripes)?;
+    Ok(Step::Edit(map.put(Record::LastVolume(volume.spec.id)).and(layers::save(map, volume))))
+}
+
+/// The volume that an earlier try of the same request made. An error if the name cannot be had.
+pub fn made_before<'a>(
+    map: &'a Mirror,
+    name: &str,
+    token: u64,
+) -> Result<Option<&'a VolumeRecord>, Error> {
+    check_name(name, "volume")?;
+    match map.volume_named(name) {
+        Some(volume) if volume.token != token => Err(ErrorKind::Conflict
+            .because(format!("a volume named {name:?} already exists; choose another name"))),
+        made => Ok(made),
+    }
+}
+
+/// It must be saved together with [`Record::LastVolume`].
+pub fn blank(
+    map: &Mirror,
+    new: &NewVolume,
+    token: u64,
+    stripes: usize,
+) -> Result<VolumeRecord, Error> {
     let groups: Vec<_> = map.emptiest_groups().take(stripes.max(1)).collect();
     if groups.is_empty() {
         return Err(ErrorKind::Unavailable
             .because("the cluster has no groups yet; start servers in at least three racks"));
     }
-    let id = map.last_volume.0.checked_add(1).map(VolumeId);
-    let id = id.ok_or(ErrorKind::Conflict.because("this cluster has used every volume id"))?;
     let spec = VolumeSpec {
-        id,
+        id: next_id(map)?,
         name: new.name.clone(),
         size_bytes: new.size_bytes,
         groups,
         layer: LayerId(0),
+        below: Layers::default(),
         cache: new.cache,
     };
-    let volume = VolumeRecord { spec, token, generation: 0, attachment: None };
-    Ok(Step::Edit(map.put(Record::LastVolume(id)).and(map.put(Record::Volume(volume)))))
+    Ok(VolumeRecord { spec, token, generation: 0, attachment: None, history: History::default() })
+}
+
+pub fn next_id(map: &Mirror) -> Result<VolumeId, Error> {
+    let id = map.last_volume.0.checked_add(1).map(VolumeId);
+    id.ok_or(ErrorKind::Conflict.because("this cluster has used every volume id"))
 }
 
 pub fn resize<'a>(map: &'a Mirror, name: &str, size_bytes: u64) -> Outcome<'a> {
@@ -84,7 +108,7 @@ pub fn attach<'a>(map: &'a Mirror, name: &str, how: &Attach) -> Outcome<'a> {
         )),
         _ => {
             let (generation, attachment) = (volume.generation + 1, Some(wanted));
-            Ok(change(map, volume, VolumeRecord { spec, generation, attachment, ..*volume }))
+            Ok(change(map, volume, VolumeRecord { spec, generation, attachment, ..volume.clone() }))
         }
     }
 }
@@ -109,7 +133,7 @@ pub fn detach<'a>(
 pub fn release(map: &Mirror, id: VolumeId, generation: u64) -> Option<Edit> {
     let volume = map.volumes.get(&id).filter(|volume| volume.generation == generation)?;
     let detached = VolumeRecord { attachment: None, ..volume.clone() };
-    volume.attachment?.releasing.then(|| map.put(Record::Volume(detached)))
+    volume.attachment?.releasing.then(|| layers::save(map, detached))
 }
 
 /// `id` is the volume that was meant, once that is known.
@@ -118,14 +142,21 @@ pub fn delete(map: &Mirror, name: &str, id: &mut Option<VolumeId>) -> Result<Ste
         return Ok(Step::Done(()));
     }
     let volume = find(map, name)?;
-    if volume.attachment.is_some() {
-        let gateway = gateway_name(map, volume);
-        return Err(ErrorKind::Conflict
-            .because(format!("{name} is attached to gateway {gateway}; detach it first")));
+    check_detached(map, volume)?;
+    for snapshot in &volume.history.snapshots {
+        clones::check_unneeded(map, (volume, snapshot))?;
     }
     let id = *id.insert(volume.spec.id);
     let purge = Record::Purge(id, volume.spec.groups.clone());
     Ok(Step::Edit(map.delete(Key::Volume(id)).and(map.put(purge))))
+}
+
+pub fn check_detached(map: &Mirror, volume: &VolumeRecord) -> Result<(), Error> {
+    volume.attachment.map_or(Ok(()), |_| {
+        let (name, gateway) = (&volume.spec.name, gateway_name(map, volume));
+        Err(ErrorKind::Conflict
+            .because(format!("{name} is attached to gateway {gateway}; detach it first")))
+    })
 }
 
 /// Strikes a group from those that still hold a deleted volume's data.
@@ -155,6 +186,13 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
             Some(control::VolumeState::Failed(why)) => Some(why.clone()),
             _ => None,
         },
+        snapshots: volume.history.snapshots.len(),
+        parents: (volume.history.parents.iter())
+            .filter_map(|parent| clones::snapshot_at(view.map, parent))
+            .map(|(parent, snapshot)| format!("{}@{}", parent.spec.name, snapshot.name))
+            .collect(),
+        flattening: volume.history.flattening,
+        tidying: layers::is_tidying(volume),
     }
 }
 
@@ -182,11 +220,15 @@ pub fn gateway_name<'a>(map: &'a Mirror, volume: &VolumeRecord) -> &'a str {
     map.gateway_of(volume).map_or("?", |gateway| &gateway.info.name)
 }
 
-fn change<'a>(map: &Mirror, old: &'a VolumeRecord, new: VolumeRecord) -> Step<&'a VolumeRecord> {
-    if *old == new { Step::Done(old) } else { Step::Edit(map.put(Record::Volume(new))) }
+pub fn change<'a>(
+    map: &Mirror,
+    old: &'a VolumeRecord,
+    new: VolumeRecord,
+) -> Step<&'a VolumeRecord> {
+    if *old == new { Step::Done(old) } else { Step::Edit(layers::save(map, new)) }
 }
 
-fn find_gateway<'a>(map: &'a Mirror, name: Option<&str>) -> Result<&'a GatewayRecord, Error> {
+pub fn find_gateway<'a>(map: &'a Mirror, name: Option<&str>) -> Result<&'a GatewayRecord, Error> {
     match (name, map.gateways.len()) {
         (_, 0) => Err(ErrorKind::Unavailable.because("no gateway has started yet; start one")),
         (None, 1) => Ok(map.gateways.values().next().expect("there is one")),
@@ -201,13 +243,13 @@ fn find_gateway<'a>(map: &'a Mirror, name: Option<&str>) -> Result<&'a GatewayRe
     }
 }
 
-fn check_name(name: &str) -> Result<(), Error> {
+pub fn check_name(name: &str, what: &str) -> Result<(), Error> {
     let sound = name.len() <= LONGEST_NAME
         && name.starts_with(|first: char| first.is_ascii_alphanumeric())
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
     sound.then_some(()).ok_or_else(|| {
         ErrorKind::Invalid.because(format!(
-            "{name:?} cannot name a volume; use up to {LONGEST_NAME} letters, digits, `-`, `_` \
+            "{name:?} cannot name a {what}; use up to {LONGEST_NAME} letters, digits, `-`, `_` \
              and `.`, beginning with a letter or digit"
         ))
     })

@@ -11,7 +11,7 @@ use holdfast_wire::Message;
 
 use super::{Job, Manager};
 use crate::api::{CallId, Error, ErrorKind, Request, Response, ScrubRound};
-use crate::decide::{Step, loss, volumes};
+use crate::decide::{Step, clones, loss, snapshots, volumes};
 use crate::diagnosis;
 use crate::fleet::View;
 use crate::mirror::{Edit, Record, VolumeRecord, shuffle};
@@ -116,11 +116,12 @@ impl Manager {
     fn decide_call(&self, now: Time, call: &mut Call) -> Result<Step<Response>, Error> {
         let (map, view) = (&self.map, View { since: call.reports_since(), ..self.view(now) });
         let shown = |volume: &VolumeRecord| Response::Volume(volumes::describe(view, volume));
+        let snapshot_shown = |found| Response::Snapshot(snapshots::describe(view, found));
         let done = |()| Response::Done {};
+        let (drawn, stripes) = (shuffle(call.id, self.entropy), self.config.groups_per_volume);
         Ok(match &mut call.request {
             Request::Create(new) => {
-                let token = new.token.unwrap_or(shuffle(call.id, self.entropy));
-                volumes::create(map, new, token, self.config.groups_per_volume)?.map(shown)
+                volumes::create(map, new, new.token.unwrap_or(drawn), stripes)?.map(shown)
             }
             Request::List => {
                 let all = map.volumes_by_name().map(|volume| volumes::describe(view, volume));
@@ -134,6 +135,35 @@ impl Manager {
             Request::Attach { name, how } => volumes::attach(map, name, how)?.map(shown),
             Request::Detach { name, force } => {
                 volumes::detach(map, name, *force, &mut call.first_number)?.map(shown)
+            }
+            Request::CreateSnapshot { snapshot, token, unix_time } => {
+                snapshots::create(map, snapshot, token.unwrap_or(drawn), *unix_time)?
+                    .map(snapshot_shown)
+            }
+            Request::ShowSnapshot { snapshot } => {
+                Step::Done(snapshot_shown(snapshots::find(map, snapshot)?))
+            }
+            Request::ListSnapshots { volume } => {
+                Step::Done(Response::Snapshots(snapshots::list(view, volume.as_deref())?))
+            }
+            Request::DeleteSnapshot { snapshot, id } => {
+                snapshots::delete(map, snapshot, id)?.map(done)
+            }
+            Request::Rollback { snapshot, token } => {
+                snapshots::rollback(map, snapshot, token.unwrap_or(drawn))?.map(shown)
+            }
+            Request::Export { snapshot, gateway } => {
+                snapshots::export(map, snapshot, gateway.as_deref())?.map(snapshot_shown)
+            }
+            Request::Unexport { snapshot } => {
+                snapshots::unexport(map, snapshot)?.map(snapshot_shown)
+            }
+            Request::Clone { snapshot, clone } => {
+                clones::create(map, snapshot, (clone, clone.token.unwrap_or(drawn)), stripes)?
+                    .map(shown)
+            }
+            Request::Flatten { name } => {
+                clones::flatten(map, name, &mut call.first_number)?.map(shown)
             }
             Request::Status { .. } => Step::Done(self.status_for(now, call, true)),
             Request::Scrub => {

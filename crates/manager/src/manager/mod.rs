@@ -4,6 +4,7 @@
 //! request, to any manager, so a task that expires or finds no room is simply dropped.
 
 mod calls;
+mod chores;
 mod reports;
 mod tasks;
 mod upkeep;
@@ -12,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, ShardId};
-use holdfast_wire::control::{FromManager, Orders, ToManager};
+use holdfast_wire::control::{Chore, FromManager, Orders, ToManager};
 use holdfast_wire::{Message, Node, Outgoing};
 
 use self::calls::Call;
@@ -36,6 +37,8 @@ pub struct Manager {
     orders: BTreeMap<ShardId, PendingOrders>,
     /// Lanes that a task is about to send their grants, with the groups that they cannot find.
     granting: BTreeMap<LaneId, BTreeSet<GroupId>>,
+    /// What groups have done for each volume, until a task has recorded it.
+    chores_done: BTreeMap<VolumeId, BTreeSet<(Chore, GroupId)>>,
     messages: VecDeque<Outgoing>,
     responses: VecDeque<(api::CallId, Result<api::Response, api::Error>)>,
 }
@@ -45,6 +48,7 @@ pub struct Manager {
 struct PendingOrders {
     routes: BTreeSet<GroupId>,
     purges: BTreeSet<(GroupId, VolumeId)>,
+    chores: BTreeSet<(GroupId, Chore)>,
 }
 
 impl Manager {
@@ -60,6 +64,7 @@ impl Manager {
             parked_check_at: now,
             orders: BTreeMap::new(),
             granting: BTreeMap::new(),
+            chores_done: BTreeMap::new(),
             messages: VecDeque::new(),
             responses: VecDeque::new(),
             config,
@@ -106,14 +111,13 @@ impl Manager {
             ToManager::Report(report) => self.handle_report(now, shard, report),
             ToManager::Enrol(enrolment) => self.begin(now, Job::Enrol(shard, Box::new(enrolment))),
             ToManager::Purged { group, volume } => self.begin(now, Job::Purged(volume, group)),
+            ToManager::ChoreDone { group, chore } => self.handle_chore_done(now, group, chore),
             ToManager::Propose(proposals) => {
                 for proposal in proposals {
                     self.begin(now, Job::Propose(shard, proposal));
                 }
             }
-            ToManager::ChoreDone { .. }
-            | ToManager::StartLane { .. }
-            | ToManager::LaneReport(_) => {}
+            ToManager::StartLane { .. } | ToManager::LaneReport(_) => {}
         }
     }
 
@@ -140,6 +144,9 @@ impl Manager {
         for lane in news.lanes {
             self.grant(now, lane, Vec::new());
         }
+        for (group, chore) in news.chores {
+            self.push_chore(group, chore);
+        }
         if news.scrub {
             for drive in self.map.drives.values() {
                 self.orders.entry(drive.shard).or_default();
@@ -155,7 +162,7 @@ impl Manager {
             let orders = Orders {
                 routes: self.map.routes(pending.routes),
                 purges: pending.purges.into_iter().collect(),
-                chores: Vec::new(),
+                chores: pending.chores.into_iter().collect(),
                 scrub_round: self.map.scrub_round,
             };
             self.send(Endpoint::Shard(shard), Message::FromManager(FromManager::Orders(orders)));

@@ -6,11 +6,13 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{Endpoint, LaneId, ShardId};
-use holdfast_wire::control::{CopyReport, CopyState, LaneReport, Report, Stall, VolumeState};
+use holdfast_map::{Claim, Endpoint, LaneId, ShardId};
+use holdfast_wire::control::{
+    CopyReport, CopyState, LaneReport, Report, Stall, VolumeReport, VolumeState,
+};
 
 use super::{Job, Manager, PendingOrders};
-use crate::decide::rebuild;
+use crate::decide::{layers, rebuild};
 
 const PURGES_AT_ONCE: usize = 16;
 
@@ -24,10 +26,15 @@ impl Manager {
                 self.check_drive(now, drive, &bay.copies, &mut orders);
                 owes_scrub |= bay.scrubbed_round < self.map.scrub_round;
             }
-            if owes_scrub || !orders.routes.is_empty() || !orders.purges.is_empty() {
+            if owes_scrub
+                || !orders.routes.is_empty()
+                || !orders.purges.is_empty()
+                || !orders.chores.is_empty()
+            {
                 let pending = self.orders.entry(shard).or_default();
                 pending.routes.append(&mut orders.routes);
                 pending.purges.append(&mut orders.purges);
+                pending.chores.append(&mut orders.chores);
             }
         }
         if !self.fleet.is_hearing(now, shard) {
@@ -58,6 +65,7 @@ impl Manager {
             }
             if copy.state == CopyState::Serving {
                 orders.purges.extend(self.map.purges_in(copy.group).take(PURGES_AT_ONCE));
+                orders.chores.extend(self.chores_for(copy.group));
             }
             let stalled = matches!(copy.state, CopyState::Stalled(_));
             if stalled || !rebuild::is_regular(self.view(now), group) {
@@ -74,13 +82,29 @@ impl Manager {
         if report.revision < self.map.grants_changed(lane) || !report.lost_groups.is_empty() {
             self.grant(now, lane, report.lost_groups);
         }
-        for volume in report.volumes.iter().filter(|v| v.state == VolumeState::Released) {
-            let record = self.map.volumes.get(&volume.volume);
-            if record.is_some_and(|record| self.map.lane_of(record) == Some(lane)) {
-                self.begin(now, Job::Release(volume.volume, volume.generation));
+        for volume in &report.volumes {
+            if let Some(job) = self.job_for(lane, volume) {
+                self.begin(now, job);
             }
         }
         self.fleet.hear_lane(now, lane, report.volumes);
+    }
+
+    /// What the lane has done that the volume's record does not yet say.
+    fn job_for(&self, lane: LaneId, report: &VolumeReport) -> Option<Job> {
+        let VolumeReport { volume: id, generation, vacated_below, .. } = *report;
+        let volume = self.map.volumes.get(&id).filter(|it| self.map.lane_of(it) == Some(lane))?;
+        if let Some(start) = report.flattened_by.filter(|_| volume.history.flattening) {
+            Some(Job::Flattened(id, Claim { generation, start }))
+        } else if report.state == VolumeState::Released {
+            Some(Job::Release(id, generation))
+        } else {
+            layers::awaits_gateway(volume, generation, vacated_below).then_some(Job::Vacated(
+                id,
+                generation,
+                vacated_below,
+            ))
+        }
     }
 
     /// Goes by way of etcd: an old list could tell a restarted lane that it has lost a volume.

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use holdfast_block::{GroupId, Time, VolumeId};
-use holdfast_map::{Endpoint, LaneId, Proposal, ShardId};
+use holdfast_block::{GroupId, LayerId, Time, VolumeId};
+use holdfast_map::{Claim, Endpoint, LaneId, Proposal, ShardId};
 use holdfast_wire::Message;
 use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo};
 
 use super::{Call, Manager};
-use crate::decide::{Step, starts, volumes};
+use crate::decide::{Step, clones, layers, starts, volumes};
 use crate::etcd::{Priority, Revision};
 use crate::mirror::{Edit, Record, Refusal};
 
@@ -33,6 +33,9 @@ pub enum Job {
     StartLane(LaneId, u64, GatewayInfo),
     Grant(LaneId),
     Release(VolumeId, u64),
+    Vacated(VolumeId, u64, LayerId),
+    Flattened(VolumeId, Claim),
+    ChoresDone(VolumeId),
     Purged(VolumeId, GroupId),
     /// A server has known the group in this config, which the mirror had not reached.
     Doubt(GroupId, u32),
@@ -76,6 +79,7 @@ impl Manager {
         match job {
             Job::Call(call) => self.give_up(now, &call),
             Job::Grant(lane) => drop(self.granting.remove(&lane)),
+            Job::ChoresDone(volume) => drop(self.chores_done.remove(&volume)),
             Job::Upkeep => self.upkeep.edit_ended(),
             _ => {}
         }
@@ -105,6 +109,11 @@ impl Manager {
                 .answer(Endpoint::Lane(*lane), starts::start_lane(&self.map, *lane, *nonce, info)),
             Job::Grant(lane) => self.answer_with_grants(*lane),
             Job::Release(volume, generation) => volumes::release(&self.map, *volume, *generation),
+            Job::Vacated(volume, generation, layer) => {
+                layers::vacated(&self.map, *volume, *generation, *layer)
+            }
+            Job::Flattened(volume, claim) => clones::flattened(&self.map, *volume, *claim),
+            Job::ChoresDone(volume) => self.record_chores(*volume),
             Job::Purged(volume, group) => volumes::purged(&self.map, *volume, *group),
             Job::Call(call) => self.plan_call(now, call),
             Job::Upkeep => None,
@@ -132,6 +141,7 @@ impl Manager {
         let grants = self.map.grants(lane);
         let mut groups = self.granting.remove(&lane).unwrap_or_default();
         groups.extend(grants.iter().flat_map(|grant| &grant.volume.groups));
+        groups.extend(grants.iter().flat_map(|it| &it.backing.sources).flat_map(|it| &it.groups));
         let (revision, routes) = (self.map.revision, self.map.routes(groups));
         self.answer(
             Endpoint::Lane(lane),

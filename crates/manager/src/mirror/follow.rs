@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GroupRecord, LaneId};
+use holdfast_wire::control::Chore;
 
 use super::{DriveRecord, GatewayRecord, Key, Mirror, Record, VolumeRecord, shuffle};
 use crate::etcd::{Change, Entry, Revision};
@@ -15,6 +16,8 @@ use crate::etcd::{Change, Entry, Revision};
 pub struct News {
     pub routes: BTreeSet<(DriveId, GroupId)>,
     pub lanes: BTreeSet<LaneId>,
+    /// Chores that have just been set.
+    pub chores: Vec<(GroupId, Chore)>,
     pub scrub: bool,
     pub drive_added: bool,
 }
@@ -86,6 +89,11 @@ impl Mirror {
         }
         self.revision = revision;
         for (key, record) in records {
+            if let Key::Volume(id) = key {
+                let new =
+                    if let Some((Record::Volume(new), _)) = &record { Some(&**new) } else { None };
+                self.announce_volume(id, new);
+            }
             self.remove(key);
             if let Some((record, modified)) = record {
                 self.modified.insert(key, modified);
@@ -114,7 +122,7 @@ impl Mirror {
             Record::Drive(id, drive) => self.insert_drive(id, drive),
             Record::Group(group) => self.insert_group(group),
             Record::Gateway(gateway) => self.insert_gateway(gateway),
-            Record::Volume(volume) => self.insert_volume(volume),
+            Record::Volume(volume) => self.insert_volume(*volume),
             Record::Purge(id, groups) => {
                 self.purges_by_group.extend(groups.iter().map(|&group| (group, id)));
                 self.purges.insert(id, groups);
@@ -168,8 +176,9 @@ impl Mirror {
             self.provision(group, |bytes| bytes + share(&volume));
         }
         self.volumes_by_name.insert(volume.spec.name.clone(), id);
-        self.volumes_by_gateway.extend(volume.attachment.map(|at| (at.gateway, id)));
-        self.touch(self.lane_of(&volume));
+        self.served_by_gateway.extend(volume.served().map(|served| (served, id)));
+        let owing = volume.history.errands().flat_map(|errand| &errand.groups);
+        self.chores_by_group.extend(owing.map(|&group| (group, id)));
         self.volumes.insert(id, volume);
     }
 
@@ -177,12 +186,27 @@ impl Mirror {
         let Some(volume) = self.volumes.remove(&id) else { return };
         for &group in &volume.spec.groups {
             self.provision(group, |bytes| bytes - share(&volume));
+            self.chores_by_group.remove(&(group, id));
         }
         self.volumes_by_name.remove(&volume.spec.name);
-        if let Some(attachment) = volume.attachment {
-            self.volumes_by_gateway.remove(&(attachment.gateway, id));
+        for served in volume.served() {
+            self.served_by_gateway.remove(&served);
         }
-        self.touch(self.lane_of(&volume));
+    }
+
+    /// Notes who must hear that the volume is about to become `new`.
+    fn announce_volume(&mut self, id: VolumeId, new: Option<&VolumeRecord>) {
+        let old = self.volumes.get(&id);
+        for errand in new.iter().flat_map(|new| new.history.errands()) {
+            if !old.is_some_and(|old| old.history.errands().any(|it| it.chore == errand.chore)) {
+                self.news.chores.extend(errand.groups.iter().map(|&it| (it, errand.chore.clone())));
+            }
+        }
+        if old.zip(new).is_none_or(|(old, new)| !old.grants_as(new)) {
+            let served: Vec<_> =
+                old.into_iter().chain(new).flat_map(VolumeRecord::served).collect();
+            served.into_iter().for_each(|(gateway, id)| self.touch(self.lane_at(gateway, id)));
+        }
     }
 
     fn touch(&mut self, lane: Option<LaneId>) {

@@ -4,14 +4,18 @@
 //! [`Edit`] planned from it either finds the same records in etcd or does nothing.
 
 mod follow;
+mod grants;
+mod history;
 mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GatewayId, Grant, GroupRecord, LaneId, Route, Site};
+use holdfast_map::{GatewayId, GroupRecord, LaneId, Route, Site};
+use holdfast_wire::control::Chore;
 
 pub use follow::{News, Refusal};
+pub use history::{Errand, History, Snapshot};
 pub use records::{Attachment, DriveRecord, GatewayRecord, Key, LaneStart, Record, VolumeRecord};
 
 use crate::etcd::Revision;
@@ -30,7 +34,9 @@ pub struct Mirror {
     modified: BTreeMap<Key, Revision>,
     groups_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
     volumes_by_name: BTreeMap<String, VolumeId>,
-    volumes_by_gateway: BTreeSet<(GatewayId, VolumeId)>,
+    /// Attached volumes and exports, each with the volume whose record has it.
+    served_by_gateway: BTreeMap<(GatewayId, VolumeId), VolumeId>,
+    chores_by_group: BTreeSet<(GroupId, VolumeId)>,
     purges_by_group: BTreeSet<(GroupId, VolumeId)>,
     /// The bytes of volumes that each group would hold if they were written in full.
     provisioned: BTreeMap<GroupId, u64>,
@@ -128,20 +134,6 @@ impl Mirror {
         Some(self.gateway_of(volume)?.lane_of(volume.spec.id))
     }
 
-    pub fn grants(&self, lane: LaneId) -> Vec<Grant> {
-        let attached = (lane.gateway, VolumeId(0))..=(lane.gateway, VolumeId(u32::MAX));
-        self.volumes_by_gateway
-            .range(attached)
-            .filter_map(|(_, id)| self.volumes.get(id))
-            .filter(|volume| self.lane_of(volume) == Some(lane))
-            .map(|volume| Grant {
-                volume: volume.spec.clone(),
-                generation: volume.generation,
-                releasing: volume.attachment.is_some_and(|attachment| attachment.releasing),
-            })
-            .collect()
-    }
-
     /// A lane whose list is older than this needs a new one.
     pub fn grants_changed(&self, lane: LaneId) -> Revision {
         self.grants_changed.get(&lane).copied().unwrap_or(1)
@@ -149,6 +141,14 @@ impl Mirror {
 
     pub fn purges_in(&self, group: GroupId) -> impl Iterator<Item = (GroupId, VolumeId)> + '_ {
         self.purges_by_group.range((group, VolumeId(0))..=(group, VolumeId(u32::MAX))).copied()
+    }
+
+    /// What the group has yet to do, for any volume.
+    pub fn chores_in(&self, group: GroupId) -> impl Iterator<Item = &Chore> {
+        let volumes =
+            self.chores_by_group.range((group, VolumeId(0))..=(group, VolumeId(u32::MAX)));
+        let errands = volumes.flat_map(|(_, id)| self.volumes[id].history.errands());
+        errands.filter(move |errand| errand.groups.contains(&group)).map(|errand| &errand.chore)
     }
 
     pub fn emptiest_groups(&self) -> impl Iterator<Item = GroupId> + '_ {

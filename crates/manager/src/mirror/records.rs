@@ -11,6 +11,8 @@ use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, VolumeSpec};
 use holdfast_wire::control::GatewayInfo;
 use serde::{Deserialize, Serialize};
 
+use super::History;
+
 const PREFIX: &str = "holdfast/";
 const FORMAT: u8 = 1;
 
@@ -31,7 +33,7 @@ pub enum Record {
     Drive(DriveId, DriveRecord),
     Group(GroupRecord),
     Gateway(GatewayRecord),
-    Volume(VolumeRecord),
+    Volume(Box<VolumeRecord>),
     /// The groups that still hold data of a deleted volume.
     Purge(VolumeId, Vec<GroupId>),
     /// Every creation swaps this, which keeps names unique and ids from being reused.
@@ -73,6 +75,7 @@ pub struct VolumeRecord {
     pub token: u64,
     pub generation: u64,
     pub attachment: Option<Attachment>,
+    pub history: History,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,7 +34,15 @@ fn grants(world: &mut World, gateway: &str) -> Vec<Grant> {
 
 fn report(world: &mut World, gateway: &str, of: &VolumeInfo, state: VolumeState) -> VolumeInfo {
     let (volume, generation) = (of.id, of.generation);
-    let volumes = vec![VolumeReport { volume, generation, size_bytes: SIZE, state, clients: 0 }];
+    let volumes = vec![VolumeReport {
+        volume,
+        generation,
+        size_bytes: SIZE,
+        state,
+        clients: 0,
+        vacated_below: Default::default(),
+        flattened_by: None,
+    }];
     let report = LaneReport { revision: 0, volumes, lost_groups: Vec::new() };
     world.tell(0, Endpoint::Lane(lane(gateway)), ToManager::LaneReport(report));
     world.run(1);

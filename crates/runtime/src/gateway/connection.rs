@@ -6,13 +6,13 @@
 use std::io::{self, Read, Write};
 
 use holdfast_block::VolumeId;
-use holdfast_nbd::server::{Event, Exports, Limits, Session, Ticket};
-use holdfast_volume::{Answer, ClientId, Error, Lane, Origin};
+use holdfast_nbd::server::{Event, Exports, Limits, Session};
+use holdfast_volume::{Answer, ClientId, Error, Lane, Origin, Request};
 use mio::event::Source;
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
-use super::translate;
+use super::translate::{self, Unanswered};
 use crate::now;
 
 const REQUESTS_PER_TURN: usize = 128;
@@ -24,7 +24,7 @@ pub struct Connection {
     socket: Box<dyn Socket>,
     session: Session,
     /// By the tag that the lane knows the request by.
-    tickets: Slab<Ticket>,
+    tickets: Slab<Unanswered>,
     pub origin: Origin,
     /// A TCP client has none until it has named one.
     pub volume: Option<VolumeId>,
@@ -93,8 +93,9 @@ impl Connection {
             match self.session.poll(exports).map_err(io::Error::other)? {
                 Some(Event::Opened(export)) => return Ok(Pause::Opened(export.name)),
                 Some(Event::Request(request)) => {
-                    let tag = self.tickets.insert(request.ticket) as u64;
-                    lane.submit(arrived_by, client, tag, translate::request(request.command));
+                    let (ticket, request) =
+                        translate::request(&self.session, request.command, request.ticket);
+                    lane.submit(arrived_by, client, self.tickets.insert(ticket) as u64, request);
                 }
                 None if !self.may_have_input || !self.session.wants_input() => {
                     return Ok(Pause::Idle);
@@ -127,8 +128,11 @@ impl Connection {
         Ok(())
     }
 
-    pub fn answer(&mut self, tag: u64, result: Result<Answer, Error>) {
-        translate::reply(&mut self.session, self.tickets.remove(tag as usize), result);
+    /// Returns the tag and request to submit next, if the client's answer needs more.
+    pub fn answer(&mut self, tag: u64, result: Result<Answer, Error>) -> Option<(u64, Request)> {
+        let ticket = self.tickets.remove(tag as usize);
+        let (ticket, next) = translate::reply(&mut self.session, ticket, result)?;
+        Some((self.tickets.insert(ticket) as u64, next))
     }
 
     pub fn write(&mut self, registry: &Registry, token: Token) -> io::Result<()> {

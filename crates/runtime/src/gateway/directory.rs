@@ -17,7 +17,7 @@ use holdfast_nbd::server::{Export, Exports};
 use mio::net::UnixListener;
 use rustc_hash::FxHasher;
 
-use super::{GatewayError, lock, make_own_dir};
+use super::{GatewayError, lock, make_own_dir, translate};
 
 /// A socket address holds 107 bytes: this, a slash, a name of 48 and `.sock`.
 const MAX_DIR_BYTES: usize = 53;
@@ -32,8 +32,7 @@ pub struct Directory {
 }
 
 struct State {
-    /// Each volume's id and size.
-    volumes: BTreeMap<String, (VolumeId, u64)>,
+    volumes: BTreeMap<String, (VolumeId, Export)>,
     /// The last process's sockets, listening again so that its guests wait instead of failing.
     unclaimed: BTreeMap<String, UnixListener>,
     lanes_starting: u16,
@@ -69,15 +68,15 @@ impl Directory {
     /// Gives the volume its name, and the socket that goes with it.
     pub fn publish(&self, volume: &VolumeSpec) -> io::Result<UnixListener> {
         let mut state = self.state();
-        state.volumes.insert(volume.name.clone(), (volume.id, volume.size_bytes));
+        state.volumes.insert(volume.name.clone(), (volume.id, translate::export(volume)));
         state.unclaimed.remove(&volume.name).map_or_else(|| bind(&self.dir, &volume.name), Ok)
     }
 
-    pub fn grow(&self, volume: &VolumeSpec) {
-        if let Some((id, size_bytes)) = self.state().volumes.get_mut(&volume.name)
-            && *id == volume.id
+    pub fn update(&self, volume: VolumeId, export: &Export) {
+        if let Some((id, known)) = self.state().volumes.get_mut(&export.name)
+            && *id == volume
         {
-            *size_bytes = volume.size_bytes;
+            *known = export.clone();
         }
     }
 
@@ -112,7 +111,7 @@ impl Directory {
 
 impl Exports for Directory {
     fn find(&self, name: &str) -> Option<Export> {
-        self.state().volumes.get(name).map(|&(_, size_bytes)| Export::new(name, size_bytes))
+        self.state().volumes.get(name).map(|(_, export)| export.clone())
     }
 
     fn names(&self) -> Vec<String> {
@@ -179,6 +178,7 @@ mod tests {
             size_bytes: 4096,
             groups: Vec::new(),
             layer: Default::default(),
+            below: Default::default(),
             cache: Default::default(),
         }
     }

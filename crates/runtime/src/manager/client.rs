@@ -38,18 +38,22 @@ pub struct Client {
     chosen: Arc<Mutex<Option<SocketAddr>>>,
 }
 
-struct Call {
+pub(super) struct Call {
     method: Method,
     path: String,
     body: Vec<u8>,
 }
 
 impl Call {
-    fn get(path: impl Into<String>) -> Self {
+    pub fn get(path: impl Into<String>) -> Self {
         Self { method: Method::GET, path: path.into(), body: Vec::new() }
     }
 
-    fn post(path: impl Into<String>, body: &impl Serialize) -> Self {
+    pub fn delete(path: impl Into<String>) -> Self {
+        Self { method: Method::DELETE, ..Self::get(path) }
+    }
+
+    pub fn post(path: impl Into<String>, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("a request is plain data");
         Self { method: Method::POST, path: path.into(), body }
     }
@@ -113,7 +117,7 @@ impl Client {
 
     pub(super) fn ask_delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
         let path = volume_path(name, &format!("?id={}", id.0));
-        self.call(&Call { method: Method::DELETE, ..Call::get(path) }).map(|IgnoredAny| ())
+        self.call(&Call::delete(path)).map(|IgnoredAny| ())
     }
 
     /// Makes the next call choose a manager afresh.
@@ -125,7 +129,7 @@ impl Client {
         std::mem::replace(&mut self.chosen.lock().expect("no panic under this lock"), manager)
     }
 
-    fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+    pub(super) fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         let give_up_at = Instant::now() + PATIENCE;
         loop {
             match self.call_once(call) {
@@ -207,6 +211,6 @@ impl Client {
     }
 }
 
-fn volume_path(name: &str, rest: &str) -> String {
+pub(super) fn volume_path(name: &str, rest: &str) -> String {
     format!("volumes/{}{rest}", utf8_percent_encode(name, NON_ALPHANUMERIC))
 }

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::body::to_bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
@@ -15,8 +15,10 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use holdfast_block::{GroupId, VolumeId};
-use holdfast_manager::api::{self, Attach, ErrorKind, NewVolume, Request as Call};
+use holdfast_block::GroupId;
+use holdfast_manager::api::{
+    self, Attach, ErrorKind, NewClone, NewVolume, Request as Call, SnapshotName,
+};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -46,6 +48,25 @@ pub struct Detach {
     pub force: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewSnapshot {
+    pub name: String,
+    pub token: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rollback {
+    pub token: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Export {
+    pub gateway: Option<String>,
+}
+
 #[derive(Deserialize)]
 struct StatusQuery {
     #[serde(default)]
@@ -53,8 +74,8 @@ struct StatusQuery {
 }
 
 #[derive(Deserialize)]
-struct DeleteQuery {
-    id: Option<VolumeId>,
+struct DeleteQuery<Id> {
+    id: Option<Id>,
 }
 
 type Core = State<Sender>;
@@ -101,6 +122,42 @@ fn routes() -> Router<Sender> {
         .route("/v1/volumes/{name}/detach", post(detach))
         .route("/v1/scrub", post(scrub))
         .route("/v1/groups/{id}/accept-loss", post(accept_loss))
+        .merge(snapshot_routes())
+}
+
+fn snapshot_routes() -> Router<Sender> {
+    let list_all = |core| call(core, Call::ListSnapshots { volume: None });
+    let list = |core, Path(volume)| call(core, Call::ListSnapshots { volume: Some(volume) });
+    let create = |core, Path(volume), Json(NewSnapshot { name, token })| {
+        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        call(
+            core,
+            Call::CreateSnapshot { snapshot: SnapshotName { volume, name }, token, unix_time },
+        )
+    };
+    let show = |core, Path(snapshot)| call(core, Call::ShowSnapshot { snapshot });
+    let delete = |core, Path(snapshot), Query(DeleteQuery { id })| {
+        call(core, Call::DeleteSnapshot { snapshot, id })
+    };
+    let rollback = |core, Path(snapshot), Json(Rollback { token })| {
+        call(core, Call::Rollback { snapshot, token })
+    };
+    let clone = |core, Path(snapshot), Json(clone): Json<NewClone>| {
+        call(core, Call::Clone { snapshot, clone })
+    };
+    let export = |core, Path(snapshot), Json(Export { gateway })| {
+        call(core, Call::Export { snapshot, gateway })
+    };
+    let unexport = |core, Path(snapshot)| call(core, Call::Unexport { snapshot });
+    let flatten = |core, Path(name)| call(core, Call::Flatten { name });
+    Router::new()
+        .route("/v1/snapshots", get(list_all))
+        .route("/v1/volumes/{volume}/snapshots", get(list).post(create))
+        .route("/v1/volumes/{volume}/snapshots/{name}", get(show).delete(delete))
+        .route("/v1/volumes/{volume}/snapshots/{name}/rollback", post(rollback))
+        .route("/v1/volumes/{volume}/snapshots/{name}/clone", post(clone))
+        .route("/v1/volumes/{volume}/snapshots/{name}/export", post(export).delete(unexport))
+        .route("/v1/volumes/{name}/flatten", post(flatten))
 }
 
 async fn accept(listener: TcpListener, app: Router) {

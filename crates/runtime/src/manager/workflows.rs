@@ -58,25 +58,41 @@ impl Client {
         )))
     }
 
-    /// A volume that is attached but has no client is detached first. With `force`, any is.
+    /// A volume that is attached but has no client is detached first. With `force`, any is, and it
+    /// may have snapshots.
     pub fn delete(&self, name: &str, force: bool, timeout: Duration) -> Result<(), Error> {
-        let mut volume = self.show(name)?;
+        let volume = self.show(name)?;
         let id = volume.id;
+        if volume.snapshots > 0 {
+            self.check_snapshots_may_go(name, force)?;
+        }
+        self.take_from_guests(volume, force, timeout)?;
+        self.ask_delete(name, id)
+    }
+
+    /// Detaches the volume if it is attached. Without `force`, only if it has no client.
+    pub(super) fn take_from_guests(
+        &self,
+        mut volume: VolumeInfo,
+        force: bool,
+        timeout: Duration,
+    ) -> Result<(), Error> {
         if volume.gateway.is_some() && !force {
             let idle = |now: &VolumeInfo| now.clients == 0 && now.state != VolumeState::Unconfirmed;
             volume = self.watch(volume, CLIENTS_SETTLE, idle)?;
             if !idle(&volume) {
                 return Err(ErrorKind::Conflict.because(format!(
-                    "{name} {} in use on gateway {}; stop its guest and detach it, or use --force",
+                    "{} {} in use on gateway {}; stop its guest and detach it, or use --force",
+                    volume.name,
                     if volume.clients > 0 { "is" } else { "may be" },
                     volume.gateway.unwrap_or_default()
                 )));
             }
         }
         if volume.gateway.is_some() {
-            self.detach(name, force, timeout)?;
+            self.detach(&volume.name, force, timeout)?;
         }
-        self.ask_delete(name, id)
+        Ok(())
     }
 
     /// `observe` sees each status on the way.
@@ -125,24 +141,34 @@ impl Client {
         })
     }
 
-    /// The volume once `done` holds of it, or as it is when time runs out.
-    fn watch(
+    pub(super) fn watch(
         &self,
-        mut volume: VolumeInfo,
+        volume: VolumeInfo,
         timeout: Duration,
         done: impl Fn(&VolumeInfo) -> bool,
     ) -> Result<VolumeInfo, Error> {
+        self.poll(volume, timeout, |volume| self.show(&volume.name), done)
+    }
+
+    /// The thing once `done` holds of it, or as it is when time runs out.
+    pub(super) fn poll<T>(
+        &self,
+        mut thing: T,
+        timeout: Duration,
+        look_again: impl Fn(&T) -> Result<T, Error>,
+        done: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
         let (began, mut pause) = (Instant::now(), FIRST_POLL);
-        while !done(&volume) && began.elapsed() < timeout {
+        while !done(&thing) && began.elapsed() < timeout {
             sleep(pause);
             pause = (pause * 2).min(SLOWEST_POLL);
             if pause == SLOWEST_POLL {
                 // The gateway may be out of this one manager's reach.
                 self.forget_manager();
             }
-            volume = self.show(&volume.name)?;
+            thing = look_again(&thing)?;
         }
-        Ok(volume)
+        Ok(thing)
     }
 
     fn watch_status(

@@ -142,7 +142,9 @@ impl World<'_> {
                     Error::NoSpace => ("no-space", self.scenario.profile == Profile::Full),
                     Error::Damaged => ("damaged", exposed),
                     Error::Revoked | Error::WritesLost | Error::Releasing => ("revoked", deposed),
-                    Error::Malformed | Error::OutOfRange => ("malformed", false),
+                    Error::Malformed | Error::OutOfRange | Error::ReadOnly | Error::NoBaseline => {
+                        ("malformed", false)
+                    }
                 };
                 if error == Error::Damaged {
                     disk.history.damaged(Scope::Extents(request.extent().into_iter().collect()));

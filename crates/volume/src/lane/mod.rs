@@ -13,7 +13,8 @@ use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
 use rustc_hash::FxHashMap;
 
-use crate::context::{Context, Rare, Sleeper, StreamKey};
+use crate::context::{Context, Rare, RouteUser, Sleeper};
+use crate::sealed::{Sealed, is_sealed_read};
 use crate::stream::Revocation;
 use crate::volume::{Caller, Volume};
 use crate::{ClientId, Completion, Config, Error, Event, Host, Origin, Request};
@@ -23,6 +24,7 @@ pub struct Lane {
     cx: Context,
     steering: Steering,
     volumes: FxHashMap<VolumeId, Volume>,
+    sealed: Sealed,
     clients: FxHashMap<ClientId, Client>,
     events: VecDeque<Event>,
     /// The sum over `volumes`.
@@ -47,6 +49,7 @@ impl Lane {
             routes: Default::default(),
             agenda: Default::default(),
             completions: VecDeque::new(),
+            descents: VecDeque::new(),
             streams_opened: 0,
             has_news: false,
             rare: Default::default(),
@@ -55,6 +58,7 @@ impl Lane {
             steering: Steering::new(&mut cx),
             cx,
             volumes: FxHashMap::default(),
+            sealed: Sealed::default(),
             clients: FxHashMap::default(),
             events: VecDeque::new(),
             used_bytes: 0,
@@ -156,14 +160,29 @@ impl Lane {
         self.used_bytes -= volume.used_bytes();
         let outcome = act(volume, &mut self.cx);
         self.used_bytes += volume.used_bytes();
+        while let Some(descent) = self.cx.descents.pop_front() {
+            self.sealed.descend(&mut self.cx, descent);
+        }
         Some(outcome)
     }
 
-    fn reopen(&mut self, streams: Vec<StreamKey>) {
-        for key in streams {
-            self.with_volume(key.volume, |volume, cx| {
-                volume.with_stream(cx, key.stripe, |stream, cx, _| stream.reopen(cx));
-            });
+    fn finish_descents(&mut self) {
+        while let Some(descent) = self.sealed.finished.pop_front() {
+            let id = descent.extent.object.volume;
+            self.with_volume(id, |volume, cx| volume.finish_descent(cx, descent));
+        }
+    }
+
+    fn reopen(&mut self, users: Vec<RouteUser>) {
+        for user in users {
+            match user {
+                RouteUser::Sealed(group) => self.sealed.ask_again(&mut self.cx, group),
+                RouteUser::Stream(key) => {
+                    self.with_volume(key.volume, |volume, cx| {
+                        volume.with_stream(cx, key.stripe, |stream, cx, _| stream.reopen(cx));
+                    });
+                }
+            }
         }
     }
 
@@ -182,6 +201,10 @@ impl Lane {
         };
         if route.is_some_and(|route| self.adopt(route)) {
             return self.cx.rare.count(Rare::PrimaryMoved);
+        }
+        if is_sealed_read(id) {
+            self.sealed.handle_reply(&mut self.cx, id, reply);
+            return self.finish_descents();
         }
         self.with_volume(id.volume, |volume, cx| {
             let stripe = volume.stripe_in(id.group)?;
@@ -239,6 +262,7 @@ impl Node for Lane {
                         volume.with_stream(cx, key.stripe, |stream, cx, _| stream.ring(cx, at));
                     });
                 }
+                Sleeper::Sealed(group) => self.sealed.ring(&mut self.cx, group, at),
                 Sleeper::Link(shard) => {
                     let Context { routes, config, agenda, .. } = &mut self.cx;
                     if routes.ring((now, at), shard, &config.timing, agenda) {
@@ -249,6 +273,7 @@ impl Node for Lane {
             }
         }
         self.steer();
+        self.finish_descents();
     }
 
     fn poll_message(&mut self) -> Option<Outgoing> {

@@ -3,11 +3,11 @@
 //! Invariant: nothing here is needed to keep an attached volume working, and a list of grants
 //! older than the lane's start or than one it has obeyed attaches, detaches and discards nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, OBJECT_BYTES, Time, VolumeId};
-use holdfast_map::{Endpoint, Grant, ManagerId};
+use holdfast_map::{Backing, Endpoint, Grant, ManagerId};
 use holdfast_plant::planted;
 use holdfast_wire::control::{FromManager, LaneReport, ToManager};
 use holdfast_wire::{Message, Outgoing};
@@ -65,10 +65,20 @@ impl Steering {
 fn is_sound(grant: &Grant) -> bool {
     let volume = &grant.volume;
     let mut groups = volume.groups.iter().enumerate();
-    !volume.groups.is_empty()
+    let Backing { sources, flatten, baselines } = &grant.backing;
+    (!volume.is_export() || (!sources.is_empty() && !flatten))
+        && grant.generation > 0
+        && sources.iter().all(|it| {
+            !it.groups.is_empty() && !it.layers.is_empty() && it.size_bytes <= volume.size_bytes
+        })
+        && baselines.iter().all(|(_, layers)| !layers.is_empty())
         && groups.all(|(position, group)| !volume.groups[..position].contains(group))
         && volume.size_bytes.is_multiple_of(BLOCK_BYTES as u64)
         && volume.size_bytes / OBJECT_BYTES as u64 <= u32::MAX.into()
+}
+
+fn baselines(grant: &Grant) -> Vec<String> {
+    grant.backing.baselines.iter().map(|(name, _)| name.clone()).collect()
 }
 
 impl Lane {
@@ -109,6 +119,10 @@ impl Lane {
             self.steering.tidy_at = now + period;
             self.steering.lost_groups = self.cx.routes.take_lost();
             self.volumes.values_mut().for_each(|volume| volume.tidy(&self.cx));
+            let behind = self.volumes.iter().filter(|(_, volume)| volume.has_set_aside());
+            for id in behind.map(|(&id, _)| id).collect::<BTreeSet<_>>() {
+                self.with_volume(id, Volume::resume);
+            }
         }
         let report = self.report();
         self.steering.lost_groups.clear();
@@ -193,15 +207,21 @@ impl Lane {
             }
         }
 
+        let sources = grants.values().flat_map(|grant| &grant.backing.sources);
+        let groups = sources.flat_map(|it| it.groups.iter().map(|&group| (group, it.volume)));
+        self.sealed.follow(&mut self.cx, start, &groups.collect());
+
         for (id, grant) in grants {
-            match self.volumes.get_mut(&id) {
-                Some(volume) => {
-                    let old = &mut volume.grant;
-                    (old.releasing, old.volume.cache) = (grant.releasing, grant.volume.cache);
+            let old = self.volumes.get(&id).map(|volume| &volume.grant);
+            let names = baselines(&grant);
+            let has_new_baselines = old.map(baselines).unwrap_or_default() != names;
+            match old {
+                Some(old) if old.volume.groups != grant.volume.groups => continue,
+                Some(old) => {
                     if grant.volume.size_bytes > old.volume.size_bytes {
-                        old.volume.size_bytes = grant.volume.size_bytes;
-                        self.events.push_back(Event::Grown(old.volume.clone()));
+                        self.events.push_back(Event::Grown(grant.volume.clone()));
                     }
+                    self.with_volume(id, |volume, cx| volume.follow(cx, grant));
                 }
                 None => {
                     self.events.push_back(Event::Attached(grant.volume.clone()));
@@ -209,13 +229,18 @@ impl Lane {
                     if let Some(remains) = inherited.remove(&id) {
                         self.with_volume(id, |volume, cx| volume.inherit(cx, remains));
                     }
+                    self.with_volume(id, Volume::resume);
                 }
+            }
+            if has_new_baselines {
+                self.events.push_back(Event::Baselines { volume: id, names });
             }
         }
     }
 
     fn detach(&mut self, id: VolumeId) {
         self.with_volume(id, |volume, cx| volume.revoke(cx, "it has been detached"));
+        self.sealed.forget(id);
         let volume = self.volumes.remove(&id).expect("only attached volumes are detached");
         self.events.push_back(Event::Detached { volume: id, name: volume.grant.volume.name });
     }

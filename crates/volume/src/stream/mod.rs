@@ -7,22 +7,23 @@ mod piece;
 mod pipeline;
 mod writes;
 
-use holdfast_block::{Epoch, GroupId, Time};
+use holdfast_block::{Content, Epoch, Extent, GroupId, LayerId, Time};
 use holdfast_map::{Claim, Site};
 use holdfast_plant::planted;
 use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
 
 use crate::config::pause_after;
-use crate::context::{Alarm, Context, Rare, Sleeper, StreamKey};
+use crate::context::{Alarm, Context, Rare, RouteUser, Sleeper, StreamKey};
 use crate::retention::Recovered;
-use crate::volume::Ledger;
+use crate::volume::{Ledger, RequestKey};
 pub use piece::{Ack, Piece, Work};
+pub use pipeline::MAX_BAD_ANSWERS;
 use pipeline::Pipeline;
 use writes::OutOfStep;
 
 /// Patience doubles each time it runs out, up to this many times, so that an overloaded primary is
 /// not buried in resends.
-const MAX_STRIKES: u32 = 3;
+pub const MAX_STRIKES: u32 = 3;
 
 pub struct Stream {
     key: StreamKey,
@@ -66,7 +67,7 @@ pub struct Revocation(pub &'static str);
 
 impl Stream {
     pub fn new(cx: &mut Context, key: StreamKey, group: GroupId, claim: Claim) -> Self {
-        cx.routes.join(group, key, claim);
+        cx.routes.join(group, RouteUser::Stream(key), (key.volume, claim));
         let mut alarm = Alarm::default();
         cx.agenda.wake_by(cx.now, Sleeper::Stream(key), &mut alarm);
         Self {
@@ -82,7 +83,7 @@ impl Stream {
     }
 
     pub fn end(self, cx: &mut Context) {
-        cx.routes.leave(self.id.group, self.key);
+        cx.routes.leave(self.id.group, RouteUser::Stream(self.key));
     }
 
     pub fn inherit(&mut self, write: Recovered) {
@@ -91,6 +92,22 @@ impl Stream {
 
     pub fn enqueue(&mut self, cx: &mut Context, piece: Piece) {
         self.pipeline.push(piece);
+        self.dispatch(cx);
+    }
+
+    /// Gives a clone's patch the block that its parents hold.
+    pub fn finish_patch(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        patch: (RequestKey, Extent),
+        base: &Content,
+    ) {
+        self.pipeline.finish_patch(cx, ledger, patch, base);
+        self.dispatch(cx);
+    }
+
+    fn dispatch(&mut self, cx: &mut Context) {
         if let State::Open(channel) = &self.state {
             if self.pipeline.oldest_sent_at().is_none() {
                 self.quiet_since = cx.now;
@@ -270,6 +287,11 @@ impl Stream {
 
     pub fn has_writes(&self) -> bool {
         self.pipeline.has_writes()
+    }
+
+    /// Whether a guest's request to a lower layer is unanswered, or its write not yet durable.
+    pub fn has_work_below(&self, layer: LayerId) -> bool {
+        self.pipeline.has_work_below(layer)
     }
 
     pub fn shrink(&mut self) {

@@ -2,12 +2,14 @@
 //!
 //! Invariant: a piece lies within one object, and a patch within one block.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, Extent};
 use holdfast_plant::planted;
 
 use crate::GuestId;
-use crate::volume::RequestKey;
+use crate::volume::{Beneath, RequestKey};
 
 pub struct Piece {
     pub request: RequestKey,
@@ -17,6 +19,10 @@ pub struct Piece {
     pub bad_answers: u8,
     /// It began as a patch.
     pub merged: bool,
+    /// Only for work that reads.
+    pub beneath: Option<Arc<Beneath>>,
+    /// It is a patch, and a clone's parents are being asked for its block.
+    pub awaits_parents: bool,
 }
 
 #[derive(Clone)]
@@ -43,6 +49,8 @@ pub enum Ack {
     /// Once every counted copy holds it and it has been retained for this guest.
     WhenHeld(GuestId),
     WhenDurable,
+    /// Likewise, but the write is the gateway's own, and copies a clone's parents.
+    Underlay,
 }
 
 impl Work {
@@ -56,8 +64,22 @@ pub fn overlap(a: Extent, b: Extent) -> bool {
 }
 
 impl Piece {
-    pub fn new(request: RequestKey, extent: Extent, work: Work) -> Self {
-        Self { request, extent, work, bad_answers: 0, merged: false }
+    pub fn new(
+        request: RequestKey,
+        extent: Extent,
+        work: Work,
+        beneath: &Option<Arc<Beneath>>,
+    ) -> Self {
+        let beneath = beneath.as_ref().filter(|_| !matches!(work, Work::Write { .. })).cloned();
+        Self {
+            request,
+            extent,
+            work,
+            bad_answers: 0,
+            merged: false,
+            beneath,
+            awaits_parents: false,
+        }
     }
 
     pub fn is_read(&self) -> bool {
@@ -94,6 +116,6 @@ impl Piece {
         let mut block = base.map_or_else(|| vec![0; BLOCK_BYTES], |base| base.to_vec());
         block[*at..][..data.len()].copy_from_slice(data);
         self.work = Work::Write { data: Some(block.into()), ack: *ack };
-        self.merged = true;
+        (self.merged, self.beneath, self.awaits_parents) = (true, None, false);
     }
 }

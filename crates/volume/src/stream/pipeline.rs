@@ -7,22 +7,23 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use holdfast_block::{Block, Content, Extent, Layers, Payload, Time};
+use holdfast_block::{Block, Content, Extent, LayerId, Payload, Time};
 use holdfast_plant::planted;
 use holdfast_wire::stream::{Progress, Read, Request, WINDOW_BLOCKS};
 
 use super::Channel;
-use super::piece::{Piece, Work, overlap};
+use super::piece::{Ack, Piece, Work, overlap};
 use super::writes::{OutOfStep, Writes};
 use crate::Error;
 use crate::context::{Context, Rare};
 use crate::retention::Recovered;
-use crate::volume::Ledger;
+use crate::sealed::{Descent, Purpose, any_absent};
+use crate::volume::{Ledger, RequestKey};
 
 /// A piece may overtake this many that have to wait. The bound keeps each dispatch cheap.
 const MAX_OVERTAKEN: usize = 32;
 /// A read whose answers keep failing their checksums ends in an error, not in an endless stall.
-const MAX_BAD_ANSWERS: u8 = 8;
+pub const MAX_BAD_ANSWERS: u8 = 8;
 
 struct Reading {
     id: u64,
@@ -102,7 +103,10 @@ impl Pipeline {
             Work::Write { .. } => !self.writes.has_room(blocks),
             Work::Patch { .. } => !can_read || !self.writes.has_room(blocks) || is_obscured(false),
         };
-        unready || self.waiting.range(..position).any(yields_to) || is_being_read()
+        unready
+            || piece.awaits_parents
+            || self.waiting.range(..position).any(yields_to)
+            || is_being_read()
     }
 
     fn send(&mut self, cx: &mut Context, channel: &Channel, mut piece: Piece) {
@@ -127,7 +131,8 @@ impl Pipeline {
                 self.last_read_id += 1;
                 self.reading_blocks += piece.window_blocks();
                 let (id, with_data) = (self.last_read_id, piece.work.moves_data());
-                let read = Read { id, extent, below: Layers::default(), with_data };
+                let below = piece.beneath.as_ref().map(|it| it.layers.clone()).unwrap_or_default();
+                let read = Read { id, extent, below, with_data };
                 channel.ask(cx, Request::Read { epoch: channel.epoch, read });
                 self.readings.push_back(Reading { id, sent_at: cx.now, piece });
             }
@@ -183,21 +188,50 @@ impl Pipeline {
         }
         let mut piece = self.readings.remove(position).expect("just found").piece;
         self.reading_blocks -= piece.window_blocks();
-        if intact && piece.is_read() {
-            ledger.requests.finish_read(cx, piece.request, piece.extent, blocks);
-            return Ok(());
-        }
-        match blocks.first().filter(|_| intact).map(|block| &block.content) {
-            Some(Content::Data { bytes, .. }) => piece.merge(Some(bytes)),
-            Some(Content::Absent | Content::Zero) => piece.merge(None),
-            Some(Content::Lost) | None => {
-                ledger.requests.finish(cx, piece.request, Err(Error::Damaged));
-                return Ok(());
+        let (request, extent) = (piece.request, piece.extent);
+        let parents = piece.beneath.as_ref().and_then(|it| it.sources.clone());
+        match parents.filter(|_| any_absent(blocks)) {
+            _ if !intact => ledger.requests.finish(cx, request, Err(Error::Damaged)),
+            Some(parents) if piece.is_read() => {
+                cx.rare.count(Rare::ReadFellThrough);
+                let mut descent =
+                    Descent::new(extent, piece.work.moves_data(), Purpose::Read(request), parents);
+                descent.blocks.clone_from_slice(blocks);
+                cx.descents.push_back(descent);
             }
+            Some(parents) if !planted("patch-ignores-parent") => {
+                cx.rare.count(Rare::PatchFellThrough);
+                cx.descents.push_back(Descent::new(extent, true, Purpose::Patch(request), parents));
+                piece.awaits_parents = true;
+                self.waiting.push_front(piece);
+            }
+            _ if piece.is_read() => ledger.requests.finish_read(cx, request, extent, blocks),
+            _ => self.merge(cx, ledger, piece, &blocks[0].content),
+        }
+        Ok(())
+    }
+
+    pub fn finish_patch(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        patch: (RequestKey, Extent),
+        base: &Content,
+    ) {
+        let position = self.waiting.iter().position(|it| (it.request, it.extent) == patch);
+        let piece =
+            position.and_then(|it| self.waiting.remove(it)).expect("a patch keeps its place");
+        self.merge(cx, ledger, piece, base);
+    }
+
+    fn merge(&mut self, cx: &mut Context, ledger: &mut Ledger, mut patch: Piece, base: &Content) {
+        match base {
+            Content::Data { bytes, .. } => patch.merge(Some(bytes)),
+            Content::Absent | Content::Zero => patch.merge(None),
+            Content::Lost => return ledger.requests.finish(cx, patch.request, Err(Error::Damaged)),
         }
         // Whatever overlaps it has been waiting for it.
-        self.waiting.push_front(piece);
-        Ok(())
+        self.waiting.push_front(patch);
     }
 
     /// When the oldest request that the primary still owes something for was sent.
@@ -209,6 +243,15 @@ impl Pipeline {
     pub fn has_writes(&self) -> bool {
         let reading = self.readings.iter().map(|reading| &reading.piece);
         !self.writes.is_empty() || self.waiting.iter().chain(reading).any(|piece| !piece.is_read())
+    }
+
+    pub fn has_work_below(&self, layer: LayerId) -> bool {
+        let is_below = |piece: &Piece| {
+            piece.extent.object.layer < layer
+                && !matches!(piece.work, Work::Write { ack: Ack::Underlay, .. })
+        };
+        let reading = self.readings.iter().map(|reading| &reading.piece);
+        self.writes.any_below(layer) || self.waiting.iter().chain(reading).any(is_below)
     }
 
     pub fn shrink(&mut self) {

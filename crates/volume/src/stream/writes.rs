@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use holdfast_block::{Extent, Payload, Time};
+use holdfast_block::{Extent, LayerId, Payload, Time};
 use holdfast_plant::planted;
 use holdfast_wire::stream::{Footing, Request, WINDOW_BLOCKS, Write};
 
@@ -49,6 +49,15 @@ pub struct Writes {
 pub struct OutOfStep;
 
 impl Unsaved {
+    /// A clone's own layers start at 1, so a guest writes to layer 0 only with nothing beneath it.
+    fn footing(&self) -> Footing {
+        match (&self.debt, self.extent.object.layer) {
+            (Debt::Answer(_, Ack::Underlay), _) => Footing::Underlay,
+            (_, LayerId(0)) => Footing::Ground,
+            _ => Footing::Covering,
+        }
+    }
+
     fn window_blocks(&self) -> u32 {
         if self.payload.is_some() { self.extent.count.into() } else { 1 }
     }
@@ -122,9 +131,9 @@ impl Writes {
             number: write.number,
             extent: write.extent,
             payload: write.payload.clone(),
-            footing: Footing::Ground,
+            footing: write.footing(),
             resend,
-            report_held: !matches!(write.debt, Debt::Answer(_, Ack::WhenDurable)),
+            report_held: !matches!(write.debt, Debt::Answer(_, Ack::WhenDurable | Ack::Underlay)),
         };
         channel.ask(cx, Request::Write(message));
     }
@@ -218,6 +227,12 @@ impl Writes {
 
     pub fn oldest_sent_at(&self) -> Option<Time> {
         self.queue.front().filter(|_| self.sent > 0).map(|write| write.sent_at)
+    }
+
+    pub fn any_below(&self, layer: LayerId) -> bool {
+        self.queue
+            .iter()
+            .any(|it| it.extent.object.layer < layer && it.footing() != Footing::Underlay)
     }
 
     pub fn is_empty(&self) -> bool {

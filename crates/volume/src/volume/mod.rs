@@ -3,23 +3,29 @@
 //! Invariant: a volume that has failed has no streams and no requests, and never serves again; a
 //! new attachment is a new `Volume`.
 
+mod flatten;
 mod flushes;
+mod layers;
 mod requests;
 mod split;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_block::{Extent, GroupId, Time};
+use holdfast_block::{Extent, GroupId, LayerId, Time};
 use holdfast_map::{CacheMode, Claim, Grant, VolumeSpec};
 use holdfast_plant::planted;
 use holdfast_wire::control::{VolumeReport, VolumeState};
 
 use crate::context::{Context, Rare, StreamKey};
 use crate::retention::{Remains, Retention};
+use crate::sealed::{Descent, Purpose};
 use crate::stream::{Ack, Piece, Stream, Work};
 use crate::{Error, MAX_DATA_BYTES, Origin, Request, SECTOR_BYTES};
+use flatten::Flattening;
 use flushes::Flushes;
+pub use layers::Beneath;
 pub use requests::{Caller, RequestKey};
 use requests::{Gathered, Requests};
 
@@ -34,6 +40,14 @@ pub struct Volume {
     flushes: Flushes,
     failure: Option<String>,
     used_at: Time,
+    /// The second half of its claim.
+    start: u64,
+    beneath: Option<Arc<Beneath>>,
+    vacated_below: LayerId,
+    /// An export's reads that wait for a newer grant.
+    outdated: Vec<Descent>,
+    flattening: Option<Flattening>,
+    is_flat: bool,
 }
 
 /// What a volume owes its guests. Its streams settle it.
@@ -43,7 +57,7 @@ pub struct Ledger {
 }
 
 impl Volume {
-    /// Its streams open when their routes are known.
+    /// Its streams open when their routes are known. Call `inherit`, if at all, and then `resume`.
     pub fn attach(cx: &mut Context, grant: Grant, start: u64) -> Self {
         let claim = Claim { generation: grant.generation, start };
         let streams = grant.volume.groups.iter().enumerate().map(|(stripe, &group)| {
@@ -52,6 +66,12 @@ impl Volume {
         let retention = Retention::new(&grant);
         Self {
             streams: streams.collect(),
+            start,
+            beneath: Beneath::granted(&grant),
+            vacated_below: LayerId(0),
+            outdated: Vec::new(),
+            flattening: None,
+            is_flat: false,
             grant,
             clients: 0,
             outer_fault: None,
@@ -102,9 +122,25 @@ impl Volume {
                 .range(offset, length as usize, MAX_DATA_BYTES)
                 .map(|range| self.read(cx, caller, origin, range, true)),
             Request::Status { offset, length } => self
-                .range(offset, length as usize, u32::MAX)
-                .map(|range| offset..range.end.min(offset + u64::from(MAX_DATA_BYTES)))
+                .status_range(offset, length)
                 .map(|range| self.read(cx, caller, origin, range, false)),
+            Request::Changes { offset, length, since } => {
+                self.status_range(offset, length).map(|range| {
+                    let request = self.ledger.requests.begin(
+                        caller,
+                        range.clone(),
+                        Gathered::for_changes(&range),
+                    );
+                    self.read_sources(
+                        cx,
+                        range,
+                        false,
+                        request,
+                        Purpose::Changes(request, since.into()),
+                    );
+                })
+            }
+            _ if self.spec().is_export() => Err(Error::ReadOnly),
             _ if self.grant.releasing => Err(Error::Releasing),
             Request::Write { offset, data, fua } => self
                 .range(offset, data.len(), MAX_DATA_BYTES)
@@ -127,6 +163,11 @@ impl Volume {
         Ok(offset..end.ok_or(Error::OutOfRange)?)
     }
 
+    fn status_range(&self, offset: u64, length: u32) -> Result<Range<u64>, Error> {
+        let range = self.range(offset, length as usize, u32::MAX)?;
+        Ok(offset..range.end.min(offset + u64::from(MAX_DATA_BYTES)))
+    }
+
     fn ack(&self, origin: Origin, fua: bool) -> Ack {
         let fua = fua && !planted("fua-ignored");
         match (origin, self.spec().cache) {
@@ -145,10 +186,35 @@ impl Volume {
     ) {
         let gathered = if data { Gathered::for_data(&range) } else { Gathered::for_status(&range) };
         let request = self.ledger.requests.begin(to, range.clone(), gathered);
+        if self.spec().is_export() {
+            return self.read_sources(cx, range, data, request, Purpose::Read(request));
+        }
         let work = Work::Read { with_data: data, durable_only: origin == Origin::Remote };
         let spec = &self.grant.volume;
         let pieces = split::read(spec, range).map(|extent| (extent, work.clone()));
-        Self::enqueue(cx, spec, &mut self.streams, &mut self.ledger, request, pieces);
+        Self::enqueue(
+            cx,
+            (spec, &self.beneath),
+            &mut self.streams,
+            &mut self.ledger,
+            request,
+            pieces,
+        );
+    }
+
+    fn read_sources(
+        &mut self,
+        cx: &mut Context,
+        range: Range<u64>,
+        data: bool,
+        request: RequestKey,
+        purpose: Purpose,
+    ) {
+        let extents: Vec<_> = split::read(self.spec(), range).collect();
+        extents.iter().for_each(|it| {
+            self.ledger.requests.add_piece(request, if data { it.count } else { 0 })
+        });
+        extents.into_iter().for_each(|extent| self.descend(cx, extent, data, purpose.clone()));
     }
 
     fn write(
@@ -162,12 +228,19 @@ impl Volume {
         let request = self.ledger.requests.begin(to, at.clone(), Gathered::Nothing);
         let spec = &self.grant.volume;
         let pieces = split::write(spec, at, data, ack);
-        Self::enqueue(cx, spec, &mut self.streams, &mut self.ledger, request, pieces);
+        Self::enqueue(
+            cx,
+            (spec, &self.beneath),
+            &mut self.streams,
+            &mut self.ledger,
+            request,
+            pieces,
+        );
     }
 
     fn enqueue(
         cx: &mut Context,
-        spec: &VolumeSpec,
+        (spec, beneath): (&VolumeSpec, &Option<Arc<Beneath>>),
         streams: &mut [Stream],
         ledger: &mut Ledger,
         request: RequestKey,
@@ -175,7 +248,7 @@ impl Volume {
     ) {
         for (extent, work) in pieces {
             ledger.requests.add_piece(request, if work.moves_data() { extent.count } else { 0 });
-            let piece = Piece::new(request, extent, work);
+            let piece = Piece::new(request, extent, work, beneath);
             streams[spec.stripe_of(extent.object.index)].enqueue(cx, piece);
         }
     }
@@ -195,6 +268,7 @@ impl Volume {
         let outcome = act(stream, cx, &mut self.ledger);
         self.answer_flushes(cx);
         cx.has_news |= self.grant.releasing && self.is_saved();
+        self.note_progress(cx);
         outcome
     }
 
@@ -217,6 +291,7 @@ impl Volume {
     fn stop(&mut self, cx: &mut Context, why: String) {
         std::mem::take(&mut self.streams).into_iter().for_each(|stream| stream.end(cx));
         self.ledger.requests.fail_all(cx, Error::Revoked);
+        (self.outdated, self.flattening) = (Vec::new(), None);
         self.flushes.fail_all(cx, Error::Revoked);
         tracing::info!(volume = self.spec().name, "no longer served: {why}");
         self.failure.get_or_insert(why);
@@ -256,6 +331,8 @@ impl Volume {
         };
         let VolumeSpec { id: volume, size_bytes, .. } = *self.spec();
         let (generation, clients) = (self.grant.generation, self.clients);
-        VolumeReport { volume, generation, size_bytes, state, clients }
+        let (vacated_below, flattened_by) =
+            (self.vacated_below, self.is_flat.then_some(self.start));
+        VolumeReport { volume, generation, size_bytes, state, clients, vacated_below, flattened_by }
     }
 }

@@ -16,7 +16,7 @@ use crate::{Answer, ClientId, Completion, Error, Span};
 /// What a piece costs beyond its data, generously.
 const PIECE_BYTES: usize = 1024;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct RequestKey(usize);
 
 /// Whom to answer.
@@ -40,6 +40,8 @@ pub enum Gathered {
     Buffer(Vec<u8>),
     /// For each block that the range touches.
     Holes(Vec<bool>),
+    /// Likewise, but a block that was zeroed has changed, and so is no hole.
+    Unchanged(Vec<bool>),
 }
 
 impl Gathered {
@@ -53,6 +55,10 @@ impl Gathered {
     pub fn for_status(range: &Range<u64>) -> Self {
         Self::Holes(vec![false; blocks_touched(range)])
     }
+
+    pub fn for_changes(range: &Range<u64>) -> Self {
+        Self::Unchanged(vec![false; blocks_touched(range)])
+    }
 }
 
 fn blocks_touched(range: &Range<u64>) -> usize {
@@ -60,7 +66,8 @@ fn blocks_touched(range: &Range<u64>) -> usize {
 }
 
 struct Pending {
-    caller: Caller,
+    /// `None` if the gateway is copying for itself.
+    caller: Option<Caller>,
     range: Range<u64>,
     pieces_left: usize,
     gathered: Gathered,
@@ -72,10 +79,25 @@ struct Pending {
 pub struct Requests {
     pending: Slab<Pending>,
     used_bytes: usize,
+    /// The offsets and outcomes of the copies that have ended.
+    pub copied: Vec<(u64, Result<Answer, Error>)>,
 }
 
 impl Requests {
     pub fn begin(&mut self, caller: Caller, range: Range<u64>, gathered: Gathered) -> RequestKey {
+        self.insert(Some(caller), range, gathered)
+    }
+
+    pub fn begin_copy(&mut self, offset: u64) -> RequestKey {
+        self.insert(None, offset..offset, Gathered::Nothing)
+    }
+
+    fn insert(
+        &mut self,
+        caller: Option<Caller>,
+        range: Range<u64>,
+        gathered: Gathered,
+    ) -> RequestKey {
         let pending =
             Pending { caller, range, pieces_left: 0, gathered, error: None, cost_bytes: 0 };
         RequestKey(self.pending.insert(pending))
@@ -111,14 +133,17 @@ impl Requests {
         if pending.pieces_left == 0 {
             let pending = self.pending.remove(key.0);
             self.used_bytes -= pending.cost_bytes;
-            pending.caller.answer(cx, pending.into_result());
+            match pending.caller {
+                Some(caller) => caller.answer(cx, pending.into_result()),
+                None => self.copied.push((pending.range.start, pending.into_result())),
+            }
         }
     }
 
     /// The caller must also forget every piece.
     pub fn fail_all(&mut self, cx: &mut Context, error: Error) {
-        for (_, pending) in std::mem::take(self).pending {
-            pending.caller.answer(cx, Err(error));
+        for caller in std::mem::take(self).pending.into_iter().filter_map(|(_, it)| it.caller) {
+            caller.answer(cx, Err(error));
         }
     }
 
@@ -146,9 +171,13 @@ impl Pending {
         let overlap = self.overlap(block);
         let length = (overlap.end - overlap.start) as usize;
         let from = (overlap.start % BLOCK_BYTES as u64) as usize;
+        let position = (block - self.range.start / BLOCK_BYTES as u64) as usize;
         match (&mut self.gathered, content) {
+            (Gathered::Unchanged(same), _) => {
+                let is_missed = *content == Content::Zero && planted("trim-is-no-change");
+                same[position] = *content == Content::Absent || is_missed;
+            }
             (Gathered::Holes(holes), _) => {
-                let position = (block - self.range.start / BLOCK_BYTES as u64) as usize;
                 holes[position] = matches!(content, Content::Absent | Content::Zero);
             }
             (_, Content::Lost) if !planted("lost-block-reads-as-zeros") => {
@@ -173,7 +202,9 @@ impl Pending {
             Gathered::Nothing => Answer::Done,
             Gathered::Slice(slice) => Answer::Data(slice.unwrap_or_else(zeros)),
             Gathered::Buffer(buffer) => Answer::Data(buffer.into()),
-            Gathered::Holes(ref holes) => Answer::Status(self.spans(holes)),
+            Gathered::Holes(ref holes) | Gathered::Unchanged(ref holes) => {
+                Answer::Status(self.spans(holes))
+            }
         })
     }
 

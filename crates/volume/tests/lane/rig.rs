@@ -80,6 +80,7 @@ impl Rig {
             size_bytes: 128 << 20,
             groups: vec![GroupId(0), GroupId(1)],
             layer: LayerId(0),
+            below: Default::default(),
             cache: CacheMode::WriteBack,
         };
         let mut rig = Self {
@@ -87,7 +88,12 @@ impl Rig {
             host,
             now,
             groups: [0, 1].map(|group| Primary::new(key(), group)),
-            grant: Some(Grant { volume, generation: 1, releasing: false }),
+            grant: Some(Grant {
+                volume,
+                generation: 1,
+                releasing: false,
+                backing: Default::default(),
+            }),
             revision: 10,
             managers_up: true,
             messages: 0,

@@ -109,6 +109,9 @@ impl Reads {
             }
         } else if judges.streams.get(read.stream).is_none() {
             return;
+        } else if read.read.extent.object.layer < judges.fences.get(cx, volume).sealed_below {
+            // The volume was taken from this gateway, and a rollback may have dropped its layers.
+            return self.refuse(cx, judges.streams, &read, Closure::Sealed);
         }
         if !judges.sequencer.holds_lease(cx) {
             cx.count(Rare::ReadWaitedForLease);

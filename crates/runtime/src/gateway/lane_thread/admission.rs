@@ -15,7 +15,7 @@ use mio::{Interest, Token};
 
 use super::{DOOR, LaneThread, MAX_CONNECTIONS, TCP, client};
 use crate::gateway::connection::Connection;
-use crate::gateway::guest_process;
+use crate::gateway::{guest_process, translate};
 
 pub struct Exported {
     pub export: Export,
@@ -40,6 +40,12 @@ impl LaneThread {
             match event {
                 Event::Attached(spec) => self.export(&spec),
                 Event::Grown(spec) => self.grow(&spec),
+                Event::Baselines { volume, names } => {
+                    let export =
+                        &mut self.volumes.get_mut(&volume).expect("it was attached").export;
+                    export.contexts = translate::contexts(&names);
+                    self.shared.directory.update(volume, export);
+                }
                 Event::Detached { volume, name } => {
                     self.shared.directory.withdraw(volume, &name);
                     let exported = self.volumes.remove(&volume).expect("it was attached");
@@ -71,15 +77,15 @@ impl LaneThread {
                 self.lane.report_fault(spec.id, why);
             }
         }
-        let export = Export::new(&spec.name, spec.size_bytes);
+        let export = translate::export(spec);
         let exported = Exported { export, connections: BTreeSet::new(), listener: listener.ok() };
         self.volumes.insert(spec.id, exported);
     }
 
     fn grow(&mut self, spec: &VolumeSpec) {
-        self.shared.directory.grow(spec);
         let exported = self.volumes.get_mut(&spec.id).expect("it was attached");
         exported.export.size = spec.size_bytes;
+        self.shared.directory.update(spec.id, &exported.export);
         for token in &exported.connections {
             self.connections.get_mut(token).expect("it is open").grow(spec.size_bytes);
         }

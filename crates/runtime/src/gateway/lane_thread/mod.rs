@@ -188,7 +188,11 @@ impl LaneThread {
         while let Some(completion) = self.lane.poll_completion() {
             let token = Token(completion.client.0 as usize);
             let connection = self.connections.get_mut(&token).expect("closing disconnects");
-            connection.answer(completion.tag, completion.result);
+            if let Some((tag, next)) = connection.answer(completion.tag, completion.result) {
+                self.lane.submit(now(), completion.client, tag, next);
+                // `speak` may already have sent this turn's messages.
+                self.reactor.dispatch(&mut self.lane);
+            }
             if !mem::replace(&mut connection.listed_to_write, true) {
                 self.to_write.push(token);
             }

@@ -1,0 +1,76 @@
+//! Snapshots and clones, as operators name and see them.
+//!
+//! Invariant: once a snapshot is [`SnapshotState::Ready`], what it holds never changes.
+
+use std::fmt;
+use std::str::FromStr;
+
+use holdfast_block::VolumeId;
+use holdfast_map::CacheMode;
+use serde::{Deserialize, Serialize};
+
+/// Written `VOLUME@NAME`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct SnapshotName {
+    pub volume: String,
+    pub name: String,
+}
+
+impl FromStr for SnapshotName {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parts = text.split_once('@').filter(|(a, b)| !a.is_empty() && !b.is_empty());
+        let (volume, name) = parts.ok_or("write a snapshot as VOLUME@NAME")?;
+        Ok(Self { volume: volume.to_owned(), name: name.to_owned() })
+    }
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.volume, self.name)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewClone {
+    pub name: String,
+    #[serde(default)]
+    pub cache: CacheMode,
+    /// Random. A repeat with the same token succeeds instead of finding the name taken.
+    pub token: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    /// Never used for another snapshot.
+    pub id: u64,
+    pub volume: String,
+    pub name: String,
+    pub size_bytes: u64,
+    /// When it was asked for, in seconds since 1970.
+    pub unix_time: u64,
+    pub state: SnapshotState,
+    /// The volumes that read it, and so keep it from being deleted.
+    pub clones: Vec<String>,
+    pub exports: Vec<ExportInfo>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum SnapshotState {
+    /// It waits for the volume's gateway or for one of its groups, and can only be deleted.
+    Pending,
+    Ready,
+}
+
+/// A gateway's read-only disk that shows a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportInfo {
+    /// The gateway knows it as a volume with this id.
+    pub id: VolumeId,
+    pub gateway: String,
+    pub uri: String,
+    pub serving: bool,
+}

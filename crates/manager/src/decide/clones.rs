@@ -1,0 +1,124 @@
+//! Clones: making them, keeping what they read, and setting them free.
+//!
+//! Invariant: a snapshot that a clone's gateway may read, or copy from, is not deleted. The swap
+//! that makes a clone also lists it in each such snapshot, so a rival delete fails its compare.
+
+use holdfast_block::{LayerId, Layers, VolumeId};
+use holdfast_map::{Claim, Source};
+use holdfast_plant::planted;
+
+use super::snapshots::{self, Found};
+use super::{Step, layers, volumes};
+use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
+use crate::mirror::{Edit, Mirror, Record, Snapshot, VolumeRecord};
+
+/// Each costs a round trip in a read that falls through, and an operation in one swap.
+const MOST_PARENTS: usize = 5;
+
+pub fn create<'a>(
+    map: &'a Mirror,
+    of: &SnapshotName,
+    (new, token): (&NewClone, u64),
+    stripes: usize,
+) -> Result<Step<&'a VolumeRecord>, Error> {
+    if let Some(made) = volumes::made_before(map, &new.name, token)? {
+        return Ok(Step::Done(made));
+    }
+    let (parent, snapshot) = snapshots::find_ready(map, of)?;
+    if parent.history.parents.len() >= MOST_PARENTS {
+        return Err(ErrorKind::Conflict.because(format!(
+            "{0} already reads through {MOST_PARENTS} other volumes; run `holdfast volume flatten \
+             {0}` first",
+            of.volume
+        )));
+    }
+    let (name, size_bytes) = (new.name.clone(), snapshot.size_bytes);
+    let mut clone = volumes::blank(
+        map,
+        &NewVolume { name, size_bytes, cache: new.cache, token: None },
+        token,
+        stripes,
+    )?;
+    // Layer 0 is kept for flattening.
+    (clone.spec.layer, clone.spec.below) = (LayerId(1), Layers::default().with(LayerId(0)));
+    (clone.history.vacated_below, clone.history.sealed_below) = (LayerId(1), LayerId(1));
+    clone.history.parents = parent.sources(snapshot).collect();
+
+    let mut edit = map.put(Record::LastVolume(clone.spec.id));
+    for (volume, snapshot) in clone.history.parents.iter().filter_map(|it| snapshot_at(map, it)) {
+        let pinned = snapshots::with(volume, snapshot, |it| {
+            it.clones.retain(|&id| reader(map, id).is_some() || map.purges.contains_key(&id));
+            it.clones.push(clone.spec.id);
+        });
+        edit = edit.and(layers::save(map, pinned));
+    }
+    Ok(Step::Edit(edit.and(layers::save(map, clone))))
+}
+
+pub fn snapshot_at<'a>(map: &'a Mirror, source: &Source) -> Option<Found<'a>> {
+    let volume = map.volumes.get(&source.volume)?;
+    Some((volume, volume.history.snapshots.iter().find(|it| it.layers == source.layers)?))
+}
+
+fn reader(map: &Mirror, clone: VolumeId) -> Option<&VolumeRecord> {
+    map.volumes.get(&clone).filter(|clone| !clone.history.parents.is_empty())
+}
+
+/// The clones that read the snapshot.
+pub fn of<'a>(map: &'a Mirror, snapshot: &'a Snapshot) -> impl Iterator<Item = &'a VolumeRecord> {
+    snapshot.clones.iter().filter_map(|&id| reader(map, id))
+}
+
+pub fn check_unneeded(map: &Mirror, (volume, snapshot): Found) -> Result<(), Error> {
+    let name = format!("{}@{}", volume.spec.name, snapshot.name);
+    let mut clones = of(map, snapshot).filter(|_| !planted("parent-deleted-under-clone"));
+    if let Some(first) = clones.next() {
+        let others = match clones.count() {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        return Err(ErrorKind::Conflict.because(format!(
+            "{name} is needed by the clone {}{others}; delete each, or make it independent with \
+             `holdfast volume flatten`",
+            first.spec.name
+        )));
+    }
+    // Until its groups have shut it out, a deleted clone's old gateway could still read through it.
+    if snapshot.clones.iter().any(|id| map.purges.contains_key(id)) {
+        let why = format!(
+            "a clone of {name} is still being deleted; see `holdfast status`, and try again"
+        );
+        return Err(ErrorKind::Unavailable.because(why));
+    }
+    Ok(())
+}
+
+/// `layer` remembers the writing layer that this request found, so that it leaves only that one.
+pub fn flatten<'a>(
+    map: &'a Mirror,
+    name: &str,
+    layer: &mut Option<u64>,
+) -> Result<Step<&'a VolumeRecord>, Error> {
+    let volume = volumes::find(map, name)?;
+    let mut next = volume.clone();
+    next.history.flattening = !next.history.parents.is_empty();
+    if *layer.get_or_insert(volume.spec.layer.0.into()) == volume.spec.layer.0.into() {
+        snapshots::check_room(volume)?;
+        layers::absorb_writing_layer(&mut next);
+    }
+    Ok(volumes::change(map, volume, next))
+}
+
+/// The gateway that holds this claim has copied the parents and stopped reading them. Any later
+/// start of it begins again, so the word of an earlier one must not release them.
+pub fn flattened(map: &Mirror, id: VolumeId, claim: Claim) -> Option<Edit> {
+    let volume = map.volumes.get(&id).filter(|it| it.history.flattening)?;
+    let gateway = map.gateway_of(volume)?;
+    let start = gateway.starts.get(&gateway.lane_of(id).index)?.start;
+    let is_latest = claim == Claim { generation: volume.generation, start };
+    (is_latest || planted("old-start-ends-flatten")).then(|| {
+        let mut volume = volume.clone();
+        (volume.history.parents, volume.history.flattening) = (Vec::new(), false);
+        layers::save(map, volume).and(map.put(Record::Gateway(gateway.clone())))
+    })
+}

@@ -1,0 +1,201 @@
+//! The life of a snapshot: create, export, roll back to, delete.
+//!
+//! Invariant: each is one swap of the volume's record, so a cut leaves it done or not done. Nobody
+//! may read a snapshot until every group has sealed it.
+
+use holdfast_block::VolumeId;
+use holdfast_plant::planted;
+
+use super::{Step, clones, layers, volumes};
+use crate::api::{Error, ErrorKind, ExportInfo, SnapshotInfo, SnapshotName, SnapshotState};
+use crate::fleet::View;
+use crate::mirror::{Mirror, Record, Snapshot, VolumeRecord};
+
+/// They share one record in etcd.
+const MOST_SNAPSHOTS: usize = 1000;
+/// Layers that wait to be merged or dropped count too, so that the record stays bounded.
+const MOST_LAYERS: usize = 4 * MOST_SNAPSHOTS;
+const ROLLBACKS_REMEMBERED: usize = 16;
+
+pub type Found<'a> = (&'a VolumeRecord, &'a Snapshot);
+
+pub fn find<'a>(map: &'a Mirror, wanted: &SnapshotName) -> Result<Found<'a>, Error> {
+    let volume = volumes::find(map, &wanted.volume)?;
+    let snapshot = volume.history.snapshots.iter().find(|it| it.name == wanted.name);
+    snapshot.map(|snapshot| (volume, snapshot)).ok_or_else(|| {
+        ErrorKind::NotFound.because(format!(
+            "there is no snapshot {wanted}; see `holdfast snapshot list {}`",
+            wanted.volume
+        ))
+    })
+}
+
+pub fn find_ready<'a>(map: &'a Mirror, wanted: &SnapshotName) -> Result<Found<'a>, Error> {
+    let (volume, snapshot) = find(map, wanted)?;
+    volume.history.is_ready(snapshot).then_some((volume, snapshot)).ok_or_else(|| {
+        ErrorKind::Conflict.because(format!(
+            "{wanted} is still waiting for the volume's gateway or one of its groups; see \
+             `holdfast status`, and try again when `holdfast snapshot list` shows it ready"
+        ))
+    })
+}
+
+pub fn create<'a>(
+    map: &'a Mirror,
+    new: &SnapshotName,
+    token: u64,
+    unix_time: u64,
+) -> Result<Step<Found<'a>>, Error> {
+    volumes::check_name(&new.name, "snapshot")?;
+    if let Ok((volume, snapshot)) = find(map, new) {
+        let taken =
+            || ErrorKind::Conflict.because(format!("{new} already exists; choose another name"));
+        return (snapshot.token == token)
+            .then_some(Step::Done((volume, snapshot)))
+            .ok_or_else(taken);
+    }
+    let mut volume = volumes::find(map, &new.volume)?.clone();
+    if volume.history.snapshots.len() >= MOST_SNAPSHOTS {
+        let why = format!("{} has {MOST_SNAPSHOTS} snapshots already; delete some", new.volume);
+        return Err(ErrorKind::Conflict.because(why));
+    }
+    check_room(&volume)?;
+    let layers = layers::live(&volume);
+    volume.history.snapshots.push(Snapshot {
+        name: new.name.clone(),
+        token,
+        unix_time,
+        size_bytes: volume.spec.size_bytes,
+        layers: layers.clone(),
+        clones: Vec::new(),
+        exports: Vec::new(),
+    });
+    layers::start_layer(&mut volume, layers);
+    Ok(Step::Edit(layers::save(map, volume)))
+}
+
+pub fn check_room(volume: &VolumeRecord) -> Result<(), Error> {
+    (volume.history.occupied.len() < MOST_LAYERS).then_some(()).ok_or_else(|| {
+        ErrorKind::Conflict.because(format!(
+            "{} has too many layers waiting to be merged; see `holdfast status`, and try later",
+            volume.spec.name
+        ))
+    })
+}
+
+/// `id` is the snapshot that was meant, once that is known.
+pub fn delete(map: &Mirror, name: &SnapshotName, id: &mut Option<u64>) -> Result<Step<()>, Error> {
+    let found = find(map, name);
+    if id.is_some_and(|id| !found.as_ref().is_ok_and(|&found| id_of(found) == id)) {
+        return Ok(Step::Done(()));
+    }
+    let (volume, snapshot) = found?;
+    clones::check_unneeded(map, (volume, snapshot))?;
+    *id = Some(id_of((volume, snapshot)));
+    let mut volume = volume.clone();
+    volume.history.snapshots.retain(|it| it.name != name.name);
+    volume.history.shape += 1;
+    let is_read = |layer| volume.history.snapshots.iter().any(|it| it.layers.contains(layer));
+    let mut released = volume.history.occupied.iter().filter(|&&it| snapshot.layers.contains(it));
+    if released.any(|&layer| volume.spec.below.contains(layer) && !is_read(layer)) {
+        layers::absorb_writing_layer(&mut volume);
+    }
+    Ok(Step::Edit(layers::save(map, volume)))
+}
+
+pub fn rollback<'a>(
+    map: &'a Mirror,
+    to: &SnapshotName,
+    token: u64,
+) -> Result<Step<&'a VolumeRecord>, Error> {
+    let volume = volumes::find(map, &to.volume)?;
+    if volume.history.rollbacks.contains(&token) {
+        return Ok(Step::Done(volume));
+    }
+    let (_, snapshot) = find_ready(map, to)?;
+    volumes::check_detached(map, volume)?;
+    check_room(volume)?;
+    let mut volume = volume.clone();
+    let below = if planted("rollback-keeps-later-layers") {
+        layers::live(&volume)
+    } else {
+        snapshot.layers.clone()
+    };
+    layers::start_layer(&mut volume, below);
+    volume.generation += 1;
+    volume.history.rollbacks.insert(0, token);
+    volume.history.rollbacks.truncate(ROLLBACKS_REMEMBERED);
+    Ok(Step::Edit(layers::save(map, volume)))
+}
+
+pub fn export<'a>(
+    map: &'a Mirror,
+    name: &SnapshotName,
+    gateway: Option<&str>,
+) -> Result<Step<Found<'a>>, Error> {
+    let (volume, snapshot) = find_ready(map, name)?;
+    let gateway = volumes::find_gateway(map, gateway)?.id();
+    if snapshot.exports.iter().any(|&(at, _)| at == gateway) {
+        return Ok(Step::Done((volume, snapshot)));
+    }
+    let id = volumes::next_id(map)?;
+    let exporting = with(volume, snapshot, |it| it.exports.push((gateway, id)));
+    Ok(Step::Edit(map.put(Record::LastVolume(id)).and(layers::save(map, exporting))))
+}
+
+pub fn unexport<'a>(map: &'a Mirror, name: &SnapshotName) -> Result<Step<Found<'a>>, Error> {
+    let (volume, snapshot) = find(map, name)?;
+    Ok(match snapshot.exports.is_empty() {
+        true => Step::Done((volume, snapshot)),
+        false => Step::Edit(layers::save(map, with(volume, snapshot, |it| it.exports.clear()))),
+    })
+}
+
+/// The volume, with a change made to one of its snapshots.
+pub fn with(
+    volume: &VolumeRecord,
+    snapshot: &Snapshot,
+    change: impl FnMut(&mut Snapshot),
+) -> VolumeRecord {
+    let mut volume = volume.clone();
+    volume.history.snapshots.iter_mut().filter(|it| it.name == snapshot.name).for_each(change);
+    volume
+}
+
+pub fn list(view: View, volume: Option<&str>) -> Result<Vec<SnapshotInfo>, Error> {
+    let volumes = match volume {
+        Some(name) => vec![volumes::find(view.map, name)?],
+        None => view.map.volumes_by_name().collect(),
+    };
+    let all = volumes.into_iter().flat_map(|it| it.history.snapshots.iter().map(move |s| (it, s)));
+    Ok(all.map(|found| describe(view, found)).collect())
+}
+
+pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
+    let export = |&(gateway, id): &(_, VolumeId)| {
+        let gateway = view.map.gateways.get(&gateway)?;
+        let report = view.lane(gateway.lane_of(id)).and_then(|lane| lane.get(&id));
+        Some(ExportInfo {
+            id,
+            gateway: gateway.info.name.clone(),
+            uri: gateway.info.uri_template.replace("{name}", &volume.export_name(snapshot, id)),
+            serving: report
+                .is_some_and(|it| it.state == holdfast_wire::control::VolumeState::Serving),
+        })
+    };
+    let is_ready = volume.history.is_ready(snapshot);
+    SnapshotInfo {
+        id: id_of((volume, snapshot)),
+        volume: volume.spec.name.clone(),
+        name: snapshot.name.clone(),
+        size_bytes: snapshot.size_bytes,
+        unix_time: snapshot.unix_time,
+        state: if is_ready { SnapshotState::Ready } else { SnapshotState::Pending },
+        clones: clones::of(view.map, snapshot).map(|clone| clone.spec.name.clone()).collect(),
+        exports: snapshot.exports.iter().filter_map(export).collect(),
+    }
+}
+
+fn id_of((volume, snapshot): Found) -> u64 {
+    u64::from(volume.spec.id.0) << 32 | u64::from(snapshot.top().0)
+}

@@ -1,0 +1,74 @@
+//! A volume's layers and snapshots, as its record keeps them. docs/snapshots.md explains them.
+//!
+//! Invariant: `sealed_below <= vacated_below <=` the writing layer, and all three only rise. The
+//! layers of a snapshot never change; only what each of them holds does.
+
+use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
+use holdfast_map::{GatewayId, Source};
+use holdfast_wire::control::Chore;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Oldest first.
+    pub snapshots: Vec<Snapshot>,
+    /// The layers beneath the writing one that may hold something, ascending. A clone's layer 0 is
+    /// never among them, so it is never tidied.
+    pub occupied: Vec<LayerId>,
+    /// Rises whenever a snapshot is deleted.
+    pub shape: u64,
+    /// No gateway that has the volume still needs to write beneath this.
+    pub vacated_below: LayerId,
+    /// No group takes a write beneath this.
+    pub sealed_below: LayerId,
+    /// These two are apart so that a long merge holds up no snapshot.
+    pub sealing: Option<Errand>,
+    pub tidying: Option<Errand>,
+    /// The snapshots that a clone reads through to, nearest first. They do not change when one of
+    /// those volumes is flattened, because the clone's gateway might not hear of it.
+    pub parents: Vec<Source>,
+    pub flattening: bool,
+    /// The tokens of the latest rollbacks.
+    pub rollbacks: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub name: String,
+    /// Of the request that created it.
+    pub token: u64,
+    pub unix_time: u64,
+    pub size_bytes: u64,
+    /// The layer that was taking writes, and those that showed through it.
+    pub layers: Layers,
+    /// Every volume that reads it, and some that no longer do.
+    pub clones: Vec<VolumeId>,
+    pub exports: Vec<(GatewayId, VolumeId)>,
+}
+
+/// A chore, and the groups that have not yet done it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Errand {
+    pub chore: Chore,
+    pub groups: Vec<GroupId>,
+}
+
+impl Snapshot {
+    pub fn top(&self) -> LayerId {
+        self.layers.highest().unwrap_or_default()
+    }
+}
+
+impl History {
+    pub fn is_ready(&self, snapshot: &Snapshot) -> bool {
+        snapshot.top() < self.sealed_below
+    }
+
+    pub fn errands(&self) -> impl Iterator<Item = &Errand> {
+        self.tidying.iter().chain(&self.sealing)
+    }
+
+    pub fn exports(&self) -> impl Iterator<Item = (GatewayId, VolumeId, &Snapshot)> {
+        self.snapshots.iter().flat_map(|it| it.exports.iter().map(move |&(at, id)| (at, id, it)))
+    }
+}

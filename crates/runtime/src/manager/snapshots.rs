@@ -1,0 +1,147 @@
+//! The client's operations on snapshots and clones.
+//!
+//! Invariant: success means that the effect was seen, and a volume that had to be attached or
+//! detached for the purpose is left as it was found.
+
+use std::time::Duration;
+
+use holdfast_manager::api::{
+    Attach, Error, ErrorKind, NewClone, SnapshotInfo, SnapshotName, SnapshotState, VolumeInfo,
+    VolumeState,
+};
+use holdfast_map::CacheMode;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::IgnoredAny;
+
+use super::Client;
+use super::client::{Call, volume_path};
+use super::http::{Export, NewSnapshot, Rollback};
+use crate::entropy;
+
+impl Client {
+    /// Waits until the snapshot is ready.
+    pub fn create_snapshot(
+        &self,
+        new: &SnapshotName,
+        timeout: Duration,
+    ) -> Result<SnapshotInfo, Error> {
+        let body = NewSnapshot { name: new.name.clone(), token: Some(entropy()) };
+        let asked = self.call(&Call::post(volume_path(&new.volume, "/snapshots"), &body))?;
+        let is_ready = |now: &SnapshotInfo| now.state == SnapshotState::Ready;
+        let snapshot = self.poll(asked, timeout, |_| self.show_snapshot(new), is_ready)?;
+        is_ready(&snapshot).then_some(snapshot).ok_or_else(|| {
+            ErrorKind::Unavailable.because(format!(
+                "{new} is still waiting for the volume's gateway or one of its groups, and will be \
+                 taken when they answer; see `holdfast status`, or give it up with `holdfast \
+                 snapshot delete {new}`"
+            ))
+        })
+    }
+
+    pub fn show_snapshot(&self, snapshot: &SnapshotName) -> Result<SnapshotInfo, Error> {
+        self.call(&Call::get(path(snapshot, "")))
+    }
+
+    pub fn list_snapshots(&self, volume: Option<&str>) -> Result<Vec<SnapshotInfo>, Error> {
+        self.call(&Call::get(volume.map_or("snapshots".into(), |it| volume_path(it, "/snapshots"))))
+    }
+
+    /// Its exports end, and its space comes back afterwards.
+    pub fn delete_snapshot(&self, snapshot: &SnapshotName) -> Result<(), Error> {
+        let id = self.show_snapshot(snapshot)?.id;
+        self.call(&Call::delete(path(snapshot, &format!("?id={id}")))).map(|IgnoredAny| ())
+    }
+
+    /// Asked before a volume is detached for deletion, so that a refusal disturbs nothing.
+    pub(super) fn check_snapshots_may_go(&self, volume: &str, force: bool) -> Result<(), Error> {
+        let snapshots = self.list_snapshots(Some(volume))?;
+        let why = match snapshots.iter().find_map(|it| Some((&it.name, it.clones.first()?))) {
+            Some((name, clone)) => format!(
+                "{volume}@{name} is needed by the clone {clone}; delete each clone, or make it \
+                 independent with `holdfast volume flatten`"
+            ),
+            None if force => return Ok(()),
+            None => format!("{volume} has snapshots; delete them first, or use --force"),
+        };
+        Err(ErrorKind::Conflict.because(why))
+    }
+
+    /// A volume that is attached but has no client is detached meanwhile. With `force`, any is, and
+    /// stays so: its guest must not carry on with a disk that has gone back in time.
+    pub fn rollback(
+        &self,
+        to: &SnapshotName,
+        force: bool,
+        timeout: Duration,
+    ) -> Result<VolumeInfo, Error> {
+        self.show_snapshot(to)?;
+        let before = self.show(&to.volume)?;
+        let gateway = before.gateway.clone().filter(|_| !force);
+        self.take_from_guests(before, force, timeout)?;
+        let rolled =
+            self.call(&Call::post(path(to, "/rollback"), &Rollback { token: Some(entropy()) }));
+        if gateway.is_none() {
+            return rolled;
+        }
+        rolled.and(self.attach(&to.volume, Attach { gateway, ..Attach::default() }, timeout))
+    }
+
+    pub fn clone_snapshot(
+        &self,
+        of: &SnapshotName,
+        name: &str,
+        cache: CacheMode,
+    ) -> Result<VolumeInfo, Error> {
+        let new = NewClone { name: name.to_owned(), cache, token: Some(entropy()) };
+        self.call(&Call::post(path(of, "/clone"), &new))
+    }
+
+    /// Waits, however long the copying takes, as long as the volume's gateway keeps answering. A
+    /// detached clone is attached here meanwhile.
+    pub fn flatten(&self, name: &str, timeout: Duration) -> Result<VolumeInfo, Error> {
+        let mut volume: VolumeInfo = self.call(&Call::post(volume_path(name, "/flatten"), &()))?;
+        let is_borrowed = volume.flattening && volume.gateway.is_none();
+        if is_borrowed {
+            volume = self.attach(name, Attach::default(), timeout)?;
+        }
+        while volume.flattening {
+            volume = self.watch(volume, timeout, |now| !now.flattening)?;
+            if volume.flattening && volume.state != VolumeState::Serving {
+                return Err(ErrorKind::Unavailable.because(format!(
+                    "{name} is not being served, and its flattening will go on when it is; see \
+                     `holdfast volume show {name}`"
+                )));
+            }
+        }
+        if is_borrowed && volume.clients == 0 {
+            self.detach(name, false, timeout)
+        } else {
+            Ok(volume)
+        }
+    }
+
+    /// Where the snapshot can be read, once it can, on this machine's gateway.
+    pub fn export(&self, snapshot: &SnapshotName, timeout: Duration) -> Result<String, Error> {
+        let export = Export { gateway: self.gateway.clone() };
+        let asked = self.call(&Call::post(path(snapshot, "/export"), &export))?;
+        let uri = |now: &SnapshotInfo| {
+            let is_wanted = |name| export.gateway.as_ref().is_none_or(|wanted| wanted == name);
+            let found = now.exports.iter().find(|it| it.serving && is_wanted(&it.gateway));
+            found.map(|it| it.uri.clone())
+        };
+        let look_again = |_: &_| self.show_snapshot(snapshot);
+        uri(&self.poll(asked, timeout, look_again, |now| uri(now).is_some())?).ok_or_else(|| {
+            let why = format!("the gateway that is to serve {snapshot} does not answer; start it");
+            ErrorKind::Unavailable.because(why)
+        })
+    }
+
+    pub fn unexport(&self, snapshot: &SnapshotName) -> Result<SnapshotInfo, Error> {
+        self.call(&Call::delete(path(snapshot, "/export")))
+    }
+}
+
+fn path(snapshot: &SnapshotName, rest: &str) -> String {
+    let name = utf8_percent_encode(&snapshot.name, NON_ALPHANUMERIC);
+    volume_path(&snapshot.volume, &format!("/snapshots/{name}{rest}"))
+}

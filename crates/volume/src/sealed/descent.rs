@@ -1,0 +1,124 @@
+//! One extent on its way down through the snapshots that a clone or an export rests on.
+//!
+//! Invariant: each block comes from the first source that has it, and was checked against the
+//! checksum that was made for it in that source's volume.
+
+use std::sync::Arc;
+
+use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, Extent, GroupId, ObjectKey};
+use holdfast_map::Source;
+use holdfast_plant::planted;
+use holdfast_wire::stream::{Read, Request};
+
+use crate::volume::RequestKey;
+
+pub struct Descent {
+    /// In the volume that asks.
+    pub extent: Extent,
+    pub with_data: bool,
+    pub purpose: Purpose,
+    pub sources: Arc<[Source]>,
+    /// One for each block of the extent. Those still sought are absent.
+    pub blocks: Vec<Block>,
+    /// A source has been reshaped or deleted since `sources` was granted.
+    pub is_outdated: bool,
+    pub bad_answers: u8,
+    depth: usize,
+}
+
+#[derive(Clone)]
+pub enum Purpose {
+    Read(RequestKey),
+    /// Which blocks differ from the snapshot of this name.
+    Changes(RequestKey, Arc<str>),
+    /// The rest of a block that is being partly written.
+    Patch(RequestKey),
+    Flatten,
+}
+
+pub fn any_absent(blocks: &[Block]) -> bool {
+    blocks.iter().any(is_absent)
+}
+
+fn is_absent(block: &Block) -> bool {
+    block.content == Content::Absent
+        || (block.content == Content::Zero && planted("trim-uncovers-parent"))
+}
+
+impl Descent {
+    pub fn new(extent: Extent, with_data: bool, purpose: Purpose, sources: Arc<[Source]>) -> Self {
+        let blocks = vec![Block::ABSENT; extent.count.into()];
+        Self {
+            extent,
+            with_data,
+            purpose,
+            sources,
+            blocks,
+            is_outdated: false,
+            bad_answers: 0,
+            depth: 0,
+        }
+    }
+
+    pub fn outdated(self) -> Self {
+        Self { is_outdated: true, ..self }
+    }
+
+    /// The group to ask next, unless the descent is over.
+    pub fn next_group(&self) -> Option<GroupId> {
+        let source = self.sources.get(self.depth).filter(|_| any_absent(&self.blocks))?;
+        (!self.is_outdated).then(|| source.group_of(self.extent.object.index))
+    }
+
+    /// In the present source, from the first block that is still sought to the last.
+    pub fn sought(&self) -> Extent {
+        let source = &self.sources[self.depth];
+        let first = self.blocks.iter().position(is_absent).expect("it is not over");
+        let last = self.blocks.iter().rposition(is_absent).expect("it is not over");
+        let layer = source.layers.highest().expect("a sound source has a layer");
+        Extent {
+            object: ObjectKey { volume: source.volume, index: self.extent.object.index, layer },
+            first: self.extent.first + first as u16,
+            count: (last - first + 1) as u16,
+        }
+    }
+
+    /// Its share of the group's window, at most.
+    pub fn window_blocks(&self) -> u32 {
+        if self.with_data { self.extent.count.into() } else { 1 }
+    }
+
+    pub fn question(&self, id: u64) -> Request {
+        let Source { layers, shape, .. } = &self.sources[self.depth];
+        let read =
+            Read { id, extent: self.sought(), below: layers.clone(), with_data: self.with_data };
+        Request::ReadSealed { read, shape: *shape }
+    }
+
+    pub fn accepts(&self, key: &ChecksumKey, answer: &[Block]) -> bool {
+        let sought = self.sought();
+        let intact = |(index, block): (u16, &Block)| match &block.content {
+            Content::Data { checksum, bytes } if self.with_data => {
+                bytes.len() == BLOCK_BYTES && key.of_block(sought.object, index, bytes) == *checksum
+            }
+            _ => true,
+        };
+        answer.len() == usize::from(sought.count) && sought.indices().zip(answer).all(intact)
+    }
+
+    /// Takes an answer that it accepts, and moves on to the next source.
+    pub fn absorb(&mut self, answer: Vec<Block>) {
+        let skipped = usize::from(self.sought().first - self.extent.first);
+        for (block, found) in self.blocks[skipped..].iter_mut().zip(answer) {
+            if is_absent(block) {
+                *block = found;
+            }
+        }
+        self.depth += 1;
+    }
+
+    /// Ends it, with every block that is still sought reported as damaged.
+    pub fn give_up(&mut self) {
+        self.blocks.iter_mut().filter(|it| is_absent(it)).for_each(|it| it.content = Content::Lost);
+    }
+}

@@ -1,0 +1,204 @@
+//! Reading sealed layers, for all of a lane's clones and exports together.
+//!
+//! Invariant: what is sealed never changes, so these reads need no stream and no order, and any can
+//! be asked again. Each asking has a new id, so only the present primary's answer is believed.
+
+mod descent;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_map::Claim;
+use holdfast_wire::stream::{Closure, Reply, StreamId, WINDOW_BLOCKS};
+
+use crate::config::pause_after;
+use crate::context::{Alarm, Context, Rare, RouteUser, Sleeper};
+use crate::stream::{MAX_BAD_ANSWERS, MAX_STRIKES};
+pub use descent::{Descent, Purpose, any_absent};
+
+/// The primary may still be counting reads that the lane has given up on.
+const WINDOW: u32 = WINDOW_BLOCKS / 2;
+
+#[derive(Default)]
+pub struct Sealed {
+    readers: BTreeMap<GroupId, Reader>,
+    /// For their volumes to take.
+    pub finished: VecDeque<Descent>,
+}
+
+/// The lane's reads in one group.
+struct Reader {
+    group: GroupId,
+    claim: Claim,
+    waiting: VecDeque<Descent>,
+    /// By id, which rises with time.
+    asked: BTreeMap<u64, (Time, Descent)>,
+    asked_blocks: u32,
+    /// When the primary last answered, or began to owe an answer.
+    quiet_since: Time,
+    /// The primary has refused, and is left alone until then.
+    paused_until: Time,
+    strikes: u32,
+    alarm: Alarm,
+}
+
+/// No attachment has generation 0, so these replies cannot be taken for a stream's.
+pub fn is_sealed_read(id: StreamId) -> bool {
+    id.claim.generation == 0
+}
+
+impl Sealed {
+    /// Follows the routes of these groups, each of which holds the volume given with it.
+    pub fn follow(&mut self, cx: &mut Context, start: u64, groups: &BTreeMap<GroupId, VolumeId>) {
+        let claim = Claim { generation: 0, start };
+        for (&group, &volume) in groups {
+            self.readers.entry(group).or_insert_with(|| {
+                cx.routes.join(group, RouteUser::Sealed(group), (volume, claim));
+                Reader::new(cx.now, group, claim)
+            });
+        }
+        for (group, mut reader) in
+            self.readers.extract_if(.., |group, _| !groups.contains_key(group))
+        {
+            cx.routes.leave(group, RouteUser::Sealed(group));
+            reader.rewind(cx.now);
+            self.finished.extend(reader.waiting.into_iter().map(Descent::outdated));
+        }
+    }
+
+    pub fn descend(&mut self, cx: &mut Context, descent: Descent) {
+        let Some(group) = descent.next_group() else { return self.finished.push_back(descent) };
+        let Some(reader) = self.readers.get_mut(&group) else {
+            return self.finished.push_back(descent.outdated());
+        };
+        if reader.waiting.is_empty() && reader.asked.is_empty() {
+            reader.quiet_since = cx.now;
+        }
+        reader.waiting.push_back(descent);
+        reader.dispatch(cx);
+    }
+
+    /// Drops the descents of a volume whose attachment has ended.
+    pub fn forget(&mut self, volume: VolumeId) {
+        let is_others = |descent: &Descent| descent.extent.object.volume != volume;
+        self.finished.retain(is_others);
+        for reader in self.readers.values_mut() {
+            reader.waiting.retain(is_others);
+            reader.asked.retain(|_, (_, descent)| is_others(descent));
+            reader.asked_blocks = reader.asked.values().map(|(_, it)| it.window_blocks()).sum();
+        }
+    }
+
+    pub fn handle_reply(&mut self, cx: &mut Context, id: StreamId, reply: Reply) {
+        let reader = self.readers.get_mut(&id.group).filter(|it| it.claim == id.claim);
+        if let Some(descent) = reader.and_then(|reader| reader.handle_reply(cx, id.number, reply)) {
+            self.descend(cx, descent);
+        }
+    }
+
+    /// The group's primary has moved, or its link has come or gone.
+    pub fn ask_again(&mut self, cx: &mut Context, group: GroupId) {
+        if let Some(reader) = self.readers.get_mut(&group) {
+            reader.rewind(cx.now);
+            reader.dispatch(cx);
+        }
+    }
+
+    pub fn ring(&mut self, cx: &mut Context, group: GroupId, at: Time) {
+        if let Some(reader) = self.readers.get_mut(&group)
+            && reader.alarm.take(at)
+        {
+            reader.ring(cx);
+        }
+    }
+}
+
+impl Reader {
+    fn new(now: Time, group: GroupId, claim: Claim) -> Self {
+        Self {
+            group,
+            claim,
+            waiting: VecDeque::new(),
+            asked: BTreeMap::new(),
+            asked_blocks: 0,
+            quiet_since: now,
+            paused_until: now,
+            strikes: 0,
+            alarm: Alarm::default(),
+        }
+    }
+
+    fn dispatch(&mut self, cx: &mut Context) {
+        let site = cx.routes.reachable_primary(self.group).filter(|_| self.paused_until <= cx.now);
+        while let (Some(site), Some(next)) = (site, self.waiting.front())
+            && self.asked_blocks + next.window_blocks() <= WINDOW
+        {
+            let descent = self.waiting.pop_front().expect("just seen");
+            cx.streams_opened += 1;
+            let (number, volume) = (cx.streams_opened, descent.sought().object.volume);
+            let id = StreamId { group: self.group, volume, claim: self.claim, number };
+            cx.agenda.ask(&site, id, descent.question(number));
+            self.asked_blocks += descent.window_blocks();
+            self.asked.insert(number, (cx.now, descent));
+        }
+        if !(self.waiting.is_empty() && self.asked.is_empty()) {
+            let (doubt, trouble) = (cx.config.timing.doubt, cx.now - self.quiet_since);
+            let at = match self.paused_until > cx.now {
+                true => self.paused_until,
+                false => cx.now + if trouble < doubt { doubt } else { pause_after(trouble) },
+            };
+            cx.agenda.wake_by(at, Sleeper::Sealed(self.group), &mut self.alarm);
+        }
+    }
+
+    fn rewind(&mut self, resume_at: Time) {
+        for (_, descent) in std::mem::take(&mut self.asked).into_values().rev() {
+            self.waiting.push_front(descent);
+        }
+        (self.asked_blocks, self.paused_until) = (0, resume_at);
+    }
+
+    /// Returns the descent that has no more to ask of this group.
+    fn handle_reply(&mut self, cx: &mut Context, number: u64, reply: Reply) -> Option<Descent> {
+        let (_, descent) = self.asked.get_mut(&number)?;
+        match reply {
+            Reply::Blocks { blocks, .. } if descent.accepts(&cx.config.key, &blocks) => {
+                descent.absorb(blocks);
+            }
+            Reply::Blocks { .. } if descent.bad_answers + 1 >= MAX_BAD_ANSWERS => descent.give_up(),
+            Reply::Closed(Closure::Reshaped | Closure::Deleted) => {
+                cx.rare.count(Rare::SourceOutdated);
+                cx.routes.report_lost(self.group);
+                descent.is_outdated = true;
+            }
+            refusal => {
+                descent.bad_answers += u8::from(matches!(refusal, Reply::Blocks { .. }));
+                let trouble = cx.now - self.quiet_since;
+                cx.rare.count(Rare::SealedReadRepeated);
+                cx.routes.search(cx.now, self.group, trouble, &mut cx.agenda);
+                self.rewind(cx.now + pause_after(trouble));
+                self.dispatch(cx);
+                return None;
+            }
+        }
+        let (_, descent) = self.asked.remove(&number)?;
+        self.asked_blocks -= descent.window_blocks();
+        (self.quiet_since, self.strikes) = (cx.now, 0);
+        self.dispatch(cx);
+        Some(descent)
+    }
+
+    fn ring(&mut self, cx: &mut Context) {
+        let (timing, trouble) = (cx.config.timing, cx.now - self.quiet_since);
+        let oldest = self.asked.values().next().map(|&(asked_at, _)| asked_at);
+        if trouble >= timing.doubt && (oldest.is_some() || !self.waiting.is_empty()) {
+            cx.routes.search(cx.now, self.group, trouble, &mut cx.agenda);
+        }
+        if oldest.is_some_and(|at| cx.now - at >= timing.give_up * (1 << self.strikes)) {
+            cx.rare.count(Rare::GaveUp);
+            self.strikes = (self.strikes + 1).min(MAX_STRIKES);
+            self.rewind(cx.now);
+        }
+        self.dispatch(cx);
+    }
+}

@@ -1,0 +1,148 @@
+//! Copying all that a clone reads of its parents into its layer 0, while its guest carries on.
+//!
+//! Invariant: layer 0 lies beneath everything that the clone has written, and gets only what showed
+//! through anyway, so no copy changes what anyone reads. The parents are let go only when every
+//! copy is durable, every earlier gateway is fenced out, and no read could still fall through.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, LayerId, OBJECT_BYTES, ObjectKey};
+use holdfast_map::Source;
+use holdfast_plant::planted;
+use holdfast_wire::stream::MAX_WRITE_BLOCKS;
+
+use super::layers::Beneath;
+use super::{Volume, split};
+use crate::context::{Context, Rare};
+use crate::sealed::Purpose;
+use crate::stream::{Ack, Stream, Work};
+
+/// Few enough that a guest's write never queues behind much.
+const OBJECTS_AT_ONCE: usize = 2;
+
+pub enum Flattening {
+    Copying(Copying),
+    /// Until the last read that began before the copying ended has let go of the parents.
+    Draining(Weak<[Source]>),
+}
+
+pub struct Copying {
+    size_bytes: u64,
+    untried: Range<u32>,
+    under_way: usize,
+    /// Objects to try again. Nothing new is started until the next `resume`.
+    failed: Vec<u32>,
+    is_paused: bool,
+}
+
+impl Copying {
+    fn finish(&mut self, object: u32, succeeded: bool) {
+        self.under_way -= 1;
+        if !succeeded {
+            self.failed.push(object);
+            self.is_paused = true;
+        }
+    }
+
+    fn start_next(&mut self) -> Option<Range<u64>> {
+        if self.is_paused || self.under_way >= OBJECTS_AT_ONCE {
+            return None;
+        }
+        let start =
+            u64::from(self.failed.pop().or_else(|| self.untried.next())?) * OBJECT_BYTES as u64;
+        self.under_way += 1;
+        Some(start..self.size_bytes.min(start + OBJECT_BYTES as u64))
+    }
+
+    fn is_finished(&self) -> bool {
+        self.under_way == 0 && self.failed.is_empty() && self.untried.is_empty()
+    }
+}
+
+impl Volume {
+    pub(super) fn resume_flattening(&mut self, cx: &mut Context) {
+        let parent = self.grant.backing.sources.first().filter(|_| self.grant.backing.flatten);
+        match (&mut self.flattening, parent) {
+            (Some(Flattening::Copying(copying)), _) => copying.is_paused = false,
+            (None, Some(&Source { size_bytes, .. })) if !self.is_flat && self.failure.is_none() => {
+                cx.rare.count(Rare::FlatteningBegun);
+                let untried = 0..size_bytes.div_ceil(OBJECT_BYTES as u64) as u32;
+                let copying = Copying {
+                    size_bytes,
+                    untried,
+                    under_way: 0,
+                    failed: Vec::new(),
+                    is_paused: false,
+                };
+                self.flattening = Some(Flattening::Copying(copying));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn flatten(&mut self, cx: &mut Context) {
+        while let Some(Flattening::Copying(copying)) = &mut self.flattening {
+            for (offset, result) in self.ledger.requests.copied.drain(..) {
+                copying.finish((offset / OBJECT_BYTES as u64) as u32, result.is_ok());
+            }
+            if copying.is_finished() && self.streams.iter().all(Stream::is_open) {
+                let parents = self.sources().unwrap_or_else(|| Vec::new().into());
+                self.beneath = Beneath::new(&self.spec().below, None);
+                self.flattening = Some(Flattening::Draining(Arc::downgrade(&parents)));
+            } else if !self.grant.releasing
+                && let Some(bytes) = copying.start_next()
+            {
+                let object = split::read(self.spec(), bytes).next().expect("it is not empty");
+                self.descend(cx, object, true, Purpose::Flatten);
+            } else {
+                return;
+            }
+        }
+        if let Some(Flattening::Draining(parents)) = &self.flattening
+            && (parents.strong_count() == 0 || planted("parents-released-under-read"))
+        {
+            (self.flattening, self.is_flat, cx.has_news) = (None, true, true);
+        }
+    }
+
+    /// Writes what the parents hold of one object.
+    pub(super) fn underlay(&mut self, cx: &mut Context, at: Extent, blocks: &[Block]) {
+        let Some(Flattening::Copying(copying)) = &mut self.flattening else { return };
+        let is_damaged = blocks.iter().any(|block| block.content == Content::Lost);
+        let pieces = data_runs(at, blocks);
+        if is_damaged {
+            let volume = &self.grant.volume.name;
+            tracing::warn!(
+                volume,
+                "flattening waits for a damaged block of a parent; see `holdfast status`"
+            );
+        }
+        if is_damaged || self.grant.releasing || pieces.is_empty() {
+            return copying.finish(at.object.index, !is_damaged && !self.grant.releasing);
+        }
+        let offset = at.object.volume_block(0) * BLOCK_BYTES as u64;
+        let request = self.ledger.requests.begin_copy(offset);
+        let (spec, pieces) = (&self.grant.volume, pieces.into_iter());
+        Self::enqueue(cx, (spec, &None), &mut self.streams, &mut self.ledger, request, pieces);
+    }
+}
+
+/// Zeros need no copy: layer 0 is the bottom.
+fn data_runs(at: Extent, blocks: &[Block]) -> Vec<(Extent, Work)> {
+    let layer = if planted("flatten-covers-guest") { at.object.layer } else { LayerId(0) };
+    let object = ObjectKey { layer, ..at.object };
+    let data = at.indices().zip(blocks).filter_map(|(index, block)| match &block.content {
+        Content::Data { bytes, .. } => Some((index, &bytes[..])),
+        _ => None,
+    });
+    let data: Vec<_> = data.collect();
+    let runs =
+        data.chunk_by(|a, b| a.0 + 1 == b.0).flat_map(|run| run.chunks(MAX_WRITE_BLOCKS.into()));
+    let piece = |run: &[(u16, &[u8])]| {
+        let bytes = run.iter().map(|&(_, bytes)| bytes).collect::<Vec<_>>().concat();
+        let extent = Extent { object, first: run[0].0, count: run.len() as u16 };
+        (extent, Work::Write { data: Some(bytes.into()), ack: Ack::Underlay })
+    };
+    runs.map(piece).collect()
+}

@@ -1,0 +1,145 @@
+//! A volume's place in its history: the layer it writes, what shows through, and what it rests on.
+//!
+//! Invariant: a request works wholly in the layer that was current when it was submitted. So a
+//! snapshot holds exactly the writes submitted before one instant, and nobody waits for it.
+
+use std::sync::Arc;
+
+use holdfast_block::{Extent, Layers};
+use holdfast_map::{Grant, Source};
+use holdfast_plant::planted;
+
+use super::Volume;
+use crate::Error;
+use crate::context::{Context, Rare};
+use crate::sealed::{Descent, Purpose};
+
+/// Where a read looks for a block that its own layer lacks. Each piece keeps the one it began with.
+pub struct Beneath {
+    pub layers: Layers,
+    pub sources: Option<Arc<[Source]>>,
+}
+
+impl Beneath {
+    /// `None` spares a volume with no history any cost.
+    pub fn new(layers: &Layers, sources: Option<Arc<[Source]>>) -> Option<Arc<Self>> {
+        let is_needed = sources.is_some() || !layers.is_empty();
+        is_needed.then(|| Arc::new(Self { layers: layers.clone(), sources }))
+    }
+
+    pub fn granted(grant: &Grant) -> Option<Arc<Self>> {
+        let sources = &grant.backing.sources;
+        Self::new(&grant.volume.below, (!sources.is_empty()).then(|| sources[..].into()))
+    }
+}
+
+impl Volume {
+    pub(super) fn sources(&self) -> Option<Arc<[Source]>> {
+        self.beneath.as_ref()?.sources.clone()
+    }
+
+    /// Obeys a newer grant of the same attachment.
+    pub fn follow(&mut self, cx: &mut Context, mut grant: Grant) {
+        let old = &self.grant.volume;
+        grant.volume.size_bytes = grant.volume.size_bytes.max(old.size_bytes);
+        if grant.volume.layer > old.layer && !self.ledger.requests.is_empty() {
+            cx.rare.count(Rare::LayerLeftUnderLoad);
+        }
+        // A clone's sources can only end, and may have ended here before the managers know it.
+        self.beneath = match grant.volume.is_export() || grant.backing.sources.is_empty() {
+            true => Beneath::granted(&grant),
+            false => Beneath::new(&grant.volume.below, self.sources()),
+        };
+        self.grant = grant;
+        self.resume(cx);
+    }
+
+    /// Tries again whatever was set aside. Called with each grant, and about once a second.
+    pub fn resume(&mut self, cx: &mut Context) {
+        for descent in std::mem::take(&mut self.outdated) {
+            self.descend(cx, descent.extent, descent.with_data, descent.purpose);
+        }
+        self.resume_flattening(cx);
+        self.note_progress(cx);
+    }
+
+    pub fn has_set_aside(&self) -> bool {
+        !self.outdated.is_empty() || self.flattening.is_some()
+    }
+
+    /// Notices what a manager is waiting to hear of.
+    pub(super) fn note_progress(&mut self, cx: &mut Context) {
+        let layer = self.spec().layer;
+        if self.vacated_below < layer
+            && self.failure.is_none()
+            && (!self.streams.iter().any(|stream| stream.has_work_below(layer))
+                || planted("vacated-before-durable"))
+        {
+            (self.vacated_below, cx.has_news) = (layer, true);
+        }
+        if self.flattening.is_some() {
+            self.flatten(cx);
+        }
+    }
+
+    /// Starts a read of the sources alone.
+    pub(super) fn descend(
+        &mut self,
+        cx: &mut Context,
+        at: Extent,
+        with_data: bool,
+        purpose: Purpose,
+    ) {
+        let sources = match &purpose {
+            Purpose::Changes(request, since) => {
+                let backing = &self.grant.backing;
+                let baseline = backing.baselines.iter().find(|(name, _)| *name == **since);
+                let Some(((_, layers), own)) = baseline.zip(backing.sources.first()) else {
+                    return self.ledger.requests.finish(cx, *request, Err(Error::NoBaseline));
+                };
+                Arc::from([Source { layers: layers.clone(), ..own.clone() }])
+            }
+            _ => self.sources().unwrap_or_default(),
+        };
+        cx.descents.push_back(Descent::new(at, with_data, purpose, sources));
+    }
+
+    pub fn finish_descent(&mut self, cx: &mut Context, mut descent: Descent) {
+        if self.failure.is_some() {
+            return;
+        } else if descent.is_outdated && self.spec().is_export() {
+            return self.set_aside(cx, descent);
+        } else if descent.is_outdated {
+            // Only a clone that has been taken from this gateway can have lost a parent.
+            descent.give_up();
+        }
+        let Descent { extent, purpose, blocks, .. } = descent;
+        drop(descent.sources);
+        match purpose {
+            Purpose::Read(request) | Purpose::Changes(request, _) => {
+                self.ledger.requests.finish_read(cx, request, extent, &blocks);
+            }
+            Purpose::Patch(request) => {
+                let stripe = self.spec().stripe_of(extent.object.index);
+                self.with_stream(cx, stripe, |stream, cx, ledger| {
+                    stream.finish_patch(cx, ledger, (request, extent), &blocks[0].content);
+                });
+            }
+            Purpose::Flatten => self.underlay(cx, extent, &blocks),
+        }
+        self.note_progress(cx);
+    }
+
+    /// It starts again from the top: what it found missing there may since have been copied up.
+    fn set_aside(&mut self, cx: &mut Context, descent: Descent) {
+        let granted = &self.grant.backing.sources;
+        let is_granted = |old: &Source| {
+            granted.iter().any(|it| (it.volume, it.shape) == (old.volume, old.shape))
+        };
+        if descent.sources.iter().all(is_granted) {
+            self.outdated.push(descent);
+        } else {
+            self.descend(cx, descent.extent, descent.with_data, descent.purpose);
+        }
+    }
+}

@@ -22,3 +22,9 @@ small or nearly full drives pay.
 Only a write's first sending can fail with ENOSPC. A resend may already have been acknowledged or seen, so it waits, and a
 reserve of 2% is kept for it. Each progress report says how many writes have been refused, so a gateway that missed a
 refusal cannot mistake the next report for success.
+
+## What we got wrong
+
+The reserve and the windows were first sized as shares of the drive's capacity, but charged against what the store promises
+in the worst case, which is a third of the free space. So they really took up to a quarter of a drive, and the simulator's
+smallest drives called themselves full with 45 of 598 blocks used (`holdfast simulate --profile full`).

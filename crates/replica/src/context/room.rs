@@ -5,9 +5,12 @@
 
 use holdfast_store::Space;
 use holdfast_wire::peer::Room;
+use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 /// The most that one group may have on its way to this drive: 4 MiB.
 const MAX_WINDOW_BLOCKS: u64 = 1024;
+/// The store promises as if each block needed a map, kept twice, so one promised block ties up three.
+const WORST_CASE: u64 = 3;
 
 #[derive(Default)]
 pub struct Reservations {
@@ -29,7 +32,7 @@ impl Reservations {
     /// What a group is granted unasked. Idle groups sit on theirs, so it is a small share.
     pub fn window(&self, space: Space) -> u64 {
         let above_reserve = self.spare(space).saturating_sub(reserve(space));
-        let pool = (above_reserve / 2).min(space.capacity / 16);
+        let pool = (above_reserve / 2).min(space.capacity / 16 / WORST_CASE);
         (pool / self.groups.max(1) as u64).min(MAX_WINDOW_BLOCKS)
     }
 
@@ -49,6 +52,7 @@ impl Reservations {
     }
 }
 
+/// About 2% of the drive, and always enough for one resend.
 fn reserve(space: Space) -> u64 {
-    (space.capacity / 50).clamp(128, 1 << 18).min(space.capacity / 4)
+    (space.capacity / 50 / WORST_CASE).clamp(MAX_WRITE_BLOCKS.into(), 1 << 16)
 }

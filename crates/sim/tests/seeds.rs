@@ -34,7 +34,7 @@ fn full_drives() {
 
 #[test]
 fn ambushes() {
-    run(Some(Profile::Ambush), 0..400);
+    run(Some(Profile::Ambush), 0..1100);
 }
 
 #[test]

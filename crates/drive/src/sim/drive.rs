@@ -84,6 +84,10 @@ impl<M: Medium> SimDrive<M> {
         self.unreadable.insert(block);
     }
 
+    pub fn make_all_readable(&mut self) {
+        self.unreadable.clear();
+    }
+
     pub fn unreadable(&self) -> impl Iterator<Item = u64> {
         self.unreadable.iter().copied()
     }

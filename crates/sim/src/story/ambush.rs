@@ -9,8 +9,12 @@ use std::time::Duration;
 
 use holdfast_drive::sim::Faults;
 use holdfast_map::GroupRecord;
+use holdfast_wire::Message;
 use holdfast_wire::control::{CopyState, Stall};
+use holdfast_wire::peer::{Body, Envelope, Order};
+use holdfast_wire::stream::{Request, ToPrimary};
 
+use super::PATIENCE;
 use crate::Failure;
 use crate::dice::{micros, millis};
 use crate::trace::trace;
@@ -22,7 +26,7 @@ type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
 
 impl<'a> World<'a> {
     pub(super) fn ambush(&mut self) -> Result<(), Failure> {
-        let plots: [(_, Plot<'a>); 8] = [
+        let plots: [(_, Plot<'a>); 11] = [
             ("old-image-leads", Self::old_image_leads),
             ("old-image-returns-first", Self::old_image_returns_first),
             ("two-old-images", Self::two_old_images),
@@ -30,6 +34,9 @@ impl<'a> World<'a> {
             ("new-guest-sees-a-tail", Self::new_guest_sees_a_tail),
             ("cut-while-recruiting", Self::cut_while_recruiting),
             ("old-stream-replayed", Self::old_stream_replayed),
+            ("one-write-lost", Self::one_write_lost),
+            ("damaged-copy-is-ahead", Self::damaged_copy_is_ahead),
+            ("catch-up-from-a-damaged-copy", Self::catch_up_from_a_damaged_copy),
             ("old-map-restored", Self::old_map_restored),
         ];
         let (name, plot) = plots[self.scenario.seed as usize % plots.len()];
@@ -123,6 +130,8 @@ impl<'a> World<'a> {
         let others: Vec<_> = (0..self.machines.len()).filter(|id| ![a, old].contains(id)).collect();
         self.stop_guests(|guest| guest.disk != 0);
         self.work()?;
+        // A broken connection would tell the primary.
+        self.scenario.physics.link_timeout = PATIENCE;
         let wall = self.build_wall(&[a, old], &others, (true, true));
         self.pause(a);
         self.pause(old);
@@ -130,27 +139,59 @@ impl<'a> World<'a> {
         self.attach(0, new.expect("there are two"), true)?;
         self.work()?;
         self.read_as_deposed_guests();
-        self.resume(a);
         self.resume(old);
+        self.run_for(self.silence() / 8)?;
+        self.resume(a);
         self.undo_after(self.silence() * 2, wall);
+        self.wait_out_storm()?;
+        self.work()
+    }
+
+    /// Leaves writes on the primary alone, while its followers' drives hang for `span` more.
+    fn run_ahead(&mut self, [_, b, c]: Cast, span: Duration) -> Result<(), Failure> {
+        let writing = span / 8;
+        self.afflict(b, Faults::hung(), writing + span + micros(1));
+        self.afflict(c, Faults::hung(), writing + span + micros(1));
+        (self.nemesis.guests_rush, self.nemesis.guests_rest) = (true, false);
+        self.prod_guests();
+        self.run_for(writing)?;
+        (self.nemesis.guests_rush, self.nemesis.guests_rest) = (false, true);
         Ok(())
     }
 
     /// A dead guest's last writes are on the primary alone. What the next guest reads must stay.
-    fn new_guest_sees_a_tail(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+    fn new_guest_sees_a_tail(&mut self, cast: Cast) -> Result<(), Failure> {
         let span = self.silence() / 2;
-        self.afflict(b, Faults::hung(), span + micros(1));
-        self.afflict(c, Faults::hung(), span + micros(1));
-        self.nemesis.guests_rest = false;
-        self.nemesis.guests_rush = true;
-        self.prod_guests();
-        self.run_for(span / 8)?;
-        (self.nemesis.guests_rush, self.nemesis.guests_rest) = (false, true);
+        self.run_ahead(cast, span)?;
         self.cut_hypervisors();
         self.read_back(true);
-        self.run_for(span - span / 8)?;
-        self.cut_servers(Some(a));
+        self.run_for(span)?;
+        self.cut_servers(Some(cast[0]));
         self.wait_out_storm()
+    }
+
+    fn damage(&mut self, slot: usize) {
+        self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
+        self.rot_blocks(slot);
+    }
+
+    /// The copy with the longest history is the damaged one. Its losses must not spread.
+    fn damaged_copy_is_ahead(&mut self, cast: Cast) -> Result<(), Failure> {
+        let span = self.silence() / 2;
+        self.run_ahead(cast, span)?;
+        self.run_for(span)?;
+        self.damage(cast[0]);
+        self.cut_servers(None);
+        self.wait_out_storm()
+    }
+
+    /// A copy that was away must not keep its old version of a block that its source has lost.
+    fn catch_up_from_a_damaged_copy(&mut self, [a, _, c]: Cast) -> Result<(), Failure> {
+        self.kill(c);
+        self.work()?;
+        self.damage(a);
+        self.revive(c);
+        self.await_health()
     }
 
     /// A lone survivor brings in a second copy. A cut at any step must not call for an operator.
@@ -182,6 +223,26 @@ impl<'a> World<'a> {
         self.run_for(self.silence())?;
         gateways.iter().for_each(|&id| self.resume(id));
         Ok(())
+    }
+
+    /// On its way to the primary, or from it. Nobody is told, and little is written afterwards.
+    fn one_write_lost(&mut self, _: Cast) -> Result<(), Failure> {
+        self.nemesis.guests_rest = false;
+        let writes: [fn(&Message) -> bool; 2] = [
+            |it| matches!(it, Message::ToPrimary(ToPrimary { request: Request::Write(_), .. })),
+            |it| {
+                matches!(
+                    it,
+                    Message::Peer(Envelope {
+                        body: Body::Order { order: Order::Append { .. }, .. },
+                        ..
+                    })
+                )
+            },
+        ];
+        self.network.loses_next = Some(self.dice.pick(&writes));
+        self.rush(100)?;
+        self.quiesce()
     }
 
     /// etcd is restored from an old backup. The servers must refuse it, and say so.

@@ -28,7 +28,11 @@ impl World<'_> {
         }
         self.await_identical_copies()?;
         self.nemesis.harmed.clear();
-        self.slots.iter_mut().for_each(|slot| slot.snapshot = None);
+        for slot in &mut self.slots {
+            // Bad sectors in free space would make a second victim in the next storm.
+            slot.drive.make_all_readable();
+            slot.snapshot = None;
+        }
         self.nemesis.guests_rest = false;
         Ok(())
     }

@@ -34,7 +34,10 @@ impl Opened {
         let (mut drive, mut now) =
             (SimDrive::with_image(original.image().clone(), config), Time(0));
         original.unreadable().for_each(|block| drive.make_unreadable(block));
-        let recovery = Recovery::new(drive.blocks(), OpenOptions::default());
+        // An unreadable block just past the journal's end rightly makes a start suspect a loss.
+        let salvage = original.unreadable().next().is_some();
+        let recovery =
+            Recovery::new(drive.blocks(), OpenOptions { salvage, ..OpenOptions::default() });
         let store =
             blocking::run(&mut drive, &mut now, recovery).map_err(|error| error.to_string())?;
         Ok(Self { drive, store, now })

@@ -29,6 +29,8 @@ pub struct Network {
     pub walls: Vec<Wall>,
     /// The chance that a message is lost, and that it is repeated, and that it is held back.
     pub mischief: f64,
+    /// Without a word, against this module's invariant: the next message that this picks.
+    pub loses_next: Option<fn(&Message) -> bool>,
     recording: Option<Vec<Event>>,
 }
 
@@ -102,6 +104,9 @@ impl World<'_> {
             self.network.recording.as_mut().filter(|it| it.len() < MAX_RECORDED)
         {
             recording.push(Event::Stray { from, to, message: message.clone() });
+        }
+        if self.network.loses_next.take_if(|picks| picks(&message)).is_some() {
+            return;
         }
         let mischief = self.network.mischief;
         let patience = self.scenario.physics.link_timeout;

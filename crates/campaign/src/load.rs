@@ -108,7 +108,6 @@ impl Load {
         // A broken promise matters more than whatever else went wrong.
         let verdict = self.judge(&cluster)?;
         completed?;
-        eprintln!("{verdict}");
         cluster.finish()?;
         Ok(verdict)
     }

@@ -172,13 +172,17 @@ impl<'a> View<'a> {
     }
 
     /// Why the group says it cannot serve: in its primary's words, or else in another member's.
+    /// But any member's word that the map is old comes first: to a copy that is itself behind, that
+    /// looks like too few votes, and accepting a loss would throw the newer copies away.
     pub fn stall(self, group: GroupId) -> Option<&'a Stall> {
         let group = self.map.groups.get(&group).filter(|group| !self.is_serving(group))?;
         let members = group.members.iter().map(|member| member.drive);
-        [group.primary].into_iter().chain(members).find_map(|drive| match self.copy(group, drive) {
+        let states = [group.primary].into_iter().chain(members).map(|it| self.copy(group, it));
+        let stalls = states.filter_map(|state| match state {
             Some(CopyState::Stalled(stall)) => Some(stall),
             _ => None,
-        })
+        });
+        stalls.min_by_key(|&stall| *stall != Stall::MapWentBackwards)
     }
 
     /// `None` if the lane is not reporting.

@@ -200,8 +200,16 @@ fn a_map_that_goes_backwards_gives_no_wrong_answer() -> Result<()> {
             served += 1;
         }
     }
-    let problems = cluster.status()?.problems;
-    eprintln!("{served} of 16 reads were served; {problems:#?}");
-    assert!(served == 16 || !problems.is_empty(), "status must say why the volume is not served");
+    if served < 16 {
+        // Accepting a loss would make server3's old copy the truth, so it must not be advised.
+        eventually("status to blame the map, and nothing else", || {
+            let problems = cluster.status()?.problems;
+            let blames_map = problems.iter().any(|it| it.what.contains("map"));
+            let advises_loss = problems.iter().any(|it| it.remedy.contains("accept-loss"));
+            anyhow::ensure!(blames_map && !advises_loss, "{problems:#?}");
+            Ok(Some(()))
+        })?;
+        refused(&mut cluster.command("accept-loss --all --yes"), "holdfast: ")?;
+    }
     cluster.finish()
 }

@@ -3,7 +3,7 @@
 //! Invariant: a copy's route only ever moves forward, and its data is erased only for a route that
 //! leaves it out and is newer than any config it has been part of.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use holdfast_block::GroupId;
 use holdfast_map::Route;
@@ -20,8 +20,8 @@ pub struct Copies {
     copies: BTreeMap<GroupId, (Route, Roles)>,
     /// Those that have had input since they last advanced.
     stirred: Vec<GroupId>,
-    /// Groups whose route is older than what the drive holds.
-    pub gone_backwards: BTreeSet<GroupId>,
+    /// Groups whose route is older than what the drive holds, with that route's freshness.
+    pub gone_backwards: BTreeMap<GroupId, (u32, u64)>,
     stability: Stability,
     /// Its copies hold no office and get no input.
     pub is_hung: bool,
@@ -40,7 +40,7 @@ impl Copies {
             local,
             copies: BTreeMap::new(),
             stirred: Vec::new(),
-            gone_backwards: BTreeSet::new(),
+            gone_backwards: BTreeMap::new(),
             stability: Stability::default(),
             is_hung: false,
         }
@@ -104,7 +104,7 @@ impl Copies {
         let store = &self.local.store;
         let been_in = Ledger::load(store, group).activated.max(store.head(group).epoch).config;
         if record.config < been_in && !planted("map-may-go-backwards") {
-            if is_current && self.gone_backwards.insert(group) {
+            if is_current && self.gone_backwards.insert(group, route.freshness()).is_none() {
                 tracing::error!(%group, record.config, been_in, "refusing a map that went backwards");
             }
             return Learned::Nothing;

@@ -247,9 +247,9 @@ impl OpenDrive {
                 state: roles.state(cx),
             });
         });
-        copies.extend(self.copies.gone_backwards.iter().map(|&group| CopyReport {
+        copies.extend(self.copies.gone_backwards.iter().map(|(&group, &route)| CopyReport {
             group,
-            route: (0, 0),
+            route,
             state: CopyState::Stalled(Stall::MapWentBackwards),
         }));
         let losses = self.copies.iter().flat_map(|(route, roles)| roles.losses(route));

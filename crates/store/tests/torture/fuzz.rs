@@ -15,7 +15,7 @@ use rand::{Rng, RngCore};
 use crate::campaign::{Tally, campaign};
 use crate::model::Step;
 use crate::rig::{KEY, Rig, SMALL};
-use crate::workload::{Random, Workload, object, pick, write};
+use crate::workload::{GROUP, Random, Workload, change, object, pick, write};
 
 type Bytes = [u8; BLOCK_BYTES];
 
@@ -41,6 +41,30 @@ fn fuzzed_images_never_panic() {
     });
     tally.require_each(&["forged superblocks", "forged journal blocks", "forged pages"]);
     tally.require_each(&["forged maps", "plain damage", "opened", "refused"]);
+}
+
+/// If the format changed under the forger, the test above would stop at checksums and still pass.
+#[test]
+fn the_store_believes_a_forgery() {
+    for is_checkpointed in [false, true] {
+        let mut rig = Rig::small(0);
+        rig.commit(change(Change::Note { name: 0, value: Some("genuine".into()) }, 1));
+        if is_checkpointed {
+            rig.settle();
+        }
+        let (mut image, layout) = (rig.drive.image().clone(), rig.store().layout().clone());
+        let holds_note = |block: u64| {
+            Some((block, image.block(block).array_windows().position(|at| at == b"genuine")?))
+        };
+        let (block, at) = image.written().into_iter().find_map(holds_note).unwrap();
+        assert_eq!(layout.journal.contains(&block), !is_checkpointed);
+        let mut bytes = *image.block(block);
+        bytes[at..][..7].copy_from_slice(b"forgery");
+        forge(&mut image, &layout, block, bytes);
+        let mut rig = Rig::on(image, 0);
+        rig.open(false).unwrap();
+        assert_eq!(rig.store().note(GROUP, 0).unwrap(), "forgery");
+    }
 }
 
 fn fuzz(image: &mut Image, layout: &Layout, random: &mut Random) -> &'static str {

@@ -14,7 +14,7 @@ use holdfast_block::{
     OBJECT_BYTES, ObjectKey, Payload, Time,
 };
 use holdfast_drive::{Buffer, Drive, Operation, blocking};
-use holdfast_store::{Change, Entry, Failure, Identity, Refusal, Ticket};
+use holdfast_store::{Change, Entry, Failure, Format, Identity, Refusal, Ticket, Tuning};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustix::time::{ClockId, clock_gettime};
@@ -43,6 +43,8 @@ pub struct Plan {
     pub fill_percent: u64,
     /// How many times over the data is rewritten before the first load.
     pub overwrites: f64,
+    /// Without it, writes go to whatever holes overwrites leave.
+    pub compaction: bool,
     pub loads: Vec<Load>,
     pub duration: Duration,
 }
@@ -90,7 +92,12 @@ pub fn run(
     let bare_drive = measure_bare(drive, plan.duration.min(Duration::from_secs(3)))?;
     let key = ChecksumKey::new(rand::random());
     let identity = Identity { cluster: ClusterId(0), drive: DriveId(rand::random()), key };
-    crate::format(drive, identity, true)?;
+    let mut tuning = Tuning::for_drive(drive.blocks());
+    if !plan.compaction {
+        tuning.free_run_blocks = 0;
+    }
+    let format = Format::with_tuning(drive.blocks(), identity, tuning)?;
+    blocking::run(drive, &mut Time(0), format)?;
     let mut guest = Guest::new(Running::open(drive)?, plan.fill_percent);
 
     announce("filling");

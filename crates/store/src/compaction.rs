@@ -9,6 +9,7 @@
 //! and each block is then wherever the last checkpoint's map says.
 
 use holdfast_block::BLOCK_BYTES;
+use holdfast_drive::Buffer;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -305,7 +306,7 @@ impl Compactor {
         }
         let number = self.victims.len();
         let first = segment as u64 * SEGMENT_BLOCKS;
-        io.read(Purpose::ReadToMove, number as u64, first, SEGMENT_BLOCKS as usize);
+        io.read(Purpose::ReadToMove, number as u64, first, Buffer::zeroed(SEGMENT_BLOCKS as usize));
         self.by_segment.insert(segment, number);
         self.victims_in_flight += 1;
         self.victims.push(Victim {

@@ -67,6 +67,9 @@ struct Bench {
     /// How many times to overwrite the data at random before measuring.
     #[arg(long, value_name = "TIMES", default_value_t = 2.0)]
     overwrites: f64,
+    /// Measure what compaction is worth, by going without it.
+    #[arg(long)]
+    no_compaction: bool,
     /// Numbers of 4 KiB writes to keep outstanding.
     #[arg(long, value_delimiter = ',', default_value = "64,16,1", value_parser = value_parser!(u16).range(1..))]
     depth: Vec<u16>,
@@ -154,6 +157,7 @@ impl Bench {
         let plan = Plan {
             fill_percent: self.fill,
             overwrites: self.overwrites,
+            compaction: !self.no_compaction,
             loads: depths.chain(self.rate.into_iter().map(Load::Rate)).collect(),
             duration: self.duration,
         };

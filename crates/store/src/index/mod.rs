@@ -34,6 +34,8 @@ pub struct Index {
     pub notes: Notes,
     pub starts: u64,
     pub cache: MapCache,
+    /// Replay sets no room aside until its end, when it can search the directory in order.
+    pub is_replaying: bool,
 }
 
 /// Which of an object's maps a change needs a block for.
@@ -83,6 +85,21 @@ impl Index {
             self.notes.set_head(group, head);
             self.active.notes.insert((group, None));
         }
+    }
+
+    pub fn end_replay(&mut self) {
+        self.is_replaying = false;
+        let mut patches = std::mem::take(&mut self.active.patches);
+        for (name, patch) in &mut patches {
+            let row = self.row(*name);
+            patch.adds_object = row.is_none();
+            patch.adds_map = std::array::from_fn(|half| {
+                !patch.slots_in(half).is_empty() && !row.is_some_and(|row| row.has_stored(half))
+            });
+            self.active.tally.added_objects += u64::from(patch.adds_object);
+            self.active.tally.added_maps += patch.added_maps();
+        }
+        self.active.patches = patches;
     }
 
     /// The object's row, unless a pending deletion hides it.
@@ -165,7 +182,7 @@ impl Index {
         let unsettled: MapsNeeded = std::array::from_fn(|half| {
             needed[half] && !patch.adds_map[half] && patch.slots_in(half).is_empty()
         });
-        if is_new || unsettled.contains(&true) {
+        if !self.is_replaying && (is_new || unsettled.contains(&true)) {
             let may_shrink = self.frozen.patches.get(&name).is_some_and(|patch| patch.has_markers);
             let lasting = self.directory.get(name).filter(|_| !hidden && !may_shrink);
             if is_new && lasting.is_none() {

@@ -3,8 +3,12 @@
 //! Invariant: no block is handed on unchecked, and one bad block never costs its neighbours: what
 //! fails in a long request is read again alone.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Checksum, ChecksumKey, ObjectKey};
+use holdfast_drive::Buffer;
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -78,22 +82,33 @@ struct Part {
     attempt: u8,
 }
 
+struct Shared(Arc<Buffer>);
+
+impl AsRef<[u8]> for Shared {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 /// Runs any number of jobs, each on behalf of a `T`.
 pub struct Fetcher<T> {
     purpose: Purpose,
     /// Unwanted blocks to read through, to save a request. Only for regions with no write in flight.
     max_gap: u64,
+    /// Buffers to use again once nobody else holds them.
+    lent: Option<VecDeque<Arc<Buffer>>>,
     jobs: Slab<Job<T>>,
     parts: Slab<Part>,
 }
 
 impl<T> Fetcher<T> {
     pub fn new(purpose: Purpose) -> Self {
-        Self::reading_through(purpose, 0)
+        Self { purpose, max_gap: 0, lent: None, jobs: Slab::new(), parts: Slab::new() }
     }
 
-    pub fn reading_through(purpose: Purpose, max_gap: u64) -> Self {
-        Self { purpose, max_gap, jobs: Slab::new(), parts: Slab::new() }
+    /// For gigabytes, where fresh memory for each request would cost more than the drive does.
+    pub fn for_bulk(purpose: Purpose, max_gap: u64) -> Self {
+        Self { max_gap, lent: Some(VecDeque::new()), ..Self::new(purpose) }
     }
 
     pub fn jobs(&self) -> usize {
@@ -138,7 +153,14 @@ impl<T> Fetcher<T> {
         finished: Finished,
     ) -> Option<(T, Fetched)> {
         let part = self.parts.remove(finished.id as usize);
-        let bytes = Bytes::from_owner(finished.buffer);
+        let bytes = match &mut self.lent {
+            Some(lent) => {
+                let buffer = Arc::new(finished.buffer);
+                lent.push_back(Arc::clone(&buffer));
+                Bytes::from_owner(Shared(buffer))
+            }
+            None => Bytes::from_owner(finished.buffer),
+        };
         let start = self.jobs[part.job].wants[part.wants.start].address;
         for n in part.wants {
             let job = &mut self.jobs[part.job];
@@ -165,6 +187,11 @@ impl<T> Fetcher<T> {
         job.parts_left += 1;
         let first = job.wants[part.wants.start].address;
         let count = job.wants[part.wants.end - 1].address.wrapping_sub(first) as usize + 1;
-        io.read(self.purpose, self.parts.insert(part) as u64, first, count);
+        let is_back = |buffer: &mut Arc<Buffer>| Arc::strong_count(buffer) == 1;
+        let used = self.lent.as_mut().and_then(|lent| lent.pop_front_if(is_back));
+        let used = used.and_then(Arc::into_inner).filter(|buffer| buffer.capacity() >= count);
+        let mut buffer = used.unwrap_or_else(|| Buffer::with_capacity(count));
+        buffer.resize(count);
+        io.read(self.purpose, self.parts.insert(part) as u64, first, buffer);
     }
 }

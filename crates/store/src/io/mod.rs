@@ -81,9 +81,9 @@ impl Io {
         self.push(Pending { purpose: Purpose::Barrier, id: 0, writes: None }, Operation::Barrier);
     }
 
-    pub fn read(&mut self, purpose: Purpose, id: u64, block: u64, count: usize) {
-        self.stats.read_blocks += count as u64;
-        let operation = Operation::Read { block, buffer: Buffer::zeroed(count) };
+    pub fn read(&mut self, purpose: Purpose, id: u64, block: u64, buffer: Buffer) {
+        self.stats.read_blocks += buffer.blocks() as u64;
+        let operation = Operation::Read { block, buffer };
         self.push(Pending { purpose, id, writes: None }, operation);
     }
 

@@ -79,7 +79,7 @@ impl Recovery {
             blocks,
             options,
             io,
-            fetcher: Fetcher::reading_through(Purpose::ReadForRecovery, READ_THROUGH_BLOCKS),
+            fetcher: Fetcher::for_bulk(Purpose::ReadForRecovery, READ_THROUGH_BLOCKS),
             key: holdfast_block::ChecksumKey::new([0; 32]),
             doubt: None,
             fetched: Fetched::new(),

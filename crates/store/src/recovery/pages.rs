@@ -93,6 +93,7 @@ impl PageLoader {
             frozen: Overlay::default(),
             active: Overlay::default(),
             notes: Notes::new(self.notes),
+            is_replaying: true,
             starts: self.superblock.starts,
             cache: MapCache::new(layout.cached_maps()),
         };

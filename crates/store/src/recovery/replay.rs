@@ -131,6 +131,7 @@ impl Replay {
         for (sequence, block) in self.rebuilt.into_iter().filter(|(sequence, _)| *sequence < end) {
             io.write(Purpose::WriteJournal, 0, superblock.layout.journal_address(sequence), block);
         }
+        loaded.index.end_replay();
         if self.history_lost {
             loaded.index.starts = 0;
         }

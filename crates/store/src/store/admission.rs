@@ -43,10 +43,6 @@ impl Room {
         self.used
     }
 
-    pub fn blocks(&self) -> u64 {
-        self.blocks.max(0) as u64
-    }
-
     /// At worst each block is the only one of a new object.
     pub fn writable(&self, state: &State) -> u64 {
         (self.blocks / (1 + BLOCKS_PER_MAP)).min(objects_left(state)).max(0) as u64

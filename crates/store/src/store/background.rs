@@ -242,9 +242,9 @@ fn could_reclaim(state: &State) -> bool {
 
 /// Whether writers may soon wait for the space that overwritten blocks still take.
 fn is_short_of_room(state: &State, room: &Room) -> bool {
-    let layout = &state.superblock.layout;
-    room.writable(state) < (layout.blocks / 32).min(1024)
-        || room.blocks() < 2 * state.index.active.tally.weight
+    // Callers promise room to their writers in advance, so they run short well above zero.
+    let low_water = (state.superblock.layout.capacity() / 32).max(96);
+    room.writable(state) < low_water + state.index.active.tally.weight / 2
 }
 
 /// Small steps with pauses while there is time, and large ones back to back as it runs out.

@@ -3,18 +3,19 @@
 //! Invariant: every answer that the store gives is checked as it appears, against what the model
 //! held when the question was asked.
 
+mod checks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use holdfast_block::{
-    Block, BlockSet, ChecksumKey, ClusterId, Content, DriveId, GroupId, Layers, ObjectKey, Time,
-    Version,
+    BlockSet, ChecksumKey, ClusterId, Content, DriveId, GroupId, Layers, ObjectKey, Time, Version,
 };
 use holdfast_drive::sim::{Image, Latency, Sector, SimConfig, SimDrive};
 use holdfast_drive::{Drive, blocking};
 use holdfast_store::{
-    Audit, Change, Event, Failure, Format, Identity, List, OpenError, OpenOptions, Read, Recovery,
-    Refusal, Store, Tuning,
+    Change, Failure, Format, Identity, List, OpenError, OpenOptions, Read, Recovery, Refusal,
+    Store, Tuning,
 };
 use rand::{Rng, SeedableRng};
 
@@ -325,148 +326,5 @@ impl Rig {
     pub fn commit(&mut self, step: Step) {
         self.submit(step).unwrap();
         self.run_until(|rig| rig.history.unacknowledged() == 0);
-    }
-
-    fn observe(&mut self) {
-        let durable = self.store().durable();
-        self.history.acknowledge(|ticket| durable.covers(ticket));
-        while let Some(event) = self.store().poll_event() {
-            match event {
-                Event::Read { token, blocks } => self.check_read(token, &blocks),
-                Event::Listed { token, objects, more } => self.check_list(token, objects, more),
-                Event::Damaged { group, object } => {
-                    assert_eq!(
-                        self.damage,
-                        Damage::Possible,
-                        "{group} {object:?} is called damaged"
-                    );
-                    self.damaged.insert((group, object));
-                }
-                Event::Failed(failure) => {
-                    let counters = self.drive.counters();
-                    let excuses = counters.write_errors + counters.barrier_errors;
-                    assert!(excuses > 0 || self.damage == Damage::Possible, "{failure}");
-                    self.failure = Some(failure);
-                }
-            }
-        }
-    }
-
-    fn check_read(&mut self, token: u64, blocks: &[Block]) {
-        let (place, with_data, truth) = match self.questions.remove(&token) {
-            Some(Question::Read { place, with_data, truth }) => (place, with_data, truth),
-            Some(Question::Survey(place)) => {
-                return self.surveyed.set(place, (0..).zip(blocks.iter().map(Cell::of)));
-            }
-            _ => panic!("an answer to a read that nobody is waiting for"),
-        };
-        assert_eq!(blocks.len(), truth.len());
-        for ((index, truth), block) in truth.into_iter().zip(blocks) {
-            if let (Content::Data { checksum, bytes }, Value::Data { stamp }) =
-                (&block.content, truth.value)
-            {
-                let right = KEY.of_block(place.1, index, &crate::model::pattern(stamp));
-                assert_eq!((*checksum, block.version), (right, truth.version), "{place:?} {index}");
-                assert_eq!(bytes.is_empty(), !with_data);
-                if !with_data {
-                    continue;
-                }
-            }
-            let found = Cell::of(block);
-            assert!(
-                truth.allows(found, self.damage),
-                "{place:?} {index}: {found:?}, not {truth:?}"
-            );
-            if found != truth {
-                self.damaged.insert(place);
-            }
-        }
-    }
-
-    fn check_list(&mut self, token: u64, objects: Vec<ObjectKey>, more: bool) {
-        let Some(Question::List { list, truth }) = self.questions.remove(&token) else {
-            panic!("an answer to a listing that nobody is waiting for");
-        };
-        assert!(objects.is_sorted_by(|a, b| a < b) && objects.len() <= list.limit);
-        assert!(objects.iter().all(|key| Some(*key) > list.after));
-        assert!(!more || !objects.is_empty(), "a listing cannot be continued");
-        for key in truth.iter().filter(|key| !more || Some(*key) <= objects.last()) {
-            assert!(objects.contains(key), "{list:?} left out {key:?}");
-        }
-        self.listed = Some((objects, more));
-    }
-
-    /// Everything that the store holds, whether it lists it or not.
-    pub fn survey(&mut self) -> State {
-        let history = std::mem::take(&mut self.history);
-        self.surveyed = State { starts: self.store().starts(), ..State::default() };
-        let mut listed = BTreeSet::new();
-        for group in self.store().groups() {
-            let store = self.store.as_ref().unwrap();
-            let head = Some(store.head(group)).filter(|head| *head != Version::ZERO);
-            self.surveyed.heads.extend(head.map(|head| (group, head)));
-            for (name, value) in store.notes(group) {
-                assert_eq!(store.note(group, name), Some(value));
-                self.surveyed.notes.insert((group, name), value.clone());
-            }
-            listed.extend(self.list_all(group).into_iter().map(|key| (group, key)));
-        }
-        for &(group, object) in listed.union(&history.places()) {
-            let token = self.ask(Question::Survey((group, object)));
-            self.store().read(Read {
-                token,
-                group,
-                object,
-                blocks: BlockSet::ALL,
-                with_data: true,
-            });
-        }
-        self.run_until(|rig| rig.questions.is_empty());
-        assert_eq!(self.failure, None);
-        let found = std::mem::take(&mut self.surveyed);
-        assert!(
-            found.objects.keys().all(|place| listed.contains(place)),
-            "an object is not listed"
-        );
-        self.history = history;
-        found
-    }
-
-    fn list_all(&mut self, group: GroupId) -> Vec<ObjectKey> {
-        let mut all = Vec::new();
-        loop {
-            self.list(group, all.last().copied(), Version::ZERO, 64);
-            self.run_until(|rig| rig.questions.is_empty());
-            let (objects, more) = self.listed.take().expect("the listing was answered");
-            all.extend(objects);
-            if !more {
-                return all;
-            }
-        }
-    }
-
-    /// Checks a running store against all that was submitted to it.
-    pub fn expect_current(&mut self) -> State {
-        self.run_until(|rig| rig.history.unacknowledged() == 0 && rig.questions.is_empty());
-        let found = self.survey();
-        assert_eq!(self.history.current.difference(&found, self.damage), None);
-        found
-    }
-
-    /// Checks that no block is leaked or used twice: by the store's own audit, and by its count of
-    /// data against the model's.
-    pub fn audit(&mut self) -> Audit {
-        self.store().start_audit(false);
-        let mut audit = None;
-        self.run_until(|rig| {
-            audit = rig.store().poll_audit();
-            audit.is_some()
-        });
-        let audit = audit.or_else(|| self.store().poll_audit()).expect("the audit ends");
-        assert!(audit.is_sound(), "{audit:?}");
-        if self.damage == Damage::None {
-            assert_eq!(audit.data_blocks, self.history.current.data_blocks(), "{audit:?}");
-        }
-        audit
     }
 }

@@ -35,7 +35,7 @@ pub struct Roles {
 enum Office {
     None,
     Leader(Box<Leader>),
-    Watch(Watch),
+    Watch(Box<Watch>),
 }
 
 impl Roles {
@@ -49,7 +49,7 @@ impl Roles {
         self.office = if record.primary == cx.me() {
             Office::Leader(Box::new(Leader::start(cx, self.member.promised())))
         } else if record.counts(cx.me()) {
-            Office::Watch(Watch::default())
+            Office::Watch(Box::default())
         } else {
             Office::None
         };

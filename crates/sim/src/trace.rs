@@ -49,7 +49,7 @@ macro_rules! trace {
     ($world:expr, $who:expr, $($what:tt)*) => {
         if $world.trace.is_some() {
             let line = $crate::trace::line($world.now, &$who, format_args!($($what)*));
-            $world.trace.as_mut().expect("checked above")(&line);
+            $world.trace.iter_mut().for_each(|sink| sink(&line));
         }
     };
 }

@@ -120,10 +120,11 @@ impl World<'_> {
                 let patience = self.now + self.scenario.timers.shard.silence * 4 + millis(1000);
                 self.nemesis.next = Next::Served { since: self.now, patience };
             }
-            Next::Served { since, patience } => {
-                if self.now > patience || self.guests().all(|guest| guest.is_served_since(since)) {
-                    self.arm(true);
-                }
+            Next::Served { since, patience }
+                if self.now > patience
+                    || self.guests().all(|guest| guest.is_served_since(since)) =>
+            {
+                self.arm(true);
             }
             Next::Strike { at_event } if self.events >= at_event => self.strike_and_plan(),
             _ => {}

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a row has the same fixed size in memory as on the drive.
 
+use std::cmp::Ordering;
+
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Checksum, GroupId, LayerId, ObjectKey, Version, VolumeId};
 use zerocopy::little_endian::{U32, U64, U128};
@@ -29,10 +31,27 @@ pub trait Row: Copy + FromBytes + IntoBytes + Immutable + KnownLayout + Unaligne
 }
 
 /// An object's name in the store.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Name {
     pub group: GroupId,
     pub object: ObjectKey,
+}
+
+/// The order of the fields, but in one comparison without branches: every search depends on it.
+impl Ord for Name {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let packed = |Self { group, object }: &Self| {
+            let fields = [group.0, object.volume.0, object.index, object.layer.0];
+            fields.into_iter().fold(0, |packed, field| packed << 32 | u128::from(field))
+        };
+        packed(self).cmp(&packed(other))
+    }
+}
+
+impl PartialOrd for Name {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// Deleted objects wait in this group, out of sight, until their blocks have been freed.

@@ -26,10 +26,12 @@ use crate::{OpenError, OpenOptions, Store};
 
 /// Reading a few unwanted blocks is cheaper than another request.
 const READ_THROUGH_BLOCKS: u64 = 16;
+/// Sets of blocks in flight, so that the drive and the processor work at the same time.
+const READS_AHEAD: usize = 3;
 
 /// What a stage needs next.
 enum Need<T> {
-    /// These blocks, which its next `advance` is given.
+    /// These blocks. Each `advance` is given the oldest set that it has not had yet.
     Blocks(Vec<Want>),
     Nothing(T),
 }
@@ -62,12 +64,14 @@ pub struct Recovery {
     blocks: u64,
     options: OpenOptions,
     io: Io,
-    fetcher: Fetcher<()>,
+    fetcher: Fetcher<u64>,
     /// Metadata is checked with the cluster's key, which the superblock supplies.
     key: holdfast_block::ChecksumKey,
     /// Why the superblock in use may not be the whole story.
     doubt: Option<String>,
-    fetched: Fetched,
+    /// Sets of blocks that the stage has asked for, oldest first, and the number of the first.
+    reads: VecDeque<Option<Fetched>>,
+    first_read: u64,
     stage: Stage,
 }
 
@@ -82,7 +86,8 @@ impl Recovery {
             fetcher: Fetcher::for_bulk(Purpose::ReadForRecovery, READ_THROUGH_BLOCKS),
             key: holdfast_block::ChecksumKey::new([0; 32]),
             doubt: None,
-            fetched: Fetched::new(),
+            reads: VecDeque::new(),
+            first_read: 0,
             stage: Stage::Flush,
         }
     }
@@ -94,18 +99,22 @@ impl Recovery {
     pub fn handle_completion(&mut self, completion: Completion) {
         match self.io.finish(completion) {
             Ok(finished) if finished.purpose == Purpose::ReadForRecovery => {
-                if let Some(((), fetched)) = self.fetcher.finish(&mut self.io, &self.key, finished)
+                if let Some((read, fetched)) =
+                    self.fetcher.finish(&mut self.io, &self.key, finished)
                 {
-                    self.fetched = fetched;
+                    self.reads[(read - self.first_read) as usize] = Some(fetched);
                 }
             }
             Ok(_) => {}
             Err(failure) => self.stage = Stage::Done(Box::new(Err(failure.into()))),
         }
-        while self.io.is_idle() && !matches!(self.stage, Stage::Done(_) | Stage::Taken) {
+        while self.reads.front().map_or(self.io.is_idle(), Option::is_some)
+            && !matches!(self.stage, Stage::Done(_) | Stage::Taken)
+        {
             let stage = std::mem::replace(&mut self.stage, Stage::Taken);
             self.stage =
                 self.advance(stage).unwrap_or_else(|error| Stage::Done(Box::new(Err(error))));
+            self.read_ahead();
         }
     }
 
@@ -118,18 +127,18 @@ impl Recovery {
         None
     }
 
-    /// Blocks read so far, for a progress display.
-    pub fn blocks_read(&self) -> u64 {
-        self.io.stats.read_blocks
-    }
-
-    /// Runs whenever nothing is in flight.
+    /// Runs when the oldest read has arrived, or if there is none, when nothing is in flight.
     fn advance(&mut self, stage: Stage) -> Result<Stage, OpenError> {
-        let fetched = std::mem::take(&mut self.fetched);
+        let fetched = self.reads.pop_front().flatten();
+        self.first_read += u64::from(fetched.is_some());
+        let fetched = fetched.unwrap_or_default();
         Ok(match stage {
             Stage::Flush => Stage::Superblocks(Search::new(self.blocks)?),
             Stage::Superblocks(mut search) => match search.advance(fetched, &self.options)? {
-                Need::Blocks(wants) => self.read(wants, Stage::Superblocks(search)),
+                Need::Blocks(wants) => {
+                    self.read(wants);
+                    Stage::Superblocks(search)
+                }
                 Need::Nothing(Newest { superblock, doubt }) => {
                     self.doubt = doubt;
                     self.key = superblock.identity.key.clone();
@@ -137,14 +146,20 @@ impl Recovery {
                 }
             },
             Stage::Pages(mut loader) => match loader.advance(fetched)? {
-                Need::Blocks(wants) => self.read(wants, Stage::Pages(loader)),
+                Need::Blocks(wants) => {
+                    self.read(wants);
+                    Stage::Pages(loader)
+                }
                 Need::Nothing(()) => {
                     let (superblock, loaded) = loader.finish()?;
                     Stage::Journal(Box::new(Replay::new(superblock, loaded, self.doubt.take())))
                 }
             },
             Stage::Journal(mut replay) => match replay.advance(fetched, &self.options)? {
-                Need::Blocks(wants) => self.read(wants, Stage::Journal(replay)),
+                Need::Blocks(wants) => {
+                    self.read(wants);
+                    Stage::Journal(replay)
+                }
                 Need::Nothing(()) => {
                     let recovered = Box::new(replay.finish(&mut self.io, &self.options));
                     Stage::Commit {
@@ -167,10 +182,26 @@ impl Recovery {
         })
     }
 
-    fn read(&mut self, wants: Vec<Want>, stage: Stage) -> Stage {
-        // With nothing wanted the job ends at once, and the stage is next given no blocks.
-        let _ = self.fetcher.start(&mut self.io, (), wants);
-        stage
+    fn read_ahead(&mut self) {
+        while self.reads.len() < READS_AHEAD {
+            let wants = match &mut self.stage {
+                Stage::Pages(loader) => loader.next_window(),
+                Stage::Journal(replay) => replay.next_window(),
+                _ => return,
+            };
+            if wants.is_empty() {
+                return;
+            }
+            self.read(wants);
+        }
+    }
+
+    /// With nothing wanted, the stage is next given an older read, or no blocks.
+    fn read(&mut self, wants: Vec<Want>) {
+        let number = self.first_read + self.reads.len() as u64;
+        if self.fetcher.start(&mut self.io, number, wants).is_none() {
+            self.reads.push_back(None);
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 //! Invariant: a page is used only if it matches its parent's checksum. If its first copy does not,
 //! the second is read, and the next checkpoint rewrites both.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::Need;
@@ -14,8 +15,8 @@ use crate::io::{Expect, Fetched, Want};
 use crate::space::Allocator;
 use crate::{Failure, OpenError};
 
-/// 32 MiB at a time keeps a fast drive busy.
-const WINDOW_PAGES: usize = 8 << 10;
+/// Read at a time.
+const WINDOW_PAGES: usize = 2048;
 
 /// A store's state as of a checkpoint, and then as replay advances it.
 pub struct Loaded {
@@ -33,9 +34,8 @@ pub struct PageLoader {
     tree: PageTree,
     /// What is left of each level. The last is the highest.
     levels: Vec<Range<u32>>,
-    /// The pages being read, and from which copy.
-    reading: Vec<u32>,
-    copy: u64,
+    /// The sets of pages being read, oldest first, and from which copy.
+    reading: VecDeque<(Vec<u32>, u64)>,
     damaged: Vec<u32>,
     bitmap: Vec<u64>,
     directory: Table<ObjectRow>,
@@ -49,8 +49,7 @@ impl PageLoader {
         Self {
             tree: PageTree::new(layout, PageRef(superblock.root)),
             levels: layout.levels.clone(),
-            reading: Vec::new(),
-            copy: 0,
+            reading: VecDeque::new(),
             damaged: Vec::new(),
             bitmap: vec![0; layout.bitmap_pages.len() * WORDS_PER_PAGE],
             directory: Table::new(layout.object_pages.len()),
@@ -62,22 +61,32 @@ impl PageLoader {
 
     pub fn advance(&mut self, fetched: Fetched) -> Result<Need<()>, OpenError> {
         let mut failed = Vec::new();
-        for (page, outcome) in std::mem::take(&mut self.reading).into_iter().zip(fetched) {
+        let (pages, copy) = self.reading.pop_front().unwrap_or_default();
+        for (page, outcome) in pages.into_iter().zip(fetched) {
             match outcome {
                 Ok(bytes) => self.load(page, &bytes).ok_or_else(|| self.lost(page))?,
-                Err(_) if self.copy == 0 => failed.push(page),
+                Err(_) if copy == 0 => failed.push(page),
                 Err(_) => return Err(self.lost(page)),
             }
         }
         if !failed.is_empty() {
             self.damaged.extend(&failed);
-            return Ok(self.read(1, failed));
+            return Ok(Need::Blocks(self.read(1, failed)));
         }
-        self.levels.pop_if(|level| Range::is_empty(level));
-        let Some(level) = self.levels.last_mut() else { return Ok(Need::Nothing(())) };
-        let in_use = level.by_ref().filter(|page| self.tree.get(*page).side().is_some());
-        let pages = in_use.take(WINDOW_PAGES).collect();
-        Ok(self.read(0, pages))
+        // A level says where the next one's pages are, so all of it must be in first.
+        self.levels.pop_if(|level| Range::is_empty(level) && self.reading.is_empty());
+        Ok(if self.levels.is_empty() {
+            Need::Nothing(())
+        } else {
+            Need::Blocks(self.next_window())
+        })
+    }
+
+    pub fn next_window(&mut self) -> Vec<Want> {
+        let rest = self.levels.last_mut().into_iter().flatten();
+        let in_use = rest.filter(|page| self.tree.get(*page).side().is_some());
+        let pages: Vec<u32> = in_use.take(WINDOW_PAGES).collect();
+        if pages.is_empty() { Vec::new() } else { self.read(0, pages) }
     }
 
     pub fn finish(self) -> Result<(Superblock, Loaded), OpenError> {
@@ -108,7 +117,7 @@ impl PageLoader {
         Ok((self.superblock, loaded))
     }
 
-    fn read(&mut self, copy: u64, mut pages: Vec<u32>) -> Need<()> {
+    fn read(&mut self, copy: u64, mut pages: Vec<u32>) -> Vec<Want> {
         let side = |page: u32| self.tree.get(page).side().expect("only pages in use are read");
         pages.sort_by_key(|page| side(*page));
         let wants = pages.iter().map(|&page| Want {
@@ -116,8 +125,8 @@ impl PageLoader {
             expect: Expect::Page(self.tree.get(page)),
         });
         let wants = wants.collect();
-        (self.copy, self.reading) = (copy, pages);
-        Need::Blocks(wants)
+        self.reading.push_back((pages, copy));
+        wants
     }
 
     fn load(&mut self, page: u32, bytes: &[u8]) -> Option<()> {

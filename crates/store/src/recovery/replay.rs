@@ -39,6 +39,7 @@ struct Gap {
 pub struct Replay {
     superblock: Superblock,
     loaded: Loaded,
+    requested: u64,
     /// The next block to examine, and the one after the last that was the journal's.
     scanned: u64,
     seen: u64,
@@ -66,6 +67,7 @@ impl Replay {
         let start = superblock.journal_start;
         Self {
             loaded,
+            requested: start,
             scanned: start,
             seen: start,
             gap: None,
@@ -104,14 +106,9 @@ impl Replay {
             while let Some(frame) = self.frames.pop_front_if(|frame| frame.end <= self.durable) {
                 self.apply(frame)?;
             }
-            let layout = &self.superblock.layout;
-            let lap_end = self.superblock.journal_start + layout.tuning.journal_blocks;
-            if self.scanned < lap_end.min(self.seen + WINDOW_BLOCKS) {
-                let window = self.scanned..lap_end.min(self.scanned + WINDOW_BLOCKS);
-                let address = |sequence| layout.journal_address(sequence);
-                let wants =
-                    window.map(|at| Want { address: address(at), expect: Expect::Anything });
-                return Ok(Need::Blocks(wants.collect()));
+            let wants = self.next_window();
+            if self.scanned < self.requested {
+                return Ok(Need::Blocks(wants));
             }
             if let Some(what) = self.doubt.take().or_else(|| self.loss()) {
                 if !options.salvage {
@@ -122,6 +119,20 @@ impl Replay {
             self.is_checking_data = true;
         }
         Ok(self.frames.front().map_or(Need::Nothing(()), |frame| Need::Blocks(data_of(frame))))
+    }
+
+    /// More of the ring, unless its end has been passed. While no gap has shown, it is read ahead.
+    pub fn next_window(&mut self) -> Vec<Want> {
+        let layout = &self.superblock.layout;
+        let is_flowing = self.gap.is_none() && self.seen > self.superblock.journal_start;
+        if !is_flowing && self.requested >= self.seen + WINDOW_BLOCKS {
+            return Vec::new();
+        }
+        let lap_end = self.superblock.journal_start + layout.tuning.journal_blocks;
+        let window = self.requested..lap_end.min(self.requested + WINDOW_BLOCKS);
+        self.requested = window.end;
+        let want = |at| Want { address: layout.journal_address(at), expect: Expect::Anything };
+        window.map(want).collect()
     }
 
     /// Starts writing the journal blocks that had to be rebuilt. The copies they came from may lie

@@ -9,7 +9,7 @@ use holdfast_store::{Change, Entry, OpenError, Refusal, Tuning};
 use crate::campaign::campaign;
 use crate::model::{Damage, Step, pattern};
 use crate::rig::{Rig, SMALL};
-use crate::workload::{Workload, change, object, version, write};
+use crate::workload::{GROUP, Workload, change, object, version, write};
 
 /// A superblock can name only so many sessions, and only a checkpoint forgets any.
 #[test]
@@ -147,4 +147,31 @@ fn addresses_beyond_32_bits() {
         rig.verify();
     }
     assert!(rig.audit().data_blocks > 0);
+}
+
+/// Recovery reads both in windows, several at once, and the small drives fit in one.
+#[test]
+fn a_journal_and_a_directory_of_many_windows_are_read_whole() {
+    const BLOCKS: u64 = 1 << 24;
+    const OBJECTS: u32 = 300_000;
+    const COMMITS: u32 = 10_000;
+    let mut rig = Rig::formatted(1, BLOCKS, Tuning::for_drive(BLOCKS));
+    let zero = |rig: &mut Rig, index: u32| {
+        let extent = Extent { object: object(index), first: 0, count: 256 };
+        let version = version(1 + u64::from(index));
+        let change = Change::Zero { extent, version };
+        rig.store().submit(Entry { group: GROUP, change, head: Some(version) }).unwrap()
+    };
+    (0..OBJECTS).for_each(|index| _ = zero(&mut rig, index));
+    rig.settle();
+    let checkpoints = rig.store().stats().checkpoints;
+    for index in OBJECTS..OBJECTS + COMMITS {
+        let ticket = zero(&mut rig, index);
+        rig.run_until(|rig| rig.store().durable().covers(ticket));
+    }
+    assert_eq!(rig.store().stats().checkpoints, checkpoints, "the commits left the journal");
+    rig.power_cut();
+    rig.open(false).unwrap();
+    assert_eq!(rig.store().head(GROUP), version(u64::from(OBJECTS + COMMITS)));
+    assert!((0..OBJECTS + COMMITS).all(|index| rig.store().may_hold(GROUP, object(index))));
 }

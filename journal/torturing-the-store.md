@@ -83,8 +83,7 @@ images, 77,157 opened and were read, written, audited and emptied. None panicked
 
 - Damage to the last batch before a cut looks like a torn tail. The store then shows a shorter
   prefix, and only another copy can tell. An idle store closes this window after 100 ms.
-- The second copy of a checkpoint's page is read only when the first fails, so damage to it can lie
-  unnoticed until it is needed.
-- A lost map strands the blocks that it named, until compaction happens to empty their segments.
+- Only `holdfast drive check` reads the second copy of a checkpoint's page. A running store does not
+  notice damage to it, though it rewrites every page within 1,024 checkpoints.
 - The tests use drives of 4 MiB to 1.2 GB, and one sparse drive whose addresses pass 32 bits. None
   crashes a store with millions of objects.

@@ -48,6 +48,15 @@ impl Room {
         (self.blocks / (1 + BLOCKS_PER_MAP)).min(objects_left(state)).max(0) as u64
     }
 
+    /// Whether writers may soon wait for the space that overwritten blocks still take.
+    pub fn is_short(&self, state: &State) -> bool {
+        // Callers promise room to their writers in advance, so they run short well above zero.
+        let low_water = (state.superblock.layout.capacity() / 32).clamp(96, 112 << 10) as i64;
+        let until_reclaimed = state.index.active.tally.weight as i64 * 3 / 2;
+        objects_left(state) < low_water
+            || self.blocks - until_reclaimed < low_water * (1 + BLOCKS_PER_MAP)
+    }
+
     fn fits(&self, state: &State, name: Name, data: usize, maps: MapsNeeded) -> bool {
         let (mut blocks, mut objects) = (self.blocks - data as i64, objects_left(state));
         if objects > 0 && blocks >= BLOCKS_PER_MAP * maps.len() as i64 {

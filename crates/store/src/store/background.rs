@@ -138,7 +138,7 @@ impl Background {
         if self.poll_audit(now, state) {
             return;
         }
-        let is_short = is_short_of_room(state, room);
+        let is_short = room.is_short(state);
         if self.checkpoint.is_none() {
             let has_work = submitted > self.cut_ticket
                 || state.journal.end() > self.cut_sequence
@@ -238,13 +238,6 @@ fn could_reclaim(state: &State) -> bool {
         || state.index.has_graves()
         || state.census.is_some()
         || Census::is_due(state)
-}
-
-/// Whether writers may soon wait for the space that overwritten blocks still take.
-fn is_short_of_room(state: &State, room: &Room) -> bool {
-    // Callers promise room to their writers in advance, so they run short well above zero.
-    let low_water = (state.superblock.layout.capacity() / 32).max(96);
-    room.writable(state) < low_water + state.index.active.tally.weight / 2
 }
 
 /// Small steps with pauses while there is time, and large ones back to back as it runs out.

@@ -5,6 +5,7 @@
 
 mod bad_input;
 mod campaign;
+mod clones;
 mod corruption;
 mod failover;
 mod flushes;
@@ -12,6 +13,7 @@ mod gateway;
 mod local;
 mod lost_disks;
 mod power;
+mod snapshots;
 mod space;
 mod support;
 mod takeover;

@@ -3,11 +3,12 @@
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use holdfast_campaign::{Cluster, Load, PATIENCE, Spec, shell};
+use holdfast_campaign::{Cluster, Load, PATIENCE, Spec, eventually, shell};
 use holdfast_nbd::client::{Client, Options, Uri};
 use holdfast_verify::Workload;
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use serde_json::Value;
 
 pub const BLOCK: usize = 4096;
 pub const MIB: usize = 1 << 20;
@@ -55,6 +56,33 @@ pub fn expect_at(disk: &mut Client, offset: usize, data: &[u8]) -> Result<()> {
         ensure!(disk.read(at as u64, piece.len() as u32)? == piece, "wrong data near byte {at}");
     }
     Ok(())
+}
+
+/// Connects to a volume or a snapshot, attaching or exporting it if need be.
+pub fn open(cluster: &Cluster, name: &str) -> Result<Client> {
+    connect(&cluster.run(&format!("volume uri {name}"))?.trim().parse()?)
+}
+
+/// Makes the same change to the disk and to `model`. Without a seed for data, it is a trim.
+pub fn change(disk: &mut Client, model: &mut [u8], at: usize, length: usize, seed: Option<u64>) -> Result<()> {
+    let data = seed.map_or(vec![0; length], |seed| noise(seed, length));
+    model[at..][..length].copy_from_slice(&data);
+    let trim = holdfast_nbd::Command::Trim { offset: at as u64, length: length as u32, fua: false };
+    Ok(if seed.is_some() { disk.write(at as u64, data)? } else { disk.call(trim).map(drop)? })
+}
+
+pub fn json(cluster: &Cluster, arguments: &str) -> Result<Value> {
+    Ok(serde_json::from_str(&cluster.run(&format!("{arguments} --json"))?)?)
+}
+
+pub fn await_tidy(cluster: &Cluster, volume: &str) -> Result<()> {
+    let is_tidy = || anyhow::Ok(json(cluster, &format!("volume show {volume}"))?["tidying"] == false);
+    eventually("layers to be merged", || Ok(is_tidy()?.then_some(())))
+}
+
+/// Of one copy, since every rack holds one.
+pub fn used_bytes(cluster: &Cluster) -> Result<usize> {
+    Ok(cluster.status()?.drives.iter().map(|drive| drive.used_bytes as usize).sum::<usize>() / 3)
 }
 
 /// Runs a command that must fail in good order, with a message that contains `needle`.

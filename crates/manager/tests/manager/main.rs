@@ -6,6 +6,7 @@ mod founding;
 mod map;
 mod rebuild;
 mod server;
+mod snapshots;
 mod status;
 mod volumes;
 mod world;

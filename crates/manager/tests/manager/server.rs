@@ -15,6 +15,9 @@ pub struct Server {
     pub bays: Vec<Bay>,
     pub routes: BTreeMap<GroupId, Route>,
     pub purges: BTreeSet<(GroupId, VolumeId)>,
+    pub chores: BTreeSet<(GroupId, Chore)>,
+    /// Every tidy that it has been asked for.
+    pub tidies: BTreeSet<Tidy>,
     pub scrub_round: u64,
 }
 
@@ -56,6 +59,8 @@ impl Server {
             bays: (0..drives).map(|bay| Bay::blank(DriveId(number as u64 * 256 + bay))).collect(),
             routes: BTreeMap::new(),
             purges: BTreeSet::new(),
+            chores: BTreeSet::new(),
+            tidies: BTreeSet::new(),
             scrub_round: 0,
         }
     }
@@ -79,6 +84,8 @@ impl Server {
             }
             FromManager::Orders(orders) => {
                 self.purges.extend(orders.purges);
+                self.tidies.extend(orders.chores.iter().filter_map(|(_, chore)| chore.tidy.clone()));
+                self.chores.extend(orders.chores);
                 self.scrub_round = self.scrub_round.max(orders.scrub_round);
                 orders.routes
             }
@@ -101,6 +108,8 @@ impl Server {
         let purges = std::mem::take(&mut self.purges).into_iter();
         let mut requests: Vec<_> =
             purges.map(|(group, volume)| ToManager::Purged { group, volume }).collect();
+        let chores = std::mem::take(&mut self.chores).into_iter();
+        requests.extend(chores.map(|(group, chore)| ToManager::ChoreDone { group, chore }));
         for (index, bay) in self.bays.iter().enumerate().filter(|(_, b)| b.known_starts.is_none()) {
             requests.push(ToManager::Enrol(Enrolment {
                 nonce: bay.starts,

@@ -8,11 +8,11 @@ use crate::world::{World, create};
 
 const SIZE: u64 = 1 << 30;
 
-fn lane(gateway: &str) -> LaneId {
+pub fn lane(gateway: &str) -> LaneId {
     LaneId { gateway: GatewayId::named(gateway), index: 0 }
 }
 
-fn start(world: &mut World, manager: usize, name: &str, nonce: u64) -> u64 {
+pub fn start(world: &mut World, manager: usize, name: &str, nonce: u64) -> u64 {
     let gateway = GatewayInfo { name: name.into(), lanes: 1, uri_template: "nbd:///{name}".into() };
     world.tell(manager, Endpoint::Lane(lane(name)), ToManager::StartLane { nonce, gateway });
     world.run(1);
@@ -23,7 +23,7 @@ fn start(world: &mut World, manager: usize, name: &str, nonce: u64) -> u64 {
     world.to_lanes.iter().rev().find_map(started).unwrap()
 }
 
-fn grants(world: &mut World, gateway: &str) -> Vec<Grant> {
+pub fn grants(world: &mut World, gateway: &str) -> Vec<Grant> {
     world.run(1);
     let granted = |(to, message): &(_, FromManager)| match message {
         FromManager::Grants { grants, .. } if *to == lane(gateway) => Some(grants.clone()),
@@ -49,12 +49,12 @@ fn report(world: &mut World, gateway: &str, of: &VolumeInfo, state: VolumeState)
     world.volume(0, Request::Show { name: of.name.clone() })
 }
 
-fn attach(gateway: &str, force: bool) -> Request {
+pub fn attach(gateway: &str, force: bool) -> Request {
     let how = Attach { gateway: Some(gateway.into()), force, cache: None };
     Request::Attach { name: "db".into(), how }
 }
 
-fn refusal(world: &mut World, request: Request) -> ErrorKind {
+pub fn refusal(world: &mut World, request: Request) -> ErrorKind {
     world.call(0, request).unwrap_err().kind
 }
 

@@ -3,6 +3,7 @@
 mod attachment;
 mod failover;
 mod flushing;
+mod layers;
 mod ordering;
 mod primary;
 mod random;

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, DriveId, Epoch, GroupId, Version};
+use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, DriveId, Epoch, GroupId, LayerId, Version, VolumeId};
 use holdfast_map::{Claim, GroupRecord, Route, ServerId, ShardId, Site};
 use holdfast_wire::stream::*;
+
+use crate::rig::VOLUME;
 
 pub struct Primary {
     key: ChecksumKey,
@@ -24,6 +26,12 @@ pub struct Primary {
     /// The next this many answers to reads are damaged.
     pub garble: u32,
     pub durable: BTreeMap<u64, Content>,
+    /// The same for any layer but 0, and for other volumes.
+    pub layered: BTreeMap<(VolumeId, LayerId, u64), Content>,
+    /// Reads of sealed layers are put aside in `held_back`.
+    pub holds_back: bool,
+    pub held_back: Vec<ToPrimary>,
+    pub shape: u64,
     pub volatile: VecDeque<Write>,
     progress: Progress,
     pub reads: u64,
@@ -66,6 +74,10 @@ impl Primary {
             full: false,
             garble: 0,
             durable: BTreeMap::new(),
+            layered: BTreeMap::new(),
+            holds_back: false,
+            held_back: Vec::new(),
+            shape: 0,
             volatile: VecDeque::new(),
             progress: no_progress(epoch),
             reads: 0,
@@ -82,28 +94,30 @@ impl Primary {
 
     /// Takes one message, if there is one.
     pub fn step(&mut self) -> bool {
-        let Some(ToPrimary { stream, request, .. }) = self.inbox.pop_front() else { return false };
+        let Some(message) = self.inbox.pop_front() else { return false };
+        if self.holds_back && matches!(message.request, Request::ReadSealed { .. }) {
+            self.held_back.push(message);
+            return true;
+        }
+        let ToPrimary { stream, request, .. } = message;
         let mut close = |closure| {
             self.outbox.push_back(ToLane { stream, reply: Reply::Closed(closure) });
         };
         match request {
+            Request::ReadSealed { shape: Some(shape), .. } if shape < self.shape => close(Closure::Reshaped),
+            Request::ReadSealed { read, .. } => {
+                let reply = self.answer(&read);
+                self.outbox.push_back(ToLane { stream, reply });
+            }
             _ if stream.claim < self.fence => close(Closure::Fenced),
             Request::Open { .. } => self.open(stream),
             _ if self.stream != Some(stream) => close(Closure::Reset),
             Request::Write(write) => self.write(write),
-            Request::Read {
-                epoch,
-                read: holdfast_wire::stream::Read { id, extent, with_data, .. },
-            } => {
-                self.reads += 1;
-                let places = extent.indices().map(|index| extent.object.volume_block(index));
-                let blocks = places.map(|block| self.read(block, with_data)).collect();
-                self.garble = self.garble.saturating_sub(1);
-                self.reply(Reply::Blocks { epoch, id, blocks });
+            Request::Read { read, .. } => {
+                let reply = self.answer(&read);
+                self.reply(reply);
             }
-            Request::Locate { .. } | Request::ReadSealed { .. } => {
-                unreachable!("the rig answers these")
-            }
+            Request::Locate { .. } => unreachable!("the rig answers these"),
         }
         true
     }
@@ -140,14 +154,33 @@ impl Primary {
         assert!(of_this_stream.map(cost).sum::<usize>() <= WINDOW_BLOCKS as usize);
     }
 
-    fn read(&self, block: u64, with_data: bool) -> Block {
+    fn answer(&mut self, read: &Read) -> Reply {
+        self.reads += 1;
+        let places = read.extent.indices().map(|index| read.extent.object.volume_block(index));
+        let blocks = places.map(|block| self.read(read, block)).collect();
+        self.garble = self.garble.saturating_sub(1);
+        Reply::Blocks { epoch: self.epoch, id: read.id, blocks }
+    }
+
+    fn find(&self, volume: VolumeId, layer: LayerId, block: u64) -> Option<Content> {
         let touches = |write: &&Write| {
-            let first = write.extent.object.volume_block(write.extent.first);
-            (first..first + u64::from(write.extent.count)).contains(&block)
+            let object = write.extent.object;
+            let first = object.volume_block(write.extent.first);
+            (object.volume, object.layer) == (volume, layer)
+                && (first..first + u64::from(write.extent.count)).contains(&block)
         };
         let newest = self.volatile.iter().rfind(touches);
         let volatile = newest.and_then(|write| blocks_of(write).find(|(at, _)| *at == block));
-        let content = volatile.map(|(_, content)| content).or(self.durable.get(&block).cloned());
+        let durable = match (volume, layer) {
+            (VOLUME, LayerId(0)) => self.durable.get(&block),
+            _ => self.layered.get(&(volume, layer, block)),
+        };
+        volatile.map(|(_, content)| content).or(durable.cloned())
+    }
+
+    fn read(&self, Read { extent, below, with_data, .. }: &Read, block: u64) -> Block {
+        let mut layers = [extent.object.layer].into_iter().chain(below.iter().rev());
+        let content = layers.find_map(|layer| self.find(extent.object.volume, layer, block));
         let mut content = content.unwrap_or(Content::Absent);
         if let Content::Data { bytes, .. } = &mut content {
             if !with_data {
@@ -159,6 +192,11 @@ impl Primary {
         Block { version: Version::ZERO, content }
     }
 
+    pub fn stop_holding_back(&mut self) {
+        self.holds_back = false;
+        self.inbox.extend(self.held_back.drain(..));
+    }
+
     pub fn report(&mut self) {
         self.reply(Reply::Progress(self.progress));
     }
@@ -166,7 +204,10 @@ impl Primary {
     /// Makes the oldest `count` writes durable, and tells nobody.
     pub fn harden(&mut self, count: usize) {
         for write in self.volatile.drain(..count.min(self.volatile.len())) {
-            self.durable.extend(blocks_of(&write));
+            match write.extent.object.layer {
+                LayerId(0) => self.durable.extend(blocks_of(&write)),
+                layer => self.layered.extend(blocks_of(&write).map(|(at, it)| ((VOLUME, layer, at), it))),
+            }
             self.progress.durable = self.progress.durable.max(write.number);
             self.progress.saved = self.epoch.at(write.number);
         }

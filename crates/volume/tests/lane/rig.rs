@@ -36,7 +36,7 @@ pub struct Rig {
     last_tag: u64,
 }
 
-fn key() -> ChecksumKey {
+pub fn key() -> ChecksumKey {
     ChecksumKey::new([9; 32])
 }
 

@@ -1,0 +1,256 @@
+//! A snapshot is its volume at one instant, for ever, and its space comes back when it is deleted.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use anyhow::{Result, ensure};
+use holdfast_campaign::{Cluster, Role, eventually, shell};
+use holdfast_nbd::client::Client;
+use serde_json::Value;
+
+use crate::support::*;
+
+const SIZE: usize = 16 * MIB;
+
+/// A volume `db`, full of noise.
+fn filled() -> Result<(Cluster, Client, Vec<u8>)> {
+    let cluster = Cluster::up(spec())?;
+    let mut disk = connect(&cluster.volume("db", "--size 16M")?)?;
+    let data = noise(0, SIZE);
+    save(&mut disk, &data)?;
+    Ok((cluster, disk, data))
+}
+
+fn expect(cluster: &Cluster, name: &str, data: &[u8]) -> Result<()> {
+    expect_at(&mut open(cluster, name)?, 0, data).map_err(|error| error.context(name.to_owned()))
+}
+
+fn await_space_below(cluster: &Cluster, bytes: usize) -> Result<()> {
+    eventually("space to come back", || {
+        let used = used_bytes(cluster)?;
+        ensure!(used < bytes, "{used} bytes are in use, not under {bytes}");
+        Ok(Some(()))
+    })
+}
+
+#[test]
+fn snapshots_keep_their_data_through_writes_deletes_and_power_cuts() -> Result<()> {
+    let (mut cluster, mut disk, mut data) = filled()?;
+    let mut kept = Vec::new();
+    for n in 0..6 {
+        // Nothing is flushed: a snapshot holds every write that was acknowledged before it.
+        change(&mut disk, &mut data, n * MIB + BLOCK, 2 * MIB, Some(n as u64 + 1))?;
+        change(&mut disk, &mut data, 9 * MIB + n * 512, 1024, Some(n as u64 + 11))?;
+        change(&mut disk, &mut data, (10 + n) * MIB - 512, MIB, None)?;
+        cluster.run(&format!("snapshot create db@s{n}"))?;
+        kept.push((format!("db@s{n}"), data.clone()));
+    }
+    change(&mut disk, &mut data, 0, MIB, Some(99))?;
+    assert_eq!(json(&cluster, "snapshot list db")?.as_array().unwrap().len(), 6);
+    assert!(cluster.run("snapshot list")?.contains("db@s5"));
+
+    for (round, doomed) in [2, 0, 3, 1, 0, 0].into_iter().enumerate() {
+        kept.iter().try_for_each(|(name, data)| expect(&cluster, name, data))?;
+        let (name, _) = kept.remove(doomed);
+        let mut reader = open(&cluster, &name)?;
+        cluster.run(&format!("snapshot delete {name}"))?;
+        if round % 3 == 1 {
+            cluster.cut_servers(round as u64)?;
+            cluster.start(&cluster.out_of_action())?;
+        }
+        expect_at(&mut disk, 0, &data)?;
+        await_tidy(&cluster, "db")?;
+        eventually("its export to end", || Ok(reader.read(0, 512).err()))?;
+    }
+    expect_at(&mut disk, 0, &data)?;
+    cluster.finish()
+}
+
+/// Writes 1, 2, 3... each to the next of many objects, and each only after the last was answered.
+fn count(disk: &mut Client, stop: &AtomicBool) -> Result<()> {
+    for number in (1u64..).take_while(|_| !stop.load(Ordering::Relaxed)) {
+        // Across two objects, and partial at both ends.
+        let at = (number % 15 + 1) * MIB as u64 - 512;
+        disk.write(at, number.to_le_bytes().repeat(128))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_snapshot_of_a_busy_volume_is_one_instant() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let mut disk = connect(&cluster.volume("db", "--size 16M")?)?;
+    let stop = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let guest = scope.spawn(|| count(&mut disk, &stop));
+        let taken = (0..20).try_for_each(|n| cluster.run(&format!("snapshot create db@s{n}")).map(drop));
+        stop.store(true, Ordering::Relaxed);
+        guest.join().unwrap().and(taken)
+    })?;
+    let mut newest = Vec::new();
+    for n in 0..20 {
+        let mut snapshot = open(&cluster, &format!("db@s{n}"))?;
+        let mut numbers = Vec::new();
+        for object in 1..16 {
+            let data = snapshot.read(object * MIB as u64 - 512, 1024)?;
+            assert_eq!(data[..512], data[512..], "s{n} holds half a write");
+            numbers.push(u64::from_le_bytes(data[..8].try_into()?));
+        }
+        numbers.sort_unstable();
+        assert!(numbers.windows(2).all(|pair| pair[1] <= pair[0] + 1), "s{n} has gaps: {numbers:?}");
+        newest.push(numbers[14]);
+    }
+    assert!(newest.is_sorted() && newest[0] < newest[19], "{newest:?}");
+    cluster.finish()
+}
+
+#[test]
+fn rollback_keeps_later_snapshots_and_spares_a_guest() -> Result<()> {
+    let (cluster, mut disk, first) = filled()?;
+    cluster.run("snapshot create db@first")?;
+    let mut second = first.clone();
+    change(&mut disk, &mut second, MIB, 3 * MIB, Some(1))?;
+    cluster.run("snapshot create db@second")?;
+    disk.write(0, noise(2, 8 * MIB))?;
+    refused(&mut cluster.command("snapshot rollback db@first"), "in use")?;
+    disk.disconnect();
+
+    cluster.run("snapshot rollback db@first")?;
+    assert!(json(&cluster, "volume show db")?["gateway"].is_string());
+    let (mut disk, mut third) = (open(&cluster, "db")?, first.clone());
+    change(&mut disk, &mut third, 2 * MIB + 512, 4 * MIB, Some(3))?;
+    expect_at(&mut disk, 0, &third)?;
+    cluster.run("volume detach db")?;
+    cluster.run("snapshot create db@third")?;
+
+    cluster.run("snapshot rollback db@second")?;
+    cluster.run("snapshot delete db@first")?;
+    await_tidy(&cluster, "db")?;
+    expect(&cluster, "db", &second)?;
+    expect(&cluster, "db@second", &second)?;
+    expect(&cluster, "db@third", &third)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_snapshot_waits_for_a_dead_gateway_or_its_forced_detach() -> Result<()> {
+    let (mut cluster, mut disk, mut data) = filled()?;
+    let gateways = cluster.having(Role::Gateway)?;
+    let is_ready = |cluster: &Cluster, n: usize| Ok((json(cluster, "snapshot list")?[n]["state"] == "ready").then_some(()));
+    change(&mut disk, &mut data, 0, MIB, Some(1))?;
+    cluster.kill(&gateways)?;
+    refused(&mut cluster.command("snapshot create db@a --timeout 1s"), "still waiting")?;
+    refused(&mut cluster.command("volume clone db@a copy"), "still waiting")?;
+    cluster.start(&gateways)?;
+    eventually("the snapshot", || is_ready(&cluster, 0))?;
+    expect(&cluster, "db@a", &data)?;
+
+    // A gateway that wakes after it was given up on must not write into the snapshot.
+    let mut disk = open(&cluster, "db")?;
+    disk.flush()?;
+    cluster.freeze(&gateways)?;
+    disk.submit(0, holdfast_nbd::Command::Write { offset: 0, data: noise(2, MIB).into(), fua: true });
+    disk.send()?;
+    refused(&mut cluster.command("snapshot create db@b --timeout 1s"), "still waiting")?;
+    cluster.run("volume detach db --force")?;
+    eventually("the snapshot", || is_ready(&cluster, 1))?;
+    let managers = cluster.having(Role::Manager)?;
+    cluster.kill(&managers)?;
+    cluster.start(&gateways)?;
+    cluster.start(&managers)?;
+    expect(&cluster, "db@b", &data)?;
+    cluster.finish()
+}
+
+#[test]
+fn backup_tools_read_the_changes_between_two_snapshots() -> Result<()> {
+    let (cluster, mut disk, mut data) = filled()?;
+    cluster.run("snapshot create db@monday")?;
+    change(&mut disk, &mut data, MIB - BLOCK, 3 * BLOCK, Some(1))?;
+    cluster.run("snapshot create db@passing")?;
+    change(&mut disk, &mut data, 5 * MIB + 512, 512, Some(2))?;
+    change(&mut disk, &mut data, 8 * MIB, 2 * MIB, None)?;
+    cluster.run("snapshot create db@tuesday")?;
+    disk.write(12 * MIB as u64, noise(3, MIB))?;
+    cluster.run("snapshot delete db@passing")?;
+    await_tidy(&cluster, "db")?;
+
+    let uri = |name| Ok::<_, anyhow::Error>(cluster.run(&format!("volume uri db@{name}"))?.trim().to_owned());
+    let (monday, tuesday) = (uri("monday")?, uri("tuesday")?);
+    let runs = |script: &str, start: &str, is_dirty: &dyn Fn(&Value) -> bool| -> Result<Vec<_>> {
+        let socket = tuesday.split_once("socket=").unwrap().1;
+        let map: Vec<Value> = serde_json::from_str(&shell::script(script, [&tuesday, socket, &monday])?)?;
+        let number = |value: &Value| value.as_u64().unwrap() as usize;
+        Ok(map.iter().filter(|run| is_dirty(run)).map(|run| (number(&run[start]), number(&run["length"]))).collect())
+    };
+    let changed = [(MIB - BLOCK, 3 * BLOCK), (5 * MIB, BLOCK), (8 * MIB, 2 * MIB)];
+    let is_dirty = |run: &Value| run["description"] == "dirty";
+    assert_eq!(runs(r#"nbdinfo --json --map=qemu:dirty-bitmap:monday "$1""#, "offset", &is_dirty)?, changed);
+    assert_eq!(runs(r#"nbdinfo --json --map=qemu:dirty-bitmap:tuesday "$3""#, "offset", &is_dirty)?, changed);
+    let qemu = r#"qemu-img map --output json --image-opts \
+        "driver=nbd,server.type=unix,server.path=$2,x-dirty-bitmap=qemu:dirty-bitmap:monday""#;
+    assert_eq!(runs(qemu, "start", &|run| run["data"] == false)?, changed);
+    assert_eq!(runs(r#"nbdinfo --json --map "$1""#, "offset", &|run| run["type"] == 3)?, [changed[2]]);
+
+    shell::script(r#"nbdinfo --is read-only "$1""#, [&tuesday])?;
+    assert!(open(&cluster, "db@tuesday")?.write(0, vec![1; BLOCK]).is_err());
+    cluster.run("volume detach db@tuesday")?;
+    eventually("the export to end", || Ok(connect(&tuesday.parse()?).err()))?;
+    cluster.finish()
+}
+
+#[test]
+fn space_comes_back() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let (empty, slack) = (used_bytes(&cluster)?, 4 * MIB);
+    let mut disk = connect(&cluster.volume("db", "--size 16M")?)?;
+    for n in 0..4 {
+        save(&mut disk, &noise(n, SIZE))?;
+        cluster.run(&format!("snapshot create db@s{n}"))?;
+    }
+    eventually("four copies", || Ok((used_bytes(&cluster)? >= 4 * SIZE).then_some(())))?;
+    save(&mut disk, &noise(4, SIZE))?;
+    (0..4).try_for_each(|n| cluster.run(&format!("snapshot delete db@s{n}")).map(drop))?;
+    await_space_below(&cluster, empty + SIZE + slack)?;
+    expect_at(&mut disk, 0, &noise(4, SIZE))?;
+
+    // What the deleted snapshots left is now hidden by a trim, and goes when asked.
+    change(&mut disk, &mut vec![0; SIZE], 0, SIZE, None)?;
+    cluster.run("volume flatten db")?;
+    await_space_below(&cluster, empty + slack)?;
+
+    cluster.run("snapshot create db@blank")?;
+    save(&mut disk, &noise(5, SIZE))?;
+    disk.disconnect();
+    cluster.run("snapshot rollback db@blank")?;
+    await_tidy(&cluster, "db")?;
+    await_space_below(&cluster, empty + slack)?;
+    cluster.run("volume delete db --force")?;
+    await_space_below(&cluster, empty + MIB / 4)?;
+    cluster.finish()
+}
+
+#[test]
+fn mistakes_are_refused_with_reasons() -> Result<()> {
+    let (cluster, _disk, data) = filled()?;
+    let long = "n".repeat(48);
+    cluster.run(&format!("snapshot create db@{long}"))?;
+    cluster.run("snapshot create db@a")?;
+    for (command, reason) in [
+        ("snapshot create db", "VOLUME@NAME"),
+        ("snapshot create db@a", "already exists"),
+        ("snapshot create db@a/b", "cannot name a snapshot"),
+        ("snapshot create other@a", "no volume named"),
+        ("snapshot list other", "no volume named"),
+        ("snapshot delete db@b", "no snapshot db@b"),
+        ("snapshot rollback db@b --force", "no snapshot db@b"),
+        ("volume uri db@b", "no snapshot db@b"),
+        ("volume clone db@a db", "already exists"),
+        ("volume clone db@a x@y", "cannot name a volume"),
+        ("volume delete db", "has snapshots"),
+    ] {
+        refused(&mut cluster.command(command), reason)?;
+    }
+    expect(&cluster, &format!("db@{long}"), &data)?;
+    cluster.finish()
+}

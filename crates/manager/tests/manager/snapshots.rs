@@ -1,0 +1,153 @@
+use std::collections::BTreeSet;
+
+use holdfast_block::{LayerId, Layers};
+use holdfast_manager::api::*;
+use holdfast_map::Endpoint;
+use holdfast_wire::control::{self, LaneReport, Tidy, ToManager, VolumeReport};
+
+use crate::volumes::{attach, grants, lane, refusal, start};
+use crate::world::{World, create};
+
+const SIZE: u64 = 1 << 30;
+
+fn named(name: &str) -> SnapshotName {
+    name.parse().unwrap()
+}
+
+fn take(name: &str) -> Request {
+    Request::CreateSnapshot { snapshot: named(name), token: Some(1), unix_time: 0 }
+}
+
+fn delete(name: &str) -> Request {
+    Request::DeleteSnapshot { snapshot: named(name), id: None }
+}
+
+fn rollback(name: &str, token: u64) -> Request {
+    Request::Rollback { snapshot: named(name), token: Some(token) }
+}
+
+fn clone(of: &str, name: &str) -> Request {
+    let clone = NewClone { name: name.into(), cache: Default::default(), token: Some(2) };
+    Request::Clone { snapshot: named(of), clone }
+}
+
+fn run(world: &mut World, requests: impl IntoIterator<Item = Request>) {
+    for request in requests {
+        world.call(0, request).unwrap();
+        world.run(4);
+    }
+}
+
+fn world_with(volume: &str) -> World {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create(volume, SIZE, 1));
+    world
+}
+
+fn state(world: &mut World, name: &str) -> SnapshotState {
+    match world.call(1, Request::ShowSnapshot { snapshot: named(name) }) {
+        Ok(Response::Snapshot(snapshot)) => snapshot.state,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn report(world: &mut World, of: &VolumeInfo, vacated_below: u32, flattened_by: Option<u64>) {
+    let volumes = vec![VolumeReport {
+        volume: of.id,
+        generation: of.generation,
+        size_bytes: SIZE,
+        state: control::VolumeState::Serving,
+        clients: 0,
+        vacated_below: LayerId(vacated_below),
+        flattened_by,
+    }];
+    let report = LaneReport { revision: 0, volumes, lost_groups: Vec::new() };
+    world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
+    world.run(4);
+}
+
+fn layers(ids: &[u32]) -> Layers {
+    ids.iter().copied().map(LayerId).collect()
+}
+
+/// Those asked for since the last call.
+fn tidies(world: &mut World) -> Vec<Tidy> {
+    let asked = world.servers.iter_mut().flat_map(|server| std::mem::take(&mut server.tidies));
+    asked.collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+#[test]
+fn a_snapshot_is_sealed_only_after_its_gateway_has_left_it() {
+    let mut world = world_with("db");
+    start(&mut world, 0, "a", 1);
+    let db = world.volume(0, attach("a", false));
+    world.managers[0].answers_lost = 1;
+    run(&mut world, [take("db@a"), take("db@a")]);
+    assert_eq!(grants(&mut world, "a")[0].volume.layer, LayerId(1));
+    report(&mut world, &db, 0, None);
+    report(&mut world, &VolumeInfo { generation: 0, ..db.clone() }, 1, None);
+    assert_eq!(state(&mut world, "db@a"), SnapshotState::Pending);
+    assert_eq!(refusal(&mut world, clone("db@a", "copy")), ErrorKind::Conflict);
+    report(&mut world, &db, 1, None);
+    assert_eq!(state(&mut world, "db@a"), SnapshotState::Ready);
+    assert_eq!(refusal(&mut world, rollback("db@a", 1)), ErrorKind::Conflict);
+}
+
+#[test]
+fn only_layers_with_the_same_readers_are_merged() {
+    let mut world = world_with("db");
+    run(&mut world, [take("db@a"), take("db@b"), take("db@c")]);
+    assert_eq!(tidies(&mut world), []);
+    run(&mut world, [rollback("db@a", 1), take("db@d"), rollback("db@a", 1)]);
+    assert_eq!(tidies(&mut world), [Tidy::Drop(layers(&[3]))]);
+    // Layer 0 is where c's branch and d's part.
+    run(&mut world, [delete("db@a")]);
+    assert_eq!(tidies(&mut world), []);
+    run(&mut world, [delete("db@b")]);
+    assert_eq!(tidies(&mut world), [Tidy::Merge(layers(&[1, 2]))]);
+    run(&mut world, [delete("db@c")]);
+    assert_eq!(tidies(&mut world), [Tidy::Merge(layers(&[0, 4])), Tidy::Drop(layers(&[1]))]);
+    run(&mut world, [delete("db@d")]);
+    assert_eq!(tidies(&mut world), [Tidy::Merge(layers(&[0, 5]))]);
+    assert!(!world.volume(0, Request::Show { name: "db".into() }).tidying);
+    world.run(10);
+    assert_eq!(tidies(&mut world), []);
+}
+
+#[test]
+fn of_a_rival_clone_and_delete_only_one_succeeds() {
+    let mut world = world_with("base");
+    for (round, order) in [[0, 1], [1, 0]].into_iter().enumerate() {
+        let name = format!("base@s{round}");
+        run(&mut world, [take(&name)]);
+        let calls = [world.ask(order[0], clone(&name, &format!("c{round}"))), world.ask(order[1], delete(&name))];
+        let [cloned, deleted] = calls.map(|call| world.answer(call).is_ok());
+        assert_ne!(cloned, deleted);
+    }
+}
+
+#[test]
+fn a_parent_is_kept_until_the_latest_gateway_has_flattened_the_clone() {
+    let mut world = world_with("base");
+    let first = start(&mut world, 0, "a", 1);
+    run(&mut world, [take("base@gold"), clone("base@gold", "db"), clone("base@gold", "db")]);
+    let db = world.volume(0, attach("a", false));
+    run(&mut world, [Request::Flatten { name: "db".into() }]);
+    let second = start(&mut world, 0, "a", 2);
+    report(&mut world, &db, 1, Some(first));
+    assert_eq!(refusal(&mut world, delete("base@gold")), ErrorKind::Conflict);
+    assert_eq!(refusal(&mut world, Request::Delete { name: "base".into(), id: None }), ErrorKind::Conflict);
+    report(&mut world, &db, 1, Some(second));
+    assert_eq!(grants(&mut world, "a")[0].backing, Default::default());
+    run(&mut world, [delete("base@gold")]);
+}
+
+#[test]
+fn chains_of_clones_are_bounded() {
+    let mut world = world_with("c0");
+    for n in 0..5 {
+        run(&mut world, [take(&format!("c{n}@s")), clone(&format!("c{n}@s"), &format!("c{}", n + 1))]);
+    }
+    run(&mut world, [take("c5@s")]);
+    assert!(world.call(0, clone("c5@s", "c6")).unwrap_err().message.contains("flatten"));
+}

@@ -28,8 +28,10 @@ fn clones_of_clones_read_through_and_need_no_manager() -> Result<()> {
     let (mut cluster, image) = with_image()?;
     cluster.run("volume clone base@gold child")?;
     cluster.run("volume resize child --size 12M")?;
-    let (mut child, mut data) = (open(&cluster, "child")?, [image.clone(), vec![0; 4 * MIB]].concat());
-    let holes: Vec<_> = child.block_status(0, 12 << 20)?.iter().map(|it| (it.length >> 20, it.flags)).collect();
+    let (mut child, mut data) =
+        (open(&cluster, "child")?, [image.clone(), vec![0; 4 * MIB]].concat());
+    let holes: Vec<_> =
+        child.block_status(0, 12 << 20)?.iter().map(|it| (it.length >> 20, it.flags)).collect();
     assert_eq!(holes, [(6, 0), (6, 3)]);
     [0, 7].into_iter().try_for_each(|n| scribble(&mut child, &mut data, n))?;
     cluster.run("snapshot create child@tuned")?;
@@ -37,7 +39,10 @@ fn clones_of_clones_read_through_and_need_no_manager() -> Result<()> {
     let (mut grandchild, mut tuned) = (open(&cluster, "grandchild")?, data.clone());
     let mut export = open(&cluster, "child@tuned")?;
     expect_at(&mut export, 0, &tuned)?;
-    assert_eq!(json(&cluster, "volume show grandchild")?["parents"], serde_json::json!(["child@tuned", "base@gold"]));
+    assert_eq!(
+        json(&cluster, "volume show grandchild")?["parents"],
+        serde_json::json!(["child@tuned", "base@gold"])
+    );
 
     refused(&mut cluster.command("snapshot delete base@gold"), "needed by the clone child")?;
     refused(&mut cluster.command("volume delete base --force"), "needed by the clone child")?;

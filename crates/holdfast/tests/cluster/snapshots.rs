@@ -2,10 +2,12 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use holdfast_campaign::{Cluster, Role, eventually, shell};
-use holdfast_nbd::client::Client;
+use holdfast_nbd::Command;
+use holdfast_nbd::client::{Answer, Client};
 use serde_json::Value;
 
 use crate::support::*;
@@ -83,7 +85,8 @@ fn a_snapshot_of_a_busy_volume_is_one_instant() -> Result<()> {
     let stop = AtomicBool::new(false);
     thread::scope(|scope| {
         let guest = scope.spawn(|| count(&mut disk, &stop));
-        let taken = (0..20).try_for_each(|n| cluster.run(&format!("snapshot create db@s{n}")).map(drop));
+        let taken =
+            (0..20).try_for_each(|n| cluster.run(&format!("snapshot create db@s{n}")).map(drop));
         stop.store(true, Ordering::Relaxed);
         guest.join().unwrap().and(taken)
     })?;
@@ -97,7 +100,10 @@ fn a_snapshot_of_a_busy_volume_is_one_instant() -> Result<()> {
             numbers.push(u64::from_le_bytes(data[..8].try_into()?));
         }
         numbers.sort_unstable();
-        assert!(numbers.windows(2).all(|pair| pair[1] <= pair[0] + 1), "s{n} has gaps: {numbers:?}");
+        assert!(
+            numbers.windows(2).all(|pair| pair[1] <= pair[0] + 1),
+            "s{n} has gaps: {numbers:?}"
+        );
         newest.push(numbers[14]);
     }
     assert!(newest.is_sorted() && newest[0] < newest[19], "{newest:?}");
@@ -136,7 +142,9 @@ fn rollback_keeps_later_snapshots_and_spares_a_guest() -> Result<()> {
 fn a_snapshot_waits_for_a_dead_gateway_or_its_forced_detach() -> Result<()> {
     let (mut cluster, mut disk, mut data) = filled()?;
     let gateways = cluster.having(Role::Gateway)?;
-    let is_ready = |cluster: &Cluster, n: usize| Ok((json(cluster, "snapshot list")?[n]["state"] == "ready").then_some(()));
+    let is_ready = |cluster: &Cluster, n: usize| {
+        Ok((json(cluster, "snapshot list")?[n]["state"] == "ready").then_some(()))
+    };
     change(&mut disk, &mut data, 0, MIB, Some(1))?;
     cluster.kill(&gateways)?;
     refused(&mut cluster.command("snapshot create db@a --timeout 1s"), "still waiting")?;
@@ -145,20 +153,63 @@ fn a_snapshot_waits_for_a_dead_gateway_or_its_forced_detach() -> Result<()> {
     eventually("the snapshot", || is_ready(&cluster, 0))?;
     expect(&cluster, "db@a", &data)?;
 
-    // A gateway that wakes after it was given up on must not write into the snapshot.
-    let mut disk = open(&cluster, "db")?;
-    disk.flush()?;
-    cluster.freeze(&gateways)?;
-    disk.submit(0, holdfast_nbd::Command::Write { offset: 0, data: noise(2, MIB).into(), fua: true });
-    disk.send()?;
+    open(&cluster, "db")?.flush()?;
+    cluster.kill(&gateways)?;
     refused(&mut cluster.command("snapshot create db@b --timeout 1s"), "still waiting")?;
     cluster.run("volume detach db --force")?;
     eventually("the snapshot", || is_ready(&cluster, 1))?;
-    let managers = cluster.having(Role::Manager)?;
-    cluster.kill(&managers)?;
     cluster.start(&gateways)?;
-    cluster.start(&managers)?;
     expect(&cluster, "db@b", &data)?;
+    cluster.finish()
+}
+
+/// Does `change` while the gateway is frozen, and wakes it to servers but no managers. Returns what
+/// it then answers to `command`, if anything.
+fn behind_its_back(
+    cluster: &mut Cluster,
+    change: impl FnOnce(&Cluster) -> Result<()>,
+    (client, command): (&mut Client, Command),
+) -> Result<Option<Answer>> {
+    let managers = cluster.having(Role::Manager)?;
+    cluster.freeze(&["gateway1"])?;
+    // Or the news would be waiting in its sockets.
+    cluster.kill(&managers)?;
+    cluster.start(&managers)?;
+    change(cluster)?;
+    cluster.freeze(&managers)?;
+    cluster.start(&["gateway1"])?;
+    client.submit(0, command);
+    let answer = client.wait(Duration::from_secs(5))?;
+    cluster.start(&managers)?;
+    Ok(answer.and_then(|completion| completion.result.ok()))
+}
+
+#[test]
+fn a_gateway_that_was_given_up_on_cannot_write_into_a_snapshot() -> Result<()> {
+    let (mut cluster, mut disk, data) = filled()?;
+    let take = |cluster: &Cluster| {
+        cluster.run("volume detach db --force")?;
+        cluster.run("snapshot create db@a").map(drop)
+    };
+    let write = Command::Write { offset: 0, data: noise(1, BLOCK).into(), fua: true };
+    assert_eq!(behind_its_back(&mut cluster, take, (&mut disk, write))?, None);
+    expect(&cluster, "db@a", &data)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_gateway_that_has_not_heard_of_a_delete_shows_no_other_data() -> Result<()> {
+    let (mut cluster, mut disk, _) = filled()?;
+    cluster.run("snapshot create db@a")?;
+    disk.write(0, noise(1, BLOCK))?;
+    cluster.run("snapshot create db@b")?;
+    let mut export = open(&cluster, "db@a")?;
+    let delete = |cluster: &Cluster| {
+        cluster.run("snapshot delete db@a")?;
+        await_tidy(cluster, "db")
+    };
+    let read = Command::Read { offset: 0, length: BLOCK as u32 };
+    assert!(behind_its_back(&mut cluster, delete, (&mut export, read))?.is_none());
     cluster.finish()
 }
 
@@ -175,22 +226,47 @@ fn backup_tools_read_the_changes_between_two_snapshots() -> Result<()> {
     cluster.run("snapshot delete db@passing")?;
     await_tidy(&cluster, "db")?;
 
-    let uri = |name| Ok::<_, anyhow::Error>(cluster.run(&format!("volume uri db@{name}"))?.trim().to_owned());
+    let uri = |name| {
+        Ok::<_, anyhow::Error>(cluster.run(&format!("volume uri db@{name}"))?.trim().to_owned())
+    };
     let (monday, tuesday) = (uri("monday")?, uri("tuesday")?);
     let runs = |script: &str, start: &str, is_dirty: &dyn Fn(&Value) -> bool| -> Result<Vec<_>> {
         let socket = tuesday.split_once("socket=").unwrap().1;
-        let map: Vec<Value> = serde_json::from_str(&shell::script(script, [&tuesday, socket, &monday])?)?;
+        let map: Vec<Value> =
+            serde_json::from_str(&shell::script(script, [&tuesday, socket, &monday])?)?;
         let number = |value: &Value| value.as_u64().unwrap() as usize;
-        Ok(map.iter().filter(|run| is_dirty(run)).map(|run| (number(&run[start]), number(&run["length"]))).collect())
+        Ok(map
+            .iter()
+            .filter(|run| is_dirty(run))
+            .map(|run| (number(&run[start]), number(&run["length"])))
+            .collect())
     };
     let changed = [(MIB - BLOCK, 3 * BLOCK), (5 * MIB, BLOCK), (8 * MIB, 2 * MIB)];
     let is_dirty = |run: &Value| run["description"] == "dirty";
-    assert_eq!(runs(r#"nbdinfo --json --map=qemu:dirty-bitmap:monday "$1""#, "offset", &is_dirty)?, changed);
-    assert_eq!(runs(r#"nbdinfo --json --map=qemu:dirty-bitmap:tuesday "$3""#, "offset", &is_dirty)?, changed);
+    assert_eq!(
+        runs(r#"nbdinfo --json --map=qemu:dirty-bitmap:monday "$1""#, "offset", &is_dirty)?,
+        changed
+    );
+    assert_eq!(
+        runs(r#"nbdinfo --json --map=qemu:dirty-bitmap:tuesday "$3""#, "offset", &is_dirty)?,
+        changed
+    );
     let qemu = r#"qemu-img map --output json --image-opts \
         "driver=nbd,server.type=unix,server.path=$2,x-dirty-bitmap=qemu:dirty-bitmap:monday""#;
     assert_eq!(runs(qemu, "start", &|run| run["data"] == false)?, changed);
-    assert_eq!(runs(r#"nbdinfo --json --map "$1""#, "offset", &|run| run["type"] == 3)?, [changed[2]]);
+    assert_eq!(
+        runs(r#"nbdinfo --json --map "$1""#, "offset", &|run| run["type"] == 3)?,
+        [changed[2]]
+    );
+
+    // Backup programs ask for both contexts at once.
+    let both = r#"nbdsh --opt-mode -u "$1" -c 'h.add_meta_context("base:allocation")' \
+        -c 'h.add_meta_context("qemu:dirty-bitmap:monday")' -c 'h.opt_go()' \
+        -c 'h.block_status(1 << 20, 8 << 20, lambda name, at, runs, error: print(name, runs))'"#;
+    assert_eq!(
+        shell::script(&format!("PATH=/usr/bin:$PATH; {both}"), [&tuesday])?,
+        "base:allocation [1048576, 3]\nqemu:dirty-bitmap:monday [1048576, 1]\n"
+    );
 
     shell::script(r#"nbdinfo --is read-only "$1""#, [&tuesday])?;
     assert!(open(&cluster, "db@tuesday")?.write(0, vec![1; BLOCK]).is_err());
@@ -208,7 +284,7 @@ fn space_comes_back() -> Result<()> {
         save(&mut disk, &noise(n, SIZE))?;
         cluster.run(&format!("snapshot create db@s{n}"))?;
     }
-    eventually("four copies", || Ok((used_bytes(&cluster)? >= 4 * SIZE).then_some(())))?;
+    eventually("four copies", || Ok((used_bytes(&cluster)? >= empty + 4 * SIZE).then_some(())))?;
     save(&mut disk, &noise(4, SIZE))?;
     (0..4).try_for_each(|n| cluster.run(&format!("snapshot delete db@s{n}")).map(drop))?;
     await_space_below(&cluster, empty + SIZE + slack)?;

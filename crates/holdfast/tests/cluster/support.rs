@@ -64,7 +64,13 @@ pub fn open(cluster: &Cluster, name: &str) -> Result<Client> {
 }
 
 /// Makes the same change to the disk and to `model`. Without a seed for data, it is a trim.
-pub fn change(disk: &mut Client, model: &mut [u8], at: usize, length: usize, seed: Option<u64>) -> Result<()> {
+pub fn change(
+    disk: &mut Client,
+    model: &mut [u8],
+    at: usize,
+    length: usize,
+    seed: Option<u64>,
+) -> Result<()> {
     let data = seed.map_or(vec![0; length], |seed| noise(seed, length));
     model[at..][..length].copy_from_slice(&data);
     let trim = holdfast_nbd::Command::Trim { offset: at as u64, length: length as u32, fua: false };
@@ -76,7 +82,8 @@ pub fn json(cluster: &Cluster, arguments: &str) -> Result<Value> {
 }
 
 pub fn await_tidy(cluster: &Cluster, volume: &str) -> Result<()> {
-    let is_tidy = || anyhow::Ok(json(cluster, &format!("volume show {volume}"))?["tidying"] == false);
+    let is_tidy =
+        || anyhow::Ok(json(cluster, &format!("volume show {volume}"))?["tidying"] == false);
     eventually("layers to be merged", || Ok(is_tidy()?.then_some(())))
 }
 

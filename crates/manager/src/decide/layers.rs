@@ -60,7 +60,8 @@ pub fn absorb_writing_layer(volume: &mut VolumeRecord) {
 
 fn next_tidy(volume: &VolumeRecord) -> Option<Tidy> {
     let history = &volume.history;
-    let readers: Vec<_> = history.snapshots.iter().map(|it| &it.layers).chain([&volume.spec.below]).collect();
+    let readers: Vec<_> =
+        history.snapshots.iter().map(|it| &it.layers).chain([&volume.spec.below]).collect();
     // Layers form a tree, so two with a reader in common and as many readers have the same ones.
     let mut by_readers = BTreeMap::<_, Vec<LayerId>>::new();
     for &layer in history.occupied.iter().filter(|&&layer| layer < history.sealed_below) {

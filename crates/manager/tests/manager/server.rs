@@ -84,7 +84,8 @@ impl Server {
             }
             FromManager::Orders(orders) => {
                 self.purges.extend(orders.purges);
-                self.tidies.extend(orders.chores.iter().filter_map(|(_, chore)| chore.tidy.clone()));
+                self.tidies
+                    .extend(orders.chores.iter().filter_map(|(_, chore)| chore.tidy.clone()));
                 self.chores.extend(orders.chores);
                 self.scrub_round = self.scrub_round.max(orders.scrub_round);
                 orders.routes

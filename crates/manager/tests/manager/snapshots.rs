@@ -120,7 +120,10 @@ fn of_a_rival_clone_and_delete_only_one_succeeds() {
     for (round, order) in [[0, 1], [1, 0]].into_iter().enumerate() {
         let name = format!("base@s{round}");
         run(&mut world, [take(&name)]);
-        let calls = [world.ask(order[0], clone(&name, &format!("c{round}"))), world.ask(order[1], delete(&name))];
+        let calls = [
+            world.ask(order[0], clone(&name, &format!("c{round}"))),
+            world.ask(order[1], delete(&name)),
+        ];
         let [cloned, deleted] = calls.map(|call| world.answer(call).is_ok());
         assert_ne!(cloned, deleted);
     }
@@ -136,7 +139,10 @@ fn a_parent_is_kept_until_the_latest_gateway_has_flattened_the_clone() {
     let second = start(&mut world, 0, "a", 2);
     report(&mut world, &db, 1, Some(first));
     assert_eq!(refusal(&mut world, delete("base@gold")), ErrorKind::Conflict);
-    assert_eq!(refusal(&mut world, Request::Delete { name: "base".into(), id: None }), ErrorKind::Conflict);
+    assert_eq!(
+        refusal(&mut world, Request::Delete { name: "base".into(), id: None }),
+        ErrorKind::Conflict
+    );
     report(&mut world, &db, 1, Some(second));
     assert_eq!(grants(&mut world, "a")[0].backing, Default::default());
     run(&mut world, [delete("base@gold")]);
@@ -146,7 +152,10 @@ fn a_parent_is_kept_until_the_latest_gateway_has_flattened_the_clone() {
 fn chains_of_clones_are_bounded() {
     let mut world = world_with("c0");
     for n in 0..5 {
-        run(&mut world, [take(&format!("c{n}@s")), clone(&format!("c{n}@s"), &format!("c{}", n + 1))]);
+        run(
+            &mut world,
+            [take(&format!("c{n}@s")), clone(&format!("c{n}@s"), &format!("c{}", n + 1))],
+        );
     }
     run(&mut world, [take("c5@s")]);
     assert!(world.call(0, clone("c5@s", "c6")).unwrap_err().message.contains("flatten"));

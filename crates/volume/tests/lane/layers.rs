@@ -41,7 +41,9 @@ fn give_parent(rig: &mut Rig, layer: u32, block: u64, byte: u8) {
     let checksum = key().of_block(object, (block % FAR) as u16, &bytes);
     let content = Content::Data { checksum, bytes: bytes.into() };
     // The parent is striped the other way round.
-    rig.groups[1 - object.index as usize % 2].layered.insert((PARENT, object.layer, block), content);
+    rig.groups[1 - object.index as usize % 2]
+        .layered
+        .insert((PARENT, object.layer, block), content);
 }
 
 /// The parent's blocks 0, 1 and `FAR` hold 7s.
@@ -51,7 +53,8 @@ fn on_parent(change: impl FnOnce(&mut Grant)) -> Rig {
     rig.change_grant(|grant| {
         let groups = grant.volume.groups.iter().rev().copied().collect();
         let (size_bytes, layers) = (4 << 20, layers(&[0, 1]));
-        grant.backing.sources = vec![Source { volume: PARENT, size_bytes, groups, layers, shape: None }];
+        grant.backing.sources =
+            vec![Source { volume: PARENT, size_bytes, groups, layers, shape: None }];
         grant.generation += 1;
         change(grant);
     });
@@ -72,7 +75,11 @@ fn a_snapshot_holds_up_nobody_and_waits_until_older_writes_are_durable() {
     let mut rig = Rig::new();
     assert_eq!(rig.ask(write(0, 1)), DONE);
     rig.groups[1].frozen = true;
-    let straddling = rig.begin(Request::Write { offset: FAR * BLOCK - 512, data: vec![2; 1024].into(), fua: false });
+    let straddling = rig.begin(Request::Write {
+        offset: FAR * BLOCK - 512,
+        data: vec![2; 1024].into(),
+        fua: false,
+    });
     rig.change_grant(snapshot);
     assert_eq!(rig.ask(write(1, 3)), DONE);
     assert_eq!(rig.ask(read(0)), filled(1));
@@ -153,8 +160,10 @@ fn changes_are_the_blocks_written_or_trimmed_since() {
     let mut rig = export();
     give_parent(&mut rig, 1, 1, 8);
     rig.groups[1].layered.insert((PARENT, LayerId(1), 2), Content::Zero);
-    let changes = |since: &str| Request::Changes { offset: 0, length: 4 * 4096, since: since.into() };
-    let spans = [(4096, true), (8192, false), (4096, true)].map(|(length, hole)| Span { length, hole });
+    let changes =
+        |since: &str| Request::Changes { offset: 0, length: 4 * 4096, since: since.into() };
+    let spans =
+        [(4096, true), (8192, false), (4096, true)].map(|(length, hole)| Span { length, hole });
     assert_eq!(rig.ask(changes("old")), Some(Ok(Answer::Status(spans.into()))));
     assert_eq!(rig.ask(changes("other")), Some(Err(Error::NoBaseline)));
 }

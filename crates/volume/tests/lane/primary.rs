@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, DriveId, Epoch, GroupId, LayerId, Version, VolumeId};
+use holdfast_block::{
+    BLOCK_BYTES, Block, ChecksumKey, Content, DriveId, Epoch, GroupId, LayerId, Version, VolumeId,
+};
 use holdfast_map::{Claim, GroupRecord, Route, ServerId, ShardId, Site};
 use holdfast_wire::stream::*;
 
@@ -104,7 +106,9 @@ impl Primary {
             self.outbox.push_back(ToLane { stream, reply: Reply::Closed(closure) });
         };
         match request {
-            Request::ReadSealed { shape: Some(shape), .. } if shape < self.shape => close(Closure::Reshaped),
+            Request::ReadSealed { shape: Some(shape), .. } if shape < self.shape => {
+                close(Closure::Reshaped)
+            }
             Request::ReadSealed { read, .. } => {
                 let reply = self.answer(&read);
                 self.outbox.push_back(ToLane { stream, reply });
@@ -206,7 +210,9 @@ impl Primary {
         for write in self.volatile.drain(..count.min(self.volatile.len())) {
             match write.extent.object.layer {
                 LayerId(0) => self.durable.extend(blocks_of(&write)),
-                layer => self.layered.extend(blocks_of(&write).map(|(at, it)| ((VOLUME, layer, at), it))),
+                layer => {
+                    self.layered.extend(blocks_of(&write).map(|(at, it)| ((VOLUME, layer, at), it)))
+                }
             }
             self.progress.durable = self.progress.durable.max(write.number);
             self.progress.saved = self.epoch.at(write.number);

@@ -73,8 +73,8 @@ pub struct Source {
     pub size_bytes: u64,
     pub groups: Vec<GroupId>,
     pub layers: Layers,
-    /// The volume's shape, unless the snapshot cannot be deleted while this reader needs it.
-    pub shape: Option<u64>,
+    /// A shape of the volume in which the snapshot existed.
+    pub shape: u64,
 }
 
 impl Source {

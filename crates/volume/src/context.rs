@@ -126,6 +126,7 @@ rare_paths! {
     PatchFellThrough => "gateway: partial block merged with a parent's",
     SealedReadRepeated => "gateway: read of sealed layers repeated",
     SourceOutdated => "gateway: export's grant outdated",
+    ParentReshaped => "gateway: parent reshaped under a clone",
     FlatteningBegun => "gateway: flattening begun",
 }
 

@@ -53,8 +53,8 @@ pub enum Request {
     /// share one window in each group. A `Closed` reply concerns one or more of them.
     ReadSealed {
         read: Read,
-        /// The volume's shape as the reader knows it, unless its snapshot cannot be deleted.
-        shape: Option<u64>,
+        /// A shape of the volume in which the reader knows its snapshot to exist.
+        shape: u64,
     },
     /// Asks any copy for the route, without touching the stream. A follower that has no news holds
     /// the question for a moment, and answers at once if the route changes meanwhile.
@@ -164,7 +164,7 @@ pub enum Closure {
     /// A stream's write or read named a sealed layer, and had no effect. The lane's grant is out of date.
     Sealed,
     /// A snapshot of the volume has been deleted since the shape that the reader named.
-    Reshaped,
+    Reshaped { shape: u64 },
     /// The group holds less than `saved`. Keep trying: a better copy or an operator may come.
     Behind,
 }

@@ -74,7 +74,8 @@ pub fn change(
     let data = seed.map_or(vec![0; length], |seed| noise(seed, length));
     model[at..][..length].copy_from_slice(&data);
     let trim = holdfast_nbd::Command::Trim { offset: at as u64, length: length as u32, fua: false };
-    Ok(if seed.is_some() { disk.write(at as u64, data)? } else { disk.call(trim).map(drop)? })
+    if seed.is_some() { disk.write(at as u64, data) } else { disk.call(trim).map(drop) }?;
+    Ok(())
 }
 
 pub fn json(cluster: &Cluster, arguments: &str) -> Result<Value> {

@@ -30,7 +30,7 @@ impl Mirror {
         let (.., snapshot) = history.exports().find(|&(_, export, _)| export == id)?;
         let shaped = |source: Source| {
             let shape = self.volumes.get(&source.volume)?.history.shape;
-            Some(Source { shape: Some(shape), ..source })
+            Some(Source { shape, ..source })
         };
         let sources = volume.sources(snapshot).map(shaped).collect::<Option<_>>()?;
         let baselines = (history.snapshots.iter())
@@ -68,7 +68,7 @@ impl VolumeRecord {
             size_bytes: snapshot.size_bytes,
             groups: self.spec.groups.clone(),
             layers: snapshot.layers.clone(),
-            shape: None,
+            shape: self.history.shape,
         };
         [own].into_iter().chain(self.history.parents.iter().cloned())
     }

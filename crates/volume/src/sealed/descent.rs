@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, Extent, GroupId, ObjectKey};
+use holdfast_block::{
+    BLOCK_BYTES, Block, ChecksumKey, Content, Extent, GroupId, ObjectKey, VolumeId,
+};
 use holdfast_map::Source;
 use holdfast_plant::planted;
 use holdfast_wire::stream::{Read, Request};
@@ -20,8 +22,10 @@ pub struct Descent {
     pub sources: Arc<[Source]>,
     /// One for each block of the extent. Those still sought are absent.
     pub blocks: Vec<Block>,
-    /// A source has been reshaped or deleted since `sources` was granted.
-    pub is_outdated: bool,
+    /// Why it has stopped short, if it has.
+    pub obstacle: Option<Obstacle>,
+    /// A newer shape of the present source, in which its snapshot is known to exist.
+    pub proven_shape: Option<u64>,
     pub bad_answers: u8,
     depth: usize,
 }
@@ -34,6 +38,13 @@ pub enum Purpose {
     /// The rest of a block that is being partly written.
     Patch(RequestKey),
     Flatten,
+}
+
+#[derive(Clone, Copy)]
+pub enum Obstacle {
+    /// Some snapshot of the present source has been deleted, and this is now its shape.
+    Reshaped(u64),
+    Gone,
 }
 
 pub fn any_absent(blocks: &[Block]) -> bool {
@@ -54,20 +65,26 @@ impl Descent {
             purpose,
             sources,
             blocks,
-            is_outdated: false,
+            obstacle: None,
+            proven_shape: None,
             bad_answers: 0,
             depth: 0,
         }
     }
 
-    pub fn outdated(self) -> Self {
-        Self { is_outdated: true, ..self }
+    pub fn stopped_by(self, obstacle: Obstacle) -> Self {
+        Self { obstacle: Some(obstacle), ..self }
+    }
+
+    /// The volume that asks, and the one that is to be asked next.
+    pub fn parties(&self) -> (VolumeId, VolumeId) {
+        (self.extent.object.volume, self.sources[self.depth].volume)
     }
 
     /// The group to ask next, unless the descent is over.
     pub fn next_group(&self) -> Option<GroupId> {
         let source = self.sources.get(self.depth).filter(|_| any_absent(&self.blocks))?;
-        (!self.is_outdated).then(|| source.group_of(self.extent.object.index))
+        self.obstacle.is_none().then(|| source.group_of(self.extent.object.index))
     }
 
     /// In the present source, from the first block that is still sought to the last.
@@ -88,11 +105,11 @@ impl Descent {
         if self.with_data { self.extent.count.into() } else { 1 }
     }
 
-    pub fn question(&self, id: u64) -> Request {
+    pub fn question(&self, id: u64, proven_shape: u64) -> Request {
         let Source { layers, shape, .. } = &self.sources[self.depth];
         let read =
             Read { id, extent: self.sought(), below: layers.clone(), with_data: self.with_data };
-        Request::ReadSealed { read, shape: *shape }
+        Request::ReadSealed { read, shape: proven_shape.max(*shape) }
     }
 
     pub fn accepts(&self, key: &ChecksumKey, answer: &[Block]) -> bool {

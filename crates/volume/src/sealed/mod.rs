@@ -14,7 +14,7 @@ use holdfast_wire::stream::{Closure, Reply, StreamId, WINDOW_BLOCKS};
 use crate::config::pause_after;
 use crate::context::{Alarm, Context, Rare, RouteUser, Sleeper};
 use crate::stream::{MAX_BAD_ANSWERS, MAX_STRIKES};
-pub use descent::{Descent, Purpose, any_absent};
+pub use descent::{Descent, Obstacle, Purpose, any_absent};
 
 /// The primary may still be counting reads that the lane has given up on.
 const WINDOW: u32 = WINDOW_BLOCKS / 2;
@@ -34,6 +34,8 @@ struct Reader {
     /// By id, which rises with time.
     asked: BTreeMap<u64, (Time, Descent)>,
     asked_blocks: u32,
+    /// By clone and parent: the newest shape in which the clone's snapshot is known to exist.
+    proven_shapes: BTreeMap<(VolumeId, VolumeId), u64>,
     /// When the primary last answered, or began to owe an answer.
     quiet_since: Time,
     /// The primary has refused, and is left alone until then.
@@ -62,17 +64,22 @@ impl Sealed {
         {
             cx.routes.leave(group, RouteUser::Sealed(group));
             reader.rewind(cx.now);
-            self.finished.extend(reader.waiting.into_iter().map(Descent::outdated));
+            self.finished
+                .extend(reader.waiting.into_iter().map(|it| it.stopped_by(Obstacle::Gone)));
         }
     }
 
-    pub fn descend(&mut self, cx: &mut Context, descent: Descent) {
+    pub fn descend(&mut self, cx: &mut Context, mut descent: Descent) {
         let Some(group) = descent.next_group() else { return self.finished.push_back(descent) };
         let Some(reader) = self.readers.get_mut(&group) else {
-            return self.finished.push_back(descent.outdated());
+            return self.finished.push_back(descent.stopped_by(Obstacle::Gone));
         };
         if reader.waiting.is_empty() && reader.asked.is_empty() {
             reader.quiet_since = cx.now;
+        }
+        if let Some(shape) = descent.proven_shape.take() {
+            let known = reader.proven_shapes.entry(descent.parties()).or_default();
+            *known = shape.max(*known);
         }
         reader.waiting.push_back(descent);
         reader.dispatch(cx);
@@ -83,6 +90,7 @@ impl Sealed {
         let is_others = |descent: &Descent| descent.extent.object.volume != volume;
         self.finished.retain(is_others);
         for reader in self.readers.values_mut() {
+            reader.proven_shapes.retain(|&(clone, _), _| clone != volume);
             reader.waiting.retain(is_others);
             reader.asked.retain(|_, (_, descent)| is_others(descent));
             reader.asked_blocks = reader.asked.values().map(|(_, it)| it.window_blocks()).sum();
@@ -121,6 +129,7 @@ impl Reader {
             waiting: VecDeque::new(),
             asked: BTreeMap::new(),
             asked_blocks: 0,
+            proven_shapes: BTreeMap::new(),
             quiet_since: now,
             paused_until: now,
             strikes: 0,
@@ -135,9 +144,10 @@ impl Reader {
         {
             let descent = self.waiting.pop_front().expect("just seen");
             cx.streams_opened += 1;
-            let (number, volume) = (cx.streams_opened, descent.sought().object.volume);
+            let (number, volume) = (cx.streams_opened, descent.parties().1);
+            let proven = self.proven_shapes.get(&descent.parties()).copied().unwrap_or(0);
             let id = StreamId { group: self.group, volume, claim: self.claim, number };
-            cx.agenda.ask(&site, id, descent.question(number));
+            cx.agenda.ask(&site, id, descent.question(number, proven));
             self.asked_blocks += descent.window_blocks();
             self.asked.insert(number, (cx.now, descent));
         }
@@ -166,11 +176,10 @@ impl Reader {
                 descent.absorb(blocks);
             }
             Reply::Blocks { .. } if descent.bad_answers + 1 >= MAX_BAD_ANSWERS => descent.give_up(),
-            Reply::Closed(Closure::Reshaped | Closure::Deleted) => {
-                cx.rare.count(Rare::SourceOutdated);
-                cx.routes.report_lost(self.group);
-                descent.is_outdated = true;
+            Reply::Closed(Closure::Reshaped { shape }) => {
+                descent.obstacle = Some(Obstacle::Reshaped(shape))
             }
+            Reply::Closed(Closure::Deleted) => descent.obstacle = Some(Obstacle::Gone),
             refusal => {
                 descent.bad_answers += u8::from(matches!(refusal, Reply::Blocks { .. }));
                 let trouble = cx.now - self.quiet_since;

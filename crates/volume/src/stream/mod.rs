@@ -95,6 +95,11 @@ impl Stream {
         self.dispatch(cx);
     }
 
+    pub fn enqueue_first(&mut self, cx: &mut Context, piece: Piece) {
+        self.pipeline.push_first(piece);
+        self.dispatch(cx);
+    }
+
     /// Gives a clone's patch the block that its parents hold.
     pub fn finish_patch(
         &mut self,

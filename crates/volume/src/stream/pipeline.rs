@@ -53,6 +53,10 @@ impl Pipeline {
         self.waiting.push_back(piece);
     }
 
+    pub fn push_first(&mut self, piece: Piece) {
+        self.waiting.push_front(piece);
+    }
+
     /// Prepares to start again on a new stream.
     pub fn rewind(&mut self) {
         self.writes.rewind();

@@ -5,14 +5,15 @@
 
 use std::sync::Arc;
 
-use holdfast_block::{Extent, Layers};
+use holdfast_block::{Extent, Layers, ObjectKey};
 use holdfast_map::{Grant, Source};
 use holdfast_plant::planted;
 
 use super::Volume;
 use crate::Error;
 use crate::context::{Context, Rare};
-use crate::sealed::{Descent, Purpose};
+use crate::sealed::{Descent, Obstacle, Purpose};
+use crate::stream::{Piece, Work};
 
 /// Where a read looks for a block that its own layer lacks. Each piece keeps the one it began with.
 pub struct Beneath {
@@ -105,13 +106,13 @@ impl Volume {
     }
 
     pub fn finish_descent(&mut self, cx: &mut Context, mut descent: Descent) {
-        if self.failure.is_some() {
-            return;
-        } else if descent.is_outdated && self.spec().is_export() {
-            return self.set_aside(cx, descent);
-        } else if descent.is_outdated {
+        match descent.obstacle.take() {
+            _ if self.failure.is_some() => return,
+            Some(_) if self.spec().is_export() => return self.set_aside(cx, descent),
+            Some(Obstacle::Reshaped(shape)) => return self.prove_attachment(cx, descent, shape),
             // Only a clone that has been taken from this gateway can have lost a parent.
-            descent.give_up();
+            Some(Obstacle::Gone) => descent.give_up(),
+            None => {}
         }
         let Descent { extent, purpose, blocks, .. } = descent;
         drop(descent.sources);
@@ -130,6 +131,25 @@ impl Volume {
         self.note_progress(cx);
     }
 
+    /// A clone's snapshot can be deleted only after this gateway has let go of it or been fenced
+    /// out. So an answer from one of the clone's own groups shows, with no manager, that the
+    /// snapshot still existed in a shape that was heard of before.
+    fn prove_attachment(&mut self, cx: &mut Context, mut descent: Descent, shape: u64) {
+        cx.rare.count(Rare::ParentReshaped);
+        descent.proven_shape = Some(shape);
+        if planted("deposed-clone-reads-on") {
+            return cx.descents.push_back(descent);
+        }
+        let object = ObjectKey { layer: self.spec().layer, ..descent.extent.object };
+        let extent = Extent { object, count: 1, ..descent.extent };
+        let work = Work::Read { with_data: false, durable_only: false };
+        let probe = Piece::new(self.ledger.requests.begin_probe(descent), extent, work, &None);
+        self.ledger.requests.add_piece(probe.request, 0);
+        // At the front, since what is queued may be waiting for this very descent.
+        let stripe = self.spec().stripe_of(object.index);
+        self.streams[stripe].enqueue_first(cx, probe);
+    }
+
     /// It starts again from the top: what it found missing there may since have been copied up.
     fn set_aside(&mut self, cx: &mut Context, descent: Descent) {
         let granted = &self.grant.backing.sources;
@@ -137,6 +157,8 @@ impl Volume {
             granted.iter().any(|it| (it.volume, it.shape) == (old.volume, old.shape))
         };
         if descent.sources.iter().all(is_granted) {
+            cx.rare.count(Rare::SourceOutdated);
+            cx.routes.report_lost(descent.sources[0].group_of(descent.extent.object.index));
             self.outdated.push(descent);
         } else {
             self.descend(cx, descent.extent, descent.with_data, descent.purpose);

@@ -11,6 +11,7 @@ use holdfast_plant::planted;
 use slab::Slab;
 
 use crate::context::{Context, Rare};
+use crate::sealed::Descent;
 use crate::{Answer, ClientId, Completion, Error, Span};
 
 /// What a piece costs beyond its data, generously.
@@ -65,9 +66,16 @@ fn blocks_touched(range: &Range<u64>) -> usize {
     (range.end.div_ceil(BLOCK_BYTES as u64) - range.start / BLOCK_BYTES as u64) as usize
 }
 
+/// Who is waiting for a request.
+enum Owner {
+    Guest(Caller),
+    Flattening,
+    /// It goes on when the clone's own group has answered, whatever it says.
+    Descent(Box<Descent>),
+}
+
 struct Pending {
-    /// `None` if the gateway is copying for itself.
-    caller: Option<Caller>,
+    owner: Owner,
     range: Range<u64>,
     pieces_left: usize,
     gathered: Gathered,
@@ -85,21 +93,22 @@ pub struct Requests {
 
 impl Requests {
     pub fn begin(&mut self, caller: Caller, range: Range<u64>, gathered: Gathered) -> RequestKey {
-        self.insert(Some(caller), range, gathered)
+        self.insert(Owner::Guest(caller), range, gathered)
     }
 
     pub fn begin_copy(&mut self, offset: u64) -> RequestKey {
-        self.insert(None, offset..offset, Gathered::Nothing)
+        self.insert(Owner::Flattening, offset..offset, Gathered::Nothing)
     }
 
-    fn insert(
-        &mut self,
-        caller: Option<Caller>,
-        range: Range<u64>,
-        gathered: Gathered,
-    ) -> RequestKey {
+    pub fn begin_probe(&mut self, descent: Descent) -> RequestKey {
+        let start = descent.extent.object.volume_block(descent.extent.first) * BLOCK_BYTES as u64;
+        let range = start..start + BLOCK_BYTES as u64;
+        self.insert(Owner::Descent(Box::new(descent)), range.clone(), Gathered::for_status(&range))
+    }
+
+    fn insert(&mut self, owner: Owner, range: Range<u64>, gathered: Gathered) -> RequestKey {
         let pending =
-            Pending { caller, range, pieces_left: 0, gathered, error: None, cost_bytes: 0 };
+            Pending { owner, range, pieces_left: 0, gathered, error: None, cost_bytes: 0 };
         RequestKey(self.pending.insert(pending))
     }
 
@@ -133,17 +142,20 @@ impl Requests {
         if pending.pieces_left == 0 {
             let pending = self.pending.remove(key.0);
             self.used_bytes -= pending.cost_bytes;
-            match pending.caller {
-                Some(caller) => caller.answer(cx, pending.into_result()),
-                None => self.copied.push((pending.range.start, pending.into_result())),
+            match pending.owner {
+                Owner::Guest(caller) => caller.answer(cx, pending.into_result()),
+                Owner::Flattening => self.copied.push((pending.range.start, pending.into_result())),
+                Owner::Descent(descent) => cx.descents.push_back(*descent),
             }
         }
     }
 
     /// The caller must also forget every piece.
     pub fn fail_all(&mut self, cx: &mut Context, error: Error) {
-        for caller in std::mem::take(self).pending.into_iter().filter_map(|(_, it)| it.caller) {
-            caller.answer(cx, Err(error));
+        for (_, pending) in std::mem::take(self).pending {
+            if let Owner::Guest(caller) = pending.owner {
+                caller.answer(cx, Err(error));
+            }
         }
     }
 

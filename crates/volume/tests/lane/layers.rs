@@ -54,7 +54,7 @@ fn on_parent(change: impl FnOnce(&mut Grant)) -> Rig {
         let groups = grant.volume.groups.iter().rev().copied().collect();
         let (size_bytes, layers) = (4 << 20, layers(&[0, 1]));
         grant.backing.sources =
-            vec![Source { volume: PARENT, size_bytes, groups, layers, shape: None }];
+            vec![Source { volume: PARENT, size_bytes, groups, layers, shape: 0 }];
         grant.generation += 1;
         change(grant);
     });
@@ -65,7 +65,6 @@ fn on_parent(change: impl FnOnce(&mut Grant)) -> Rig {
 fn export() -> Rig {
     on_parent(|grant| {
         grant.volume.groups.clear();
-        grant.backing.sources[0].shape = Some(0);
         grant.backing.baselines = vec![("old".into(), layers(&[1]))];
     })
 }
@@ -118,6 +117,26 @@ fn a_clone_hides_its_parent_only_where_it_has_written() {
 }
 
 #[test]
+fn a_clone_reads_a_reshaped_parent_only_while_it_is_still_attached() {
+    let mut rig = on_parent(snapshot);
+    rig.managers_up = false;
+    rig.groups[1].shape = 1;
+    assert_eq!(rig.ask(patch(0, 1)), DONE);
+    assert_eq!(rig.ask(read(0)), patched(1, 7));
+    let messages = rig.messages;
+    assert_eq!((rig.ask(read(1)), rig.messages), (filled(7), messages + 2));
+
+    // While a read hangs, the clone is flattened elsewhere and its snapshot is merged away.
+    rig.groups[1].holds_back = true;
+    let tag = rig.begin(read(1));
+    rig.groups[0].fence.generation = 9;
+    rig.groups[1].shape = 2;
+    give_parent(&mut rig, 0, 1, 8);
+    rig.groups[1].stop_holding_back();
+    assert_eq!(rig.answer(tag), Some(Err(Error::Revoked)));
+}
+
+#[test]
 fn a_sealed_read_outlasts_lost_messages_failovers_and_damage() {
     let mut rig = export();
     rig.groups[1].holds_back = true;
@@ -146,7 +165,7 @@ fn an_export_is_read_only_and_waits_for_the_new_shape() {
     let tag = rig.begin(read(0));
     rig.pass(3000);
     assert_eq!(rig.answer(tag), None);
-    rig.change_grant(|grant| grant.backing.sources[0].shape = Some(1));
+    rig.change_grant(|grant| grant.backing.sources[0].shape = 1);
     assert_eq!(rig.answer(tag), filled(7));
 
     rig.groups[1].shape = 2;

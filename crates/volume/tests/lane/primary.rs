@@ -106,8 +106,8 @@ impl Primary {
             self.outbox.push_back(ToLane { stream, reply: Reply::Closed(closure) });
         };
         match request {
-            Request::ReadSealed { shape: Some(shape), .. } if shape < self.shape => {
-                close(Closure::Reshaped)
+            Request::ReadSealed { shape, .. } if shape < self.shape => {
+                close(Closure::Reshaped { shape: self.shape })
             }
             Request::ReadSealed { read, .. } => {
                 let reply = self.answer(&read);

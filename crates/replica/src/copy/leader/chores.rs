@@ -12,6 +12,7 @@ use holdfast_wire::peer::Holder;
 use super::fences::Fences;
 use super::sequencer::Sequencer;
 use super::tidying::Tidying;
+use crate::config::LEASE_WAIT;
 use crate::context::Context;
 use crate::copy::member::Damage;
 
@@ -79,7 +80,9 @@ fn purge(
         fences.change(cx, sequencer, volume, |fence| fence.holder = Holder::Nobody);
         return false;
     }
-    let is_done = fences.is_durable(sequencer, volume);
+    // Until then a deposed primary could tell a clone's gateway that the clone still exists.
+    let leases_ended = cx.now() - sequencer.started >= LEASE_WAIT;
+    let is_done = leases_ended && fences.is_durable(sequencer, volume);
     if is_done {
         cx.shared.post.for_manager.push(ToManager::Purged { group: cx.route.record.id, volume });
     }

@@ -30,7 +30,7 @@ pub struct GuestRead {
 #[derive(Clone, Copy)]
 pub enum Right {
     OpenStream,
-    SealedLayers { shape: Option<u64> },
+    SealedLayers { shape: u64 },
 }
 
 /// A read that met damage, and what there is for it so far.
@@ -95,8 +95,8 @@ impl Reads {
             let top = read.read.below.highest().max(Some(read.read.extent.object.layer));
             let refusal = if fence.holder == Holder::Nobody {
                 Some(Closure::Deleted)
-            } else if shape.is_some_and(|shape| shape < fence.shape) {
-                Some(Closure::Reshaped)
+            } else if shape < fence.shape {
+                Some(Closure::Reshaped { shape: fence.shape })
             } else {
                 (top >= Some(fence.sealed_below)).then_some(Closure::Reset)
             };

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{Block, BlockSet, Content, ObjectKey, Time};
 use holdfast_map::LaneId;
+use holdfast_plant::planted;
 use holdfast_wire::peer::Holder;
 use holdfast_wire::stream::{Closure, Read, Reply, StreamId, WINDOW_BLOCKS};
 
@@ -95,7 +96,7 @@ impl Reads {
             let top = read.read.below.highest().max(Some(read.read.extent.object.layer));
             let refusal = if fence.holder == Holder::Nobody {
                 Some(Closure::Deleted)
-            } else if shape < fence.shape {
+            } else if shape < fence.shape && !planted("shape-ignored") {
                 Some(Closure::Reshaped { shape: fence.shape })
             } else {
                 (top >= Some(fence.sealed_below)).then_some(Closure::Reset)

@@ -309,7 +309,9 @@ fn is_sound(cx: &Context, id: StreamId, Write { extent, payload, .. }: &Write) -
 
 fn is_sealed(cx: &Context, fences: &Fences, write: &Write) -> bool {
     let object = write.extent.object;
-    write.footing != Footing::Underlay && object.layer < fences.get(cx, object.volume).sealed_below
+    write.footing != Footing::Underlay
+        && object.layer < fences.get(cx, object.volume).sealed_below
+        && !planted("seal-ignored")
 }
 
 fn window_cost(write: &Write) -> u32 {
@@ -328,7 +330,7 @@ fn number(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream) {
     let write = stream.queue.pop_front().expect("the caller looked at it");
     let blocks = window_cost(&write);
     let Write { number, extent, payload, footing, report_held, .. } = write;
-    let needs_marker = footing == Footing::Covering;
+    let needs_marker = footing == Footing::Covering && !planted("trim-uncovers-ancestor");
     let operation = match payload {
         Some(payload) => Operation::Write { extent, payload },
         None if needs_marker || sequencer.may_hold(cx, extent.object) => Operation::Zero { extent },

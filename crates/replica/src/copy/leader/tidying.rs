@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use holdfast_block::{Block, BlockSet, Content, LayerId, ObjectKey, Version, VolumeId};
+use holdfast_plant::planted;
 use holdfast_wire::control::{Chore, Tidy};
 use holdfast_wire::peer::{Holder, Operation};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
@@ -140,7 +141,7 @@ impl Tidying {
     /// `None` while guests leave no time for it.
     fn next(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Step> {
         if !self.pass.objects.is_empty() {
-            if matches!(self.tidy, Tidy::Drop(_)) {
+            if matches!(self.tidy, Tidy::Drop(_)) || planted("merge-drops-data") {
                 return Some(Step::Pruning { after: 0 });
             }
             self.slot = Some(cx.local.pace.try_take(cx.shared.now)?);

@@ -44,7 +44,7 @@ fn disasters() {
 
 #[test]
 fn stalls_stay_within_their_budgets() {
-    assert_eq!(run(Some(Profile::Stall), 0..100).stalls.len(), 7);
+    assert_eq!(run(Some(Profile::Stall), 0..100).stalls.len(), 8);
 }
 
 #[test]

@@ -19,17 +19,13 @@ impl Cluster {
     /// SIGKILL. The drives keep their caches.
     pub fn kill(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
         let victims = self.victims(names)?;
-        self.signal(&victims, Signal::KILL, "ZX")?;
-        self.note_stopped(victims);
-        Ok(())
+        self.end(victims, Signal::KILL)
     }
 
     /// SIGTERM, as for an upgrade.
     pub fn stop(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
         let victims = self.victims(names)?;
-        self.signal(&victims, Signal::TERM, "ZX")?;
-        self.note_stopped(victims);
-        Ok(())
+        self.end(victims, Signal::TERM)
     }
 
     /// SIGSTOP. To the others, the processes fall silent with their connections open.
@@ -185,6 +181,18 @@ impl Cluster {
         eventually("a signal to take hold", || {
             Ok(pids().all(|pid| threads_are(pid, states)).then_some(()))
         })
+    }
+
+    /// A process is listed until the kernel has reaped its dead threads, a moment after they die.
+    fn end(&mut self, victims: Vec<Process>, signal: Signal) -> Result<()> {
+        self.signal(&victims, signal, "ZX")?;
+        let is_victim =
+            |it: &Process| it.pid.is_some() && victims.iter().any(|victim| victim.pid == it.pid);
+        eventually("the dead to be gone", || {
+            Ok((!self.processes()?.iter().any(is_victim)).then_some(()))
+        })?;
+        self.note_stopped(victims);
+        Ok(())
     }
 
     fn note_stopped(&mut self, victims: Vec<Process>) {

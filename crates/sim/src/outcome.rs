@@ -6,6 +6,28 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::Profile;
+use crate::nemesis::Fault;
+
+const WATCHED: [(&str, &[&str]); 5] = [
+    ("fault", &["gateway-died-between-two-stores", "old-image-restored", "one-way-partition"]),
+    ("network", &["message-lost", "message-overtaken", "message-repeated"]),
+    ("etcd", &["applied-but-reported-failed", "late-or-repeated", "lost"]),
+    ("guest-error", &["damaged", "no-space", "revoked"]),
+    (
+        "operator",
+        &[
+            "accept-loss",
+            "create",
+            "delete",
+            "forced-takeover",
+            "grow",
+            "orderly-move",
+            "replace-drive",
+            "saw-lost-blocks",
+            "scrub",
+        ],
+    ),
+];
 
 #[derive(Clone, Debug)]
 pub struct Outcome {
@@ -38,8 +60,22 @@ impl Tally {
     /// Every server lost power at once while some guest had a write unanswered or unflushed.
     pub(crate) const CUTS: (&'static str, &'static str) = ("fault", "whole-cluster-cut-under-load");
 
+    /// The simulator's own rare events start at zero, so that it shows if one never happens.
+    pub(crate) fn watching() -> Self {
+        let mut tally = Self::default();
+        Fault::ALL.iter().for_each(|fault| tally.add("fault", fault.name(), 0));
+        for (source, names) in WATCHED {
+            names.iter().for_each(|name| tally.add(source, name, 0));
+        }
+        tally
+    }
+
     pub fn cuts_under_load(&self) -> u64 {
-        self.counts.get(&Self::CUTS).copied().unwrap_or(0)
+        self.count(Self::CUTS.0, Self::CUTS.1)
+    }
+
+    pub(crate) fn count(&self, source: &'static str, name: &'static str) -> u64 {
+        self.counts.get(&(source, name)).copied().unwrap_or(0)
     }
 
     pub fn never_ran(&self) -> Vec<String> {

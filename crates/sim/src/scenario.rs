@@ -163,8 +163,7 @@ impl Topology {
             lanes_per_gateway: one_or_two(more),
             managers: dice.pick(if profile == Profile::Stall { &[3] } else { &[1, 2, 3] }),
             drive_blocks: match profile {
-                // Any smaller, and the reserves leave no room for the volumes that are to stay.
-                Profile::Full => dice.pick(&[2048, 2048, 3072]),
+                Profile::Full => dice.pick(&[1024, 2048]),
                 Profile::Busy => 1 << 16,
                 _ => dice.pick(&[2048, 2048, 4096, 1 << 14]),
             },

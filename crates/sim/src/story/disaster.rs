@@ -57,7 +57,7 @@ impl World<'_> {
 
     /// If blocks read as errors, status must name lost blocks.
     fn check_that_losses_are_named(&mut self) -> Result<(), Failure> {
-        let errors = |world: &Self| world.tally.counts.get(&("guest-error", "damaged")).copied();
+        let errors = |world: &Self| world.tally.count("guest-error", "damaged");
         let before = errors(self);
         self.quiesce()?;
         if errors(self) != before {

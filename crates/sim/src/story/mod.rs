@@ -12,7 +12,7 @@ mod operator;
 
 use std::time::Duration;
 
-use holdfast_checker::{Limits, Promise, judge};
+use holdfast_checker::{BLOCK, Limits, Promise, judge};
 
 use crate::dice::{micros, millis};
 use crate::guest::Workload;
@@ -21,6 +21,9 @@ use crate::{Failure, Profile};
 
 /// How long the cluster gets for anything, once no fault is in force.
 const PATIENCE: Duration = Duration::from_secs(60);
+
+/// What even the smallest drive keeps back: one resend, each block of it with a new map.
+const RESERVE_BLOCKS: u64 = 3 * holdfast_wire::stream::MAX_WRITE_BLOCKS as u64;
 
 pub fn tell(world: &mut World<'_>) -> Result<(), Failure> {
     let ending = world.live();
@@ -96,9 +99,9 @@ impl World<'_> {
         let blocks = self.scenario.topology.drive_blocks * self.slots.len() as u64 / 2;
         let workload = Workload::bulk(&mut self.dice, blocks);
         let hog = self.create_volume(workload)?;
-        let errors = |world: &Self| world.tally.counts.get(&("guest-error", "no-space")).copied();
+        let errors = |world: &Self| world.tally.count("guest-error", "no-space");
         for _ in 0..20 {
-            if errors(self).is_none() {
+            if errors(self) == 0 {
                 self.rush(2000)?;
             }
         }
@@ -109,10 +112,23 @@ impl World<'_> {
         let before = errors(self);
         self.rush(1000)?;
         self.calm()?;
-        if errors(self) != before {
+        if errors(self) != before && !self.survivors_fill_a_drive() {
             return Err(self.explain("deleting did not bring space back", String::new()));
         }
         Ok(())
+    }
+
+    /// On the smallest drives, the volumes that stay can be too much by themselves.
+    fn survivors_fill_a_drive(&mut self) -> bool {
+        let survivors = self.disks.iter().filter(|disk| !disk.deleted);
+        let regions: Vec<_> = survivors.flat_map(|disk| disk.workload.regions()).collect();
+        let data: u64 = regions.iter().map(|region| region.length / BLOCK).sum();
+        // A region touches two maps, and a store keeps room for two copies of each.
+        let maps = 4 * regions.len() as u64;
+        self.drive_reports().iter().any(|(_, drive)| {
+            drive.used_blocks <= data
+                && drive.used_blocks + maps + RESERVE_BLOCKS > drive.capacity_blocks
+        })
     }
 
     /// Gives each history its verdict, once.

@@ -81,7 +81,7 @@ impl<'a> World<'a> {
             disks: Vec::new(),
             nemesis: Nemesis::default(),
             response: None,
-            tally: Tally::default(),
+            tally: Tally::watching(),
             trace,
             digest: 0,
             events: 0,

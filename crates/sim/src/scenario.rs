@@ -164,6 +164,7 @@ impl Topology {
             managers: dice.pick(if profile == Profile::Stall { &[3] } else { &[1, 2, 3] }),
             drive_blocks: match profile {
                 Profile::Full => dice.pick(&[1024, 2048]),
+                Profile::Ambush => 4096,
                 Profile::Busy => 1 << 16,
                 _ => dice.pick(&[2048, 2048, 4096, 1 << 14]),
             },

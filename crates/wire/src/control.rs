@@ -86,9 +86,9 @@ pub struct Orders {
     /// Routes that changed, or that a report showed to be missing or behind. A copy is erased only
     /// on seeing a newer route that leaves it out.
     pub routes: Vec<Route>,
-    /// Deleted volumes, for the groups that the shard leads.
+    /// Deleted volumes, for the groups that the shard leads or has no room to catch up with.
     pub purges: Vec<(GroupId, VolumeId)>,
-    /// Likewise for the groups that it leads. Repeated until `ChoreDone`.
+    /// For the groups that it leads. Repeated until `ChoreDone`.
     pub chores: Vec<(GroupId, Chore)>,
     /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
     pub scrub_round: u64,

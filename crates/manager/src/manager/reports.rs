@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Claim, Endpoint, LaneId, ShardId};
 use holdfast_wire::control::{
-    CopyReport, CopyState, LaneReport, Report, Stall, VolumeReport, VolumeState,
+    CopyState, DriveReport, LaneReport, Report, Stall, VolumeReport, VolumeState,
 };
 
 use super::{Job, Manager, PendingOrders};
@@ -23,7 +23,7 @@ impl Manager {
             let mut owes_scrub = false;
             for bay in &report.drives {
                 let Some(drive) = bay.drive else { continue };
-                self.check_drive(now, drive, &bay.copies, &mut orders);
+                self.check_drive(now, drive, bay, &mut orders);
                 owes_scrub |= bay.scrubbed_round < self.map.scrub_round;
             }
             if owes_scrub
@@ -47,11 +47,11 @@ impl Manager {
         &mut self,
         now: Time,
         drive: DriveId,
-        copies: &[CopyReport],
+        report: &DriveReport,
         orders: &mut PendingOrders,
     ) {
         let mut unreported: BTreeSet<_> = self.map.groups_on(drive).collect();
-        for copy in copies {
+        for copy in &report.copies {
             unreported.remove(&copy.group);
             // Such a copy has been in a later config than its route's, and any copy in a first.
             let beyond = copy.state == CopyState::Stalled(Stall::MapWentBackwards);
@@ -63,8 +63,13 @@ impl Manager {
             if copy.route < (group.config, self.map.sites_revision(group)) {
                 orders.routes.insert(copy.group);
             }
-            if copy.state == CopyState::Serving {
+            // A group may be unable to serve until a delete has made room for its sync.
+            if copy.state == CopyState::Serving
+                || (copy.state == CopyState::CatchingUp && report.full)
+            {
                 orders.purges.extend(self.map.purges_in(copy.group).take(PURGES_AT_ONCE));
+            }
+            if copy.state == CopyState::Serving {
                 orders.chores.extend(self.chores_for(copy.group));
             }
             let stalled = matches!(copy.state, CopyState::Stalled(_));

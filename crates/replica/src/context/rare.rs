@@ -34,6 +34,7 @@ rare_paths! {
     PullOvertakenByWrite "pull overtaken by a write",
     SourceBlockDamaged "source block damaged",
     DamagedSourcePassedOver "damaged authority passed over",
+    PurgedEarly "volume deleted to make room for a sync",
     FencePulled "fence pulled",
     BlockRepaired "block repaired",
     BlockUnrepairable "block unrepairable",

@@ -182,6 +182,7 @@ impl Roles {
     }
 
     pub fn purge(&mut self, cx: &mut Context, volume: VolumeId) {
+        self.member.purge_early(cx, volume);
         if let Office::Leader(leader) = &mut self.office {
             leader.purge(cx, volume);
         }

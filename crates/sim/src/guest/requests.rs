@@ -8,7 +8,7 @@ use holdfast_checker::{Extent, Request, Scope};
 use holdfast_volume::{self as volume, Answer, ClientId, Completion, Error, Lane, Origin};
 
 use super::{Guest, Sent};
-use crate::Profile;
+
 use crate::trace::trace;
 use crate::world::{Pid, World};
 
@@ -139,7 +139,7 @@ impl World<'_> {
             Err(error) => {
                 let exposed = disk.info.groups.iter().any(|group| self.nemesis.is_exposed(*group));
                 let (name, explained) = match error {
-                    Error::NoSpace => ("no-space", self.scenario.profile == Profile::Full),
+                    Error::NoSpace => ("no-space", self.nemesis.has_filled_drives),
                     Error::Damaged => ("damaged", exposed),
                     Error::Revoked | Error::WritesLost | Error::Releasing => ("revoked", deposed),
                     Error::Malformed | Error::OutOfRange | Error::ReadOnly | Error::NoBaseline => {

@@ -39,6 +39,8 @@ pub struct Nemesis {
     served: BTreeMap<GroupId, u32>,
     /// Whether any manager has seen a group with a member that is not counted.
     pub saw_eviction: bool,
+    /// Only then may a guest be told that there is no space.
+    pub has_filled_drives: bool,
     /// When a rush that outlasts its fault ends.
     rush_until_event: Option<u64>,
     next: Next,

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use holdfast_drive::sim::Faults;
+use holdfast_drive::sim::{Faults, Image};
 use holdfast_map::GroupRecord;
 use holdfast_wire::Message;
 use holdfast_wire::control::{CopyState, Stall};
@@ -26,7 +26,7 @@ type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
 
 impl<'a> World<'a> {
     pub(super) fn ambush(&mut self) -> Result<(), Failure> {
-        let plots: [(_, Plot<'a>); 11] = [
+        let plots: [(_, Plot<'a>); 12] = [
             ("old-image-leads", Self::old_image_leads),
             ("old-image-returns-first", Self::old_image_returns_first),
             ("two-old-images", Self::two_old_images),
@@ -37,6 +37,7 @@ impl<'a> World<'a> {
             ("one-write-lost", Self::one_write_lost),
             ("damaged-copy-is-ahead", Self::damaged_copy_is_ahead),
             ("catch-up-from-a-damaged-copy", Self::catch_up_from_a_damaged_copy),
+            ("recruit-has-no-room", Self::recruit_has_no_room),
             ("old-map-restored", Self::old_map_restored),
         ];
         let (name, plot) = plots[self.scenario.seed as usize % plots.len()];
@@ -243,6 +244,26 @@ impl<'a> World<'a> {
         self.network.loses_next = Some(self.dice.pick(&writes));
         self.rush(100)?;
         self.quiesce()
+    }
+
+    /// The only possible second copy is too small to catch up, until a delete that needs it.
+    fn recruit_has_no_room(&mut self, [_, b, c]: Cast) -> Result<(), Failure> {
+        let hog = self.fill_drives()?;
+        self.list_as_harmed(c, self.drive_in(c).expect("its server runs"));
+        self.swap_image(
+            c,
+            Image::blank(self.scenario.topology.drive_blocks / 2),
+            self.silence() * 2,
+        );
+        self.run_for(self.silence() * 2 + millis(3000))?;
+        self.kill(b);
+        self.run_for(self.silence() * 2)?;
+        self.delete_volume(hog)?;
+        self.insist("a delete does not finish", |world| {
+            Ok((world.status()?.purging_volumes == 0).then_some(()))
+        })?;
+        self.revive(b);
+        Ok(())
     }
 
     /// etcd is restored from an old backup. The servers must refuse it, and say so.

@@ -94,17 +94,24 @@ impl World<'_> {
         Ok(())
     }
 
-    /// A guest writes more than fits, through a storm. Deleting its volume brings service back.
-    fn overfill(&mut self) -> Result<(), Failure> {
+    /// Returns a new volume whose guest has written until it was refused.
+    fn fill_drives(&mut self) -> Result<usize, Failure> {
         let blocks = self.scenario.topology.drive_blocks * self.slots.len() as u64 / 2;
         let workload = Workload::bulk(&mut self.dice, blocks);
+        (self.nemesis.has_filled_drives, self.nemesis.guests_rest) = (true, false);
         let hog = self.create_volume(workload)?;
-        let errors = |world: &Self| world.tally.count("guest-error", "no-space");
         for _ in 0..20 {
-            if errors(self) == 0 {
+            if self.tally.count("guest-error", "no-space") == 0 {
                 self.rush(2000)?;
             }
         }
+        Ok(hog)
+    }
+
+    /// A guest writes more than fits, through a storm. Deleting its volume brings service back.
+    fn overfill(&mut self) -> Result<(), Failure> {
+        let hog = self.fill_drives()?;
+        let errors = |world: &Self| world.tally.count("guest-error", "no-space");
         self.scenario.meddling = false;
         self.storm()?;
         self.delete_volume(hog)?;

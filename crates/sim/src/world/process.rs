@@ -113,7 +113,7 @@ impl World<'_> {
                 };
                 let mut shard = Shard::new(now, config);
                 for slot in process.slots.clone() {
-                    shard.add_drive(format!("slot{slot}"), topology.drive_blocks);
+                    shard.add_drive(format!("slot{slot}"), self.slots[slot].drive.blocks());
                 }
                 Core::Shard(Box::new(shard))
             }

@@ -6,10 +6,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use holdfast_block::{Block, BlockSet, Epoch, OBJECT_BLOCKS, ObjectKey, Time, Version};
+use holdfast_block::{Block, BlockSet, Epoch, OBJECT_BLOCKS, ObjectKey, Time, Version, VolumeId};
 use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
-use holdfast_wire::peer::{Ack, Body, Follow, Lineage, Operation, Order, Pulled, Pulse, Room};
+use holdfast_wire::peer::{
+    Ack, Body, Fence, Follow, Holder, Lineage, Operation, Order, Pulled, Pulse, Room,
+};
 
 use super::allowance::Allowance;
 use super::damage::Damage;
@@ -320,6 +322,19 @@ impl Following {
             if self.repairs.iter().all(|pull| pull.object != object) {
                 self.repairs.push(Pull::start(cx, object, blocks, Goal::Repair));
             }
+        }
+        Ok(())
+    }
+
+    /// A delete needs the group to serve, and that needs this sync, which may need the room that the
+    /// delete would make. A delete is final, so the copy can go ahead with it alone.
+    pub fn purge_early(&mut self, cx: &mut Context, volume: VolumeId) -> Result<(), Broken> {
+        let holds_up_group = matches!(&self.stage, Stage::Syncing(sync) if !sync.is_background());
+        if holds_up_group && !notes::is_deleted(cx, volume) && !planted("sync-waits-for-a-delete") {
+            cx.count(Rare::PurgedEarly);
+            let fence =
+                Fence { holder: Holder::Nobody, ..notes::fence(cx, volume).unwrap_or_default() };
+            notes::set_fence(cx, volume, Some(fence), None)?;
         }
         Ok(())
     }

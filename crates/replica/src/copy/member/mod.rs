@@ -10,7 +10,7 @@ mod pull;
 mod source;
 mod sync;
 
-use holdfast_block::{DriveId, Epoch, Time, Version};
+use holdfast_block::{DriveId, Epoch, Time, Version, VolumeId};
 use holdfast_wire::control::CopyState;
 use holdfast_wire::peer::{Body, Order, Pulled, Query, Standing};
 
@@ -157,6 +157,10 @@ impl Member {
             following.tick(cx);
             Ok(())
         });
+    }
+
+    pub fn purge_early(&mut self, cx: &mut Context, volume: VolumeId) {
+        self.follow(cx, |following, cx, _, _| following.purge_early(cx, volume));
     }
 
     pub fn is_busy(&self) -> bool {

@@ -83,6 +83,10 @@ impl Sync {
         }
     }
 
+    pub fn is_background(&self) -> bool {
+        self.background
+    }
+
     pub fn pulls(&mut self) -> impl Iterator<Item = &mut Pull> {
         self.pulls.iter_mut().map(|(pull, _)| pull)
     }

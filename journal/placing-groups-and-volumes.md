@@ -47,5 +47,7 @@ goes on until all have a full share. Beginning at any shortfall would add groups
 removed. A drive that replaces another in its slot is left out, or it would be given new groups just before it inherits
 the old ones. The share is 32, or the number of drives if that is smaller, so six drives get 12 groups.
 
-**Known gaps.** Drives count alike whatever their size. Provisioned bytes stand in for used ones. Nothing moves a copy or
+**Known gaps.** Real managers at full size founded up to 1% more groups than planned (38,760), probably from
+differing views of which drives were up.
+Drives count alike whatever their size. Provisioned bytes stand in for used ones. Nothing moves a copy or
 a volume to even things out, so after growth the new groups, and their old partners, take all new volumes for a while.

@@ -39,7 +39,7 @@ back. Three runs on a busy 32-core virtual machine (load average 7), in µs; CPU
 | A 50 µs timer | 72, 69, 72 | 81, 77, 81 | 19, 17, 19 |
 
 The 5.8 is not a misprint; presumably both threads shared a core in that run. If so, the work in a round trip is 6 µs and
-the other 40 are spent waking two idle cores. [polling.md](polling.md) follows that up.
+the other 40 are spent waking two idle cores. [commit-path-profile.md](commit-path-profile.md) follows that up.
 
 A payload is copied once into the send buffer and once out of the receive buffer. Slicing the receive buffer would save
 the second copy, but then one 4 KiB block that waits for a slow drive would pin a whole buffer, and memory would no longer

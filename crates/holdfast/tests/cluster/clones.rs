@@ -1,7 +1,7 @@
 //! A clone starts as its snapshot, goes its own way, and can be made independent of it.
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, Role};
+use holdfast_campaign::{Cluster, Role, eventually};
 use holdfast_nbd::client::Client;
 
 use crate::support::*;
@@ -97,5 +97,23 @@ fn a_flattened_clone_outlives_its_parent() -> Result<()> {
     await_tidy(&cluster, "busy")?;
     expect_at(&mut busy, 0, &data)?;
     expect_at(&mut open(&cluster, "idle")?, 0, &image)?;
+    cluster.finish()
+}
+
+#[test]
+fn flattening_goes_on_after_everything_loses_power() -> Result<()> {
+    let (mut cluster, mut data) = with_image()?;
+    cluster.run("volume clone base@gold copy")?;
+    let mut copy = open(&cluster, "copy")?;
+    scribble(&mut copy, &mut data, 0)?;
+    copy.flush()?;
+    // Too few copies answer, so it is sure to be unfinished.
+    cluster.kill(&["server1", "server2"])?;
+    refused(&mut cluster.command("volume flatten copy --timeout 2s"), "will go on")?;
+    refused(&mut cluster.command("snapshot delete base@gold"), "needed by the clone copy")?;
+    cluster.cut_everything(1)?;
+    cluster.start(&cluster.out_of_action())?;
+    eventually("the parent to be free", || Ok(cluster.run("volume delete base --force").ok()))?;
+    expect_at(&mut open(&cluster, "copy")?, 0, &data)?;
     cluster.finish()
 }

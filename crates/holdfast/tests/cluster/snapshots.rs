@@ -68,6 +68,33 @@ fn snapshots_keep_their_data_through_writes_deletes_and_power_cuts() -> Result<(
     cluster.finish()
 }
 
+#[test]
+fn a_copy_that_missed_a_merge_does_not_bring_old_layers_back() -> Result<()> {
+    let (mut cluster, mut disk, _) = filled()?;
+    for n in 1..3 {
+        cluster.run(&format!("snapshot create db@s{n}"))?;
+        save(&mut disk, &noise(n, SIZE))?;
+    }
+    // Later work in every group, and a freeze instead of a kill, leave the copy sure that it has
+    // all of this. Otherwise it would compare those objects anyway.
+    cluster.run("snapshot create db@s3")?;
+    cluster.wait_healthy()?;
+    cluster.freeze(&["server1"])?;
+    save(&mut disk, &noise(3, SIZE))?;
+    (1..4).try_for_each(|n| cluster.run(&format!("snapshot delete db@s{n}")).map(drop))?;
+    await_tidy(&cluster, "db")?;
+    for other in ["server2", "server3"] {
+        cluster.start(&cluster.out_of_action())?;
+        cluster.wait_healthy()?;
+        cluster.kill(&[other])?;
+        expect_at(&mut disk, 0, &noise(3, SIZE))?;
+    }
+    cluster.start(&cluster.out_of_action())?;
+    cluster.wait_healthy()?;
+    await_space_below(&cluster, SIZE + 4 * MIB)?;
+    cluster.finish()
+}
+
 /// Writes 1, 2, 3... each to the next of many objects, and each only after the last was answered.
 fn count(disk: &mut Client, stop: &AtomicBool) -> Result<()> {
     for number in (1u64..).take_while(|_| !stop.load(Ordering::Relaxed)) {

@@ -106,7 +106,9 @@ impl Sync {
             (&mut Step::Fences { after, .. }, Some(Pulled::Fences { fences, more })) => {
                 let through = fences.last().map(|&(volume, _)| volume).filter(|_| more);
                 let tidied = fences.iter().filter(|(_, fence)| {
-                    fence.tidied > self.floor && fence.holder != Holder::Nobody
+                    fence.tidied > self.floor
+                        && fence.holder != Holder::Nobody
+                        && !planted("pruned-objects-return")
                 });
                 self.tidied.extend(tidied.map(|&(volume, _)| volume));
                 adopt_fences(cx, position, after, through, fences.into_iter().collect())?;

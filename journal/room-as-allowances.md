@@ -28,3 +28,7 @@ refusal cannot mistake the next report for success.
 The reserve and the windows were first sized as shares of the drive's capacity, but charged against what the store promises
 in the worst case, which is a third of the free space. So they really took up to a quarter of a drive, and the simulator's
 smallest drives called themselves full with 45 of 598 blocks used (`holdfast simulate --profile full`).
+
+An allowance was also never given back within an epoch. A group that had asked for room for one large write, and then had no
+use for it, sat on a whole reserve's worth: the drive stayed full after a delete, and another group's resend waited for
+ever. A primary with nothing in flight now hands its allowance back when the drive is short.

@@ -131,6 +131,8 @@ pub enum Order {
     Confirm {
         pulse: Pulse,
         wanted: u64,
+        /// Of the allowance. What operations have not used up, the primary has handed back.
+        spent: u64,
     },
 }
 

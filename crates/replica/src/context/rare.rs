@@ -36,6 +36,7 @@ rare_paths! {
     DamagedSourcePassedOver "damaged authority passed over",
     PurgedEarly "volume deleted to make room for a sync",
     FencePulled "fence pulled",
+    AllowanceHandedBack "unused room handed back",
     BlockRepaired "block repaired",
     BlockUnrepairable "block unrepairable",
     BlocksMergedDown "blocks merged down",

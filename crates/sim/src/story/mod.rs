@@ -133,8 +133,10 @@ impl World<'_> {
         // A region touches two maps, and a store keeps room for two copies of each.
         let maps = 4 * regions.len() as u64;
         self.drive_reports().iter().any(|(_, drive)| {
+            // The groups' standing allowances take a sixteenth.
+            let kept_back = RESERVE_BLOCKS + drive.capacity_blocks / 16;
             drive.used_blocks <= data
-                && drive.used_blocks + maps + RESERVE_BLOCKS > drive.capacity_blocks
+                && drive.used_blocks + maps + kept_back > drive.capacity_blocks
         })
     }
 

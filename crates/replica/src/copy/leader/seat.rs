@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, Time};
-use holdfast_wire::peer::{Ack, Body, Follow, Order};
+use holdfast_wire::peer::{Ack, Body, Follow, Order, Pulse};
 
 use crate::context::Context;
 
@@ -49,6 +49,10 @@ impl Seat {
 
     pub fn order(&self, cx: &mut Context, epoch: Epoch, order: Order) {
         cx.send(self.drive, epoch, Body::Order { pledge: self.pledge, order });
+    }
+
+    pub fn confirm(&self, cx: &mut Context, epoch: Epoch, pulse: Pulse) {
+        self.order(cx, epoch, Order::Confirm { pulse, wanted: self.wanted, spent: self.spent });
     }
 
     pub fn is(&self, drive: DriveId, pledge: u64) -> bool {

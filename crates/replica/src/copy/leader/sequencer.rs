@@ -122,7 +122,7 @@ impl Sequencer {
             fits = false;
             if seat.wanted <= seat.ack.allowance {
                 seat.wanted = seat.spent + blocks;
-                seat.order(cx, self.epoch, Order::Confirm { pulse, wanted: seat.wanted });
+                seat.confirm(cx, self.epoch, pulse);
             }
         }
         fits
@@ -226,7 +226,7 @@ impl Sequencer {
             self.lease_asked = Some(cx.now());
             let pulse = self.pulse(cx);
             for seat in self.counted() {
-                seat.order(cx, self.epoch, Order::Confirm { pulse, wanted: seat.wanted });
+                seat.confirm(cx, self.epoch, pulse);
             }
         }
         age < LEASE || planted("reads-without-lease")
@@ -242,7 +242,11 @@ impl Sequencer {
                 || !seat.counted;
             let span = if owes { cx.timing().heartbeat } else { cx.timing().idle_check() };
             if seat.needs_prod(cx.now(), span) {
-                seat.order(cx, self.epoch, Order::Confirm { pulse, wanted: seat.wanted });
+                // Idle groups must not sit on the last of a drive's room.
+                if seat.ack.room != Room::Plenty && self.in_flight.is_empty() {
+                    seat.spent = seat.spent.max(seat.ack.allowance);
+                }
+                seat.confirm(cx, self.epoch, pulse);
             }
         }
     }

@@ -5,7 +5,7 @@
 
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
-use crate::context::Context;
+use crate::context::{Context, Rare};
 
 #[derive(Default)]
 pub struct Allowance {
@@ -25,6 +25,14 @@ impl Allowance {
             cx.local.reservations.release(blocks);
         }
         fits
+    }
+
+    /// Frees what the primary counts as spent and never used. All that was used must be flushed.
+    pub fn take_back(&mut self, cx: &mut Context, spent: u64) {
+        if spent > self.used && self.spend(cx, spent - self.used) {
+            self.flushed = self.used;
+            cx.count(Rare::AllowanceHandedBack);
+        }
     }
 
     /// Tops the allowance up, and says whether it grew.

@@ -138,9 +138,12 @@ impl Following {
     ) -> Result<(), Broken> {
         match order {
             Order::Follow(_) => self.ack_due = true,
-            Order::Confirm { pulse, wanted } => {
+            Order::Confirm { pulse, wanted, spent } => {
                 self.take_pulse(cx, pulse, self.position.held, history)?;
                 self.allowance.wanted = self.allowance.wanted.max(wanted);
+                if self.unflushed.is_empty() {
+                    self.allowance.take_back(cx, spent);
+                }
                 self.ack_due = true;
             }
             Order::Append { pulse, .. } if pulse.sequence <= self.position.held => {}

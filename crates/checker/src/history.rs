@@ -10,8 +10,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::pattern::{self, Seen};
-use crate::{Extent, Request, SECTOR};
+use crate::pattern::{self, Seen, Stamp};
+use crate::snapshot::Snapshot;
+use crate::{Extent, Image, Request, SECTOR};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct OpId(pub(crate) u32);
@@ -126,7 +127,7 @@ pub(crate) struct Outage {
     pub ended: Step,
 }
 
-/// The record of one volume, which starts out as zeros.
+/// The record of one volume, which starts out as zeros or as an [`Image`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct History {
     name: String,
@@ -139,6 +140,10 @@ pub struct History {
     pub(crate) ops: Vec<Op>,
     pub(crate) outages: Vec<Outage>,
     pub(crate) damage: Vec<(Step, Scope)>,
+    /// The first requests stand for what the volume began with. These are their first sectors, and
+    /// what their data really says.
+    pub(crate) inherited: Vec<(u64, Stamp)>,
+    pub(crate) snapshots: Vec<Snapshot>,
 }
 
 impl History {
@@ -154,7 +159,24 @@ impl History {
             ops: Vec::new(),
             outages: Vec::new(),
             damage: Vec::new(),
+            inherited: Vec::new(),
+            snapshots: Vec::new(),
         }
+    }
+
+    /// For a clone, or a volume that was rolled back: it begins as exactly `image`, and as zeros
+    /// wherever that was never read.
+    pub fn starting_from(mut self, image: &Image) -> Self {
+        assert!(self.ops.is_empty(), "the history has already begun");
+        let data = image.sectors.iter().filter_map(|(&sector, &stamp)| Some((sector, stamp?)));
+        let (data, connection): (Vec<_>, _) = (data.collect(), self.connect());
+        for run in data.chunk_by(|a, b| (a.0 + 1, a.1) == *b) {
+            let write = Request::write_fua(run[0].0 * SECTOR, run.len() as u64 * SECTOR);
+            let op = self.send(Duration::ZERO, connection, write);
+            self.succeeded(Duration::ZERO, op);
+            self.inherited.push(run[0]);
+        }
+        self
     }
 
     /// Declares that every successful write is saved at once, as if it had FUA.
@@ -221,7 +243,7 @@ impl History {
         assert_eq!(data.len() as u64, extent.length, "the read returned the wrong length");
         let mut runs = SmallVec::<[Run; 1]>::new();
         for (bytes, sector) in data.chunks_exact(SECTOR as usize).zip(extent.sectors()) {
-            let seen = pattern::identify(self.key, sector, bytes);
+            let seen = self.identify(sector, bytes);
             match runs.last_mut() {
                 Some(run) if run.seen == seen => run.end_sector += 1,
                 _ => runs.push(Run { end_sector: sector + 1, seen }),
@@ -268,12 +290,37 @@ impl History {
             _ => true,
         };
         self.connections.iter().all(|each| each.guest as usize <= self.guest_deaths.len())
+            && self.inherited.len() <= self.ops.len()
             && self.ops.is_sorted_by_key(|op| op.sent.step)
             && self.ops.iter().all(|op| {
                 (op.connection.0 as usize) < self.connections.len()
                     && op.request.extent().is_none_or(Extent::is_well_formed)
                     && has_its_data(op)
             })
+    }
+
+    pub(crate) fn identify(&self, sector: u64, bytes: &[u8]) -> Seen {
+        match pattern::stamp(bytes) {
+            Ok(None) => Seen::Zeros,
+            Ok(Some((stamp, place))) if place == sector => self.recognise(stamp, sector),
+            Ok(Some((stamp, sector))) => {
+                Seen::Misplaced { same_volume: stamp.volume == self.key, sector }
+            }
+            Err(pattern::Garbage) => Seen::Garbage,
+        }
+    }
+
+    /// Which of this volume's writes left `stamp` in `sector`.
+    pub(crate) fn recognise(&self, stamp: Stamp, sector: u64) -> Seen {
+        if stamp.volume == self.key {
+            return Seen::Write(stamp.write);
+        }
+        match self.inherited.partition_point(|&(first, _)| first <= sector).checked_sub(1) {
+            Some(run) if self.inherited[run].1 == stamp && self.ops[run].covers(sector) => {
+                Seen::Write(OpId(run as u32))
+            }
+            _ => Seen::Misplaced { same_volume: false, sector },
+        }
     }
 
     pub(crate) fn op(&self, id: OpId) -> &Op {
@@ -301,6 +348,9 @@ impl History {
     /// One request in words, for explanations.
     pub(crate) fn describe(&self, id: OpId) -> String {
         let op = self.op(id);
+        if (id.0 as usize) < self.inherited.len() {
+            return format!("the {} that the volume inherited from its snapshot", op.request);
+        }
         let outcome = match op.outcome {
             Outcome::Unanswered => "never answered".to_owned(),
             Outcome::Failed(at) => format!("failed at {:.6?}", at.time()),
@@ -321,7 +371,7 @@ impl History {
         op.outcome = outcome;
     }
 
-    fn step(&mut self) -> Step {
+    pub(crate) fn step(&mut self) -> Step {
         self.last_step += 1;
         self.last_step
     }

@@ -27,11 +27,13 @@ mod history;
 mod judge;
 mod pattern;
 mod request;
+mod snapshot;
 mod verdict;
 
 pub use history::{ConnectionId, History, OpId, OutageId, Scope};
 pub use judge::{Limits, judge};
 pub use request::{Extent, Request};
+pub use snapshot::{Image, SnapshotId};
 pub use verdict::{Counts, Promise, Verdict, Violation};
 
 /// The smallest unit that a request may address, in bytes.

@@ -34,6 +34,15 @@ pub(crate) enum Seen {
     Garbage,
 }
 
+/// Names a write among those of all volumes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub volume: u64,
+    pub write: OpId,
+}
+
+pub(crate) struct Garbage;
+
 /// The finaliser of SplitMix64.
 const fn mix(value: u64) -> u64 {
     let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
@@ -60,28 +69,31 @@ pub(crate) fn fill(volume: u64, first_sector: u64, write: OpId, payload: &mut [u
     }
 }
 
-/// Identifies `bytes`, which were read from `sector` of `volume`.
-pub(crate) fn identify(volume: u64, sector: u64, bytes: &[u8]) -> Seen {
+/// Who wrote `bytes`, and to which sector. `None` if they are zeros.
+pub(crate) fn stamp(bytes: &[u8]) -> Result<Option<(Stamp, u64)>, Garbage> {
     let words = bytes.as_chunks::<8>().0;
     let header = [0, 1, 2].map(|index| u64::from_le_bytes(words[index]));
     let body = words[HEADER_WORDS..].iter().map(|word| u64::from_le_bytes(*word));
     if header == [0; HEADER_WORDS] && body.clone().fold(0, |any, word| any | word) == 0 {
-        return Seen::Zeros;
+        return Ok(None);
     }
     let seed = body_seed(header);
     let wrong_bits = body.zip(WHITENING).fold(0, |any, (word, white)| any | (word ^ white ^ seed));
     match u32::try_from(header[2]) {
-        Ok(write) if wrong_bits == 0 && header[..2] == [volume, sector] => Seen::Write(OpId(write)),
-        Ok(_) if wrong_bits == 0 => {
-            Seen::Misplaced { same_volume: header[0] == volume, sector: header[1] }
+        Ok(write) if wrong_bits == 0 => {
+            Ok(Some((Stamp { volume: header[0], write: OpId(write) }, header[1])))
         }
-        _ => Seen::Garbage,
+        _ => Err(Garbage),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn identify(volume: u64, sector: u64, bytes: &[u8]) -> Seen {
+        crate::History::new("any", volume).identify(sector, bytes)
+    }
 
     #[test]
     fn any_flipped_bit_makes_a_sector_garbage() {

@@ -5,11 +5,11 @@
 
 use std::fmt;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 const EXAMPLES_PER_PROMISE: u64 = 5;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Promise {
     SavedMeansSaved,
@@ -71,6 +71,11 @@ pub struct Counts {
     pub guest_deaths: u64,
     /// Writes and flushes that were sent while too few copies were reachable.
     pub sent_during_outages: u64,
+    /// Those that were read.
+    pub snapshots: u64,
+    pub snapshot_reads: u64,
+    /// Clean spans of dirty bitmaps.
+    pub snapshot_comparisons: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -101,6 +106,9 @@ impl Verdict {
         ours.unanswered += theirs.unanswered;
         ours.guest_deaths += theirs.guest_deaths;
         ours.sent_during_outages += theirs.sent_during_outages;
+        ours.snapshots += theirs.snapshots;
+        ours.snapshot_reads += theirs.snapshot_reads;
+        ours.snapshot_comparisons += theirs.snapshot_comparisons;
         let wanted = self.violations.map(|count| count < EXAMPLES_PER_PROMISE);
         self.examples.extend(other.examples.into_iter().filter(|v| wanted[v.promise as usize]));
         for (count, more) in self.violations.iter_mut().zip(other.violations) {
@@ -125,6 +133,12 @@ impl fmt::Display for Verdict {
         let Counts { reads, writes, flushes, failed, unanswered, .. } = self.counts;
         write!(f, "{reads} reads, {writes} writes and {flushes} flushes succeeded; ")?;
         write!(f, "{failed} requests failed and {unanswered} were never answered")?;
+        if let Counts { snapshots: snapshots @ 1.., snapshot_reads, snapshot_comparisons, .. } =
+            self.counts
+        {
+            write!(f, "\n{snapshots} snapshots were judged on {snapshot_reads} reads ")?;
+            write!(f, "and {snapshot_comparisons} clean spans of dirty bitmaps")?;
+        }
         for (promise, count) in Promise::ALL.into_iter().zip(self.violations) {
             match count {
                 0 => write!(f, "\n  {promise:34} kept")?,

@@ -1,9 +1,11 @@
 //! The judge: one module for each kind of evidence.
 //!
 //! Invariant: judging takes O(n log n) in the number of blocks that requests touch, however many
-//! requests overlap. Nothing here searches through possible orders.
+//! requests overlap, and as long again for each snapshot. Nothing here
+//! searches through possible orders.
 
 mod contents;
+mod cuts;
 mod flushes;
 mod order;
 mod outages;
@@ -55,7 +57,7 @@ pub fn judge(history: &History, limits: &Limits) -> Verdict {
     let mut verdict = Verdict::default();
     let counts = &mut verdict.counts;
     counts.guest_deaths = history.guest_deaths.len() as u64;
-    for op in &history.ops {
+    for op in &history.ops[history.inherited.len()..] {
         *match (&op.outcome, op.request) {
             (Outcome::Unanswered, _) => &mut counts.unanswered,
             (Outcome::Failed(_), _) => &mut counts.failed,
@@ -65,7 +67,9 @@ pub fn judge(history: &History, limits: &Limits) -> Verdict {
         } += 1;
     }
     contents::judge(history, &mut verdict);
-    places::judge(history, &mut verdict);
+    let flushes = flushes::Flushes::new(history);
+    places::judge(history, &flushes, &mut verdict);
+    cuts::judge(history, &flushes, &mut verdict);
     outages::judge(history, limits, &mut verdict);
     verdict
 }

@@ -10,9 +10,8 @@ use crate::{BLOCK, History, OpId, Request, SECTOR, Verdict};
 
 const SECTORS_PER_BLOCK: u64 = BLOCK / SECTOR;
 
-pub(super) fn judge(history: &History, verdict: &mut Verdict) {
-    let flushes = Flushes::new(history);
-    let mut order = OrderJudge::new(history, &flushes);
+pub(super) fn judge(history: &History, flushes: &Flushes<'_>, verdict: &mut Verdict) {
+    let mut order = OrderJudge::new(history, flushes);
     let (mut block_ops, mut sector_ops) = (Vec::new(), Vec::new());
     for touches in touches(history).chunk_by(|a, b| a.0 == b.0) {
         let first = touches[0].0 * SECTORS_PER_BLOCK;
@@ -35,7 +34,7 @@ pub(super) fn judge(history: &History, verdict: &mut Verdict) {
 }
 
 /// Every (block, request) pair that matters, sorted.
-fn touches(history: &History) -> Vec<(u64, OpId)> {
+pub(super) fn touches(history: &History) -> Vec<(u64, OpId)> {
     let (mut touches, mut zeroings) = (Vec::new(), Vec::new());
     for (id, op) in history.ops() {
         match op.request {
@@ -51,6 +50,9 @@ fn touches(history: &History) -> Vec<(u64, OpId)> {
     if !zeroings.is_empty() {
         // A trim may span terabytes; only blocks that something else touches need to hear of it.
         let mut blocks: Vec<u64> = touches.iter().map(|&(block, _)| block).collect();
+        let images = history.snapshots.iter().flat_map(|snapshot| snapshot.image.sectors.keys());
+        blocks.extend(images.map(|sector| sector / SECTORS_PER_BLOCK));
+        blocks.sort_unstable();
         blocks.dedup();
         for (id, span) in zeroings {
             let from = blocks.partition_point(|&block| block < span.start);

@@ -13,4 +13,5 @@ mod drive;
 mod shard;
 
 pub use config::{Config, Timing};
+pub use drive::Activity;
 pub use shard::{Bay, Shard};

@@ -7,7 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use holdfast_drive::sim::Latency;
+use holdfast_drive::sim::{Latency, Span};
 
 use crate::dice::{Dice, micros, millis};
 use crate::nemesis::Fault;
@@ -28,10 +28,18 @@ pub enum Profile {
     Stall,
     /// Overload and no faults, with the shipped timers. Nobody may be evicted.
     Busy,
+    /// As `Mixed`, while the operator makes, reads, clones, rolls back to and deletes snapshots.
+    Snapshots,
+    /// Everything loses power just after a flush returns, with 4,000 more in flight.
+    Flushes,
+    /// Every server loses power while compaction is rewriting 5% of all objects or more.
+    Compaction,
+    /// A rack or the cluster loses power in a rebuild, and again in journal replay.
+    Rebuild,
 }
 
 impl Profile {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 11] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -39,8 +47,12 @@ impl Profile {
         Self::Disaster,
         Self::Stall,
         Self::Busy,
+        Self::Snapshots,
+        Self::Flushes,
+        Self::Compaction,
+        Self::Rebuild,
     ];
-    const WEIGHTS: [u32; 7] = [50, 25, 5, 10, 5, 4, 1];
+    const WEIGHTS: [u32; 11] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4];
 }
 
 impl fmt::Display for Profile {
@@ -135,7 +147,11 @@ impl Scenario {
             load: Load::draw(dice, profile, &timers),
             timers,
             faults: draw_faults(dice, profile),
-            storms: if profile == Profile::Mixed { dice.within(1..=3) } else { 1 },
+            storms: match profile {
+                Profile::Mixed => dice.within(1..=3),
+                Profile::Snapshots => dice.within(1..=2),
+                _ => 1,
+            },
             faults_per_storm: match profile {
                 Profile::Cuts => dice.within(100..=300),
                 _ => dice.scale(2, 40) as u32,
@@ -154,7 +170,7 @@ impl Topology {
             _ if small => 0.05,
             _ => 0.2,
         };
-        Self {
+        let usual = Self {
             racks: 2 + one_or_two(2.0 * more),
             servers_per_rack: one_or_two(more),
             shards_per_server: one_or_two(more / 2.0),
@@ -170,6 +186,20 @@ impl Topology {
             },
             groups_per_drive: dice.within(1..=if small { 2 } else { 4 }),
             groups_per_volume: dice.within(1..=4),
+        };
+        match profile {
+            // Each drive holds everything, so that all are about as full as the workload means.
+            Profile::Compaction => Self {
+                racks: 3,
+                servers_per_rack: 1,
+                shards_per_server: 1,
+                drives_per_shard: 1,
+                drive_blocks: 2048,
+                ..usual
+            },
+            Profile::Snapshots | Profile::Rebuild => Self { drive_blocks: 1 << 14, ..usual },
+            Profile::Flushes => Self { drive_blocks: 1 << 16, ..usual },
+            _ => usual,
         }
     }
 }
@@ -180,6 +210,8 @@ impl Physics {
         let drive = match profile {
             Profile::Busy => dice.pick(&[Latency::HDD, Latency::CONSUMER_NVME]),
             Profile::Stall => dice.pick(&solid),
+            // Flushes pile up behind slow barriers, which still overtake each other.
+            Profile::Flushes => Latency { barrier: Span::micros(200, 2000), ..Latency::ERRATIC },
             _ if haste == 1 && dice.chance(0.2) => Latency::HDD,
             _ if dice.chance(0.6) => Latency::ERRATIC,
             _ => dice.pick(&solid),
@@ -226,7 +258,7 @@ impl Timers {
 impl Load {
     fn draw(dice: &mut Dice, profile: Profile, timers: &Timers) -> Self {
         let mut limits = holdfast_volume::Limits::default();
-        if profile != Profile::Busy && dice.chance(0.25) {
+        if !matches!(profile, Profile::Busy | Profile::Flushes) && dice.chance(0.25) {
             limits.retained_bytes = dice.pick(&[64 << 10, 256 << 10]);
             limits.volume_bytes = dice.pick(&[64 << 10, 1 << 20]);
             limits.lane_bytes = dice.pick(&[128 << 10, 4 << 20]);
@@ -236,7 +268,13 @@ impl Load {
             Profile::Stall => millis(4),
             _ => dice.span(timers.shard.silence / 16, timers.shard.silence),
         };
-        let volumes = dice.within(1..=if profile == Profile::Cuts { 2 } else { 4 });
+        let volumes = dice.within(match profile {
+            Profile::Compaction => 1..=1,
+            Profile::Cuts | Profile::Snapshots => 1..=2,
+            Profile::Rebuild => 2..=3,
+            Profile::Flushes => 24..=32,
+            _ => 1..=4,
+        });
         Self { volumes, pace, limits }
     }
 }

@@ -37,7 +37,8 @@ pub struct Simulate {
     /// Stop after this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     failures: usize,
-    /// One kind of run: mixed, cuts, full, ambush, disaster, stall or busy. Else each seed draws one.
+    /// One kind of run: mixed, cuts, full, ambush, disaster, stall, busy, snapshots, flushes,
+    /// compaction or rebuild. Else each seed draws one.
     #[arg(long)]
     profile: Option<Profile>,
     /// By default, one for each core.

@@ -233,6 +233,10 @@ impl Roles {
         }
     }
 
+    pub fn is_catching_up(&self) -> bool {
+        self.member.state() == CopyState::CatchingUp
+    }
+
     pub fn has_repairs_under_way(&self) -> bool {
         self.member.can_repair() && self.member.damage.has_suspects()
     }

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a drive's copies speak only while it is enrolled and answering its requests.
 
+mod activity;
 mod copies;
 mod enrolment;
 mod open;
@@ -15,6 +16,7 @@ use holdfast_drive::{Completion, Operation, Request};
 use holdfast_store::{Format, Identity, OpenError, OpenOptions, Recovery, Store};
 use holdfast_wire::control::{DriveCounters, DriveReport, DriveState};
 
+pub use self::activity::Activity;
 pub use self::open::OpenDrive;
 use crate::config::Config;
 use crate::context::{Rare, Shared};
@@ -25,6 +27,7 @@ pub struct Drive {
     stage: Stage,
     /// Requests that the drive has not finished, oldest first.
     in_flight: VecDeque<(u64, Time)>,
+    logged: Activity,
 }
 
 enum Stage {
@@ -36,7 +39,8 @@ enum Stage {
 
 impl Drive {
     pub fn new(shared: &mut Shared, config: &Config, slot: String, blocks: u64) -> Self {
-        Self { slot, blocks, stage: recover(shared, config, blocks), in_flight: VecDeque::new() }
+        let stage = recover(shared, config, blocks);
+        Self { slot, blocks, stage, in_flight: VecDeque::new(), logged: Activity::default() }
     }
 
     pub fn failed(slot: String, reason: String) -> Self {
@@ -45,6 +49,7 @@ impl Drive {
             blocks: 0,
             stage: Stage::Failed { id: None, reason },
             in_flight: VecDeque::new(),
+            logged: Activity::default(),
         }
     }
 
@@ -59,6 +64,16 @@ impl Drive {
         match &self.stage {
             Stage::Open(open) => Some(open.store()),
             _ => None,
+        }
+    }
+
+    pub fn activity(&self) -> Activity {
+        match &self.stage {
+            Stage::Recovering(it) => {
+                Activity { replaying: it.is_replaying(), ..Activity::default() }
+            }
+            Stage::Open(open) => open.activity(),
+            Stage::Formatting(_) | Stage::Failed { .. } => Activity::default(),
         }
     }
 
@@ -121,7 +136,12 @@ impl Drive {
             Stage::Formatting(format) => format.poll_io(),
             Stage::Open(open) => open.poll_io(now),
             Stage::Failed { .. } => None,
-        }?;
+        };
+        if Activity::is_logged() {
+            let activity = self.activity();
+            self.logged.log(&self.slot, activity);
+        }
+        let request = request?;
         if let Stage::Open(open) = &mut self.stage {
             count(open.counters(), &request.operation);
         }

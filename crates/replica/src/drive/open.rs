@@ -76,6 +76,19 @@ impl OpenDrive {
         &self.copies.local.store
     }
 
+    pub fn activity(&self) -> super::Activity {
+        let store = self.store().activity();
+        let is_rebuilding = |(route, roles): &&(Route, crate::copy::Roles)| {
+            roles.is_catching_up() && route.record.counted().all(|drive| drive != self.id())
+        };
+        super::Activity {
+            replaying: false,
+            rebuilding: self.copies.iter().filter(is_rebuilding).count() as u64,
+            rewriting: store.objects_rewriting,
+            objects: store.objects,
+        }
+    }
+
     pub fn counters(&mut self) -> &mut DriveCounters {
         &mut self.copies.local.counters
     }

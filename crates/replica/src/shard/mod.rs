@@ -84,6 +84,10 @@ impl Shard {
         self.drives.get(bay.0)?.store()
     }
 
+    pub fn activity(&self, bay: Bay) -> crate::Activity {
+        self.drives[bay.0].activity()
+    }
+
     /// How often each rare path has run, by name.
     pub fn rare_paths(&self) -> Vec<(&'static str, u64)> {
         self.shared.rare.counts()

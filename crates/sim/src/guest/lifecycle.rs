@@ -126,6 +126,7 @@ impl World<'_> {
                 guest.credit = self.dice.within(0..=2);
             }
             self.prod_guests();
+            self.pace_backups();
         }
         let pace = self.scenario.load.pace;
         let gap = self.dice.span(pace / 2, pace * 2);
@@ -138,6 +139,13 @@ impl World<'_> {
                 self.prod(pid);
             }
         }
+    }
+
+    /// Whether it, or a snapshot that it rests on, may have lost the last copy of a block.
+    pub fn may_be_damaged(&self, disk: usize) -> bool {
+        let parents = self.disks[disk].ancestors.iter().map(|&it| self.archive.snapshots[it].disk);
+        let mut groups = parents.chain([disk]).flat_map(|disk| &self.disks[disk].info.groups);
+        groups.any(|&group| self.nemesis.is_exposed(group))
     }
 
     /// With fewer than two drives running, no group has enough copies, wherever they are.

@@ -3,6 +3,7 @@
 //! Invariant: a guest behaves as QEMU does. After a reconnect it resends what was unanswered, and
 //! never what was acknowledged.
 
+mod backup;
 mod lifecycle;
 mod requests;
 mod workload;
@@ -16,6 +17,7 @@ use holdfast_manager::api::VolumeInfo;
 use holdfast_volume::{ClientId, GuestId};
 
 use crate::world::MachineId;
+pub use backup::{Archive, Backup, Snapshot};
 pub use workload::Workload;
 
 /// A volume, as its successive guests have known it.
@@ -28,6 +30,10 @@ pub struct Disk {
     /// The machine whose memory may hold its unflushed writes.
     pub host: Option<MachineId>,
     pub deleted: bool,
+    /// The volume goes on as another disk, with a new history.
+    pub rolled_back: bool,
+    /// The snapshots that it may read through to, by their places in the archive.
+    pub ancestors: Vec<usize>,
     /// Its history has had its verdict, because an operator then accepted a loss.
     pub judged: bool,
     /// What was written since the last read-back.
@@ -36,6 +42,12 @@ pub struct Disk {
     pub dirty: bool,
     pub outage: Option<OutageId>,
     pub longest_wait: Duration,
+}
+
+impl Disk {
+    pub fn is_live(&self) -> bool {
+        !self.deleted && !self.rolled_back
+    }
 }
 
 pub struct Guest {
@@ -69,6 +81,10 @@ impl Guest {
 
     pub fn is_writing(&self) -> bool {
         self.unanswered.values().any(|sent| sent.request.modifies())
+    }
+
+    pub fn flushes_in_flight(&self) -> usize {
+        self.unanswered.values().filter(|sent| sent.request == Request::Flush).count()
     }
 
     /// It is connected, and waits for nothing that it sent before `time`.

@@ -31,7 +31,7 @@ impl World<'_> {
             }
         }
         self.processes[pid].guests = guests;
-        any
+        any | self.submit_backups(pid, lane, now)
     }
 
     fn connect(&mut self, guest: &mut Guest, lane: &mut Lane) -> bool {
@@ -118,11 +118,17 @@ impl World<'_> {
         let mut guests = self.processes[pid].guests.iter_mut();
         let Some(guest) = guests.find(|g| g.connections.iter().any(|(own, _)| *own == client))
         else {
-            return;
+            return self.answer_backup(Completion { client, tag, result });
         };
         let Sent { op, request, at } = guest.unanswered.remove(&tag).expect("answered only once");
         guest.refusals += u32::from(guest.deposed && result.is_err());
-        let (deposed, disk) = (guest.deposed, &mut self.disks[guest.disk]);
+        let (deposed, number) = (guest.deposed, guest.disk);
+        // A clone that was taken from its gateway no longer keeps its parents from being deleted.
+        let exposed = result.is_err()
+            && (self.may_be_damaged(number)
+                || deposed && !self.disks[number].info.parents.is_empty());
+        self.nemesis.flush_returned |= request == Request::Flush && result.is_ok();
+        let disk = &mut self.disks[number];
         trace!(
             self,
             disk.info.name,
@@ -137,7 +143,6 @@ impl World<'_> {
                 disk.history.succeeded(elapsed, op);
             }
             Err(error) => {
-                let exposed = disk.info.groups.iter().any(|group| self.nemesis.is_exposed(*group));
                 let (name, explained) = match error {
                     Error::NoSpace => ("no-space", self.nemesis.has_filled_drives),
                     Error::Damaged => ("damaged", exposed),

@@ -60,6 +60,33 @@ impl Workload {
         }
     }
 
+    /// A queue depth of 128 on each connection, and a flush for every write.
+    pub fn flushing(dice: &mut Dice) -> Self {
+        let connections = dice.within(3..=4);
+        Self {
+            depth: 128 * connections,
+            connections,
+            regions: 4,
+            region_blocks: 60,
+            longest_blocks: dice.pick(&[1, 2]),
+            mix: [(Kind::Write, 10), (Kind::Read, 1), (Kind::Zero, 1), (Kind::Flush, 15)],
+            ..Self::draw(dice)
+        }
+    }
+
+    /// Short writes over many objects and about `blocks` blocks, which leave free space in crumbs.
+    pub fn scattered(dice: &mut Dice, blocks: u64) -> Self {
+        let region_blocks = dice.pick(&[16, 32]);
+        Self {
+            depth: dice.pick(&[8, 16, 32]),
+            regions: blocks / region_blocks,
+            region_blocks,
+            longest_blocks: dice.pick(&[2, 4, 8]),
+            mix: [(Kind::Write, 30), (Kind::Read, 2), (Kind::Zero, 1), (Kind::Flush, 4)],
+            ..Self::draw(dice)
+        }
+    }
+
     pub fn volume_bytes(&self) -> u64 {
         (self.regions + 1) * OBJECT_BYTES as u64
     }

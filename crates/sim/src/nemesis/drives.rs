@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use holdfast_block::DriveId;
 use holdfast_drive::sim::{Faults, Image};
-use holdfast_replica::Bay;
+use holdfast_replica::{Bay, Shard};
+use holdfast_store::Store;
 
 use super::{Fault, Undo};
 use crate::dice::millis;
@@ -32,9 +33,20 @@ impl World<'_> {
 
     /// Known only while its store is open.
     pub fn drive_in(&self, slot: usize) -> Option<DriveId> {
+        let (shard, bay) = self.bay_of(slot)?;
+        Some(shard.store(bay)?.identity().drive)
+    }
+
+    pub(super) fn bay_of(&self, slot: usize) -> Option<(&Shard, Bay)> {
         let process = &self.processes[self.slots[slot].pid];
         let Some(Core::Shard(shard)) = &process.core else { return None };
-        Some(shard.store(Bay(slot - process.slots.start))?.identity().drive)
+        Some((shard, Bay(slot - process.slots.start)))
+    }
+
+    /// Those that are open.
+    pub fn stores(&self) -> impl Iterator<Item = &Store> {
+        let bays = (0..self.slots.len()).filter_map(|slot| self.bay_of(slot));
+        bays.filter_map(|(shard, bay)| shard.store(bay))
     }
 
     pub fn list_as_harmed(&mut self, slot: usize, drive: DriveId) {

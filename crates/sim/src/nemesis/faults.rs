@@ -173,7 +173,7 @@ impl World<'_> {
     }
 
     /// The machines come back in any order, now and then too far apart to wait for each other.
-    fn cut_cluster(&mut self, machines: &[MachineId]) {
+    pub(super) fn cut_cluster(&mut self, machines: &[MachineId]) {
         let running = self.machines.iter().any(|m| m.role == Role::Server && m.is_up());
         let loaded = self.guests().any(|guest| guest.is_writing() || self.disks[guest.disk].dirty);
         self.tally.add(Tally::CUTS.0, Tally::CUTS.1, u64::from(running && loaded));

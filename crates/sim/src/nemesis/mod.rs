@@ -7,6 +7,7 @@
 
 mod drives;
 mod faults;
+mod tripwire;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,7 @@ use crate::Profile;
 use crate::dice::millis;
 use crate::world::World;
 pub use faults::{Fault, Undo};
+pub use tripwire::{Danger, Tripwire};
 
 #[derive(Default)]
 pub struct Nemesis {
@@ -41,6 +43,11 @@ pub struct Nemesis {
     pub saw_eviction: bool,
     /// Only then may a guest be told that there is no space.
     pub has_filled_drives: bool,
+    pub tripwire: Option<Tripwire>,
+    /// In the event that is just ending.
+    pub flush_returned: bool,
+    /// What the operator is in the middle of.
+    pub deed: Option<&'static str>,
     /// When a rush that outlasts its fault ends.
     rush_until_event: Option<u64>,
     next: Next,
@@ -112,7 +119,15 @@ impl World<'_> {
         self.prod_guests();
     }
 
+    /// Guests keep their queues full for this many events, while the story goes on.
+    pub fn rush_for(&mut self, events: u64) {
+        (self.nemesis.guests_rush, self.nemesis.rush_until_event) =
+            (true, Some(self.events + events));
+        self.prod_guests();
+    }
+
     pub(crate) fn step_nemesis(&mut self) {
+        self.check_tripwire();
         if self.nemesis.rush_until_event.take_if(|end| self.events >= *end).is_some() {
             self.nemesis.guests_rush = false;
         }

@@ -45,7 +45,7 @@ impl World<'_> {
         self.await_answers()
     }
 
-    fn await_answers(&mut self) -> Result<(), Failure> {
+    pub(super) fn await_answers(&mut self) -> Result<(), Failure> {
         self.insist("a guest is not answered", |world| {
             Ok(world.guests().all(|guest| guest.deposed || guest.is_idle()).then_some(()))
         })

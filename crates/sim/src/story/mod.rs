@@ -6,9 +6,12 @@
 mod ambush;
 mod calm;
 mod copies;
+mod dangers;
 mod disaster;
 mod measures;
 mod operator;
+mod reckoning;
+mod snapshots;
 
 use std::time::Duration;
 
@@ -16,6 +19,7 @@ use holdfast_checker::{BLOCK, Limits, Promise, judge};
 
 use crate::dice::{micros, millis};
 use crate::guest::Workload;
+use crate::nemesis::Danger;
 use crate::world::World;
 use crate::{Failure, Profile};
 
@@ -47,6 +51,10 @@ impl World<'_> {
             Profile::Disaster => self.disaster(),
             Profile::Stall => self.measure_stalls(),
             Profile::Busy => self.overload(),
+            Profile::Snapshots => self.snapshot_storms(),
+            Profile::Flushes => self.cut_under_load(Danger::FlushStorm),
+            Profile::Compaction => self.cut_under_load(Danger::Compaction),
+            Profile::Rebuild => self.cut_during_recovery(),
         }
     }
 
@@ -61,6 +69,9 @@ impl World<'_> {
         for _ in 0..self.scenario.load.volumes {
             let workload = match self.scenario.profile {
                 Profile::Busy => Workload::bulk(&mut self.dice, 1024),
+                Profile::Flushes => Workload::flushing(&mut self.dice),
+                Profile::Compaction => Workload::scattered(&mut self.dice, 768),
+                Profile::Rebuild => Workload::scattered(&mut self.dice, 192),
                 _ => Workload::draw(&mut self.dice),
             };
             self.create_volume(workload)?;
@@ -156,6 +167,9 @@ impl World<'_> {
                 ("flushes", counts.flushes),
                 ("guest-deaths", counts.guest_deaths),
                 ("sent-during-outages", counts.sent_during_outages),
+                ("snapshots", counts.snapshots),
+                ("snapshot-reads", counts.snapshot_reads),
+                ("clean-spans-of-bitmaps", counts.snapshot_comparisons),
             ] {
                 self.tally.add("judged", name, count);
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use holdfast_block::OBJECT_BYTES;
 use holdfast_checker::History;
 use holdfast_manager::api::{
-    Attach, ErrorKind, NewVolume, Request, Response, VolumeInfo, VolumeState,
+    Attach, Error, ErrorKind, NewVolume, Request, Response, VolumeInfo, VolumeState,
 };
 use holdfast_map::CacheMode;
 
@@ -42,6 +42,13 @@ impl World<'_> {
     }
 
     pub(super) fn call(&mut self, request: Request) -> Result<Response, Failure> {
+        let refused = |error| format!("{request:?}: {error}");
+        self.ask(request.clone())?
+            .map_err(|error| self.failure("a call was refused", refused(error)))
+    }
+
+    /// A call that may be refused.
+    pub(super) fn ask(&mut self, request: Request) -> Result<Result<Response, Error>, Failure> {
         self.insist("managers do not answer", |world| {
             // Until then, a cluster that lost a drive before it was founded has no groups.
             if world.disks.is_empty() && world.nemesis.is_over() {
@@ -63,18 +70,17 @@ impl World<'_> {
             assert_eq!(answered, id, "a call is answered only once");
             trace!(world, "operator", "is told {response:?}");
             match response {
-                Ok(response) => Ok(Some(response)),
                 Err(error) if error.kind == ErrorKind::Unavailable => Ok(None),
                 // The gateway has yet to introduce itself.
-                Err(_) if matches!(request, Request::Attach { .. }) => Ok(None),
-                Err(error) => {
-                    Err(world.failure("a call was refused", format!("{request:?}: {error}")))
+                Err(_) if matches!(request, Request::Attach { .. } | Request::Export { .. }) => {
+                    Ok(None)
                 }
+                response => Ok(Some(response)),
             }
         })
     }
 
-    fn call_about_volume(&mut self, request: Request) -> Result<VolumeInfo, Failure> {
+    pub(super) fn call_about_volume(&mut self, request: Request) -> Result<VolumeInfo, Failure> {
         match self.call(request)? {
             Response::Volume(info) => Ok(info),
             other => Err(self.failure("a call got the wrong answer", format!("{other:?}"))),
@@ -90,25 +96,37 @@ impl World<'_> {
         let new =
             NewVolume { name: name.clone(), size_bytes: workload.volume_bytes(), cache, token };
         let info = self.call_about_volume(Request::Create(new))?;
-        trace!(self, name, "{workload:?}, remote: {remote}");
-        let history = History::new(name, self.dice.word())
-            .write_through(remote || cache == CacheMode::WriteThrough);
+        let history = History::new(name, self.dice.word());
+        self.add_disk(info, workload, history, remote);
+        let host = self.dice.pick(&self.machines_of(Role::Gateway));
+        self.attach(disk, host, false)?;
+        Ok(disk)
+    }
+
+    pub(super) fn add_disk(
+        &mut self,
+        info: VolumeInfo,
+        workload: Workload,
+        history: History,
+        remote: bool,
+    ) -> usize {
+        trace!(self, info.name, "{workload:?}, remote: {remote}");
         self.disks.push(Disk {
+            history: history.write_through(remote || info.cache == CacheMode::WriteThrough),
             info,
             workload,
-            history,
             remote,
             host: None,
             deleted: false,
+            rolled_back: false,
+            ancestors: Vec::new(),
             judged: false,
             touched: Vec::new(),
             dirty: false,
             outage: None,
             longest_wait: Duration::ZERO,
         });
-        let host = self.dice.pick(&self.machines_of(Role::Gateway));
-        self.attach(disk, host, false)?;
-        Ok(disk)
+        self.disks.len() - 1
     }
 
     pub(super) fn attach(
@@ -125,7 +143,7 @@ impl World<'_> {
     }
 
     /// Without `force` nothing that was acknowledged may be lost, flushed or not.
-    fn detach(&mut self, disk: usize, force: bool) -> Result<(), Failure> {
+    pub(super) fn detach(&mut self, disk: usize, force: bool) -> Result<(), Failure> {
         let name = self.disks[disk].info.name.clone();
         self.call(Request::Detach { name: name.clone(), force })?;
         self.insist("a detach does not finish", |world| {
@@ -189,7 +207,7 @@ impl World<'_> {
     }
 
     /// The old guest lives on. Often it is cut off, together with a server, and hears no news.
-    fn take_over(&mut self, disk: usize, host: MachineId) -> Result<(), Failure> {
+    pub(super) fn take_over(&mut self, disk: usize, host: MachineId) -> Result<(), Failure> {
         let old = self.disks[disk].host.expect("a live volume is attached");
         if old != host && self.dice.chance(0.6) {
             let server = self.dice.pick(&self.machines_of(Role::Server));

@@ -17,7 +17,7 @@ use holdfast_map::Endpoint;
 use rustc_hash::FxHashMap;
 
 use crate::dice::Dice;
-use crate::guest::Disk;
+use crate::guest::{Archive, Disk};
 use crate::nemesis::{Nemesis, Undo};
 use crate::scenario::Scenario;
 use crate::trace::trace;
@@ -51,6 +51,7 @@ pub struct World<'a> {
     pub network: network::Network,
     pub etcd: etcd::Etcd,
     pub disks: Vec<Disk>,
+    pub archive: Archive,
     pub nemesis: Nemesis,
     /// The answer to the operator's one call.
     pub response: Option<(api::CallId, Result<api::Response, api::Error>)>,
@@ -79,6 +80,7 @@ impl<'a> World<'a> {
             network: Default::default(),
             etcd: Default::default(),
             disks: Vec::new(),
+            archive: Archive::default(),
             nemesis: Nemesis::default(),
             response: None,
             tally: Tally::watching(),

@@ -127,6 +127,11 @@ impl Recovery {
         None
     }
 
+    /// Whether it has reached the journal, and has yet to finish.
+    pub fn is_replaying(&self) -> bool {
+        matches!(self.stage, Stage::Journal(_) | Stage::Commit { .. })
+    }
+
     /// Runs when the oldest read has arrived, or if there is none, when nothing is in flight.
     fn advance(&mut self, stage: Stage) -> Result<Stage, OpenError> {
         let fetched = self.reads.pop_front().flatten();

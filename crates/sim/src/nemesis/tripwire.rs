@@ -1,0 +1,100 @@
+//! Power cuts that wait for a dangerous state, whatever the operator is doing meanwhile.
+//!
+//! Invariant: the state is measured and the power cut within one event, so what is tallied is what
+//! the cut really met.
+
+use holdfast_replica::Activity;
+
+use crate::dice::{micros, millis};
+use crate::trace::trace;
+use crate::world::{MachineId, World};
+
+const FLUSHES_IN_FLIGHT: usize = 4000;
+const PERCENT_REWRITING: u64 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Danger {
+    /// A flush has just returned, and thousands more are in flight.
+    FlushStorm,
+    /// Compaction has moved a good share of all objects, and the checkpoint is not durable.
+    Compaction,
+    /// A lost copy is being rebuilt, and the operator is in the middle of a deed.
+    Rebuild,
+    /// One of the victims is replaying its journal.
+    Replay,
+}
+
+pub struct Tripwire {
+    pub danger: Danger,
+    pub victims: Vec<MachineId>,
+    /// At each event in the dangerous state.
+    pub chance: f64,
+    /// What it then waits for, with the same victims.
+    pub then: Option<Danger>,
+}
+
+impl Danger {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::FlushStorm => "after-a-flush-with-4000-in-flight",
+            Self::Compaction => "with-5%-of-objects-being-rewritten",
+            Self::Rebuild => "during-a-rebuild",
+            Self::Replay => "during-journal-replay",
+        }
+    }
+}
+
+impl World<'_> {
+    pub(super) fn check_tripwire(&mut self) {
+        let flush_returned = std::mem::take(&mut self.nemesis.flush_returned);
+        let Some(mut wire) = self.nemesis.tripwire.take() else { return };
+        let all = 0..self.slots.len();
+        let of_victims = |slot: &usize| wire.victims.contains(&self.machine_of_slot(*slot));
+        let is_dangerous = match wire.danger {
+            Danger::FlushStorm => {
+                flush_returned
+                    && self.guests().map(|it| it.flushes_in_flight()).sum::<usize>()
+                        >= FLUSHES_IN_FLIGHT
+            }
+            Danger::Compaction => {
+                let sum =
+                    |sums: (u64, u64), it: Activity| (sums.0 + it.rewriting, sums.1 + it.objects);
+                let (rewriting, objects) = self.activities(all).fold((0, 0), sum);
+                rewriting > 0 && rewriting * 100 >= objects * PERCENT_REWRITING
+            }
+            Danger::Rebuild => {
+                self.nemesis.deed.is_some()
+                    && self.activities(all).any(|it| it.rebuilding > 0 && it.objects > 0)
+            }
+            Danger::Replay => self.activities(all.filter(of_victims)).any(|it| it.replaying),
+        };
+        if is_dangerous && self.dice.chance(wire.chance) {
+            self.trip(&wire);
+            let Some(next) = wire.then.take() else { return };
+            wire.danger = next;
+        }
+        self.nemesis.tripwire = Some(wire);
+    }
+
+    fn activities(&self, slots: impl Iterator<Item = usize>) -> impl Iterator<Item = Activity> {
+        slots.filter_map(|slot| self.bay_of(slot)).map(|(shard, bay)| shard.activity(bay))
+    }
+
+    fn trip(&mut self, wire: &Tripwire) {
+        trace!(self, "nemesis", "CUT {}", wire.danger.name());
+        self.tally.add("cut", wire.danger.name(), 1);
+        if let Some(deed) = self.nemesis.deed {
+            self.tally.add("cut-raced", deed, 1);
+        }
+        if (0..self.slots.len()).all(|slot| wire.victims.contains(&self.machine_of_slot(slot))) {
+            self.cut_cluster(&wire.victims);
+        } else {
+            let longest = self.dice.pick(&[millis(3), self.scenario.timers.shard.silence * 4]);
+            let span = self.dice.span(micros(100), longest);
+            wire.victims.iter().for_each(|&id| self.cut_for(id, span));
+        }
+        // New writes would paper over those that were lost.
+        self.nemesis.guests_rush = false;
+        self.read_back(true);
+    }
+}

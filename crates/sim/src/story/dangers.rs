@@ -1,0 +1,96 @@
+//! Three failures that only bite at scale: a power cut in a storm of flushes, in compaction, and in
+//! a rebuild and the journal replay after it.
+//!
+//! Invariant: a seed that never reaches its dangerous state fails.
+
+use super::PATIENCE;
+use super::snapshots::Deed;
+use crate::Failure;
+use crate::dice::millis;
+use crate::guest::Workload;
+use crate::nemesis::{Danger, Fault, Tripwire};
+use crate::world::{MachineId, Role, World};
+
+const CUTS_PER_SEED: usize = 3;
+/// Far more than it takes to reach any of the states.
+const MOST_EVENTS: u64 = 3_000_000;
+
+impl World<'_> {
+    pub(super) fn cut_under_load(&mut self, danger: Danger) -> Result<(), Failure> {
+        for _ in 0..CUTS_PER_SEED {
+            // A hypervisor that stays up resends what the drives lost, and so hides a false flush.
+            let victims = match danger == Danger::FlushStorm || self.dice.chance(0.7) {
+                true => (0..self.machines.len()).collect(),
+                false => self.machines_of(Role::Server),
+            };
+            let chance = self.dice.pick(&[1.0, 0.3, 0.1, 0.03]);
+            self.nemesis.tripwire = Some(Tripwire { danger, victims, chance, then: None });
+            let end = self.events + MOST_EVENTS;
+            self.nemesis.guests_rest = false;
+            self.rush_for(MOST_EVENTS);
+            self.run_until(PATIENCE * 10, |it| it.nemesis.tripwire.is_none() || it.events >= end)?;
+            self.check_that_it_tripped()?;
+            self.nemesis.guests_rest = true;
+            self.await_answers()?;
+        }
+        self.calm()
+    }
+
+    /// A drive is wiped, and the operator never stops while it is rebuilt. A rebuild that outruns
+    /// the dice is followed by another.
+    pub(super) fn cut_during_recovery(&mut self) -> Result<(), Failure> {
+        let server = self.dice.pick(&self.machines_of(Role::Server));
+        let victims: Vec<MachineId> = match self.dice.below(4) {
+            0 => (0..self.machines.len()).collect(),
+            1 => self.machines_of(Role::Server),
+            _ => self.rack_of(server),
+        };
+        let mut chance = self.dice.pick(&[0.3, 0.1, 0.03, 0.01]);
+        for _ in 0..10 {
+            self.rush(1000)?;
+            (0..3).try_for_each(|_| self.perform(Deed::Snapshot))?;
+            let (danger, then) = (Danger::Rebuild, Some(Danger::Replay));
+            self.nemesis.tripwire =
+                Some(Tripwire { danger, victims: victims.clone(), chance, then });
+            let slot = self.dice.below(self.slots.len());
+            self.harm_drive(Fault::WipeDrive, slot, millis(1));
+            self.race_the_rebuild()?;
+            let missed = self.nemesis.tripwire.take();
+            self.settle_archive()?;
+            if missed.is_none() {
+                return self.give_everything_back();
+            }
+            chance = (chance * 5.0).min(1.0);
+        }
+        Err(self.explain("the dangerous state was never reached", String::new()))
+    }
+
+    fn race_the_rebuild(&mut self) -> Result<(), Failure> {
+        let end = self.now + self.scenario.timers.shard.silence * 20 + millis(1000);
+        let mut after_the_cuts = 0;
+        for _ in 0..200 {
+            if self.live_disks().len() < 2 {
+                let workload = Workload::draw(&mut self.dice);
+                self.create_volume(workload)?;
+            }
+            let deeds = [(Deed::Snapshot, 3), (Deed::DeleteSnapshot, 3), (Deed::DeleteVolume, 1)];
+            let deed = self.dice.weighted(&deeds);
+            self.perform(deed)?;
+            after_the_cuts += u32::from(self.nemesis.tripwire.is_none());
+            if after_the_cuts > 3 || self.now > end {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_that_it_tripped(&mut self) -> Result<(), Failure> {
+        match self.nemesis.tripwire.take() {
+            Some(wire) => {
+                Err(self
+                    .explain("the dangerous state was never reached", wire.danger.name().into()))
+            }
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! After a storm among snapshots: all that was begun must finish, and all space must come back.
+//!
+//! Invariant: space is judged by what the stores hold, not by what the managers believe.
+
+use holdfast_block::{LayerId, OBJECT_BYTES, ObjectKey};
+use holdfast_manager::api::{Request, Response, VolumeInfo};
+use holdfast_store::Store;
+
+use crate::Failure;
+use crate::guest::Backup;
+use crate::world::{Role, World};
+
+/// All that was sealed, merged into one, and the layer that takes writes.
+const LAYERS_WITHOUT_SNAPSHOTS: usize = 2;
+
+impl World<'_> {
+    /// A calm in which every snapshot is read in full too.
+    pub(super) fn settle_archive(&mut self) -> Result<(), Failure> {
+        self.wait_out_storm()?;
+        self.restart_harmed_drives();
+        self.await_health()?;
+        self.insist("a snapshot does not become ready", |world| {
+            Ok(world.confirm_snapshots()?.then_some(()))
+        })?;
+        self.await_chores()?;
+        for snapshot in self.live_snapshots() {
+            let host = self.dice.pick(&self.machines_of(Role::Gateway));
+            self.back_up(snapshot, host)?;
+        }
+        self.insist("a backup is not answered", |world| {
+            Ok(world.archive.backups.iter().all(Backup::is_idle).then_some(()))
+        })?;
+        self.calm()
+    }
+
+    /// Also checks that exactly the volumes and snapshots that should exist do.
+    fn await_chores(&mut self) -> Result<(), Failure> {
+        self.insist("flattening or tidying does not finish", |world| {
+            let Response::Volumes(volumes) = world.call(Request::List)? else {
+                return Err(world.failure("a call got the wrong answer", "to a list".to_owned()));
+            };
+            let snapshots_of = |name: &str| {
+                let all = world.live_snapshots().into_iter();
+                all.filter(|&it| world.archive.snapshots[it].name.volume == name).count()
+            };
+            let disk_of = |listed: &VolumeInfo| {
+                world.live_disks().into_iter().find(|&it| world.disks[it].info.id == listed.id)
+            };
+            let is_known =
+                |it: &VolumeInfo| disk_of(it).is_some() && it.snapshots == snapshots_of(&it.name);
+            if volumes.len() != world.live_disks().len() || !volumes.iter().all(is_known) {
+                return Err(
+                    world.failure("a volume or snapshot came or went", format!("{volumes:?}"))
+                );
+            }
+            // A lost block rightly keeps a clone from being flattened.
+            let is_busy = |it: &VolumeInfo| {
+                it.tidying
+                    || it.flattening && !disk_of(it).is_some_and(|it| world.may_be_damaged(it))
+            };
+            Ok((!volumes.iter().any(is_busy)).then_some(()))
+        })
+    }
+
+    pub(super) fn give_everything_back(&mut self) -> Result<(), Failure> {
+        let disks = self.live_disks();
+        if self.dice.chance(0.7) && !disks.iter().any(|&disk| self.may_be_damaged(disk)) {
+            disks.iter().try_for_each(|&disk| self.flatten(disk).map(drop))?;
+            self.await_chores()?;
+            disks.iter().for_each(|&disk| self.disks[disk].ancestors.clear());
+            for snapshot in self.live_snapshots() {
+                self.delete_snapshot(snapshot)?;
+            }
+            self.settle_archive()?;
+            disks.iter().try_for_each(|&disk| self.check_layers(disk))?;
+        }
+        // A clone's name is later than its parent's, though a rollback may have reordered them.
+        let mut disks = disks;
+        disks.sort_by_key(|&disk| std::cmp::Reverse(self.disks[disk].info.id));
+        disks.into_iter().try_for_each(|disk| self.delete_with_snapshots(disk).map(drop))?;
+        self.settle_archive()?;
+        self.insist("space does not come back", |world| {
+            let is_empty = |store: &Store| store.space().used == 0 && store.activity().objects == 0;
+            Ok(world.stores().all(is_empty).then_some(()))
+        })?;
+        self.tally.add("judged", "all-space-came-back", 1);
+        Ok(())
+    }
+
+    fn check_layers(&self, disk: usize) -> Result<(), Failure> {
+        let info = &self.disks[disk].info;
+        for index in 0..info.size_bytes.div_ceil(OBJECT_BYTES as u64) as u32 {
+            let group = info.groups[index as usize % info.groups.len()];
+            let top = ObjectKey { volume: info.id, index, layer: LayerId(u32::MAX) };
+            for store in self.stores() {
+                let layers: Vec<_> = store.layers_at(group, top).collect();
+                if layers.len() > LAYERS_WITHOUT_SNAPSHOTS {
+                    let details = format!("object {index} of {} is in {layers:?}", info.id);
+                    return Err(self.failure("a deleted snapshot's layer remains", details));
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -136,7 +136,7 @@ impl Scenario {
         let dice = &mut Dice::new(seed);
         let weighted: Vec<_> = Profile::ALL.into_iter().zip(Profile::WEIGHTS).collect();
         let profile = profile.unwrap_or(dice.weighted(&weighted));
-        let measured = matches!(profile, Profile::Stall | Profile::Busy);
+        let measured = matches!(profile, Profile::Stall | Profile::Busy | Profile::Flushes);
         let haste = if measured { 1 } else { dice.pick(&[1, 4, 10, 10, 10]) };
         let timers = Timers::draw(dice, haste, measured);
         Self {
@@ -211,7 +211,7 @@ impl Physics {
             Profile::Busy => dice.pick(&[Latency::HDD, Latency::CONSUMER_NVME]),
             Profile::Stall => dice.pick(&solid),
             // Flushes pile up behind slow barriers, which still overtake each other.
-            Profile::Flushes => Latency { barrier: Span::micros(200, 2000), ..Latency::ERRATIC },
+            Profile::Flushes => Latency { barrier: Span::micros(1000, 10_000), ..Latency::ERRATIC },
             _ if haste == 1 && dice.chance(0.2) => Latency::HDD,
             _ if dice.chance(0.6) => Latency::ERRATIC,
             _ => dice.pick(&solid),

@@ -81,3 +81,40 @@ fn the_same_seed_gives_the_same_trace() {
     }
     assert_ne!(traced(0).1, simulate(1, Some(Profile::Mixed), None).digest);
 }
+
+fn count(tally: &Tally, source: &'static str, name: &'static str) -> u64 {
+    tally.counts.get(&(source, name)).copied().unwrap_or(0)
+}
+
+#[test]
+fn snapshots_under_faults() {
+    let tally = run(Some(Profile::Snapshots), 0..600);
+    for path in ["blocks merged down", "object pruned", "pruned object found by a sync"] {
+        assert!(count(&tally, "shard", path) > 0, "{path} never ran");
+    }
+    let mut deeds = tally.counts.iter().filter(|((source, _), _)| *source == "operator");
+    assert_eq!(deeds.find(|(_, count)| **count == 0), None);
+    assert!(count(&tally, "judged", "clean-spans-of-bitmaps") > 0);
+}
+
+#[test]
+fn flush_storms() {
+    let tally = run(Some(Profile::Flushes), 0..8);
+    assert_eq!(count(&tally, "cut", "after-a-flush-with-4000-in-flight"), 3 * 8);
+}
+
+#[test]
+fn cuts_during_compaction() {
+    let tally = run(Some(Profile::Compaction), 0..300);
+    assert_eq!(count(&tally, "cut", "with-5%-of-objects-being-rewritten"), 3 * 300);
+}
+
+#[test]
+fn rack_cuts_during_recovery() {
+    let tally = run(Some(Profile::Rebuild), 0..200);
+    assert!(count(&tally, "cut", "during-a-rebuild") >= 200);
+    assert_eq!(count(&tally, "cut", "during-journal-replay"), 200);
+    for deed in ["snapshot", "delete-snapshot", "delete"] {
+        assert!(count(&tally, "cut-raced", deed) > 0, "no cut raced a {deed}");
+    }
+}

@@ -118,7 +118,8 @@ pub struct Read {
 
 /// Lists, in key order, a group's objects that hold a block newer than `newer_than`.
 ///
-/// It may list more than that, never fewer. With a recent version it must be cheap even for a huge
+/// It may list more than that, never fewer, and never an object that has no block at all.
+/// With a recent version it must be cheap even for a huge
 /// group, because failover waits for it.
 #[derive(Clone, Copy, Debug)]
 pub struct List {

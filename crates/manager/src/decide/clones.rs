@@ -119,6 +119,8 @@ pub fn flattened(map: &Mirror, id: VolumeId, claim: Claim) -> Option<Edit> {
     (is_latest || planted("old-start-ends-flatten")).then(|| {
         let mut volume = volume.clone();
         (volume.history.parents, volume.history.flattening) = (Vec::new(), false);
+        // From now on it is a layer like any other, so what the clone has overwritten can be freed.
+        volume.history.occupied.insert(0, LayerId(0));
         layers::save(map, volume).and(map.put(Record::Gateway(gateway.clone())))
     })
 }

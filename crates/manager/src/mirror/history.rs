@@ -13,7 +13,7 @@ pub struct History {
     /// Oldest first.
     pub snapshots: Vec<Snapshot>,
     /// The layers beneath the writing one that may hold something, ascending. A clone's layer 0 is
-    /// never among them, so it is never tidied.
+    /// not among them until it has been flattened, so nothing tidies it before.
     pub occupied: Vec<LayerId>,
     /// Rises whenever a snapshot is deleted.
     pub shape: u64,

@@ -7,8 +7,7 @@ use holdfast_block::Time;
 use holdfast_checker::{Extent, Request, Scope};
 use holdfast_volume::{self as volume, Answer, ClientId, Completion, Error, Lane, Origin};
 
-use super::{Guest, Sent};
-
+use super::{Disk, Guest, Sent};
 use crate::trace::trace;
 use crate::world::{Pid, World};
 
@@ -57,6 +56,11 @@ impl World<'_> {
     fn submit(&mut self, guest: &mut Guest, lane: &mut Lane, now: Time) -> bool {
         let (client, connection) = self.dice.pick(&guest.connections);
         let eager = (guest.credit > 0 || self.nemesis.guests_rush) && !self.nemesis.guests_rest;
+        let Disk { workload, dirty, .. } = &self.disks[guest.disk];
+        let is_reached = |most| guest.unanswered.len() - guest.flushes_in_flight() >= most;
+        let only_flushes = workload.data_depth.is_some_and(is_reached);
+        // Flushes with nothing to save would return at once, and be sent again without end.
+        let eager = eager && (*dirty || !only_flushes);
         let has_work = eager && guest.refusals < MAX_REFUSALS || !guest.backlog.is_empty();
         if !has_work || !lane.has_room(client) {
             return false;
@@ -65,7 +69,7 @@ impl World<'_> {
         let disk = &mut self.disks[guest.disk];
         let request = guest.backlog.pop_front().unwrap_or_else(|| {
             guest.credit = guest.credit.saturating_sub(1);
-            disk.workload.next(&mut self.dice)
+            if only_flushes { Request::Flush } else { disk.workload.next(&mut self.dice) }
         });
         let op = disk.history.send(elapsed, connection, request);
         trace!(self, disk.info.name, "guest sends {op:?} {request}");

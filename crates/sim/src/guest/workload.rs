@@ -20,6 +20,8 @@ enum Kind {
 pub struct Workload {
     pub depth: usize,
     pub connections: usize,
+    /// With this many reads and writes unanswered, it sends only flushes.
+    pub data_depth: Option<usize>,
     regions: u64,
     region_blocks: u64,
     longest_blocks: u64,
@@ -34,6 +36,7 @@ impl Workload {
         Self {
             depth: dice.pick(&[1, 2, 4, 8, 16]),
             connections: dice.within(1..=3),
+            data_depth: None,
             regions: dice.within(1..=4),
             region_blocks: dice.pick(&[2, 4, 8, 24, 24, 60]),
             longest_blocks: dice.pick(&[1, 1, 2, 4, 12]),
@@ -60,16 +63,19 @@ impl Workload {
         }
     }
 
-    /// A queue depth of 128 on each connection, and a flush for every write.
+    /// A queue depth of 128 on each connection, most of it flushes.
     pub fn flushing(dice: &mut Dice) -> Self {
         let connections = dice.within(3..=4);
         Self {
             depth: 128 * connections,
             connections,
+            data_depth: Some(dice.pick(&[16, 32, 64])),
             regions: 4,
-            region_blocks: 60,
+            region_blocks: 100,
             longest_blocks: dice.pick(&[1, 2]),
-            mix: [(Kind::Write, 10), (Kind::Read, 1), (Kind::Zero, 1), (Kind::Flush, 15)],
+            mix: [(Kind::Write, 10), (Kind::Read, 1), (Kind::Zero, 1), (Kind::Flush, 20)],
+            fua: 0.0,
+            unaligned: 0.0,
             ..Self::draw(dice)
         }
     }

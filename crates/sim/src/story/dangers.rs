@@ -13,7 +13,7 @@ use crate::world::{MachineId, Role, World};
 
 const CUTS_PER_SEED: usize = 3;
 /// Far more than it takes to reach any of the states.
-const MOST_EVENTS: u64 = 3_000_000;
+const MOST_EVENTS: u64 = 500_000;
 
 impl World<'_> {
     pub(super) fn cut_under_load(&mut self, danger: Danger) -> Result<(), Failure> {

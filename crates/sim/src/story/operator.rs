@@ -12,11 +12,11 @@ use holdfast_manager::api::{
 use holdfast_map::CacheMode;
 
 use super::PATIENCE;
-use crate::Failure;
 use crate::dice::millis;
 use crate::guest::{Disk, Workload};
 use crate::trace::trace;
 use crate::world::{Input, MachineId, Role, World};
+use crate::{Failure, Profile};
 
 const MAX_VOLUMES: usize = 5;
 
@@ -90,9 +90,14 @@ impl World<'_> {
     pub(super) fn create_volume(&mut self, workload: Workload) -> Result<usize, Failure> {
         let disk = self.disks.len();
         let name = format!("vol{disk}");
-        let cache =
-            if self.dice.chance(0.2) { CacheMode::WriteThrough } else { CacheMode::WriteBack };
-        let (remote, token) = (self.dice.chance(0.15), Some(self.dice.word()));
+        // Only flushes that have something to wait for make a storm.
+        let odds = if self.scenario.profile == Profile::Flushes { 0.0 } else { 1.0 };
+        let cache = if self.dice.chance(0.2 * odds) {
+            CacheMode::WriteThrough
+        } else {
+            CacheMode::WriteBack
+        };
+        let (remote, token) = (self.dice.chance(0.15 * odds), Some(self.dice.word()));
         let new =
             NewVolume { name: name.clone(), size_bytes: workload.volume_bytes(), cache, token };
         let info = self.call_about_volume(Request::Create(new))?;

@@ -6,7 +6,8 @@
 use std::ops::Bound::Included;
 use std::ops::RangeInclusive;
 
-use holdfast_block::{LayerId, ObjectKey};
+use holdfast_block::{LayerId, OBJECT_BLOCKS, ObjectKey};
+use holdfast_plant::planted;
 use smallvec::SmallVec;
 
 use super::{Index, Patch};
@@ -33,7 +34,15 @@ pub enum Whereabouts {
     },
 }
 
-impl Layer<'_> {
+impl<'a> Layer<'a> {
+    pub(super) fn new(
+        id: LayerId,
+        patches: [Option<&'a Patch>; 2],
+        row: Option<&'a ObjectRow>,
+    ) -> Self {
+        Self { id, patches, row }
+    }
+
     /// `None` if the block is absent from this layer.
     pub fn find(&self, index: u16) -> Option<Whereabouts> {
         let slot = match self.patches.iter().flatten().find_map(|patch| patch.get(index)) {
@@ -49,8 +58,14 @@ impl Layer<'_> {
         (slot.marker() != Some(Marker::Absent)).then_some(Whereabouts::Known(slot))
     }
 
+    /// Whether every block is absent.
     pub fn is_erased(&self) -> bool {
-        self.patches.iter().flatten().next().is_some_and(|newest| newest.is_erasure())
+        match self.patches.iter().flatten().next() {
+            Some(newest) if newest.is_erasure() => true,
+            Some(newest) if !newest.has_markers || planted("emptied-object-listed") => false,
+            Some(_) => (0..OBJECT_BLOCKS).all(|index| self.find(index).is_none()),
+            None => self.row.is_none(),
+        }
     }
 }
 

@@ -13,6 +13,7 @@ mod search;
 mod table;
 
 use holdfast_block::{Extent, GroupId, Version};
+use layers::Layer;
 pub use layers::Whereabouts;
 pub use map_cache::MapCache;
 pub use notes::Notes;
@@ -113,12 +114,12 @@ impl Index {
         [self.active.patches.get(&name), frozen]
     }
 
-    /// False only if every block of the object is absent.
+    /// False exactly if every block of the object is absent. Copies compare lists of their objects
+    /// to find those that were pruned, so one that was emptied block by block must not be listed.
     pub fn may_hold(&self, name: Name) -> bool {
-        match self.patches(name).into_iter().flatten().next() {
-            Some(newest) => !newest.is_erasure(),
-            None => self.row(name).is_some(),
-        }
+        let patches = self.patches(name);
+        let is_plain = patches.iter().flatten().next().is_some_and(|newest| !newest.has_markers);
+        is_plain || !Layer::new(name.object.layer, patches, self.row(name)).is_erased()
     }
 
     /// What neither exists nor is already on its way to existing.

@@ -69,6 +69,7 @@ impl World<'_> {
             Danger::Replay => self.activities(all.filter(of_victims)).any(|it| it.replaying),
         };
         if is_dangerous && self.dice.chance(wire.chance) {
+            self.tally.add("cut", wire.danger.name(), 1);
             self.trip(&wire);
             let Some(next) = wire.then.take() else { return };
             wire.danger = next;
@@ -80,9 +81,8 @@ impl World<'_> {
         slots.filter_map(|slot| self.bay_of(slot)).map(|(shard, bay)| shard.activity(bay))
     }
 
-    fn trip(&mut self, wire: &Tripwire) {
+    pub fn trip(&mut self, wire: &Tripwire) {
         trace!(self, "nemesis", "CUT {}", wire.danger.name());
-        self.tally.add("cut", wire.danger.name(), 1);
         if let Some(deed) = self.nemesis.deed {
             self.tally.add("cut-raced", deed, 1);
         }

@@ -14,6 +14,7 @@ use crate::world::{MachineId, Role, World};
 const CUTS_PER_SEED: usize = 3;
 /// Far more than it takes to reach any of the states.
 const MOST_EVENTS: u64 = 500_000;
+const NEVER_REACHED: &str = "the dangerous state was never reached";
 
 impl World<'_> {
     pub(super) fn cut_under_load(&mut self, danger: Danger) -> Result<(), Failure> {
@@ -29,9 +30,13 @@ impl World<'_> {
             self.nemesis.guests_rest = false;
             self.rush_for(MOST_EVENTS);
             self.run_until(PATIENCE * 10, |it| it.nemesis.tripwire.is_none() || it.events >= end)?;
-            self.check_that_it_tripped()?;
+            // Flushes that return too soon never pile up. A cut all the same shows the worse news.
+            let missed = self.nemesis.tripwire.take().inspect(|wire| self.trip(wire));
             self.nemesis.guests_rest = true;
             self.await_answers()?;
+            if missed.is_some() {
+                return Err(self.explain(NEVER_REACHED, String::new()));
+            }
         }
         self.calm()
     }
@@ -62,7 +67,7 @@ impl World<'_> {
             }
             chance = (chance * 5.0).min(1.0);
         }
-        Err(self.explain("the dangerous state was never reached", String::new()))
+        Err(self.explain(NEVER_REACHED, String::new()))
     }
 
     fn race_the_rebuild(&mut self) -> Result<(), Failure> {
@@ -82,15 +87,5 @@ impl World<'_> {
             }
         }
         Ok(())
-    }
-
-    fn check_that_it_tripped(&mut self) -> Result<(), Failure> {
-        match self.nemesis.tripwire.take() {
-            Some(wire) => {
-                Err(self
-                    .explain("the dangerous state was never reached", wire.danger.name().into()))
-            }
-            None => Ok(()),
-        }
     }
 }

@@ -5,16 +5,19 @@
 //!
 //! - [`Cluster`] runs a cluster and breaks it; [`Load`] keeps guests on it. The tests use both.
 //! - [`campaign`] draws faults from a seed, and [`stall`] times the guests' wait after one fault.
+//! - [`disaster`] cuts the power at three dangerous moments.
 
 pub mod campaign;
 mod cluster;
+pub mod disaster;
 mod load;
+mod operator;
 pub mod shell;
 pub mod stall;
 
 use std::time::{Duration, Instant};
 
-pub use cluster::{Cluster, DriveStatus, Drives, Process, Role, Site, Spec, Status};
+pub use cluster::{Cluster, DriveStatus, Drives, Lookout, Process, Role, Site, Spec, Status};
 pub use load::Load;
 
 /// The limit on anything that should finish soon. Only a hang reaches it, even on two busy cores.

@@ -3,21 +3,39 @@
 //! Invariant: a load passes only if the checker finds its history clean, and no guest ever got an
 //! error. Faults may cost a guest time, and nothing else.
 
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use holdfast_checker::{Limits, OutageId, Verdict};
-use holdfast_verify::{Activity, Guest, Workload, record};
+use holdfast_checker::{History, Limits, OutageId, Verdict};
+use holdfast_verify::{Activity, Guest, Recorder, Workload, record};
 
 use crate::{Cluster, PATIENCE};
 
 /// Added to promise 5's delays, for a machine so busy that a heartbeat waits in a socket.
 const SLACK: Duration = Duration::from_millis(500);
 
+/// The histories of volumes that come and go, or lie at rest.
+#[derive(Clone, Default)]
+pub(crate) struct Annals(Arc<Mutex<Vec<Recorder>>>);
+
+impl Annals {
+    pub fn add(&self, recorder: Recorder) {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).push(recorder);
+    }
+
+    fn histories(&self) -> Vec<History> {
+        let recorders = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        recorders.iter().map(|recorder| recorder.with(|history, _| history.clone())).collect()
+    }
+}
+
 pub struct Load {
     pub guests: Vec<Guest>,
     /// When time zero of the histories was.
     pub origin: Instant,
+    /// They are judged along with the guests'.
+    pub(crate) annals: Annals,
     outages: Vec<OutageId>,
 }
 
@@ -34,7 +52,7 @@ impl Load {
             let workload = Workload { write_through, seed, ..workload.clone() };
             guests.push(Guest::start(&uri, &workload, origin)?);
         }
-        let mut load = Self { guests, origin, outages: Vec::new() };
+        let mut load = Self { guests, origin, annals: Annals::default(), outages: Vec::new() };
         load.wait_for_service()?;
         Ok(load)
     }
@@ -87,7 +105,8 @@ impl Load {
 
     /// Judges the history so far. If it is not clean, it is saved in the cluster's folder.
     pub fn judge(&self, cluster: &Cluster) -> Result<Verdict> {
-        let histories: Vec<_> = self.guests.iter().map(Guest::history).collect();
+        let histories: Vec<_> =
+            self.guests.iter().map(Guest::history).chain(self.annals.histories()).collect();
         let verdict = record::judge(&histories, &Limits::default().with_slack(SLACK));
         let path = cluster.dir().join("history");
         if !verdict.is_clean() {

@@ -4,6 +4,8 @@
 //! only after its last byte has arrived.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
 use std::time::{Duration, Instant};
 
@@ -32,6 +34,12 @@ pub(crate) enum Order {
     Reboot,
     /// Another guest has the volume. Keep the connections that there are, and make no more.
     Deposed,
+}
+
+#[derive(Default)]
+pub(crate) struct FlushGauge {
+    pub in_flight: AtomicUsize,
+    pub succeeded: AtomicU64,
 }
 
 struct Flight {
@@ -65,6 +73,9 @@ pub(crate) struct Driver {
     next_due: Instant,
     next_dial: Instant,
     progress: Progress,
+    pub gauge: Arc<FlushGauge>,
+    /// The last answer was to a write, so a flush has something to save.
+    is_dirty: bool,
 }
 
 impl Driver {
@@ -86,6 +97,8 @@ impl Driver {
             next_due: now,
             next_dial: now,
             progress: Progress::default(),
+            gauge: Arc::default(),
+            is_dirty: false,
         }
     }
 
@@ -118,6 +131,7 @@ impl Driver {
             Order::ReadBack => self.read_back(),
             Order::Reboot => {
                 self.links.clear();
+                self.gauge.in_flight.store(0, Ordering::Relaxed);
                 self.backlog.clear();
                 self.recorder.with(|history, _| history.guest_died());
                 self.read_back();
@@ -211,6 +225,13 @@ impl Driver {
             Activity::Mixed => self.generator.next(),
             Activity::Flushes => Request::Flush,
             Activity::Reads => self.generator.read(),
+            Activity::Commits => {
+                let others = self.in_flight() - self.gauge.in_flight.load(Ordering::Relaxed);
+                match others < self.workload.depth / 16 {
+                    true => self.generator.next(),
+                    false => self.is_dirty.then_some(Request::Flush)?,
+                }
+            }
             Activity::Idle => return None,
         };
         if let Some(rate) = self.workload.rate {
@@ -242,6 +263,7 @@ impl Driver {
             }
             Request::Flush => Command::Flush,
         };
+        self.gauge.in_flight.fetch_add(usize::from(request == Request::Flush), Ordering::Relaxed);
         link.client.submit(self.cookie, command);
         link.flights.insert(self.cookie, Flight { op, request, since });
     }
@@ -289,6 +311,11 @@ impl Driver {
             Ok(_) => history.succeeded(now, op),
             Err(_) => history.failed(now, op),
         });
+        if request == Request::Flush {
+            self.gauge.in_flight.fetch_sub(1, Ordering::Relaxed);
+            self.gauge.succeeded.fetch_add(result.is_ok().into(), Ordering::Relaxed);
+        }
+        self.is_dirty = request.modifies();
         let (progress, waited) = (&mut self.progress, since.elapsed());
         progress.longest_wait = progress.longest_wait.max(waited);
         self.audit_due |= waited > SUSPICIOUS && request.modifies();
@@ -310,6 +337,8 @@ impl Driver {
         let mut flights: Vec<_> = link.flights.into_values().collect();
         flights.sort_unstable_by_key(|flight| flight.op);
         for flight in flights.into_iter().rev() {
+            let flushes = usize::from(flight.request == Request::Flush);
+            self.gauge.in_flight.fetch_sub(flushes, Ordering::Relaxed);
             self.backlog.push_front((flight.request, Some(flight.since)));
         }
         self.audit_due = true;

@@ -3,6 +3,8 @@
 //! Invariant: when a method returns, the guest's thread has already acted on it. So a fault that
 //! is injected or undone afterwards has its right place in the history.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -12,7 +14,7 @@ use holdfast_nbd::Command;
 use holdfast_nbd::client::{self, Client, Uri};
 
 use crate::Workload;
-use crate::driver::{Driver, Order};
+use crate::driver::{Driver, FlushGauge, Order};
 use crate::recorder::Recorder;
 use crate::workload::{Generator, pieces};
 
@@ -21,6 +23,8 @@ pub enum Activity {
     Mixed,
     Reads,
     Flushes,
+    /// A few requests as in `Mixed`, and the rest of the queue full of flushes.
+    Commits,
     Idle,
 }
 
@@ -59,6 +63,7 @@ pub struct Guest {
     uri: Uri,
     workload: Workload,
     recorder: Recorder,
+    gauge: Arc<FlushGauge>,
     orders: Sender<Order>,
     reports: Receiver<Progress>,
     thread: Option<JoinHandle<Result<(), client::Error>>>,
@@ -78,8 +83,21 @@ impl Guest {
     /// Starts the guest that takes over, through `uri`, from one that was [deposed](Self::depose).
     /// The two share one history.
     pub fn successor(&self, uri: &Uri) -> Result<Self, Error> {
-        let client = connect(uri, &self.workload)?;
-        Ok(Self::spawn(uri, &self.workload, client, self.recorder.clone()))
+        Self::resume(uri, &self.workload, self.recorder())
+    }
+
+    /// Starts a guest on a volume whose contents `recorder` already accounts for.
+    pub fn resume(uri: &Uri, workload: &Workload, recorder: Recorder) -> Result<Self, Error> {
+        Ok(Self::spawn(uri, workload, connect(uri, workload)?, recorder))
+    }
+
+    pub fn recorder(&self) -> Recorder {
+        self.recorder.clone()
+    }
+
+    /// The flushes in flight, and those that have succeeded. It does not wait for the thread.
+    pub fn flush_gauge(&self) -> (usize, u64) {
+        (self.gauge.in_flight.load(Ordering::Relaxed), self.gauge.succeeded.load(Ordering::Relaxed))
     }
 
     fn spawn(uri: &Uri, workload: &Workload, client: Client, recorder: Recorder) -> Self {
@@ -89,9 +107,10 @@ impl Guest {
         client.disconnect();
         let mut driver = Driver::new(uri.clone(), workload.clone(), generator, recorder.clone());
         driver.read_back();
+        let gauge = driver.gauge.clone();
         let ((orders, inbox), (outbox, reports)) = (mpsc::channel(), mpsc::channel());
         let thread = Some(thread::spawn(move || driver.run(&inbox, &outbox)));
-        Self { uri: uri.clone(), workload, recorder, orders, reports, thread }
+        Self { uri: uri.clone(), workload, recorder, gauge, orders, reports, thread }
     }
 
     pub fn progress(&mut self) -> Result<Progress, Error> {

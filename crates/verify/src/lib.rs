@@ -10,4 +10,5 @@ mod recorder;
 mod workload;
 
 pub use guest::{Activity, Error, Guest, Progress, holds_data};
+pub use recorder::Recorder;
 pub use workload::Workload;

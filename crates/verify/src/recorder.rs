@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use holdfast_checker::History;
 
 #[derive(Clone)]
-pub(crate) struct Recorder {
+pub struct Recorder {
     history: Arc<Mutex<History>>,
     origin: Instant,
 }

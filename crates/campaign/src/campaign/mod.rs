@@ -18,11 +18,13 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::Serialize;
 
 use self::fault::{Dice, Drive, Fault, Round};
+use crate::operator::{Deeds, Operator};
 use crate::{Cluster, Drives, Load, Spec};
 
 /// The seed picks one. Slow flushes leave a cut more to destroy; fast ones make tighter races.
 const LATENCIES: [&str; 4] = ["erratic", "hdd", "consumer-nvme", "40ms"];
 const SLOW_DRIVE: Duration = Duration::from_millis(400);
+const OPERATOR_REST: Duration = Duration::from_millis(600);
 
 pub struct Plan {
     pub spec: Spec,
@@ -32,6 +34,8 @@ pub struct Plan {
     /// No round begins after this long, or after this many.
     pub duration: Duration,
     pub rounds: u64,
+    /// Whether an operator works with snapshots and clones all the while.
+    pub snapshots: bool,
 }
 
 #[derive(Serialize)]
@@ -39,6 +43,7 @@ pub struct Report {
     pub seed: u64,
     pub rounds: u64,
     pub faults: BTreeMap<&'static str, u64>,
+    pub deeds: Deeds,
     pub verdict: Verdict,
 }
 
@@ -66,19 +71,22 @@ pub fn run(plan: &Plan) -> Result<Report> {
     let Campaign { load, cluster, rounds, faults, .. } = campaign;
     let seed = plan.workload.seed;
     let verdict = match outcome {
-        Ok(()) => load.conclude(cluster),
+        Ok(deeds) => load.conclude(cluster).map(|verdict| (deeds, verdict)),
         // A broken promise matters more than whatever else went wrong.
         Err(error) => load.judge(&cluster).and(Err(error)),
     };
-    let verdict = verdict.with_context(|| format!("seed {seed} failed by round {rounds}"))?;
-    Ok(Report { seed, rounds, faults, verdict })
+    let (deeds, verdict) =
+        verdict.with_context(|| format!("seed {seed} failed by round {rounds}"))?;
+    Ok(Report { seed, rounds, faults, deeds, verdict })
 }
 
 impl Campaign {
-    fn wage(&mut self, plan: &Plan) -> Result<()> {
+    fn wage(&mut self, plan: &Plan) -> Result<Deeds> {
         let processes = self.cluster.processes()?;
         let rng = Xoshiro256PlusPlus::seed_from_u64(plan.workload.seed);
         let mut dice = Dice { rng, spec: &plan.spec, processes: &processes };
+        let operator = (plan.snapshots)
+            .then(|| Operator::start(&self.cluster, &self.load, &plan.workload, OPERATOR_REST));
         let (start, mut healthy) = (Instant::now(), true);
         while start.elapsed() < plan.duration && self.rounds < plan.rounds {
             self.rounds += 1;
@@ -87,8 +95,9 @@ impl Campaign {
             healthy = round.settles;
         }
         self.settle()?;
+        let deeds = operator.map_or(Ok(Deeds::new()), Operator::finish)?;
         self.say("scrubbing");
-        self.cluster.run("scrub --wait").map(drop)
+        self.cluster.run("scrub --wait").map(|_| deeds)
     }
 
     fn play(&mut self, round: &Round) -> Result<()> {

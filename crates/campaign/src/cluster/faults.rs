@@ -36,6 +36,16 @@ impl Cluster {
         Ok(())
     }
 
+    /// For a moment that will not wait for the processes to be looked up. Follow it with a power
+    /// cut, or with [`Self::thaw_at_once`].
+    pub fn freeze_at_once(&self, processes: &[Process]) -> Result<()> {
+        self.signal(processes, Signal::STOP, "TZX")
+    }
+
+    pub fn thaw_at_once(&self, processes: &[Process]) -> Result<()> {
+        self.signal(processes, Signal::CONT, "RSDZX")
+    }
+
     /// Kills the processes together, and makes their drives lose what was not flushed.
     pub fn cut_power(&mut self, names: &[impl AsRef<str>], seed: u64) -> Result<()> {
         let victims = self.victims(names)?;

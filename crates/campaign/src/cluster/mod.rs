@@ -3,6 +3,7 @@
 //! Invariant: its processes end when it is dropped, or when this process dies. Its folder goes too,
 //! unless the run never reached [`Cluster::finish`]: then the logs are evidence.
 
+mod activity;
 mod cache;
 mod faults;
 mod listing;
@@ -16,6 +17,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_nbd::client::Uri;
 
+pub use self::activity::Lookout;
 use self::cache::Cache;
 pub use self::listing::{DriveStatus, Process, Role, Status};
 use self::network::Network;
@@ -49,6 +51,8 @@ pub struct Spec {
     pub drives: Drives,
     /// Whether each rack gets a network namespace, so that it can be cut off. Needs root.
     pub namespaces: bool,
+    /// Whether servers log what their drives are in the middle of, for a [`Lookout`].
+    pub logs_activity: bool,
     /// Further arguments for `holdfast local up`.
     pub options: Vec<String>,
 }
@@ -64,6 +68,7 @@ impl Spec {
             drive_bytes: 256 << 20,
             drives: Drives::Sim,
             namespaces: false,
+            logs_activity: false,
             options: Vec::new(),
         }
     }
@@ -152,6 +157,7 @@ impl Cluster {
             None => Command::new(&self.spec.program),
         };
         command.env("HOLDFAST_CLUSTER", self.dir.join("cluster.toml"));
+        command.envs(self.spec.logs_activity.then_some(("HOLDFAST_LOG", activity::LOG_FILTER)));
         command.args(arguments.split_whitespace());
         command
     }

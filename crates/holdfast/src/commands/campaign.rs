@@ -31,6 +31,9 @@ pub struct Campaign {
     /// Do without network namespaces, which need root.
     #[arg(long)]
     no_partitions: bool,
+    /// Do without the operator who makes, reads, clones and deletes snapshots all the while.
+    #[arg(long)]
+    no_snapshots: bool,
     /// Every third one is write-through.
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
     volumes: u16,
@@ -117,6 +120,7 @@ impl Shape {
             drive_bytes: drive_size,
             drives,
             namespaces,
+            logs_activity: false,
             options,
         })
     }
@@ -134,13 +138,14 @@ impl Campaign {
             workload: Workload { seed: self.seed, rate: Some(self.rate), ..Workload::default() },
             duration: self.duration,
             rounds: self.rounds.unwrap_or(u64::MAX),
+            snapshots: !self.no_snapshots,
         })?;
         if self.json {
             println!("{}", serde_json::to_string_pretty(&report)?);
             return Ok(());
         }
         println!("seed {} passed {} rounds of faults:", report.seed, report.rounds);
-        for (kind, count) in &report.faults {
+        for (kind, count) in report.faults.iter().chain(&report.deeds) {
             println!("{count:6}  {kind}");
         }
         println!("{}", report.verdict);

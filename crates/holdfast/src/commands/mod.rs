@@ -2,6 +2,7 @@
 
 mod bench;
 mod campaign;
+mod disaster;
 mod drive;
 mod gateway;
 mod init;
@@ -52,6 +53,8 @@ pub enum Command {
     Verify(verify::Verify),
     /// Break a throwaway cluster in ways drawn from a seed, under verified load.
     Campaign(campaign::Campaign),
+    /// Cut a throwaway cluster's power in a flush storm, in compaction or in a rebuild.
+    Disaster(disaster::Disaster),
     /// Time how long guests wait when a drive, server or rack of a throwaway cluster fails.
     Stall(campaign::Stall),
     /// Run whole clusters through faults in virtual time, each from one seed.
@@ -76,6 +79,7 @@ impl Command {
             Self::Bench(args) => bench::run(args, cluster),
             Self::Verify(verify) => verify.run(),
             Self::Campaign(campaign) => campaign.run(),
+            Self::Disaster(disaster) => disaster.run(),
             Self::Stall(stall) => stall.run(),
             Self::Simulate(simulate) => simulate.run(),
         }

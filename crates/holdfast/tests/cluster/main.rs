@@ -7,6 +7,7 @@ mod bad_input;
 mod campaign;
 mod clones;
 mod corruption;
+mod disasters;
 mod failover;
 mod flushes;
 mod gateway;

@@ -76,7 +76,6 @@ impl Workload {
             mix: [(Kind::Write, 10), (Kind::Read, 1), (Kind::Zero, 1), (Kind::Flush, 20)],
             fua: 0.0,
             unaligned: 0.0,
-            ..Self::draw(dice)
         }
     }
 

@@ -1,0 +1,118 @@
+//! What each drive is in the middle of, from its server's log, and power cuts that wait for it.
+//!
+//! Invariant: a cut is made only if the state still holds once its victims are frozen. So what is
+//! reported is what the cut really met.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+
+use super::{Cluster, Process, Role};
+use crate::PATIENCE;
+
+pub(super) const LOG_FILTER: &str = "info,activity=debug";
+
+/// Summed over drives.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Activity {
+    pub replaying: u64,
+    pub rebuilding: u64,
+    pub rewriting: u64,
+    /// To within 1%.
+    pub objects: u64,
+}
+
+/// Follows the logs of a cluster that was made with [`logs_activity`](super::Spec).
+pub struct Lookout {
+    /// By server.
+    logs: BTreeMap<String, Log>,
+}
+
+struct Log {
+    file: BufReader<File>,
+    line: String,
+    /// By slot.
+    drives: BTreeMap<String, Activity>,
+}
+
+impl Lookout {
+    pub fn new(cluster: &Cluster) -> Result<Self> {
+        let mut logs = BTreeMap::new();
+        for server in cluster.processes()?.into_iter().filter(|it| it.role == Role::Server) {
+            let file = BufReader::new(File::open(&server.log)?);
+            logs.insert(server.name, Log { file, line: String::new(), drives: BTreeMap::new() });
+        }
+        Ok(Self { logs })
+    }
+
+    pub fn look(&mut self) -> Result<Activity> {
+        let mut sum = Activity::default();
+        for log in self.logs.values_mut() {
+            log.read_on()?;
+            for drive in log.drives.values() {
+                sum.replaying += drive.replaying;
+                sum.rebuilding += drive.rebuilding;
+                sum.rewriting += drive.rewriting;
+                sum.objects += drive.objects;
+            }
+        }
+        Ok(sum)
+    }
+
+    /// Freezes the victims at a moment that is dangerous. The caller then cuts their power.
+    pub fn freeze_when(
+        &mut self,
+        cluster: &Cluster,
+        victims: &[String],
+        what: &str,
+        is_dangerous: impl Fn(Activity) -> bool,
+    ) -> Result<Activity> {
+        let (mut processes, start) = (cluster.processes()?, Instant::now());
+        processes.retain(|process| victims.contains(&process.name));
+        loop {
+            if is_dangerous(self.look()?) {
+                cluster.freeze_at_once(&processes)?;
+                let met = self.look()?;
+                if is_dangerous(met) {
+                    self.forget(&processes);
+                    return Ok(met);
+                }
+                cluster.thaw_at_once(&processes)?;
+            }
+            ensure!(start.elapsed() < PATIENCE, "waited {PATIENCE:?} in vain for {what}");
+            sleep(Duration::from_micros(200));
+        }
+    }
+
+    fn forget(&mut self, processes: &[Process]) {
+        for process in processes {
+            self.logs.entry(process.name.clone()).and_modify(|log| log.drives.clear());
+        }
+    }
+}
+
+impl Log {
+    fn read_on(&mut self) -> Result<()> {
+        while self.file.read_line(&mut self.line)? > 0 && self.line.ends_with('\n') {
+            self.drives.extend(parse(&self.line));
+            self.line.clear();
+        }
+        Ok(())
+    }
+}
+
+fn parse(line: &str) -> Option<(String, Activity)> {
+    let (slot, rest) = line.split_once(" slot=")?.1.split_once(" replaying=")?;
+    let number = |name: &str| rest.split_once(name)?.1.split_whitespace().next()?.parse().ok();
+    let activity = Activity {
+        replaying: rest.starts_with("true").into(),
+        rebuilding: number("rebuilding=")?,
+        rewriting: number("rewriting=")?,
+        objects: number("objects=")?,
+    };
+    Some((slot.to_owned(), activity))
+}

@@ -111,11 +111,6 @@ impl Compactor {
         self.victims_in_flight > 0
     }
 
-    /// Whether empty segments are about to run out.
-    pub fn is_behind(&self, space: &Allocator) -> bool {
-        space.empty_segments() * SEGMENT_BLOCKS < self.tuning.free_run_blocks / 2
-    }
-
     /// Starts copying up to `most` segments, if that is called for. True if it did any work.
     pub fn step(&mut self, io: &mut Io, space: &mut Allocator, maps: u64, most: usize) -> bool {
         self.count_allowance(io.stats);

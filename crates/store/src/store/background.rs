@@ -20,6 +20,10 @@ const SEAL_AFTER: Duration = Duration::from_millis(100);
 const CHECKPOINT_AFTER: Duration = Duration::from_millis(500);
 /// Between unhurried steps, so that a commit rarely finds one in its way.
 const PAUSE: Duration = Duration::from_micros(400);
+/// Compaction starts on one segment, at most, for so many blocks that guests write.
+const GUEST_BLOCKS_PER_COPY: u64 = 10;
+/// Segments being copied at once.
+const MAX_COPIES: u64 = 4;
 
 /// How much one step of a checkpoint may do.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +51,7 @@ pub struct Background {
     /// The newest change that a poll has seen, and when.
     last_change: Option<(u64, Time)>,
     checkpoint_paused_until: Time,
-    compaction_paused_until: Time,
+    guest_blocks_at_last_copy: u64,
     wake_at: Option<Time>,
 }
 
@@ -61,7 +65,7 @@ impl Background {
             audit: Auditing::No,
             last_change: None,
             checkpoint_paused_until: Time(0),
-            compaction_paused_until: Time(0),
+            guest_blocks_at_last_copy: 0,
             wake_at: Some(Time(0)),
         }
     }
@@ -192,13 +196,12 @@ impl Background {
 
     fn step_compaction(&mut self, now: Time, state: &mut State, has_drive: bool) {
         let State { compactor, io, space, stored_maps, .. } = state;
-        let hurries = has_drive || compactor.is_behind(space);
-        let (segments, pause) = if hurries { (4, Duration::ZERO) } else { (1, PAUSE) };
-        if self.is_due(now, self.compaction_paused_until)
-            && compactor.step(io, space, *stored_maps, segments)
-        {
-            self.compaction_paused_until = now + pause;
-            self.wake(self.compaction_paused_until);
+        // While guests are active, compaction keeps step with them, even if it is far behind.
+        let written = io.stats.guest_blocks - self.guest_blocks_at_last_copy;
+        let earned = if has_drive { u64::MAX } else { written / GUEST_BLOCKS_PER_COPY };
+        if compactor.step(io, space, *stored_maps, earned.min(MAX_COPIES) as usize) {
+            self.guest_blocks_at_last_copy = io.stats.guest_blocks;
+            self.wake(now);
         }
     }
 

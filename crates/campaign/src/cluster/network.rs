@@ -28,7 +28,7 @@ impl Site {
     }
 
     pub(super) fn address(self) -> String {
-        format!("10.77.0.{}", 10 + self.index())
+        format!("10.211.0.{}", 10 + self.index())
     }
 }
 

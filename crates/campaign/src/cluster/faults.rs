@@ -60,7 +60,7 @@ impl Cluster {
                 for drive in victims.iter().flat_map(|victim| &victim.drives) {
                     self.caches.remove(drive);
                 }
-                self.destroy(&victims)?;
+                return self.end(victims, Signal::KILL);
             }
             Drives::File => bail!("ordinary files have no cache to lose"),
         }
@@ -203,15 +203,6 @@ impl Cluster {
         })?;
         self.note_stopped(victims);
         Ok(())
-    }
-
-    /// The last thread to die lingers for a moment, in which the process still counts as running.
-    fn destroy(&self, victims: &[Process]) -> Result<()> {
-        self.signal(victims, Signal::KILL, "ZX")?;
-        eventually("killed processes to be listed as stopped", || {
-            let running = self.names(|process| process.pid.is_some())?;
-            Ok(victims.iter().all(|victim| !running.contains(&victim.name)).then_some(()))
-        })
     }
 
     fn note_stopped(&mut self, victims: Vec<Process>) {

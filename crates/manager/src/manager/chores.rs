@@ -3,12 +3,15 @@
 //! Invariant: a volume has one such record under way at a time. Groups that finish meanwhile share
 //! the next, and if it is lost they are only asked again.
 
+use std::collections::BTreeSet;
+
 use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_map::Grant;
 use holdfast_wire::control::Chore;
 
 use super::{Job, Manager};
 use crate::decide::layers;
-use crate::mirror::Edit;
+use crate::mirror::{Edit, VolumeRecord};
 
 /// A group tidies one volume at a time, so it is offered only the first. Seals are all offered.
 const SEALS_AT_ONCE: usize = 256;
@@ -30,6 +33,23 @@ impl Manager {
         let primary = self.map.groups.get(&group).and_then(|it| self.map.drives.get(&it.primary));
         if let Some(primary) = primary {
             self.orders.entry(primary.shard).or_default().chores.insert((group, chore));
+        }
+    }
+
+    /// A group that has been through an accepted loss may have forgotten a seal. It would then
+    /// refuse the snapshot's readers for ever, and their lane reports it as lost.
+    pub(super) fn seal_again(&mut self, grants: &[Grant], lost: &BTreeSet<GroupId>) {
+        for source in grants.iter().flat_map(|grant| &grant.backing.sources) {
+            let Some(VolumeRecord { history, .. }) = self.map.volumes.get(&source.volume) else {
+                continue;
+            };
+            let (shape, sealed_below) = (history.shape, history.sealed_below);
+            for &group in source.groups.iter().filter(|group| lost.contains(group)) {
+                self.push_chore(
+                    group,
+                    Chore { volume: source.volume, shape, sealed_below, tidy: None },
+                );
+            }
         }
     }
 

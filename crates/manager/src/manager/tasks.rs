@@ -140,6 +140,7 @@ impl Manager {
     fn answer_with_grants(&mut self, lane: LaneId) -> Option<Edit> {
         let grants = self.map.grants(lane);
         let mut groups = self.granting.remove(&lane).unwrap_or_default();
+        self.seal_again(&grants, &groups);
         groups.extend(grants.iter().flat_map(|grant| &grant.volume.groups));
         groups.extend(grants.iter().flat_map(|it| &it.backing.sources).flat_map(|it| &it.groups));
         let (revision, routes) = (self.map.revision, self.map.routes(groups));

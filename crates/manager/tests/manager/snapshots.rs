@@ -160,3 +160,21 @@ fn chains_of_clones_are_bounded() {
     run(&mut world, [take("c5@s")]);
     assert!(world.call(0, clone("c5@s", "c6")).unwrap_err().message.contains("flatten"));
 }
+
+#[test]
+fn a_group_that_refuses_a_clone_is_sealed_again() {
+    let mut world = world_with("base");
+    start(&mut world, 0, "a", 1);
+    run(&mut world, [take("base@gold"), clone("base@gold", "db"), attach("a", false)]);
+    let lost = grants(&mut world, "a")[0].backing.sources[0].groups[0];
+    let report = LaneReport { revision: 0, volumes: Vec::new(), lost_groups: vec![lost] };
+    world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
+    let is_sealed_again = |world: &World| {
+        let mut chores = world.servers.iter().flat_map(|server| &server.chores);
+        chores.any(|(group, chore)| *group == lost && chore.sealed_below == LayerId(1))
+    };
+    assert!((0..10).any(|_| {
+        world.tick();
+        is_sealed_again(&world)
+    }));
+}

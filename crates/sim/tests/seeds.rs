@@ -24,7 +24,7 @@ fn mixed_faults() {
 
 #[test]
 fn whole_cluster_power_cuts() {
-    assert!(run(Some(Profile::Cuts), 0..120).cuts_under_load() >= 20_000);
+    assert!(run(Some(Profile::Cuts), 0..150).cuts_under_load() >= 20_000);
 }
 
 #[test]

@@ -9,4 +9,4 @@ mod volume;
 
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, ServerId, ShardId};
 pub use group::{GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Route, Site};
-pub use volume::{Backing, CacheMode, Claim, Grant, Source, VolumeSpec};
+pub use volume::{Backing, CacheMode, Claim, Grant, RateLimits, Source, VolumeSpec};

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a volume's groups never change, and its [`Claim`]s only rise.
 
+use std::num::NonZeroU64;
+
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,7 @@ pub struct VolumeSpec {
     /// The layers that show through it.
     pub below: Layers,
     pub cache: CacheMode,
+    pub limits: RateLimits,
 }
 
 impl VolumeSpec {
@@ -41,6 +44,15 @@ pub enum CacheMode {
     WriteBack,
     /// A write is acknowledged only once it is durable.
     WriteThrough,
+}
+
+/// The most that a volume's guests may ask for, reads and writes together. `None` is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RateLimits {
+    /// Requests of any size each second. Flushes are not counted.
+    pub iops: Option<NonZeroU64>,
+    pub bytes_per_second: Option<NonZeroU64>,
 }
 
 /// A volume's attachment to a gateway.

@@ -104,6 +104,7 @@ fn write_of(count: u16) -> Message {
         footing: stream::Footing::Ground,
         resend: false,
         report_held: false,
+        heavy: false,
     };
     let stream = StreamId { group: GroupId(1), volume, claim: Claim::default(), number: 1 };
     Message::ToPrimary(ToPrimary { drive: DriveId(1), stream, request: Request::Write(write) })

@@ -263,6 +263,10 @@ impl Load {
             limits.volume_bytes = dice.pick(&[64 << 10, 1 << 20]);
             limits.lane_bytes = dice.pick(&[128 << 10, 4 << 20]);
             limits.guaranteed_bytes = 16 << 10;
+            // Almost any writer is then a flood.
+            limits.fairness.period = millis(1);
+            limits.fairness.floor_blocks = 1;
+            limits.fairness.heavy_block_gap = millis(1);
         }
         let pace = match profile {
             Profile::Stall => millis(4),

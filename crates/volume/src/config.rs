@@ -69,6 +69,7 @@ pub struct Limits {
     pub lane_bytes: usize,
     /// A volume may use this much even when others have used up `lane_bytes`.
     pub guaranteed_bytes: usize,
+    pub fairness: Fairness,
 }
 
 impl Default for Limits {
@@ -78,6 +79,31 @@ impl Default for Limits {
             volume_bytes: 32 << 20,
             lane_bytes: 256 << 20,
             guaranteed_bytes: 1 << 20,
+            fairness: Fairness::default(),
+        }
+    }
+}
+
+/// When a volume is taken for a flood, and how far it then makes way for others.
+#[derive(Clone, Copy, Debug)]
+pub struct Fairness {
+    /// How often a volume is judged.
+    pub period: Duration,
+    /// The least window. A volume that keeps eight times as much in flight is heavy.
+    pub floor_blocks: u32,
+    /// So is one that keeps the floor in flight, and writes a block this often.
+    pub heavy_block_gap: Duration,
+    /// How much longer a restrained volume may make writes take than they do at the floor.
+    pub delay_percent: u32,
+}
+
+impl Default for Fairness {
+    fn default() -> Self {
+        Self {
+            period: Duration::from_millis(25),
+            floor_blocks: 16,
+            heavy_block_gap: Duration::from_micros(50),
+            delay_percent: 25,
         }
     }
 }

@@ -50,6 +50,7 @@ pub enum Sleeper {
     Sealed(GroupId),
     Stream(StreamKey),
     Link(ShardId),
+    Throttle(VolumeId),
 }
 
 /// When its owner will next be woken, if ever.
@@ -117,6 +118,7 @@ rare_paths! {
     WriteRefused => "gateway: write refused for lack of space",
     BlockMerged => "gateway: partial block merged",
     BlockLost => "gateway: lost block reported",
+    FloodRestrained => "gateway: flood held back for others",
     FlushDoubted => "gateway: flush held by doubt",
     PrimaryMoved => "gateway: primary moved",
     GaveUp => "gateway: silent stream or link restarted",

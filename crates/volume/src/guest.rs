@@ -106,11 +106,13 @@ pub enum Error {
     WritesLost,
 }
 
-/// A change in what guests can connect to.
+/// A change in what guests can do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     Attached(VolumeSpec),
     Grown(VolumeSpec),
+    /// Time alone has given a rate-limited volume room again.
+    Unthrottled(VolumeId),
     /// An export can now be compared with these snapshots, and with no others.
     Baselines {
         volume: VolumeId,

@@ -17,7 +17,7 @@ mod sealed;
 mod stream;
 mod volume;
 
-pub use config::{Config, Limits, Timing};
+pub use config::{Config, Fairness, Limits, Timing};
 pub use guest::{
     Answer, ClientId, Completion, Error, Event, GuestId, MAX_DATA_BYTES, Origin, Request,
     SECTOR_BYTES, Span,

@@ -106,6 +106,8 @@ pub struct Write {
     pub resend: bool,
     /// Report when it is held, and not only when it is durable.
     pub report_held: bool,
+    /// Its volume is writing as much as it can, so other floods need not make way for it.
+    pub heavy: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,6 +151,8 @@ pub struct Progress {
     pub refused: u64,
     /// The group's durable watermark.
     pub saved: Version,
+    /// Another volume, not a heavy one, has lately written to the primary's shard.
+    pub crowded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,11 +1,12 @@
 //! `holdfast volume`. Invariant: stdout carries only what a script would want to read.
 
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::time::Duration;
 
 use clap::{Subcommand, ValueEnum};
 use holdfast_manager::api::{Attach, SnapshotName, VolumeInfo};
-use holdfast_map::CacheMode;
+use holdfast_map::{CacheMode, RateLimits};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::manager::Client;
 use humantime::parse_duration;
@@ -35,6 +36,15 @@ enum Action {
         size: u64,
         #[arg(long, value_enum, default_value = "write-back")]
         cache: Cache,
+        #[command(flatten)]
+        limits: Limits,
+    },
+    /// Change how much a volume's guests may ask for, attached or not. A limit that is not named stays.
+    #[command(group = clap::ArgGroup::new("some").args(["iops", "bandwidth"]).required(true).multiple(true))]
+    Limit {
+        name: String,
+        #[command(flatten)]
+        limits: Limits,
     },
     /// Make a volume that starts as a snapshot. It takes space only for what it changes.
     Clone {
@@ -90,6 +100,25 @@ enum Action {
     Uri { name: String },
 }
 
+#[derive(clap::Args)]
+struct Limits {
+    /// The most requests a second, not counting flushes. 0 for no limit.
+    #[arg(long, value_name = "N")]
+    iops: Option<u64>,
+    /// The most bytes a second, read and written together, such as 200M. 0 for no limit.
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    bandwidth: Option<u64>,
+}
+
+impl Limits {
+    fn over(self, old: RateLimits) -> RateLimits {
+        RateLimits {
+            iops: self.iops.map_or(old.iops, NonZeroU64::new),
+            bytes_per_second: self.bandwidth.map_or(old.bytes_per_second, NonZeroU64::new),
+        }
+    }
+}
+
 #[derive(Clone, Copy, ValueEnum)]
 enum Cache {
     /// A write is durable once a flush after it has returned.
@@ -115,8 +144,13 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
         if json { print_json(&volume) } else { Ok(()) }
     };
     match action {
-        Action::Create { name, size, cache } => {
-            changed(client.create(&name, size, cache.into())?, "Created")
+        Action::Create { name, size, cache, limits } => {
+            let limits = limits.over(RateLimits::default());
+            changed(client.create_limited(&name, size, cache.into(), limits)?, "Created")
+        }
+        Action::Limit { name, limits } => {
+            let limits = limits.over(client.show(&name)?.limits);
+            changed(client.limit(&name, limits)?, "Changed the limits of")
         }
         Action::Clone { snapshot, name, cache } => {
             changed(client.clone_snapshot(&snapshot, &name, cache.into())?, "Created")
@@ -179,6 +213,8 @@ fn show(volume: VolumeInfo) -> anyhow::Result<()> {
         ("id", Some(volume.id.to_string())),
         ("size", Some(format_size(volume.size_bytes))),
         ("cache", Some(word(&volume.cache))),
+        ("iops limit", volume.limits.iops.map(|it| it.to_string())),
+        ("bandwidth limit", volume.limits.bytes_per_second.map(|it| format_size(it.get()) + "/s")),
         ("state", Some(word(&volume.state))),
         ("failure", volume.failure),
         ("gateway", volume.gateway),

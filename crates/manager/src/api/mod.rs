@@ -7,7 +7,7 @@ mod snapshots;
 mod status;
 
 use holdfast_block::{GroupId, VolumeId};
-use holdfast_map::CacheMode;
+use holdfast_map::{CacheMode, RateLimits};
 use serde::{Deserialize, Serialize};
 
 pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
@@ -29,6 +29,11 @@ pub enum Request {
     Resize {
         name: String,
         size_bytes: u64,
+    },
+    /// Replaces both limits. An attached volume obeys them as soon as its gateway hears.
+    Limit {
+        name: String,
+        limits: RateLimits,
     },
     /// Takes its snapshots with it. Refused while the volume is attached, or a clone needs it. With
     /// `id`, a repeat succeeds, and cannot delete a later volume of the same name.
@@ -106,6 +111,8 @@ pub struct NewVolume {
     pub size_bytes: u64,
     #[serde(default)]
     pub cache: CacheMode,
+    #[serde(default)]
+    pub limits: RateLimits,
     /// Random. A repeat with the same token succeeds instead of finding the name taken.
     pub token: Option<u64>,
 }
@@ -145,6 +152,7 @@ pub struct VolumeInfo {
     pub name: String,
     pub size_bytes: u64,
     pub cache: CacheMode,
+    pub limits: RateLimits,
     pub groups: Vec<GroupId>,
     /// Rises with every attach.
     pub generation: u64,

@@ -35,7 +35,7 @@ pub fn create<'a>(
     let (name, size_bytes) = (new.name.clone(), snapshot.size_bytes);
     let mut clone = volumes::blank(
         map,
-        &NewVolume { name, size_bytes, cache: new.cache, token: None },
+        &NewVolume { name, size_bytes, cache: new.cache, limits: Default::default(), token: None },
         token,
         stripes,
     )?;

@@ -4,7 +4,7 @@
 //! Only force takes a volume from a gateway that has not said its writes are durable.
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{GatewayId, VolumeSpec};
+use holdfast_map::{GatewayId, RateLimits, VolumeSpec};
 use holdfast_wire::control;
 
 use super::{Step, clones, layers};
@@ -14,6 +14,8 @@ use crate::fleet::View;
 use crate::mirror::{Attachment, Edit, GatewayRecord, History, Key, Mirror, Record, VolumeRecord};
 
 const LARGEST_BYTES: u64 = 256 << 40;
+/// At this rate the largest request already takes half a minute.
+const LEAST_BYTES_PER_SECOND: u64 = 1 << 20;
 
 type Outcome<'a> = Result<Step<&'a VolumeRecord>, Error>;
 
@@ -26,6 +28,7 @@ pub fn find<'a>(map: &'a Mirror, name: &str) -> Result<&'a VolumeRecord, Error> 
 
 pub fn create<'a>(map: &'a Mirror, new: &NewVolume, token: u64, stripes: usize) -> Outcome<'a> {
     check_size(new.size_bytes)?;
+    check_limits(new.limits)?;
     if let Some(made) = made_before(map, &new.name, token)? {
         return Ok(Step::Done(made));
     }
@@ -67,6 +70,7 @@ pub fn blank(
         layer: LayerId(0),
         below: Layers::default(),
         cache: new.cache,
+        limits: new.limits,
     };
     Ok(VolumeRecord { spec, token, generation: 0, attachment: None, history: History::default() })
 }
@@ -87,6 +91,22 @@ pub fn resize<'a>(map: &'a Mirror, name: &str, size_bytes: u64) -> Outcome<'a> {
     }
     let spec = VolumeSpec { size_bytes, ..volume.spec.clone() };
     Ok(change(map, volume, VolumeRecord { spec, ..volume.clone() }))
+}
+
+pub fn limit<'a>(map: &'a Mirror, name: &str, limits: RateLimits) -> Outcome<'a> {
+    check_limits(limits)?;
+    let volume = find(map, name)?;
+    let spec = VolumeSpec { limits, ..volume.spec.clone() };
+    Ok(change(map, volume, VolumeRecord { spec, ..volume.clone() }))
+}
+
+fn check_limits(limits: RateLimits) -> Result<(), Error> {
+    match limits.bytes_per_second {
+        Some(rate) if rate.get() < LEAST_BYTES_PER_SECOND => Err(ErrorKind::Invalid.because(
+            format!("{rate} bytes a second would look like a hung disk; allow at least 1M"),
+        )),
+        _ => Ok(()),
+    }
 }
 
 pub fn attach<'a>(map: &'a Mirror, name: &str, how: &Attach) -> Outcome<'a> {
@@ -176,6 +196,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         name: spec.name.clone(),
         size_bytes: spec.size_bytes,
         cache: spec.cache,
+        limits: spec.limits,
         groups: spec.groups.clone(),
         generation: volume.generation,
         gateway: gateway.map(|info| info.name.clone()),

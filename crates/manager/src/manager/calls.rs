@@ -131,6 +131,7 @@ impl Manager {
             Request::Resize { name, size_bytes } => {
                 volumes::resize(map, name, *size_bytes)?.map(shown)
             }
+            Request::Limit { name, limits } => volumes::limit(map, name, *limits)?.map(shown),
             Request::Delete { name, id } => volumes::delete(map, name, id)?.map(done),
             Request::Attach { name, how } => volumes::attach(map, name, how)?.map(shown),
             Request::Detach { name, force } => {

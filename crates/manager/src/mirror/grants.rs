@@ -44,6 +44,7 @@ impl Mirror {
             layer: LayerId(0),
             below: Layers::default(),
             cache: CacheMode::WriteThrough,
+            limits: Default::default(),
         };
         let backing = Backing { sources, flatten: false, baselines: baselines.collect() };
         Some(Grant { volume: spec, generation: 1, releasing: false, backing })

@@ -1,5 +1,7 @@
+use std::num::NonZeroU64;
+
 use holdfast_manager::api::{self, Attach, ErrorKind, Request, VolumeInfo};
-use holdfast_map::{Endpoint, GatewayId, Grant, LaneId};
+use holdfast_map::{Endpoint, GatewayId, Grant, LaneId, RateLimits};
 use holdfast_wire::control::{
     FromManager, GatewayInfo, LaneReport, ToManager, VolumeReport, VolumeState,
 };
@@ -71,6 +73,11 @@ fn bad_names_and_sizes_are_refused() {
     let resize = |size_bytes| Request::Resize { name: "db".into(), size_bytes };
     assert_eq!(refusal(&mut world, resize(SIZE / 2)), ErrorKind::Invalid);
     assert_eq!(world.volume(1, resize(SIZE * 2)).size_bytes, SIZE * 2);
+
+    let limits = |rate| RateLimits { iops: None, bytes_per_second: NonZeroU64::new(rate) };
+    let limit = |rate| Request::Limit { name: "db".into(), limits: limits(rate) };
+    assert_eq!(refusal(&mut world, limit(200)), ErrorKind::Invalid);
+    assert_eq!(world.volume(2, limit(200 << 20)).limits, limits(200 << 20));
 }
 
 #[test]

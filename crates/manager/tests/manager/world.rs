@@ -224,7 +224,13 @@ impl World {
 
 pub fn create(name: &str, size_bytes: u64, token: u64) -> Request {
     let cache = Default::default();
-    Request::Create(NewVolume { name: name.into(), size_bytes, cache, token: Some(token) })
+    Request::Create(NewVolume {
+        name: name.into(),
+        size_bytes,
+        cache,
+        limits: Default::default(),
+        token: Some(token),
+    })
 }
 
 #[track_caller]

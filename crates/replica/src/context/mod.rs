@@ -3,6 +3,7 @@
 //! Invariant: roles talk to each other only by message, even on the same drive, so a primary's
 //! own copy takes the same path as every other.
 
+mod crowd;
 mod links;
 mod lookups;
 mod pace;
@@ -19,6 +20,7 @@ use holdfast_wire::control::DriveCounters;
 use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::stream::{Reply, StreamId};
 
+pub use crowd::Crowd;
 pub use links::Links;
 pub use lookups::{Asker, Found, Lookups, Purpose, before_volume, lost_among};
 pub use pace::{Pace, Slot};
@@ -34,6 +36,7 @@ pub struct Shared {
     pub timing: Timing,
     pub post: Post,
     pub links: Links,
+    pub crowd: Crowd,
     pub rare: RarePaths,
     pub last_nonce: u64,
 }

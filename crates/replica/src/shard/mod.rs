@@ -42,6 +42,7 @@ impl Shard {
             post: Post::new(config.id),
             links: Links::default(),
             rare: RarePaths::new(),
+            crowd: Default::default(),
             last_nonce: config.entropy,
         };
         let managers = Managers::new(&config.managers, config.entropy);

@@ -180,6 +180,7 @@ mod tests {
             layer: Default::default(),
             below: Default::default(),
             cache: Default::default(),
+            limits: Default::default(),
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_manager::api::{Attach, Error, ErrorKind, NewVolume, ScrubRound, Status, VolumeInfo};
-use holdfast_map::CacheMode;
+use holdfast_map::{CacheMode, RateLimits};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -78,8 +78,23 @@ impl Client {
         size_bytes: u64,
         cache: CacheMode,
     ) -> Result<VolumeInfo, Error> {
-        let new = NewVolume { name: name.to_owned(), size_bytes, cache, token: Some(entropy()) };
-        self.call(&Call::post("volumes", &new))
+        self.create_limited(name, size_bytes, cache, RateLimits::default())
+    }
+
+    pub fn create_limited(
+        &self,
+        name: &str,
+        size_bytes: u64,
+        cache: CacheMode,
+        limits: RateLimits,
+    ) -> Result<VolumeInfo, Error> {
+        let (name, token) = (name.to_owned(), Some(entropy()));
+        self.call(&Call::post("volumes", &NewVolume { name, size_bytes, cache, limits, token }))
+    }
+
+    /// Replaces both limits.
+    pub fn limit(&self, name: &str, limits: RateLimits) -> Result<VolumeInfo, Error> {
+        self.call(&Call::post(volume_path(name, "/limits"), &limits))
     }
 
     pub fn list(&self) -> Result<Vec<VolumeInfo>, Error> {

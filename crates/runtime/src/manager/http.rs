@@ -107,6 +107,7 @@ fn routes() -> Router<Sender> {
     let resize = |core, Path(name), Json(Resize { size_bytes })| {
         call(core, Call::Resize { name, size_bytes })
     };
+    let limit = |core, Path(name), Json(limits)| call(core, Call::Limit { name, limits });
     let attach = |core, Path(name), Json(how): Json<Attach>| call(core, Call::Attach { name, how });
     let detach =
         |core, Path(name), Json(Detach { force })| call(core, Call::Detach { name, force });
@@ -118,6 +119,7 @@ fn routes() -> Router<Sender> {
         .route("/v1/volumes", get(list).post(create))
         .route("/v1/volumes/{name}", get(show).delete(delete))
         .route("/v1/volumes/{name}/resize", post(resize))
+        .route("/v1/volumes/{name}/limits", post(limit))
         .route("/v1/volumes/{name}/attach", post(attach))
         .route("/v1/volumes/{name}/detach", post(detach))
         .route("/v1/scrub", post(scrub))

@@ -2,6 +2,7 @@
 //!
 //! Invariant: one call at a time, repeated until it is answered, as the commands do it.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use holdfast_block::OBJECT_BYTES;
@@ -9,7 +10,7 @@ use holdfast_checker::History;
 use holdfast_manager::api::{
     Attach, Error, ErrorKind, NewVolume, Request, Response, VolumeInfo, VolumeState,
 };
-use holdfast_map::CacheMode;
+use holdfast_map::{CacheMode, RateLimits};
 
 use super::PATIENCE;
 use crate::dice::millis;
@@ -18,6 +19,8 @@ use crate::trace::trace;
 use crate::world::{Input, MachineId, Role, World};
 use crate::{Failure, Profile};
 
+const LIMITS: RateLimits =
+    RateLimits { iops: NonZeroU64::new(200), bytes_per_second: NonZeroU64::new(4 << 20) };
 const MAX_VOLUMES: usize = 5;
 
 impl World<'_> {
@@ -98,8 +101,11 @@ impl World<'_> {
             CacheMode::WriteBack
         };
         let (remote, token) = (self.dice.chance(0.15 * odds), Some(self.dice.word()));
-        let new =
-            NewVolume { name: name.clone(), size_bytes: workload.volume_bytes(), cache, token };
+        let is_limited =
+            self.scenario.profile == Profile::Mixed && token.is_some_and(|it| it % 8 == 0);
+        let limits = if is_limited { LIMITS } else { RateLimits::default() };
+        let size_bytes = workload.volume_bytes();
+        let new = NewVolume { name: name.clone(), size_bytes, cache, limits, token };
         let info = self.call_about_volume(Request::Create(new))?;
         let history = History::new(name, self.dice.word());
         self.add_disk(info, workload, history, remote);

@@ -94,9 +94,12 @@ impl Lane {
         }
     }
 
-    /// Submit only while this holds, and memory stays bounded.
+    /// Submit only while this holds, and memory stays bounded and rate limits are kept.
     pub fn has_room(&self, id: ClientId) -> bool {
         let volume = self.clients.get(&id).and_then(|client| self.volumes.get(&client.volume));
+        if volume.is_some_and(|volume| volume.must_wait(self.cx.now)) {
+            return false;
+        }
         let (used_bytes, limits) = (volume.map_or(0, Volume::used_bytes), &self.cx.config.limits);
         used_bytes < limits.guaranteed_bytes
             || (used_bytes < limits.volume_bytes && self.used_bytes < limits.lane_bytes)
@@ -263,6 +266,11 @@ impl Node for Lane {
                     });
                 }
                 Sleeper::Sealed(group) => self.sealed.ring(&mut self.cx, group, at),
+                Sleeper::Throttle(id) => {
+                    if self.with_volume(id, |volume, cx| volume.ring(cx, at)) == Some(true) {
+                        self.events.push_back(Event::Unthrottled(id));
+                    }
+                }
                 Sleeper::Link(shard) => {
                     let Context { routes, config, agenda, .. } = &mut self.cx;
                     if routes.ring((now, at), shard, &config.timing, agenda) {

@@ -290,6 +290,15 @@ impl Stream {
         matches!(self.state, State::Open(_))
     }
 
+    /// Of writes that the present stream has sent, and that are not yet durable.
+    pub fn blocks_in_flight(&self) -> u32 {
+        self.pipeline.blocks_in_flight()
+    }
+
+    pub fn set_heavy(&mut self, is_heavy: bool) {
+        self.pipeline.set_heavy(is_heavy);
+    }
+
     pub fn has_writes(&self) -> bool {
         self.pipeline.has_writes()
     }

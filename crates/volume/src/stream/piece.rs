@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, Extent};
+use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, Extent, LayerId};
 use holdfast_plant::planted;
 
 use crate::GuestId;
@@ -84,6 +84,12 @@ impl Piece {
 
     pub fn is_read(&self) -> bool {
         matches!(self.work, Work::Read { .. })
+    }
+
+    /// Whether it is a guest's, and for a lower layer.
+    pub fn is_below(&self, layer: LayerId) -> bool {
+        self.extent.object.layer < layer
+            && !matches!(self.work, Work::Write { ack: Ack::Underlay, .. })
     }
 
     /// Whether it matters which of the two goes first.

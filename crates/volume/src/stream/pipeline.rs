@@ -12,7 +12,7 @@ use holdfast_plant::planted;
 use holdfast_wire::stream::{Progress, Read, Request, WINDOW_BLOCKS};
 
 use super::Channel;
-use super::piece::{Ack, Piece, Work, overlap};
+use super::piece::{Piece, Work, overlap};
 use super::writes::{OutOfStep, Writes};
 use crate::Error;
 use crate::context::{Context, Rare};
@@ -153,6 +153,9 @@ impl Pipeline {
         ledger: &mut Ledger,
         report: &Progress,
     ) -> Result<(), OutOfStep> {
+        if report.crowded {
+            ledger.share.note_crowded();
+        }
         let durable = if planted("held-taken-for-durable") { report.held } else { report.durable };
         self.writes.progress(cx, ledger, (report.held, durable), report.refused)
     }
@@ -244,16 +247,21 @@ impl Pipeline {
         [self.writes.oldest_sent_at(), reading].into_iter().flatten().min()
     }
 
+    pub fn blocks_in_flight(&self) -> u32 {
+        self.writes.blocks_in_flight()
+    }
+
+    pub fn set_heavy(&mut self, is_heavy: bool) {
+        self.writes.is_heavy = is_heavy;
+    }
+
     pub fn has_writes(&self) -> bool {
         let reading = self.readings.iter().map(|reading| &reading.piece);
         !self.writes.is_empty() || self.waiting.iter().chain(reading).any(|piece| !piece.is_read())
     }
 
     pub fn has_work_below(&self, layer: LayerId) -> bool {
-        let is_below = |piece: &Piece| {
-            piece.extent.object.layer < layer
-                && !matches!(piece.work, Work::Write { ack: Ack::Underlay, .. })
-        };
+        let is_below = |piece: &Piece| piece.is_below(layer);
         let reading = self.readings.iter().map(|reading| &reading.piece);
         self.writes.any_below(layer) || self.waiting.iter().chain(reading).any(is_below)
     }

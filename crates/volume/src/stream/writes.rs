@@ -43,6 +43,8 @@ pub struct Writes {
     window_blocks: u32,
     last_number: u64,
     refusals: u64,
+    /// What primaries are told of the volume.
+    pub is_heavy: bool,
 }
 
 /// The primary said something that cannot be squared with what the lane has seen.
@@ -75,7 +77,11 @@ impl Writes {
 
     /// Forgets all that the last stream said.
     pub fn rewind(&mut self) {
-        *self = Self { queue: std::mem::take(&mut self.queue), ..Self::default() };
+        *self = Self {
+            queue: std::mem::take(&mut self.queue),
+            is_heavy: self.is_heavy,
+            ..Self::default()
+        };
     }
 
     /// Sends what earlier streams left unsaved, as far as the window allows. Returns whether that
@@ -101,6 +107,10 @@ impl Writes {
 
     pub fn all_sent(&self) -> bool {
         self.sent == self.queue.len()
+    }
+
+    pub fn blocks_in_flight(&self) -> u32 {
+        self.window_blocks
     }
 
     pub fn has_room(&self, blocks: u32) -> bool {
@@ -133,6 +143,7 @@ impl Writes {
             payload: write.payload.clone(),
             footing: write.footing(),
             resend,
+            heavy: self.is_heavy,
             report_held: !matches!(write.debt, Debt::Answer(_, Ack::WhenDurable | Ack::Underlay)),
         };
         channel.ask(cx, Request::Write(message));
@@ -157,6 +168,7 @@ impl Writes {
         }
         for write in self.queue.drain(..count) {
             self.window_blocks -= write.window_blocks();
+            ledger.share.note_durable(cx.now, write.sent_at, write.window_blocks());
             Self::settle(cx, ledger, write.debt);
         }
         self.sent -= count;

@@ -123,8 +123,8 @@ impl Volume {
         }
         let offset = at.object.volume_block(0) * BLOCK_BYTES as u64;
         let request = self.ledger.requests.begin_copy(offset);
-        let (spec, pieces) = (&self.grant.volume, pieces.into_iter());
-        Self::enqueue(cx, (spec, &None), &mut self.streams, &mut self.ledger, request, pieces);
+        self.held_back.extend(self.ledger.requests.pieces(request, pieces.into_iter(), &None));
+        self.admit(cx);
     }
 }
 

@@ -51,6 +51,9 @@ impl Volume {
             true => Beneath::granted(&grant),
             false => Beneath::new(&grant.volume.below, self.sources()),
         };
+        if grant.volume.limits != old.limits {
+            self.forgive(cx);
+        }
         self.grant = grant;
         self.resume(cx);
     }
@@ -73,6 +76,7 @@ impl Volume {
         let layer = self.spec().layer;
         if self.vacated_below < layer
             && self.failure.is_none()
+            && !self.held_back.iter().any(|piece| piece.is_below(layer))
             && (!self.streams.iter().any(|stream| stream.has_work_below(layer))
                 || planted("vacated-before-durable"))
         {

@@ -3,17 +3,21 @@
 //! Invariant: a volume that has failed has no streams and no requests, and never serves again; a
 //! new attachment is a new `Volume`.
 
+mod admission;
 mod flatten;
 mod flushes;
 mod layers;
 mod requests;
+mod share;
 mod split;
+mod throttle;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_block::{Extent, GroupId, LayerId, Time};
+use holdfast_block::{GroupId, LayerId, Time};
 use holdfast_map::{CacheMode, Claim, Grant, VolumeSpec};
 use holdfast_plant::planted;
 use holdfast_wire::control::{VolumeReport, VolumeState};
@@ -28,6 +32,8 @@ use flushes::Flushes;
 pub use layers::Beneath;
 pub use requests::{Caller, RequestKey};
 use requests::{Gathered, Requests};
+use share::Share;
+use throttle::Throttle;
 
 pub struct Volume {
     pub grant: Grant,
@@ -36,6 +42,9 @@ pub struct Volume {
     pub outer_fault: Option<String>,
     /// In the order of the record's groups.
     streams: Vec<Stream>,
+    /// Pieces that wait for the volume's share, in order of arrival.
+    held_back: VecDeque<Piece>,
+    throttle: Throttle,
     ledger: Ledger,
     flushes: Flushes,
     failure: Option<String>,
@@ -54,12 +63,14 @@ pub struct Volume {
 pub struct Ledger {
     pub requests: Requests,
     pub retention: Retention,
+    pub share: Share,
 }
 
 impl Volume {
     /// Its streams open when their routes are known. Call `inherit`, if at all, and then `resume`.
     pub fn attach(cx: &mut Context, grant: Grant, start: u64) -> Self {
         let claim = Claim { generation: grant.generation, start };
+        let share = Share::new(cx.now, cx.config.limits.fairness);
         let streams = grant.volume.groups.iter().enumerate().map(|(stripe, &group)| {
             Stream::new(cx, StreamKey { volume: grant.volume.id, stripe }, group, claim)
         });
@@ -75,7 +86,9 @@ impl Volume {
             grant,
             clients: 0,
             outer_fault: None,
-            ledger: Ledger { requests: Requests::default(), retention },
+            held_back: VecDeque::new(),
+            throttle: Throttle::default(),
+            ledger: Ledger { requests: Requests::default(), retention, share },
             flushes: Flushes::default(),
             failure: None,
             used_at: cx.now,
@@ -111,6 +124,8 @@ impl Volume {
 
     pub fn submit(&mut self, cx: &mut Context, caller: Caller, origin: Origin, request: Request) {
         self.used_at = cx.now;
+        self.charge(cx, &request);
+        self.admit(cx);
         let accepted = match request {
             _ if self.failure.is_some() => Err(Error::Revoked),
             Request::Flush => {
@@ -192,14 +207,8 @@ impl Volume {
         let work = Work::Read { with_data: data, durable_only: origin == Origin::Remote };
         let spec = &self.grant.volume;
         let pieces = split::read(spec, range).map(|extent| (extent, work.clone()));
-        Self::enqueue(
-            cx,
-            (spec, &self.beneath),
-            &mut self.streams,
-            &mut self.ledger,
-            request,
-            pieces,
-        );
+        self.held_back.extend(self.ledger.requests.pieces(request, pieces, &self.beneath));
+        self.admit(cx);
     }
 
     fn read_sources(
@@ -227,30 +236,9 @@ impl Volume {
     ) {
         let request = self.ledger.requests.begin(to, at.clone(), Gathered::Nothing);
         let spec = &self.grant.volume;
-        let pieces = split::write(spec, at, data, ack);
-        Self::enqueue(
-            cx,
-            (spec, &self.beneath),
-            &mut self.streams,
-            &mut self.ledger,
-            request,
-            pieces,
-        );
-    }
-
-    fn enqueue(
-        cx: &mut Context,
-        (spec, beneath): (&VolumeSpec, &Option<Arc<Beneath>>),
-        streams: &mut [Stream],
-        ledger: &mut Ledger,
-        request: RequestKey,
-        pieces: impl Iterator<Item = (Extent, Work)>,
-    ) {
-        for (extent, work) in pieces {
-            ledger.requests.add_piece(request, if work.moves_data() { extent.count } else { 0 });
-            let piece = Piece::new(request, extent, work, beneath);
-            streams[spec.stripe_of(extent.object.index)].enqueue(cx, piece);
-        }
+        let pieces = split::write(spec, at, data, ack, self.piece_blocks(cx));
+        self.held_back.extend(self.ledger.requests.pieces(request, pieces, &self.beneath));
+        self.admit(cx);
     }
 
     pub fn stripe_in(&self, group: GroupId) -> Option<usize> {
@@ -266,6 +254,7 @@ impl Volume {
     ) -> T {
         let Some(stream) = self.streams.get_mut(stripe) else { return T::default() };
         let outcome = act(stream, cx, &mut self.ledger);
+        self.admit(cx);
         self.answer_flushes(cx);
         cx.has_news |= self.grant.releasing && self.is_saved();
         self.note_progress(cx);
@@ -290,6 +279,7 @@ impl Volume {
 
     fn stop(&mut self, cx: &mut Context, why: String) {
         std::mem::take(&mut self.streams).into_iter().for_each(|stream| stream.end(cx));
+        self.held_back = VecDeque::new();
         self.ledger.requests.fail_all(cx, Error::Revoked);
         (self.outdated, self.flattening) = (Vec::new(), None);
         self.flushes.fail_all(cx, Error::Revoked);
@@ -299,12 +289,13 @@ impl Volume {
     }
 
     pub fn used_bytes(&self) -> usize {
-        let Ledger { requests, retention } = &self.ledger;
+        let Ledger { requests, retention, .. } = &self.ledger;
         requests.used_bytes() + retention.used_bytes() + self.flushes.used_bytes()
     }
 
     fn is_saved(&self) -> bool {
-        planted("released-before-durable") || !self.streams.iter().any(Stream::has_writes)
+        planted("released-before-durable")
+            || (self.held_back.is_empty() && !self.streams.iter().any(Stream::has_writes))
     }
 
     pub fn is_drained(&self) -> bool {
@@ -318,6 +309,7 @@ impl Volume {
         if idle {
             self.ledger.requests.shrink();
             self.flushes.shrink();
+            self.held_back.shrink_to_fit();
             self.streams.iter_mut().for_each(Stream::shrink);
         }
     }

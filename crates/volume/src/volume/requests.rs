@@ -4,14 +4,17 @@
 //! piece had one.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Block, Content, Extent};
 use holdfast_plant::planted;
 use slab::Slab;
 
+use super::Beneath;
 use crate::context::{Context, Rare};
 use crate::sealed::Descent;
+use crate::stream::{Piece, Work};
 use crate::{Answer, ClientId, Completion, Error, Span};
 
 /// What a piece costs beyond its data, generously.
@@ -119,6 +122,19 @@ impl Requests {
         pending.pieces_left += 1;
         pending.cost_bytes += cost_bytes;
         self.used_bytes += cost_bytes;
+    }
+
+    /// Adds each part of a request as the iterator yields its piece.
+    pub fn pieces(
+        &mut self,
+        key: RequestKey,
+        parts: impl Iterator<Item = (Extent, Work)>,
+        beneath: &Option<Arc<Beneath>>,
+    ) -> impl Iterator<Item = Piece> {
+        parts.map(move |(extent, work)| {
+            self.add_piece(key, if work.moves_data() { extent.count } else { 0 });
+            Piece::new(key, extent, work, beneath)
+        })
     }
 
     /// Finishes a piece of a read or status request. The blocks have been verified.

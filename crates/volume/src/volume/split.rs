@@ -8,7 +8,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Extent, OBJECT_BLOCKS, ObjectKey};
 use holdfast_map::VolumeSpec;
-use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use crate::stream::{Ack, Work};
 
@@ -34,12 +33,13 @@ pub fn read(volume: &VolumeSpec, bytes: Range<u64>) -> impl Iterator<Item = Exte
     })
 }
 
-/// Without `data`, zeros are written.
+/// Without `data`, zeros are written. No piece carries more than `most_blocks` of data.
 pub fn write(
     volume: &VolumeSpec,
     mut bytes: Range<u64>,
     mut data: Option<Bytes>,
     ack: Ack,
+    most_blocks: u16,
 ) -> impl Iterator<Item = (Extent, Work)> {
     std::iter::from_fn(move || {
         if bytes.is_empty() {
@@ -54,7 +54,7 @@ pub fn write(
             let extent = first_extent(volume, block..block + 1, 1);
             return Some((extent, Work::Patch { at, data, ack }));
         }
-        let limit = if data.is_some() { MAX_WRITE_BLOCKS } else { OBJECT_BLOCKS };
+        let limit = if data.is_some() { most_blocks } else { OBJECT_BLOCKS };
         let extent = first_extent(volume, block..bytes.end / BLOCK, limit);
         let length = usize::from(extent.count) * BLOCK_BYTES;
         bytes.start += length as u64;

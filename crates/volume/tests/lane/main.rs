@@ -9,3 +9,4 @@ mod primary;
 mod random;
 mod restarts;
 mod rig;
+mod sharing;

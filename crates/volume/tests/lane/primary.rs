@@ -25,6 +25,8 @@ pub struct Primary {
     /// Writes are applied, but reported held only by [`Self::report`].
     pub tight_lipped: bool,
     pub full: bool,
+    pub crowded: bool,
+    pub last_was_heavy: bool,
     /// The next this many answers to reads are damaged.
     pub garble: u32,
     pub durable: BTreeMap<u64, Content>,
@@ -50,7 +52,7 @@ fn blocks_of(write: &Write) -> impl Iterator<Item = (u64, Content)> {
 }
 
 fn no_progress(epoch: Epoch) -> Progress {
-    Progress { epoch, held: 0, durable: 0, refused: 0, saved: Version::ZERO }
+    Progress { epoch, held: 0, durable: 0, refused: 0, saved: Version::ZERO, crowded: false }
 }
 
 impl Primary {
@@ -74,6 +76,8 @@ impl Primary {
             frozen: false,
             tight_lipped: false,
             full: false,
+            crowded: false,
+            last_was_heavy: false,
             garble: 0,
             durable: BTreeMap::new(),
             layered: BTreeMap::new(),
@@ -144,7 +148,7 @@ impl Primary {
             assert!(write.extent.count <= MAX_WRITE_BLOCKS);
             assert!(payload.verifies(&self.key, write.extent));
         }
-        self.progress.held = write.number;
+        (self.progress.held, self.last_was_heavy) = (write.number, write.heavy);
         if self.full && !write.resend && write.payload.is_some() {
             self.progress.refused += 1;
             return self.reply(Reply::NoSpace { epoch: self.epoch, number: write.number });
@@ -202,7 +206,7 @@ impl Primary {
     }
 
     pub fn report(&mut self) {
-        self.reply(Reply::Progress(self.progress));
+        self.reply(Reply::Progress(Progress { crowded: self.crowded, ..self.progress }));
     }
 
     /// Makes the oldest `count` writes durable, and tells nobody.

@@ -82,6 +82,7 @@ impl Rig {
             layer: LayerId(0),
             below: Default::default(),
             cache: CacheMode::WriteBack,
+            limits: RateLimits::default(),
         };
         let mut rig = Self {
             lane: start_lane(now, &host, limits, 0),

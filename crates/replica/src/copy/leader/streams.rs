@@ -165,7 +165,14 @@ impl Streams {
             state: State::Fencing,
             queue: VecDeque::new(),
             received: 0,
-            progress: Progress { epoch, held: 0, durable: 0, refused: 0, saved: Version::ZERO },
+            progress: Progress {
+                epoch,
+                held: 0,
+                durable: 0,
+                refused: 0,
+                saved: Version::ZERO,
+                crowded: false,
+            },
             write_blocks: 0,
             read_blocks: 0,
         };
@@ -192,6 +199,9 @@ impl Streams {
         if !is_sound(cx, id, &write) || stream.write_blocks + window_cost(&write) > WINDOW_BLOCKS {
             tracing::warn!(?lane, volume = %id.volume, "refusing a malformed or damaged write");
             return stream.close(cx, Closure::Reset);
+        }
+        if !write.heavy {
+            cx.shared.crowd.note_light_write(cx.shared.now, id.volume);
         }
         stream.received = write.number;
         stream.write_blocks += window_cost(&write);
@@ -280,9 +290,14 @@ impl Streams {
         }
         for volume in self.to_report.drain(..) {
             let stream = &self.streams[&volume];
+            let crowded = cx.shared.crowd.surrounds(cx.now(), volume);
             stream.reply(
                 cx,
-                Reply::Progress(Progress { saved: sequencer.settled(), ..stream.progress }),
+                Reply::Progress(Progress {
+                    saved: sequencer.settled(),
+                    crowded,
+                    ..stream.progress
+                }),
             );
         }
     }

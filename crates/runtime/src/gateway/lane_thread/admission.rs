@@ -40,6 +40,8 @@ impl LaneThread {
             match event {
                 Event::Attached(spec) => self.export(&spec),
                 Event::Grown(spec) => self.grow(&spec),
+                // Its connections have kept their places among those to read.
+                Event::Unthrottled(_) => {}
                 Event::Baselines { volume, names } => {
                     let export =
                         &mut self.volumes.get_mut(&volume).expect("it was attached").export;

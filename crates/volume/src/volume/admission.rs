@@ -1,0 +1,72 @@
+//! When a volume's work may start: within the operator's limits, and within its fair share.
+//!
+//! Invariant: pieces reach their streams in the order in which they arrived. One is held back only
+//! while a write is in flight, whose end will look at it again.
+
+use holdfast_block::Time;
+use holdfast_plant::planted;
+use holdfast_wire::stream::MAX_WRITE_BLOCKS;
+
+use super::Volume;
+use crate::Request;
+use crate::context::{Context, Rare, Sleeper};
+use crate::stream::{Piece, Stream};
+
+impl Volume {
+    /// Whether its guests' next requests should stay unread for now.
+    pub fn must_wait(&self, now: Time) -> bool {
+        self.failure.is_none() && (!self.held_back.is_empty() || now < self.throttle.opens_at())
+    }
+
+    pub(super) fn charge(&mut self, cx: &mut Context, request: &Request) {
+        self.throttle.charge(cx.now, self.grant.volume.limits, request);
+        if cx.now < self.throttle.opens_at() {
+            self.wake_when_open(cx);
+        }
+    }
+
+    pub(super) fn forgive(&mut self, cx: &mut Context) {
+        self.throttle.forgive(cx.now);
+        self.wake_when_open(cx);
+    }
+
+    fn wake_when_open(&mut self, cx: &mut Context) {
+        let (at, sleeper) = (self.throttle.opens_at(), Sleeper::Throttle(self.spec().id));
+        cx.agenda.wake_by(at, sleeper, &mut self.throttle.alarm);
+    }
+
+    /// Returns whether the throttle has opened.
+    pub fn ring(&mut self, cx: &mut Context, at: Time) -> bool {
+        let (is_ours, is_open) = (self.throttle.alarm.take(at), cx.now >= self.throttle.opens_at());
+        if is_ours && !is_open {
+            self.wake_when_open(cx);
+        }
+        is_ours && is_open
+    }
+
+    /// A restrained volume's writes are cut smaller, or one piece would overshoot its window.
+    pub(super) fn piece_blocks(&self, cx: &Context) -> u16 {
+        let half = self.ledger.share.window(cx.now).map_or(u32::MAX, |window| window.div_ceil(2));
+        half.min(MAX_WRITE_BLOCKS.into()) as u16
+    }
+
+    /// Hands the streams all that may go now.
+    pub(super) fn admit(&mut self, cx: &mut Context) {
+        let share = &mut self.ledger.share;
+        if share.review(cx.now) {
+            self.streams.iter_mut().for_each(|stream| stream.set_heavy(share.is_heavy()));
+        }
+        let window = share.window(cx.now).filter(|_| !planted("flood-unrestrained"));
+        let is_full = |streams: &[Stream]| {
+            window.is_some_and(|it| streams.iter().map(Stream::blocks_in_flight).sum::<u32>() >= it)
+        };
+        while let Some(piece) =
+            self.held_back.pop_front_if(|it: &mut Piece| it.is_read() || !is_full(&self.streams))
+        {
+            self.streams[self.grant.volume.stripe_of(piece.extent.object.index)].enqueue(cx, piece);
+        }
+        if !self.held_back.is_empty() {
+            cx.rare.count(Rare::FloodRestrained);
+        }
+    }
+}

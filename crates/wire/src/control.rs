@@ -172,6 +172,7 @@ pub struct DriveCounters {
     pub caught_up_blocks: u64,
     pub repaired_blocks: u64,
     pub scrubbed_blocks: u64,
+    pub compacted_blocks: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

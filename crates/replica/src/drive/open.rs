@@ -281,7 +281,10 @@ impl OpenDrive {
             copies,
             scrubbed_round: self.scrub.finished_round,
             losses: losses.take(MAX_REPORTED_LOSSES).collect(),
-            counters: local.counters,
+            counters: DriveCounters {
+                compacted_blocks: local.store.stats().compaction_blocks,
+                ..local.counters
+            },
         }
     }
 }

@@ -67,7 +67,10 @@ impl Manager {
             if copy.state == CopyState::Serving
                 || (copy.state == CopyState::CatchingUp && report.full)
             {
-                orders.purges.extend(self.map.purges_in(copy.group).take(PURGES_AT_ONCE));
+                // From a different place each time, so that unconfirmed deletes hold up no others.
+                let purges = || self.map.purges_in(copy.group);
+                let start = (now.0 / 1_000_000) as usize % purges().count().max(1);
+                orders.purges.extend(purges().skip(start).chain(purges()).take(PURGES_AT_ONCE));
             }
             if copy.state == CopyState::Serving {
                 orders.chores.extend(self.chores_for(copy.group));

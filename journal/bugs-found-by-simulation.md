@@ -1,0 +1,84 @@
+# Bugs found by simulation
+
+A seed replays only on the code it was found on, so each entry names what guards the fix now. One bug, in
+snapshots, returned wrong data. The others were needless errors, wedges, and one way to destroy good
+copies. The model's two findings are [in its own entry](modelling-the-protocol.md).
+
+## Damage
+
+**A damaged authority destroyed the healthy copies** (seed 783; a guest got an I/O error with one bad drive). After a cut,
+the copy with the longest history had a rotten block map, so 128 blocks were lost with only an upper bound on their versions.
+The other two voters were one write behind and could not prove that theirs were right. Each asked the other, which was
+syncing and could not answer, and both marked all 128 lost. One bad sector cost half an object on every copy.
+We weighed merging the voters' blocks one by one, and dropped it: every copy must reach the same result, and the cases
+multiplied. Now a puller objects, and the primary peers again from another voter, which also holds all that was durable.
+Guarded by `damaged-authority-spreads-loss`.
+
+**A failing primary gave guests errors while two good copies stood by** (seed 892, and 37 more of the first 1,500). A read
+that met damage had the block repaired and read it again, from the same drive, which lost it again. The second failure was
+taken to mean that no copy had it. The read now takes the block from the repair itself, and is an error only if the other
+copies said that they lack it. Guarded by `mixed_faults`.
+
+**Blocks behind a lost map were never freed** (seeds 823 and 1263). Each lost map stranded up to 128 blocks, and the repair
+wrote new ones. Two seconds of read errors filled a drive (1,496 of 1,543 blocks, against 160 on its peers) and its groups
+gave ENOSPC. The store now finds and frees them, and a spell of read errors takes the drive offline instead. Guarded by the
+store's `damage` tests.
+
+## Space
+
+**Peering waited for room, room for a delete, and the delete for peering** (seeds 11304 and 11567; `full` 286, 407, 532 and
+815). A group's only possible second copy was too full to finish its sync, and managers sent deletes only to groups that
+served. We had this very bug on our list from another system, and had a reserve against it, but a reserve cannot cover a whole
+catch-up. A copy that holds up its group now carries out deletes alone. Guarded by `sync-waits-for-a-delete`.
+
+**Nearly empty drives called themselves full** (seeds 2 and 1447), and **idle groups sat on the last room** (`full` 260,
+`ambush` 1078). Both are told in [room as allowances](room-as-allowances.md). Guarded by `full_drives`.
+
+**Sixteen unconfirmed deletes held up all later ones** (seed 110331). Managers ordered a group's first sixteen, and a delete
+is confirmed only once an epoch has outlived the read lease. With a cut every 0.4 s none was, so the seventeenth volume and
+all after it kept their space until the drives filled. Managers now go round the list. No test is aimed at this; the `cuts`
+profile met it once in 12,000 seeds.
+
+## Failure detection
+
+**A drive that vanished behind a healthy server was never missed** if its groups were idle (seeds 51, 180, 307 and 1423; the
+cluster never became healthy). Heartbeats are between servers. Now a broken link makes followers poll the primary, and idle
+groups confirm every 3.6 s. Guarded by `mixed_faults`.
+
+**A recruit vouched for a primary whose drive was gone** (seed 160), so the lone voter never took over. Vouching now needs
+recent contact. Guarded by `mixed_faults`.
+
+**A slow drive stalled reads for 1.8 s** (seed 373). Drives are compared by how fast they make writes durable, and only reads
+were waiting. A slow read now appends an empty operation. Guarded by `stalls_stay_within_their_budgets`.
+
+**A scrub order was dropped for ever** (seed 1283). It was ignored while the background scrub had a read out, and the two were
+locked in phase. Guarded by `mixed_faults`.
+
+## Snapshots
+
+**A pruned layer survived on one copy and served old data** (`snapshots` profile). The store went on listing an object that a
+sync had emptied, until its next checkpoint, so another copy kept what it should have dropped. Guarded by
+`emptied-object-listed`.
+
+**A flattened clone's bottom layer was never merged**, so overwritten blocks were never freed. Guarded by
+`snapshots_under_faults`.
+
+## Where the simulator itself was wrong
+
+**Random storms were not enough.** Of the replica's 24 planted bugs, 170 random seeds missed eleven, among them "a restarted
+copy votes alone" and "reads need no lease". Each needs four or five things to happen in order, and defences overlap: a gateway
+that remembers what was saved hides a bad vote, and a link that times out tells a deposed primary what the lease should have.
+We did not add seeds. We wrote the ambushes, short scripts with random details that take the other defences away, and ten of
+the eleven were then caught within 200 seeds. The last needed an ambush of its own.
+
+These failures were the checks' own, and each check was corrected:
+
+- Comparing copies on private images ignored bad sectors (seeds 272 and 441). The images now carry them.
+- A bad sector just past the journal's end rightly makes a start suspect a loss, which the comparison took for a broken drive
+  (seed 1796). It now opens such an image as a server would, and a calm clears bad sectors that nothing has overwritten.
+- A copy that was counted but not yet activated was taken for a second voter (seed 1737), so a stall that the protocol demands
+  was called needless.
+- The operator did not replace a drive that failed before the cluster was founded (seed 2683).
+- ENOSPC after a delete was always a failure, but on a 4 MiB drive the volumes that stay can fill it alone (`full` 330). It is
+  now excused only if they do. Our first answer was to make the drives larger, which would have hidden the two bugs in the
+  allowances; that was taken back.

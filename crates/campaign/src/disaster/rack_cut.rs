@@ -4,6 +4,7 @@
 //! Invariant: it passes only if afterwards the stores hold three copies of every object of the
 //! ballast, and nothing at all once every volume has been deleted.
 
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -12,11 +13,14 @@ use holdfast_verify::{Activity, Workload};
 
 use super::ballast::{Hold, in_parallel};
 use super::{Ballast, Plan, Report, Stage};
-use crate::operator::Operator;
+use crate::operator::{Deeds, Operator};
 use crate::{Cluster, Load, Lookout, PATIENCE, Process, Role, Spec, eventually};
 
 /// The part of the ballast that is deleted in each rebuild. It comes on top of the rest.
 const JETTISONED: u64 = 32;
+const JETSAM: &str = "jetsam";
+/// For the operator to make something to delete.
+const HEAD_START: Duration = Duration::from_secs(1);
 /// On the new drive, so that even a small rebuild is still going on after the delete.
 const REBUILD_DELAY: Duration = Duration::from_millis(100);
 /// On the victims' drives, so that a replay outlasts the command that starts their servers.
@@ -32,13 +36,22 @@ pub fn rack_cut(plan: &Plan, ballast: Ballast) -> Result<Report> {
         stage.load.set_activity(Activity::Idle)?;
         let holds = ballast.stow(&stage.cluster, &stage.load)?;
         stage.say(&format!("stowed {ballast:?}"));
-        stage.load.set_activity(Activity::Mixed)?;
-        let operator = Operator::start(&stage.cluster, &stage.load, &workload, Duration::ZERO);
-        for round in 0..plan.rounds {
-            strike(&mut stage, &mut lookout, &operator, ballast, plan.seed.wrapping_add(round))?;
+        let mut deeds = Deeds::new();
+        for turn in (0..plan.rounds).map(|round| plan.seed.wrapping_add(round)) {
+            let doomed = ballast.share(JETTISONED);
+            doomed.stow_as(JETSAM.to_owned(), &stage.cluster, stage.load.origin)?;
+            stage.load.set_activity(Activity::Mixed)?;
+            let operator = Operator::start(&stage.cluster, &stage.load, &workload, Duration::ZERO);
+            sleep(HEAD_START);
+            strike(&mut stage, &mut lookout, &operator, turn)?;
+            stage.load.wait_for_service()?;
+            for (deed, count) in operator.finish()? {
+                *deeds.entry(deed).or_default() += count;
+            }
+            // A store writes to fresh blocks while it has any, so load would fill the sparse files.
+            stage.load.read_back()?;
             await_rebuild(&stage, &mut lookout)?;
         }
-        let deeds = operator.finish()?;
         in_parallel(&holds, Hold::read_back)?;
         let (objects, least) = (lookout.look()?.objects, 3 * ballast.objects());
         ensure!(objects >= least - least / 100, "{objects} objects are left of {least}");
@@ -52,13 +65,7 @@ pub fn rack_cut(plan: &Plan, ballast: Ballast) -> Result<Report> {
 }
 
 /// An even `turn` cuts a rack, and an odd one everything.
-fn strike(
-    stage: &mut Stage,
-    lookout: &mut Lookout,
-    operator: &Operator,
-    ballast: Ballast,
-    turn: u64,
-) -> Result<()> {
+fn strike(stage: &mut Stage, lookout: &mut Lookout, operator: &Operator, turn: u64) -> Result<()> {
     let mut servers = stage.cluster.processes()?;
     servers.retain(|process| process.role == Role::Server);
     let Process { name, drives, .. } = servers[turn as usize % servers.len()].clone();
@@ -67,8 +74,6 @@ fn strike(
         0 => (format!("rack{rack}"), stage.cluster.names(|it| it.is_in_rack(rack))?),
         _ => ("everything".to_owned(), stage.everything()?),
     };
-    let doomed = format!("jetsam{turn}");
-    ballast.share(JETTISONED).stow_as(doomed.clone(), &stage.cluster, stage.load.origin)?;
 
     let lost = &drives[turn as usize % drives.len()];
     stage.say(&format!("wiping {}", lost.display()));
@@ -77,7 +82,7 @@ fn strike(
     stage.cluster.start(&[name])?;
     eventually("a rebuild", || Ok((lookout.look()?.rebuilding > 0).then_some(())))?;
     set_faults(lost, Faults::slow(REBUILD_DELAY))?;
-    stage.cluster.run(&format!("volume delete {doomed} --force"))?;
+    stage.cluster.run(&format!("volume delete {JETSAM} --force"))?;
     let met = lookout.freeze_when(&stage.cluster, &victims, "a rebuild", |it| it.rebuilding > 0)?;
     let (copies, objects, deed) = (met.rebuilding, met.objects, operator.deed().unwrap_or("pause"));
     let met = format!("{copies} copies rebuilding, {objects} objects stored, a {deed} under way");
@@ -107,7 +112,7 @@ fn await_rebuild(stage: &Stage, lookout: &mut Lookout) -> Result<()> {
         if now.objects > most + most / 10_000 {
             (most, since) = (now.objects, Instant::now());
         }
-        std::thread::sleep(Duration::from_millis(500));
+        sleep(Duration::from_millis(500));
     }
     stage.cluster.wait_healthy()?;
     stage.say(&format!("healthy, with {} objects stored", lookout.look()?.objects));

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a drive that guests are using has at most [`BUSY_SLOTS`] background steps under way.
 //! Each step is small and ends only when it is durable, so the drive's own speed sets the rate.
+//! Only a step that writes next to nothing ends sooner, so that many can share one barrier.
 
 use std::sync::Arc;
 use std::time::Duration;

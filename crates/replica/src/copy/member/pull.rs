@@ -17,6 +17,9 @@ use super::damage::Damage;
 use crate::context::{Context, Purpose, Rare};
 use crate::copy::{notes, other_counted};
 
+/// An object with no more data than this costs a drive less than the barrier after it.
+const LIGHT_BLOCKS: usize = 4;
+
 /// How far a copy has followed its epoch.
 #[derive(Clone, Copy)]
 pub struct Position {
@@ -84,6 +87,7 @@ pub struct Pull {
     lost_versions: BTreeMap<u16, Version>,
     /// The current source is the last.
     sources: Vec<DriveId>,
+    data_blocks_pulled: usize,
     step: Step,
 }
 
@@ -121,6 +125,7 @@ impl Pull {
             doubtful: BlockSet::EMPTY,
             lost_versions: BTreeMap::new(),
             sources,
+            data_blocks_pulled: 0,
             step: Step::Inspecting { id },
         }
     }
@@ -178,6 +183,8 @@ impl Pull {
                 cx.count(Rare::PullOvertakenByWrite);
             }
         }
+        let has_data = |(_, block): &&(u16, Block)| matches!(block.content, Content::Data { .. });
+        self.data_blocks_pulled += usable.iter().filter(has_data).count();
         if matches!(self.goal, Goal::Repair) {
             damage.fetched = Some((self.object, usable.clone()));
         }
@@ -299,6 +306,13 @@ impl Pull {
             });
         }
         Ok(None)
+    }
+
+    /// It brought next to nothing, and only waits for that to be durable.
+    pub fn is_light_and_done(&self) -> bool {
+        matches!(self.step, Step::Between(Some(_)))
+            && self.data_blocks_pulled <= LIGHT_BLOCKS
+            && self.wanted.union(self.doubtful).is_empty()
     }
 
     fn must_object(&self) -> bool {

@@ -181,8 +181,10 @@ impl Sync {
         damage: &mut Damage,
     ) -> Result<(), Refusal> {
         let mut next = 0;
-        while let Some((pull, _)) = self.pulls.get_mut(next) {
+        while let Some((pull, slot)) = self.pulls.get_mut(next) {
             let Some(lost) = pull.advance(cx, position)? else {
+                // Otherwise sparse objects would be rebuilt at two for each barrier.
+                slot.take_if(|_| pull.is_light_and_done());
                 next += 1;
                 continue;
             };

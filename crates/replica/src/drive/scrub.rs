@@ -18,6 +18,9 @@ use crate::copy::notes;
 pub const NOTES: GroupId = GroupId(u32::MAX - 1);
 const BOOKMARK: u64 = 0;
 const STEP_BLOCKS: u16 = 64;
+/// A step through trimmed blocks needs no I/O, so without a pause now and then a drive full of them
+/// would keep its thread from everything else.
+const EMPTY_STEPS_AT_ONCE: u32 = 128;
 
 pub struct Scrub {
     pub finished_round: u64,
@@ -26,6 +29,8 @@ pub struct Scrub {
     asked_round: u64,
     place: Place,
     is_reading: bool,
+    /// Since the last pause.
+    empty_steps: u32,
     next_at: Time,
 }
 
@@ -45,7 +50,15 @@ impl Scrub {
         let (round, group) = notes::load(&copies.local.store, NOTES, BOOKMARK).unwrap_or_default();
         let place = Place { group, ..Place::default() };
         let next_at = shared.now + leisurely_pause(shared, copies);
-        Self { finished_round: round, round, asked_round: round, place, is_reading: false, next_at }
+        Self {
+            finished_round: round,
+            round,
+            asked_round: round,
+            place,
+            is_reading: false,
+            empty_steps: 0,
+            next_at,
+        }
     }
 
     pub fn is_hurried(&self) -> bool {
@@ -88,6 +101,11 @@ impl Scrub {
             (true, false) => Duration::ZERO,
         };
         self.next_at = shared.now + pause * read / STEP_BLOCKS.into();
+        self.empty_steps = if read == 0 { self.empty_steps + 1 } else { 0 };
+        if self.empty_steps == EMPTY_STEPS_AT_ONCE {
+            (self.empty_steps, self.next_at) =
+                (0, shared.now + pause.max(Duration::from_micros(1)));
+        }
     }
 
     pub fn advance(&mut self, shared: &mut Shared, copies: &mut Copies) {

@@ -16,11 +16,11 @@ use holdfast_verify::Recorder;
 use crate::{Cluster, Load, PATIENCE};
 
 const OBJECT: u64 = 1 << 20;
-const VOLUMES: u64 = 4;
+const VOLUMES: u64 = 16;
 /// Of each volume's sparse objects.
-const SAMPLES: u64 = 1024;
+const SAMPLES: u64 = 256;
 const OBJECTS_PER_TRIM: u64 = 1024;
-const DEPTH: usize = 4;
+const DEPTH: usize = 2;
 
 /// How many objects, before replication.
 #[derive(Clone, Copy, Debug)]

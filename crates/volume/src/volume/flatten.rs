@@ -61,6 +61,10 @@ impl Copying {
 }
 
 impl Volume {
+    pub fn awaits_release_of_parents(&self) -> bool {
+        self.is_flat && self.grant.backing.flatten
+    }
+
     pub(super) fn resume_flattening(&mut self, cx: &mut Context) {
         let parent = self.grant.backing.sources.first().filter(|_| self.grant.backing.flatten);
         match (&mut self.flattening, parent) {

@@ -75,6 +75,11 @@ impl Nemesis {
         self.exposed.contains(&group)
     }
 
+    /// Since the last calm.
+    pub fn has_exposed_a_group(&self) -> bool {
+        !self.harmed.is_empty() && !self.exposed.is_empty()
+    }
+
     pub fn is_over(&self) -> bool {
         self.faults_left + self.in_force == 0
     }

@@ -23,6 +23,10 @@ const LIMITS: RateLimits =
     RateLimits { iops: NonZeroU64::new(200), bytes_per_second: NonZeroU64::new(4 << 20) };
 const MAX_VOLUMES: usize = 5;
 
+pub(super) fn waits_for_purge(error: &Error) -> bool {
+    error.message.contains("is still being deleted")
+}
+
 impl World<'_> {
     /// Tries until `attempt` gives something. Only time without faults counts against it.
     pub(super) fn insist<T>(
@@ -73,6 +77,10 @@ impl World<'_> {
             assert_eq!(answered, id, "a call is answered only once");
             trace!(world, "operator", "is told {response:?}");
             match response {
+                // It may be waiting for an accepted loss, which only the calm brings.
+                Err(error) if waits_for_purge(&error) && world.nemesis.has_exposed_a_group() => {
+                    Ok(Some(Err(error)))
+                }
                 Err(error) if error.kind == ErrorKind::Unavailable => Ok(None),
                 // The gateway has yet to introduce itself.
                 Err(_) if matches!(request, Request::Attach { .. } | Request::Export { .. }) => {

@@ -10,6 +10,7 @@ use holdfast_manager::api::{
 };
 use holdfast_map::CacheMode;
 
+use super::operator::waits_for_purge;
 use crate::Failure;
 use crate::dice::{micros, millis};
 use crate::guest::{Backup, Snapshot};
@@ -78,7 +79,12 @@ impl World<'_> {
             let (before, during) = (self.dice.within(1..=6), self.dice.within(4..=30));
             for step in 0..before + during {
                 if step >= before && self.nemesis.is_over() {
+                    // The promises survive harm to one drive between two calms, and no more.
+                    let victim = self.nemesis.victim;
                     self.start_storm();
+                    if !self.nemesis.harmed.is_empty() {
+                        self.nemesis.victim = victim;
+                    }
                 }
                 let deed = self.dice.weighted(&deeds);
                 self.perform(deed)?;
@@ -252,7 +258,8 @@ impl World<'_> {
         self.call(Request::Unexport { snapshot }).map(drop)
     }
 
-    /// Asks even if a clone needs one of `snapshots`. Only then may it be refused.
+    /// Asks even if a clone needs one of `snapshots`. Only then may it be refused, or while
+    /// a deleted clone lies in a group that needs an operator.
     fn delete_unless_needed(
         &mut self,
         request: Request,
@@ -267,7 +274,10 @@ impl World<'_> {
                 snapshots.iter().for_each(|&it| self.archive.snapshots[it].is_deleted = true);
                 Ok(true)
             }
-            Err(error) if error.kind == ErrorKind::Conflict && may_be_needed => {
+            Err(error)
+                if error.kind == ErrorKind::Conflict && may_be_needed
+                    || waits_for_purge(&error) =>
+            {
                 self.tally.add("operator", "refused-for-a-clone", 1);
                 // Its exports go on, so it can be read again.
                 self.archive.backups.retain(|backup| !snapshots.contains(&backup.snapshot));

@@ -25,8 +25,12 @@ behaviour.
 Two more rules came from asking what a gateway that hears nothing would do.
 
 - A clone of a clone keeps the chain it was made with, even if the one in the middle is flattened.
-- "Flattened" counts only from the gateway's latest start. A restarted gateway begins copying again,
-  and a late report from its predecessor would have let the parent be deleted under it.
+- A gateway's word that it has copied the parents does not release them: it may have been restarted
+  since, and its successor be reading them. We first accepted that word only from the gateway's latest
+  start. The simulator showed that this can wait for ever: a dead process's delayed request for a start
+  makes the living one seem outdated. Now it takes two steps, and neither needs to know who is latest.
+  "Copied" takes the parents out of the grant; "unused" can only come from a lane that has obeyed such a
+  grant, and releases them.
 
 **What is left.** Merges go downwards and only among sealed layers, so they never race a guest. The
 price is that a volume never returns to one layer: what it overwrites afterwards is held twice until

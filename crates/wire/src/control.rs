@@ -244,8 +244,18 @@ pub struct VolumeReport {
     pub clients: u32,
     /// No request to a lower layer is left, every write to one is durable, and none will follow.
     pub vacated_below: LayerId,
-    /// The lane's start, once it has copied all of a clone's parents and no longer reads them.
-    pub flattened_by: Option<u64>,
+    pub parents: Parents,
+}
+
+/// How far a gateway has got in flattening a clone. Once true, each stays true whoever says it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Parents {
+    Needed,
+    /// All that they hold is durable in the clone's layer 0.
+    Copied,
+    /// The lane has had a grant without them, has finished all that it began before, and has fenced
+    /// out every earlier gateway. Later ones get later grants.
+    Unused,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,8 +4,9 @@
 //! that makes a clone also lists it in each such snapshot, so a rival delete fails its compare.
 
 use holdfast_block::{LayerId, Layers, VolumeId};
-use holdfast_map::{Claim, Source};
+use holdfast_map::Source;
 use holdfast_plant::planted;
+use holdfast_wire::control::Parents;
 
 use super::snapshots::{self, Found};
 use super::{Step, layers, volumes};
@@ -109,18 +110,22 @@ pub fn flatten<'a>(
     Ok(volumes::change(map, volume, next))
 }
 
-/// The gateway that holds this claim has copied the parents and stopped reading them. Any later
-/// start of it begins again, so the word of an earlier one must not release them.
-pub fn flattened(map: &Mirror, id: VolumeId, claim: Claim) -> Option<Edit> {
-    let volume = map.volumes.get(&id).filter(|it| it.history.flattening)?;
-    let gateway = map.gateway_of(volume)?;
-    let start = gateway.starts.get(&gateway.lane_of(id).index)?.start;
-    let is_latest = claim == Claim { generation: volume.generation, start };
-    (is_latest || planted("old-start-ends-flatten")).then(|| {
-        let mut volume = volume.clone();
-        (volume.history.parents, volume.history.flattening) = (Vec::new(), false);
+/// Whether a gateway's word takes the flattening a step further.
+pub fn is_news(volume: &VolumeRecord, parents: Parents) -> bool {
+    let awaited = if volume.history.copied { Parents::Unused } else { Parents::Copied };
+    volume.history.flattening && parents == awaited
+}
+
+/// It takes two steps, because the gateway that did the copying may since have been restarted, and
+/// its successor been told to read the parents.
+pub fn flattened(map: &Mirror, id: VolumeId, parents: Parents) -> Option<Edit> {
+    let mut volume = map.volumes.get(&id).filter(|it| is_news(it, parents))?.clone();
+    let history = &mut volume.history;
+    history.copied = parents == Parents::Copied && !planted("parents-released-once-copied");
+    if !history.copied {
+        (history.parents, history.flattening) = (Vec::new(), false);
         // From now on it is a layer like any other, so what the clone has overwritten can be freed.
-        volume.history.occupied.insert(0, LayerId(0));
-        layers::save(map, volume).and(map.put(Record::Gateway(gateway.clone())))
-    })
+        history.occupied.insert(0, LayerId(0));
+    }
+    Some(layers::save(map, volume))
 }

@@ -6,13 +6,13 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{Claim, Endpoint, LaneId, ShardId};
+use holdfast_map::{Endpoint, LaneId, ShardId};
 use holdfast_wire::control::{
     CopyState, DriveReport, LaneReport, Report, Stall, VolumeReport, VolumeState,
 };
 
 use super::{Job, Manager, PendingOrders};
-use crate::decide::{layers, rebuild};
+use crate::decide::{clones, layers, rebuild};
 
 const PURGES_AT_ONCE: usize = 16;
 
@@ -102,8 +102,8 @@ impl Manager {
     fn job_for(&self, lane: LaneId, report: &VolumeReport) -> Option<Job> {
         let VolumeReport { volume: id, generation, vacated_below, .. } = *report;
         let volume = self.map.volumes.get(&id).filter(|it| self.map.lane_of(it) == Some(lane))?;
-        if let Some(start) = report.flattened_by.filter(|_| volume.history.flattening) {
-            Some(Job::Flattened(id, Claim { generation, start }))
+        if clones::is_news(volume, report.parents) {
+            Some(Job::Flattened(id, report.parents))
         } else if report.state == VolumeState::Released {
             Some(Job::Release(id, generation))
         } else {

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use holdfast_block::{GroupId, LayerId, Time, VolumeId};
-use holdfast_map::{Claim, Endpoint, LaneId, Proposal, ShardId};
+use holdfast_map::{Endpoint, LaneId, Proposal, ShardId};
 use holdfast_wire::Message;
-use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo};
+use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo, Parents};
 
 use super::{Call, Manager};
 use crate::decide::{Step, clones, layers, starts, volumes};
@@ -34,7 +34,7 @@ pub enum Job {
     Grant(LaneId),
     Release(VolumeId, u64),
     Vacated(VolumeId, u64, LayerId),
-    Flattened(VolumeId, Claim),
+    Flattened(VolumeId, Parents),
     ChoresDone(VolumeId),
     Purged(VolumeId, GroupId),
     /// A server has known the group in this config, which the mirror had not reached.
@@ -112,7 +112,7 @@ impl Manager {
             Job::Vacated(volume, generation, layer) => {
                 layers::vacated(&self.map, *volume, *generation, *layer)
             }
-            Job::Flattened(volume, claim) => clones::flattened(&self.map, *volume, *claim),
+            Job::Flattened(volume, parents) => clones::flattened(&self.map, *volume, *parents),
             Job::ChoresDone(volume) => self.record_chores(*volume),
             Job::Purged(volume, group) => volumes::purged(&self.map, *volume, *group),
             Job::Call(call) => self.plan_call(now, call),

@@ -5,7 +5,7 @@
 use holdfast_block::{LayerId, Layers, VolumeId};
 use holdfast_map::{Backing, CacheMode, GatewayId, Grant, LaneId, Source, VolumeSpec};
 
-use super::{Mirror, Snapshot, VolumeRecord};
+use super::{History, Mirror, Snapshot, VolumeRecord};
 use crate::LONGEST_NAME;
 
 impl Mirror {
@@ -52,7 +52,9 @@ impl Mirror {
 }
 
 fn attachment(volume: &VolumeRecord) -> Grant {
-    let (sources, flatten) = (volume.history.parents.clone(), volume.history.flattening);
+    let History { parents, flattening, copied, .. } = &volume.history;
+    let (sources, flatten) =
+        if *copied { (Vec::new(), false) } else { (parents.clone(), *flattening) };
     Grant {
         volume: volume.spec.clone(),
         generation: volume.generation,
@@ -91,7 +93,8 @@ impl VolumeRecord {
         fn granted(it: &VolumeRecord) -> impl PartialEq {
             let history = &it.history;
             let layers = (&history.snapshots, history.shape, history.sealed_below);
-            (&it.spec, it.generation, it.attachment, layers, &history.parents, history.flattening)
+            let backing = (&history.parents, history.flattening, history.copied);
+            (&it.spec, it.generation, it.attachment, layers, backing)
         }
         granted(self) == granted(other)
     }

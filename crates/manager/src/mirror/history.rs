@@ -28,6 +28,8 @@ pub struct History {
     /// those volumes is flattened, because the clone's gateway might not hear of it.
     pub parents: Vec<Source>,
     pub flattening: bool,
+    /// Flattening has copied the parents. They are kept until no gateway can still be using them.
+    pub copied: bool,
     /// The tokens of the latest rollbacks.
     pub rollbacks: Vec<u64>,
 }

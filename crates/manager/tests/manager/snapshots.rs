@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use holdfast_block::{LayerId, Layers};
 use holdfast_manager::api::*;
 use holdfast_map::Endpoint;
-use holdfast_wire::control::{self, LaneReport, Tidy, ToManager, VolumeReport};
+use holdfast_wire::control::{self, LaneReport, Parents, Tidy, ToManager, VolumeReport};
 
 use crate::volumes::{attach, grants, lane, refusal, start};
 use crate::world::{World, create};
@@ -51,7 +51,7 @@ fn state(world: &mut World, name: &str) -> SnapshotState {
     }
 }
 
-fn report(world: &mut World, of: &VolumeInfo, vacated_below: u32, flattened_by: Option<u64>) {
+fn report(world: &mut World, of: &VolumeInfo, vacated_below: u32, parents: Parents) {
     let volumes = vec![VolumeReport {
         volume: of.id,
         generation: of.generation,
@@ -59,7 +59,7 @@ fn report(world: &mut World, of: &VolumeInfo, vacated_below: u32, flattened_by: 
         state: control::VolumeState::Serving,
         clients: 0,
         vacated_below: LayerId(vacated_below),
-        flattened_by,
+        parents,
     }];
     let report = LaneReport { revision: 0, volumes, lost_groups: Vec::new() };
     world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
@@ -84,11 +84,11 @@ fn a_snapshot_is_sealed_only_after_its_gateway_has_left_it() {
     world.managers[0].answers_lost = 1;
     run(&mut world, [take("db@a"), take("db@a")]);
     assert_eq!(grants(&mut world, "a")[0].volume.layer, LayerId(1));
-    report(&mut world, &db, 0, None);
-    report(&mut world, &VolumeInfo { generation: 0, ..db.clone() }, 1, None);
+    report(&mut world, &db, 0, Parents::Needed);
+    report(&mut world, &VolumeInfo { generation: 0, ..db.clone() }, 1, Parents::Needed);
     assert_eq!(state(&mut world, "db@a"), SnapshotState::Pending);
     assert_eq!(refusal(&mut world, clone("db@a", "copy")), ErrorKind::Conflict);
-    report(&mut world, &db, 1, None);
+    report(&mut world, &db, 1, Parents::Needed);
     assert_eq!(state(&mut world, "db@a"), SnapshotState::Ready);
     assert_eq!(refusal(&mut world, rollback("db@a", 1)), ErrorKind::Conflict);
 }
@@ -130,21 +130,20 @@ fn of_a_rival_clone_and_delete_only_one_succeeds() {
 }
 
 #[test]
-fn a_parent_is_kept_until_the_latest_gateway_has_flattened_the_clone() {
+fn a_parent_is_kept_until_no_gateway_can_be_using_it() {
     let mut world = world_with("base");
-    let first = start(&mut world, 0, "a", 1);
+    start(&mut world, 0, "a", 1);
     run(&mut world, [take("base@gold"), clone("base@gold", "db"), clone("base@gold", "db")]);
     let db = world.volume(0, attach("a", false));
     run(&mut world, [Request::Flatten { name: "db".into() }]);
-    let second = start(&mut world, 0, "a", 2);
-    report(&mut world, &db, 1, Some(first));
+    report(&mut world, &db, 1, Parents::Copied);
+    assert_eq!(grants(&mut world, "a")[0].backing, Default::default());
     assert_eq!(refusal(&mut world, delete("base@gold")), ErrorKind::Conflict);
     assert_eq!(
         refusal(&mut world, Request::Delete { name: "base".into(), id: None }),
         ErrorKind::Conflict
     );
-    report(&mut world, &db, 1, Some(second));
-    assert_eq!(grants(&mut world, "a")[0].backing, Default::default());
+    report(&mut world, &db, 1, Parents::Unused);
     run(&mut world, [delete("base@gold")]);
 }
 

@@ -43,7 +43,7 @@ fn report(world: &mut World, gateway: &str, of: &VolumeInfo, state: VolumeState)
         state,
         clients: 0,
         vacated_below: Default::default(),
-        flattened_by: None,
+        parents: holdfast_wire::control::Parents::Needed,
     }];
     let report = LaneReport { revision: 0, volumes, lost_groups: Vec::new() };
     world.tell(0, Endpoint::Lane(lane(gateway)), ToManager::LaneReport(report));

@@ -29,9 +29,6 @@ pub struct Steering {
     born_at: Time,
     /// The second half of every claim.
     start: Option<u64>,
-    /// A dead process's request for a start can be granted after this one's. Only the latest start
-    /// may release a clone's parents, so the lane then asks again, and speaks for this start.
-    latest_start: u64,
     /// Only grants of this revision or a later one are obeyed.
     least_revision: u64,
     /// Of the grants in force.
@@ -52,7 +49,6 @@ impl Steering {
         Self {
             born_at: cx.now,
             start: None,
-            latest_start: 0,
             least_revision: 0,
             revision: None,
             remains: mine.map(|volume| (volume, Remains::read(cx, volume))).collect(),
@@ -94,9 +90,6 @@ impl Lane {
     pub fn report(&self) -> LaneReport {
         let mut volumes: Vec<_> = self.volumes.values().map(Volume::report).collect();
         volumes.sort_unstable_by_key(|report| report.volume);
-        for start in volumes.iter_mut().filter_map(|report| report.flattened_by.as_mut()) {
-            *start = self.steering.latest_start.max(*start);
-        }
         let lost_groups = self.steering.lost_groups.clone();
         LaneReport { revision: self.steering.revision.unwrap_or(0), volumes, lost_groups }
     }
@@ -129,9 +122,6 @@ impl Lane {
             let behind = self.volumes.iter().filter(|(_, volume)| volume.has_set_aside());
             for id in behind.map(|(&id, _)| id).collect::<BTreeSet<_>>() {
                 self.with_volume(id, Volume::resume);
-            }
-            if self.volumes.values().any(Volume::awaits_release_of_parents) {
-                self.ask_for_start();
             }
         }
         let report = self.report();
@@ -174,11 +164,6 @@ impl Lane {
                 self.steering.start = Some(start);
                 self.steering.least_revision = revision;
                 self.steering.speak_at = self.cx.now;
-            }
-            (FromManager::LaneStarted { nonce, start, .. }, Some(_))
-                if nonce == self.cx.config.entropy =>
-            {
-                self.steering.latest_start = self.steering.latest_start.max(start);
             }
             (FromManager::Grants { revision, grants, routes }, Some(start)) => {
                 if revision >= self.steering.least_revision || planted("stale-grants-obeyed") {
@@ -223,8 +208,11 @@ impl Lane {
         }
 
         let sources = grants.values().flat_map(|grant| &grant.backing.sources);
+        let in_use: Vec<_> = self.volumes.values().filter_map(Volume::parents_in_use).collect();
+        let sources = sources.chain(in_use.iter().flat_map(|parents| parents.iter()));
         let groups = sources.flat_map(|it| it.groups.iter().map(|&group| (group, it.volume)));
         self.sealed.follow(&mut self.cx, start, &groups.collect());
+        drop(in_use);
 
         for (id, grant) in grants {
             let old = self.volumes.get(&id).map(|volume| &volume.grant);

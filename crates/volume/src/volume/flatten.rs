@@ -5,14 +5,13 @@
 //! copy is durable, every earlier gateway is fenced out, and no read could still fall through.
 
 use std::ops::Range;
-use std::sync::{Arc, Weak};
 
 use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, LayerId, OBJECT_BYTES, ObjectKey};
 use holdfast_map::Source;
 use holdfast_plant::planted;
+use holdfast_wire::control::Parents;
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
-use super::layers::Beneath;
 use super::{Volume, split};
 use crate::context::{Context, Rare};
 use crate::sealed::Purpose;
@@ -20,12 +19,6 @@ use crate::stream::{Ack, Stream, Work};
 
 /// Few enough that a guest's write never queues behind much.
 const OBJECTS_AT_ONCE: usize = 2;
-
-pub enum Flattening {
-    Copying(Copying),
-    /// Until the last read that began before the copying ended has let go of the parents.
-    Draining(Weak<[Source]>),
-}
 
 pub struct Copying {
     size_bytes: u64,
@@ -61,15 +54,13 @@ impl Copying {
 }
 
 impl Volume {
-    pub fn awaits_release_of_parents(&self) -> bool {
-        self.is_flat && self.grant.backing.flatten
-    }
-
     pub(super) fn resume_flattening(&mut self, cx: &mut Context) {
         let parent = self.grant.backing.sources.first().filter(|_| self.grant.backing.flatten);
         match (&mut self.flattening, parent) {
-            (Some(Flattening::Copying(copying)), _) => copying.is_paused = false,
-            (None, Some(&Source { size_bytes, .. })) if !self.is_flat && self.failure.is_none() => {
+            (Some(copying), _) => copying.is_paused = false,
+            (None, Some(&Source { size_bytes, .. }))
+                if !self.has_copied && self.failure.is_none() =>
+            {
                 cx.rare.count(Rare::FlatteningBegun);
                 let untried = 0..size_bytes.div_ceil(OBJECT_BYTES as u64) as u32;
                 let copying = Copying {
@@ -79,21 +70,23 @@ impl Volume {
                     failed: Vec::new(),
                     is_paused: false,
                 };
-                self.flattening = Some(Flattening::Copying(copying));
+                self.flattening = Some(copying);
             }
             _ => {}
         }
     }
 
     pub(super) fn flatten(&mut self, cx: &mut Context) {
-        while let Some(Flattening::Copying(copying)) = &mut self.flattening {
+        while let Some(copying) = &mut self.flattening {
             for (offset, result) in self.ledger.requests.copied.drain(..) {
                 copying.finish((offset / OBJECT_BYTES as u64) as u32, result.is_ok());
             }
-            if copying.is_finished() && self.streams.iter().all(Stream::is_open) {
-                let parents = self.sources().unwrap_or_else(|| Vec::new().into());
-                self.beneath = Beneath::new(&self.spec().below, None);
-                self.flattening = Some(Flattening::Draining(Arc::downgrade(&parents)));
+            if !self.grant.backing.flatten {
+                // An earlier process had finished, and its word has only now been heard.
+                (copying.untried, copying.failed) = Default::default();
+            }
+            if copying.is_finished() {
+                (self.flattening, self.has_copied, cx.has_news) = (None, true, true);
             } else if !self.grant.releasing
                 && let Some(bytes) = copying.start_next()
             {
@@ -103,16 +96,22 @@ impl Volume {
                 return;
             }
         }
-        if let Some(Flattening::Draining(parents)) = &self.flattening
-            && (parents.strong_count() == 0 || planted("parents-released-under-read"))
-        {
-            (self.flattening, self.is_flat, cx.has_news) = (None, true, true);
+    }
+
+    pub(super) fn parents(&self) -> Parents {
+        let is_finished = self.flattening.is_none()
+            && (self.former_parents.is_none() || planted("parents-released-under-read"));
+        let has_fenced = self.failure.is_none() && self.streams.iter().all(Stream::is_open);
+        match self.grant.backing.sources.is_empty() {
+            true if is_finished && has_fenced => Parents::Unused,
+            _ if self.has_copied => Parents::Copied,
+            _ => Parents::Needed,
         }
     }
 
     /// Writes what the parents hold of one object.
     pub(super) fn underlay(&mut self, cx: &mut Context, at: Extent, blocks: &[Block]) {
-        let Some(Flattening::Copying(copying)) = &mut self.flattening else { return };
+        let Some(copying) = &mut self.flattening else { return };
         let is_damaged = blocks.iter().any(|block| block.content == Content::Lost);
         let pieces = data_runs(at, blocks);
         if is_damaged {

@@ -39,6 +39,12 @@ impl Volume {
         self.beneath.as_ref()?.sources.clone()
     }
 
+    /// What a read that is under way in a clone may yet fall through to.
+    pub fn parents_in_use(&self) -> Option<Arc<[Source]>> {
+        let granted = self.sources().filter(|_| !self.spec().is_export());
+        granted.or_else(|| self.former_parents.as_ref()?.upgrade())
+    }
+
     /// Obeys a newer grant of the same attachment.
     pub fn follow(&mut self, cx: &mut Context, mut grant: Grant) {
         let old = &self.grant.volume;
@@ -46,10 +52,15 @@ impl Volume {
         if grant.volume.layer > old.layer && !self.ledger.requests.is_empty() {
             cx.rare.count(Rare::LayerLeftUnderLoad);
         }
-        // A clone's sources can only end, and may have ended here before the managers know it.
-        self.beneath = match grant.volume.is_export() || grant.backing.sources.is_empty() {
-            true => Beneath::granted(&grant),
-            false => Beneath::new(&grant.volume.below, self.sources()),
+        // A clone's sources can only end.
+        let parents = self.sources().filter(|_| !grant.volume.is_export());
+        self.beneath = match parents {
+            Some(parents) if grant.backing.sources.is_empty() => {
+                self.former_parents = Some(Arc::downgrade(&parents));
+                Beneath::granted(&grant)
+            }
+            Some(parents) => Beneath::new(&grant.volume.below, Some(parents)),
+            None => Beneath::granted(&grant),
         };
         if grant.volume.limits != old.limits {
             self.forgive(cx);
@@ -85,6 +96,7 @@ impl Volume {
         if self.flattening.is_some() {
             self.flatten(cx);
         }
+        cx.has_news |= self.former_parents.take_if(|it| it.strong_count() == 0).is_some();
     }
 
     /// Starts a read of the sources alone.

@@ -14,11 +14,11 @@ mod throttle;
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use holdfast_block::{GroupId, LayerId, Time};
-use holdfast_map::{CacheMode, Claim, Grant, VolumeSpec};
+use holdfast_map::{CacheMode, Claim, Grant, Source, VolumeSpec};
 use holdfast_plant::planted;
 use holdfast_wire::control::{VolumeReport, VolumeState};
 
@@ -27,7 +27,7 @@ use crate::retention::{Remains, Retention};
 use crate::sealed::{Descent, Purpose};
 use crate::stream::{Ack, Piece, Stream, Work};
 use crate::{Error, MAX_DATA_BYTES, Origin, Request, SECTOR_BYTES};
-use flatten::Flattening;
+use flatten::Copying;
 use flushes::Flushes;
 pub use layers::Beneath;
 pub use requests::{Caller, RequestKey};
@@ -49,14 +49,14 @@ pub struct Volume {
     flushes: Flushes,
     failure: Option<String>,
     used_at: Time,
-    /// The second half of its claim.
-    start: u64,
     beneath: Option<Arc<Beneath>>,
     vacated_below: LayerId,
     /// An export's reads that wait for a newer grant.
     outdated: Vec<Descent>,
-    flattening: Option<Flattening>,
-    is_flat: bool,
+    flattening: Option<Copying>,
+    has_copied: bool,
+    /// A flattened clone's, until the last read that began with them has ended.
+    former_parents: Option<Weak<[Source]>>,
 }
 
 /// What a volume owes its guests. Its streams settle it.
@@ -77,12 +77,12 @@ impl Volume {
         let retention = Retention::new(&grant);
         Self {
             streams: streams.collect(),
-            start,
             beneath: Beneath::granted(&grant),
             vacated_below: LayerId(0),
             outdated: Vec::new(),
             flattening: None,
-            is_flat: false,
+            has_copied: false,
+            former_parents: None,
             grant,
             clients: 0,
             outer_fault: None,
@@ -323,8 +323,7 @@ impl Volume {
         };
         let VolumeSpec { id: volume, size_bytes, .. } = *self.spec();
         let (generation, clients) = (self.grant.generation, self.clients);
-        let (vacated_below, flattened_by) =
-            (self.vacated_below, self.is_flat.then_some(self.start));
-        VolumeReport { volume, generation, size_bytes, state, clients, vacated_below, flattened_by }
+        let (vacated_below, parents) = (self.vacated_below, self.parents());
+        VolumeReport { volume, generation, size_bytes, state, clients, vacated_below, parents }
     }
 }

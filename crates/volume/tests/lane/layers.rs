@@ -3,7 +3,7 @@
 use holdfast_block::{BLOCK_BYTES, Content, LayerId, Layers, ObjectKey, VolumeId};
 use holdfast_map::{Grant, Source};
 use holdfast_volume::*;
-use holdfast_wire::control::VolumeReport;
+use holdfast_wire::control::{Parents, VolumeReport};
 use holdfast_wire::stream::Footing;
 
 use crate::rig::*;
@@ -201,13 +201,15 @@ fn flattening_spares_the_guests_writes_and_outwaits_its_reads() {
     rig.groups[1].full = false;
     rig.pass(1100);
     rig.save();
-    assert_eq!(report(&rig).flattened_by, None);
+    assert_eq!(report(&rig).parents, Parents::Copied);
+    rig.change_grant(|grant| grant.backing = Default::default());
+    rig.change_grant(snapshot);
+    assert_eq!(report(&rig).parents, Parents::Copied);
     rig.groups[0].stop_holding_back();
     assert_eq!(rig.answer(reading), filled(7));
-    assert!(report(&rig).flattened_by.is_some());
+    assert_eq!(report(&rig).parents, Parents::Unused);
 
     rig.groups.iter_mut().for_each(|group| group.holds_back = true);
-    rig.change_grant(snapshot);
     for (block, byte) in [(0, 7), (1, 1), (2, 0), (FAR, 7)] {
         assert_eq!(rig.ask(read(block)), filled(byte));
     }

@@ -1,8 +1,12 @@
 //! Messages as bytes on one connection. docs/transport.md gives the layout.
 //!
 //! Invariant: a frame is accepted only at its own position in its own direction of the connection
-//! that it was sealed for, and memory is spent only on bytes that have really arrived.
+//! that it was sealed for, and a claimed length costs little memory until its bytes have arrived.
 
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::{Buf, Bytes};
 use holdfast_block::ChecksumKey;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -11,12 +15,17 @@ use crate::{Message, PROTOCOL_VERSION};
 
 /// Far above any payload, because a lane's whole list of volumes is one message.
 pub const MAX_BODY_BYTES: usize = 32 << 20;
+/// A payload of this size travels behind its message, from the memory that it is already in.
+const MIN_BULK_BYTES: usize = 16 << 10;
+/// So much is set aside for a frame that has begun to arrive, to spare moving it as it grows.
+const MAX_RESERVED_BYTES: usize = 512 << 10;
 const HEADER_BYTES: usize = size_of::<Header>();
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 struct Header {
     body_bytes: U32,
+    bulk_bytes: U32,
     version: U16,
     /// Exposes a damaged length at once, where the receiver would otherwise wait for the body.
     length_check: U16,
@@ -44,23 +53,26 @@ impl FrameKey {
         Self { key: ChecksumKey::new(seed), frames: 0 }
     }
 
-    /// Ties the next frame to its position and length.
-    fn place(&self, body_bytes: u32) -> u64 {
-        let mut place = [0; 12];
+    /// Ties the next frame to its position and lengths.
+    fn place(&self, body_bytes: u32, bulk_bytes: u32) -> u64 {
+        let mut place = [0; 16];
         place[..8].copy_from_slice(&self.frames.to_le_bytes());
-        place[8..].copy_from_slice(&body_bytes.to_le_bytes());
+        place[8..12].copy_from_slice(&body_bytes.to_le_bytes());
+        place[12..].copy_from_slice(&bulk_bytes.to_le_bytes());
         self.key.of_bytes(&place).0
     }
 
-    fn header_for(&mut self, body: &[u8]) -> Header {
-        let body_bytes = body.len() as u32;
-        let place = self.place(body_bytes);
+    fn header_for(&mut self, body: &[u8], bulk: &[u8]) -> Header {
+        let (body_bytes, bulk_bytes) = (body.len() as u32, bulk.len() as u32);
+        let place = self.place(body_bytes, bulk_bytes);
         self.frames += 1;
+        let contents = self.key.of_bytes(body).0 ^ self.key.of_bytes(bulk).0.rotate_left(1);
         Header {
             body_bytes: body_bytes.into(),
+            bulk_bytes: bulk_bytes.into(),
             version: PROTOCOL_VERSION.into(),
             length_check: (place as u16).into(),
-            checksum: (self.key.of_bytes(body).0 ^ place).into(),
+            checksum: (contents ^ place).into(),
         }
     }
 }
@@ -68,46 +80,71 @@ impl FrameKey {
 /// Frames on their way out. It can be filled before there is a connection to seal them for.
 #[derive(Default)]
 pub struct FrameWriter {
+    /// Headers and bodies.
     bytes: Vec<u8>,
     sealed: usize,
     sent: usize,
+    /// What is unsent of each bulk, and where among `bytes` it belongs.
+    bulks: VecDeque<(usize, Bytes)>,
+    bulk_bytes: usize,
 }
 
 impl FrameWriter {
-    pub fn push(&mut self, message: &Message) -> Result<(), FrameError> {
+    pub fn push(&mut self, mut message: Message) -> Result<(), FrameError> {
+        let large = message.payload_mut().filter(|bytes| bytes.len() >= MIN_BULK_BYTES);
+        let bulk = large.map(mem::take).unwrap_or_default();
         let start = self.bytes.len();
         self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
-        postcard::to_io(message, &mut self.bytes).expect("a vector takes any message");
+        postcard::to_io(&message, &mut self.bytes).expect("a vector takes any message");
         let body_bytes = self.bytes.len() - start - HEADER_BYTES;
-        if body_bytes > MAX_BODY_BYTES {
+        if body_bytes + bulk.len() > MAX_BODY_BYTES {
             self.bytes.truncate(start);
-            return Err(FrameError::TooLong(body_bytes));
+            return Err(FrameError::TooLong(body_bytes + bulk.len()));
         }
         split_frame(&mut self.bytes[start..]).0.body_bytes.set(body_bytes as u32);
+        if !bulk.is_empty() {
+            self.bulk_bytes += bulk.len();
+            self.bulks.push_back((self.bytes.len(), bulk));
+        }
         Ok(())
     }
 
     pub fn unsent_bytes(&self) -> usize {
-        self.bytes.len() - self.sent
+        self.bytes.len() - self.sent + self.bulk_bytes
     }
 
-    /// Seals what has been pushed, and returns all that is still to be sent.
-    pub fn seal(&mut self, key: &mut FrameKey) -> &[u8] {
+    /// Seals what has been pushed, and returns all that is still to be sent, in order.
+    pub fn seal(&mut self, key: &mut FrameKey) -> impl Iterator<Item = &[u8]> + use<'_> {
         while self.sealed < self.bytes.len() {
             let (header, rest) = split_frame(&mut self.bytes[self.sealed..]);
             let body = &rest[..header.body_bytes.get() as usize];
-            *header = key.header_for(body);
             self.sealed += HEADER_BYTES + body.len();
+            let bulk = self.bulks.binary_search_by_key(&self.sealed, |&(at, _)| at);
+            *header = key.header_for(body, bulk.map_or(&[], |index| &self.bulks[index].1));
         }
-        &self.bytes[self.sent..]
+        let (bytes, mut from) = (&self.bytes, self.sent);
+        let bulks = self.bulks.iter().map(|(at, bulk)| (*at, &bulk[..]));
+        (bulks.chain([(bytes.len(), &[][..])]))
+            .flat_map(move |(at, bulk)| [&bytes[mem::replace(&mut from, at)..at], bulk])
+            .filter(|part| !part.is_empty())
     }
 
-    pub fn mark_sent(&mut self, bytes: usize) {
+    pub fn mark_sent(&mut self, mut bytes: usize) {
+        while let Some((at, bulk)) = self.bulks.front_mut()
+            && self.sent + bytes > *at
+        {
+            bytes -= *at - mem::replace(&mut self.sent, *at);
+            let part = bytes.min(bulk.len());
+            bulk.advance(part);
+            (bytes, self.bulk_bytes) = (bytes - part, self.bulk_bytes - part);
+            self.bulks.pop_front_if(|(_, bulk)| bulk.is_empty());
+        }
         self.sent += bytes;
         assert!(self.sent <= self.sealed);
         // Moving the rest only when it is the smaller part keeps the cost linear.
-        if self.sent >= self.unsent_bytes() {
+        if 2 * self.sent >= self.bytes.len() {
             self.bytes.drain(..self.sent);
+            self.bulks.iter_mut().for_each(|(at, _)| *at -= self.sent);
             self.sealed -= self.sent;
             self.sent = 0;
         }
@@ -145,57 +182,66 @@ impl FrameReader {
             if self.partial.is_empty()
                 && let Some(frame) = input.split_off(..self.frame_bytes(input)?)
             {
-                accept(open(&mut self.key, frame)?);
+                accept(open(&mut self.key, frame, Bytes::copy_from_slice)?);
                 continue;
             }
             let missing = self.frame_bytes(&self.partial)? - self.partial.len();
+            self.partial.reserve(missing.min(MAX_RESERVED_BYTES));
             let (taken, rest) = input.split_at(missing.min(input.len()));
             self.partial.extend_from_slice(taken);
             input = rest;
             if self.partial.len() == self.frame_bytes(&self.partial)? {
-                accept(open(&mut self.key, &self.partial)?);
-                self.partial.clear();
+                let frame = Bytes::from(mem::take(&mut self.partial));
+                accept(open(&mut self.key, &frame, |bulk| frame.slice_ref(bulk))?);
             }
         }
         Ok(())
     }
 
-    /// Gives back the memory that a burst left behind.
-    pub fn shrink(&mut self) {
-        self.partial.shrink_to_fit();
-    }
-
     /// How long the frame that begins with `start` is, as far as can be told yet.
     fn frame_bytes(&self, start: &[u8]) -> Result<usize, FrameError> {
         let Ok((header, _)) = Header::ref_from_prefix(start) else { return Ok(HEADER_BYTES) };
-        let length_check = self.key.place(header.body_bytes.get()) as u16;
+        let (body_bytes, bulk_bytes) = (header.body_bytes.get(), header.bulk_bytes.get());
+        let length_check = self.key.place(body_bytes, bulk_bytes) as u16;
         if header.version != PROTOCOL_VERSION || header.length_check != length_check {
             return Err(FrameError::Damaged);
         }
-        match header.body_bytes.get() as usize {
-            body_bytes @ ..=MAX_BODY_BYTES => Ok(HEADER_BYTES + body_bytes),
-            body_bytes => Err(FrameError::TooLong(body_bytes)),
+        match body_bytes.saturating_add(bulk_bytes) as usize {
+            bytes @ ..=MAX_BODY_BYTES => Ok(HEADER_BYTES + bytes),
+            bytes => Err(FrameError::TooLong(bytes)),
         }
     }
 }
 
-fn open(key: &mut FrameKey, frame: &[u8]) -> Result<Message, FrameError> {
-    let (header, body) = frame.split_at(HEADER_BYTES);
-    if key.header_for(body).as_bytes() != header {
+/// `keep` makes a bulk outlive `frame`.
+fn open(
+    key: &mut FrameKey,
+    frame: &[u8],
+    keep: impl FnOnce(&[u8]) -> Bytes,
+) -> Result<Message, FrameError> {
+    let (header, rest) = Header::ref_from_prefix(frame).expect("the frame was measured");
+    let (body, bulk) = rest.split_at(header.body_bytes.get() as usize);
+    if key.header_for(body, bulk).as_bytes() != header.as_bytes() {
         return Err(FrameError::Damaged);
     }
-    match postcard::take_from_bytes(body) {
-        Ok((message, [])) => Ok(message),
-        _ => Err(FrameError::Unintelligible),
+    let Ok((mut message, [])) = postcard::take_from_bytes::<Message>(body) else {
+        return Err(FrameError::Unintelligible);
+    };
+    if !bulk.is_empty() {
+        let place = message.payload_mut().filter(|bytes| bytes.is_empty());
+        *place.ok_or(FrameError::Unintelligible)? = keep(bulk);
     }
+    Ok(message)
 }
 
 #[cfg(test)]
 mod tests {
+    use holdfast_block::{Epoch, Extent, ObjectKey, Payload, Version};
     use proptest::prelude::*;
 
     use super::*;
     use crate::control::{Report, ToManager};
+    use crate::peer::{Body, Envelope, Operation, Order, Pulse};
 
     fn key() -> FrameKey {
         FrameKey::new([7; 32])
@@ -206,10 +252,21 @@ mod tests {
         Message::ToManager(ToManager::Report(report))
     }
 
+    fn append(bytes: usize) -> Message {
+        let extent = Extent { object: ObjectKey::default(), first: 0, count: 1 };
+        let bytes = (0..bytes).map(|n| (n % 251) as u8).collect();
+        let operation = Operation::Write { extent, payload: Payload { checksums: vec![], bytes } };
+        let pulse = Pulse { sequence: 1, settled: Version::ZERO, sent: 0 };
+        let order = Order::Append { pulse, operation, report_held: true };
+        let (group, from, to) = Default::default();
+        let body = Body::Order { pledge: 0, order };
+        Message::Peer(Envelope { group, from, to, epoch: Epoch::ZERO, body })
+    }
+
     fn encode(messages: &[Message]) -> Vec<u8> {
         let mut writer = FrameWriter::default();
-        messages.iter().for_each(|message| writer.push(message).unwrap());
-        writer.seal(&mut key()).to_vec()
+        messages.iter().for_each(|message| writer.push(message.clone()).unwrap());
+        writer.seal(&mut key()).flatten().copied().collect()
     }
 
     fn decode(key: FrameKey, bytes: &[u8]) -> (Vec<Message>, Result<(), FrameError>) {
@@ -220,11 +277,12 @@ mod tests {
 
     #[test]
     fn every_flipped_bit_is_noticed_without_waiting_for_more() {
-        let intact = encode(&[message(40)]);
-        for bit in 0..intact.len() * 8 {
-            let mut bytes = intact.clone();
-            bytes[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(decode(key(), &bytes), (vec![], Err(FrameError::Damaged)), "bit {bit}");
+        for intact in [message(40), append(MIN_BULK_BYTES)].map(|message| encode(&[message])) {
+            for bit in 0..intact.len() * 8 {
+                let mut bytes = intact.clone();
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                assert_eq!(decode(key(), &bytes), (vec![], Err(FrameError::Damaged)), "bit {bit}");
+            }
         }
     }
 
@@ -238,34 +296,35 @@ mod tests {
     #[test]
     fn the_length_limit_binds_both_ends() {
         let mut writer = FrameWriter::default();
-        assert!(matches!(writer.push(&message(MAX_BODY_BYTES)), Err(FrameError::TooLong(_))));
+        assert!(matches!(writer.push(message(MAX_BODY_BYTES)), Err(FrameError::TooLong(_))));
         assert_eq!(writer.unsent_bytes(), 0);
-        let header = key().header_for(&vec![0; MAX_BODY_BYTES + 1]);
+        let header = key().header_for(&vec![0; MAX_BODY_BYTES], &[0]);
         assert!(matches!(decode(key(), header.as_bytes()).1, Err(FrameError::TooLong(_))));
     }
 
     proptest! {
         #[test]
         fn messages_survive_any_segmentation(
-            sizes in prop::collection::vec(0..600usize, 1..20),
-            segment in 1..700usize,
+            sizes in prop::collection::vec((0..600usize, any::<bool>()), 1..20),
+            segment in prop_oneof![1..700usize, 700..50_000usize],
         ) {
-            let sent: Vec<_> = sizes.into_iter().map(message).collect();
+            let either = |(size, large)| if large { append(size * 50) } else { message(size) };
+            let sent: Vec<_> = sizes.into_iter().map(either).collect();
             let (mut writer, mut sealing) = (FrameWriter::default(), key());
             let (mut reader, mut received) = (FrameReader::new(key()), Vec::new());
-            let mut unpushed = sent.iter();
+            let mut unpushed = sent.iter().cloned();
             while unpushed.next().map(|m| writer.push(m)).is_some() || writer.unsent_bytes() > 0 {
-                let bytes = writer.seal(&mut sealing);
-                let length = bytes.len().min(segment);
-                reader.feed(&bytes[..length], |message| received.push(message)).unwrap();
-                writer.mark_sent(length);
+                let unsent = writer.seal(&mut sealing).flatten();
+                let bytes: Vec<_> = unsent.take(segment).copied().collect();
+                reader.feed(&bytes, |message| received.push(message)).unwrap();
+                writer.mark_sent(bytes.len());
             }
             prop_assert_eq!(received, sent);
         }
 
         #[test]
         fn sealed_nonsense_never_panics(body in prop::collection::vec(0..8u8, 0..200)) {
-            let frame = [key().header_for(&body).as_bytes(), &body].concat();
+            let frame = [key().header_for(&body, &[]).as_bytes(), &body].concat();
             let (messages, result) = decode(key(), &frame);
             prop_assert!(messages.len() == 1 || result == Err(FrameError::Unintelligible));
         }

@@ -9,6 +9,7 @@ mod node;
 pub mod peer;
 pub mod stream;
 
+use bytes::Bytes;
 use holdfast_block::Time;
 use serde::{Deserialize, Serialize};
 
@@ -36,5 +37,22 @@ pub enum Message {
 impl Message {
     pub fn ping(now: Time) -> Self {
         Self::Ping { sent: now.0 }
+    }
+
+    /// The guest's data, if this carries a write.
+    fn payload_mut(&mut self) -> Option<&mut Bytes> {
+        use peer::{Body, Envelope, Operation, Order};
+        match self {
+            Self::ToPrimary(stream::ToPrimary {
+                request: stream::Request::Write(write), ..
+            }) => Some(&mut write.payload.as_mut()?.bytes),
+            Self::Peer(Envelope { body: Body::Order { order, .. }, .. }) => match order {
+                Order::Append { operation: Operation::Write { payload, .. }, .. } => {
+                    Some(&mut payload.bytes)
+                }
+                _ => None,
+            },
+            _ => None,
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: it costs one system call to read and one to write. A short transfer proves that the
 //! socket is drained or full, so no second call is made to be told so.
 
-use std::io::{self, Read, Write};
+use std::io::{self, IoSlice, Read};
 
 use holdfast_map::Endpoint;
 use holdfast_wire::Message;
@@ -11,8 +11,13 @@ use holdfast_wire::frame::{FrameKey, FrameReader, FrameWriter};
 use holdfast_wire::handshake::Session;
 use mio::event::Event;
 use mio::net::TcpStream;
+use rustix::io::Errno;
+use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
+use smallvec::SmallVec;
 
 use super::Breakage;
+
+const PARTS_PER_WRITE: usize = 32;
 
 pub(super) struct Connection {
     pub peer: Endpoint,
@@ -56,19 +61,20 @@ impl Connection {
     }
 
     pub fn write(&mut self, outbox: &mut FrameWriter) -> Result<(), Breakage> {
-        if !self.writable || outbox.unsent_bytes() == 0 {
-            return Ok(());
+        while self.writable && outbox.unsent_bytes() > 0 {
+            let parts = outbox.seal(&mut self.sending).take(PARTS_PER_WRITE);
+            let parts: SmallVec<[_; PARTS_PER_WRITE]> = parts.map(IoSlice::new).collect();
+            let offered: usize = parts.iter().map(|part| part.len()).sum();
+            let mut control = SendAncillaryBuffer::default();
+            let sent = match sendmsg(&self.stream, &parts, &mut control, SendFlags::NOSIGNAL) {
+                Ok(bytes) => bytes,
+                Err(Errno::AGAIN) => 0,
+                Err(error) => return Err(io::Error::from(error).into()),
+            };
+            drop(parts);
+            outbox.mark_sent(sent);
+            self.writable = sent == offered;
         }
-        match self.stream.write(outbox.seal(&mut self.sending)) {
-            Ok(bytes) => outbox.mark_sent(bytes),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            Err(error) => return Err(error.into()),
-        }
-        self.writable = outbox.unsent_bytes() == 0;
         Ok(())
-    }
-
-    pub fn shrink(&mut self) {
-        self.reader.shrink();
     }
 }

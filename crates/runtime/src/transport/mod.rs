@@ -166,7 +166,7 @@ impl Transport {
         if !link.is_reachable() {
             return;
         }
-        match link.outbox.push(&message) {
+        match link.outbox.push(message) {
             Err(error) => self.break_link(to, error.into()),
             Ok(()) if link.outbox.unsent_bytes() > MAX_UNSENT_BYTES => {
                 self.break_link(to, Breakage::Overflow);
@@ -192,7 +192,7 @@ impl Transport {
         self.to_flush = to_flush;
     }
 
-    fn write(&mut self, peer: Endpoint) {
+    pub fn write(&mut self, peer: Endpoint) {
         if let Some(link) = self.links.get_mut(&peer)
             && let State::Up { token, .. } = link.state
         {
@@ -246,7 +246,6 @@ impl Transport {
             link.outbox.shrink();
             link.state != State::Idle || link.listed || now - link.dial_from < TIDY_EVERY
         });
-        self.connections.values_mut().for_each(Connection::shrink);
         self.set_timer(now + TIDY_EVERY, Timer::Tidy);
     }
 }

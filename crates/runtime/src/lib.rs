@@ -9,6 +9,7 @@ mod daemon;
 mod etcd_tls;
 pub mod gateway;
 pub mod manager;
+mod polling;
 mod reactor;
 pub mod server;
 mod transport;

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::Endpoint;
-use holdfast_wire::{Node, Outgoing};
+use holdfast_wire::{Message, Node, Outgoing};
 use mio::event::Event;
 use mio::{Events, Poll, Registry, Token};
 
 use crate::clock::{Alarm, now};
+use crate::polling::Polling;
 use crate::transport::Transport;
 use crate::{ClusterFile, Incoming};
 
@@ -27,7 +28,9 @@ pub struct Reactor {
     poll: Poll,
     events: Events,
     alarm: Alarm,
+    polling: Polling,
     transport: Transport,
+    urgent: Vec<Endpoint>,
 }
 
 impl Reactor {
@@ -40,7 +43,14 @@ impl Reactor {
         let alarm = Alarm::new(poll.registry(), ALARM)?;
         let registry = poll.registry().try_clone()?;
         let transport = Transport::new(own, cluster, listener, registry, Token(ALARM.0 + 1))?;
-        Ok(Self { poll, events: Events::with_capacity(EVENTS_PER_TURN), alarm, transport })
+        let (events, polling) =
+            (Events::with_capacity(EVENTS_PER_TURN), Polling::new(Duration::ZERO));
+        Ok(Self { poll, events, alarm, polling, transport, urgent: Vec::new() })
+    }
+
+    /// Lets a busy loop look for more work for this long before it sleeps.
+    pub fn poll_for(&mut self, limit: Duration) {
+        self.polling = Polling::new(limit);
     }
 
     pub fn registry(&self) -> &Registry {
@@ -51,17 +61,15 @@ impl Reactor {
     /// time after the sockets were read.
     pub fn wait(&mut self, wake_at: Option<Time>) -> io::Result<Time> {
         let deadline = wake_at.into_iter().chain(self.transport.wake_at()).min();
-        let timeout = match deadline {
-            Some(deadline) if deadline <= now() => Some(Duration::ZERO),
-            Some(deadline) => self.alarm.ring_by(deadline).map(|()| None)?,
-            None => None,
-        };
-        // Resuming a stopped process interrupts the call. Returning then would show the owner a
-        // long silence while its peers' messages lie unread.
-        while let Err(error) = self.poll.poll(&mut self.events, timeout) {
-            if error.kind() != io::ErrorKind::Interrupted {
-                return Err(error);
+        let began = now();
+        if deadline.is_some_and(|deadline| deadline <= began) {
+            self.collect_events(Some(Duration::ZERO))?;
+        } else {
+            deadline.map(|deadline| self.alarm.ring_by(deadline)).transpose()?;
+            if !self.spin(began)? {
+                self.collect_events(None)?;
             }
+            self.polling.record_wait(now() - began);
         }
         for event in &self.events {
             match event.token() {
@@ -72,6 +80,30 @@ impl Reactor {
         }
         self.transport.advance(now());
         Ok(now())
+    }
+
+    /// Returns whether it found something.
+    fn spin(&mut self, began: Time) -> io::Result<bool> {
+        let Some(allowance) = self.polling.allowance(began) else { return Ok(false) };
+        loop {
+            self.collect_events(Some(Duration::ZERO))?;
+            if !self.events.is_empty() || now() - began >= allowance {
+                return Ok(!self.events.is_empty());
+            }
+            // The kernel often puts a thread that we have just woken on our own core.
+            std::thread::yield_now();
+        }
+    }
+
+    fn collect_events(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        // Resuming a stopped process interrupts the call. Returning then would show the owner a
+        // long silence while its peers' messages lie unread.
+        loop {
+            match self.poll.poll(&mut self.events, timeout) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => return result,
+            }
+        }
     }
 
     /// What the last wait saw of the owner's own sources. They are edge-triggered.
@@ -101,6 +133,18 @@ impl Reactor {
     /// Writes to each connection that has something queued, and dials where there is none.
     pub fn flush(&mut self) {
         self.transport.flush();
+    }
+
+    /// Like [`dispatch`](Self::dispatch), but connections that have no message for which
+    /// `is_urgent` holds wait for the next flush.
+    pub fn dispatch_urgent(&mut self, node: &mut impl Node, is_urgent: impl Fn(&Message) -> bool) {
+        while let Some(outgoing) = node.poll_message() {
+            if is_urgent(&outgoing.message) && !self.urgent.contains(&outgoing.to) {
+                self.urgent.push(outgoing.to);
+            }
+            self.send(outgoing);
+        }
+        self.urgent.drain(..).for_each(|peer| self.transport.write(peer));
     }
 
     /// Sends everything that `node` has to say.

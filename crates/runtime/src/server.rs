@@ -11,10 +11,12 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use holdfast_block::Time;
 use holdfast_drive::{AccessError, Drive, Kind};
 use holdfast_map::{Endpoint, ServerId, ShardId};
 use holdfast_replica::{Bay, Shard, Timing};
-use holdfast_wire::Node;
+use holdfast_wire::peer::{Body, Envelope};
+use holdfast_wire::{Message, Node};
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
@@ -22,6 +24,8 @@ use crate::{ClusterFile, Reactor, entropy, listen, now};
 
 /// A drive that hangs while it is opened must not keep the others out of service.
 const OPEN_LIMIT: Duration = Duration::from_secs(10);
+/// Enough for a write, its barrier and the answer. More would keep the sockets waiting.
+const ROUNDS_PER_TURN: usize = 3;
 
 type OpenDrive = Box<dyn Drive + Send>;
 
@@ -34,6 +38,8 @@ pub struct ServerConfig {
     pub kind: Kind,
     /// By default one for each drive, as far as there are cores.
     pub shards: Option<u16>,
+    /// How long a busy thread looks for more work before it sleeps.
+    pub poll: Duration,
     pub timing: Timing,
 }
 
@@ -88,7 +94,8 @@ impl ShardLoop {
             io::Error::other("each shard takes the next port, so listen on a lower one")
         })?;
         let address = SocketAddr::new(config.address.ip(), port);
-        let reactor = Reactor::new(Endpoint::Shard(id), cluster, Some(listen(address)?))?;
+        let mut reactor = Reactor::new(Endpoint::Shard(id), cluster, Some(listen(address)?))?;
+        reactor.poll_for(config.poll);
         let config = holdfast_replica::Config {
             id,
             server: config.name.clone(),
@@ -124,22 +131,45 @@ impl ShardLoop {
     fn run(mut self) -> io::Result<Infallible> {
         let mut now = now();
         loop {
-            self.shard.advance(now);
-            // Messages go first: a follower's write has the longer way to go.
-            self.reactor.dispatch(&mut self.shard);
-            while let Some((bay, request)) = self.shard.poll_io() {
-                self.drives[bay.0].as_mut().expect("only open drives get I/O").submit(now, request);
+            // Writes for followers go first, since they have the longest way to go. The drives come
+            // next, and answers last: what a quick drive has finished by then shares their packets.
+            for round in 1.. {
+                self.shard.advance(now);
+                self.reactor.dispatch_urgent(&mut self.shard, is_order);
+                self.start_io(now);
+                if round == ROUNDS_PER_TURN || !self.finish_io(now) {
+                    break;
+                }
             }
-            self.drives.iter_mut().flatten().for_each(|drive| drive.kick());
+            self.reactor.flush();
 
             let drives_due = self.drives.iter().flatten().filter_map(|drive| drive.wake_at());
             now = self.reactor.wait(drives_due.chain(self.shard.wake_at()).min())?;
             self.reactor.deliver(now, &mut self.shard);
-            for (bay, drive) in self.drives.iter_mut().enumerate() {
-                while let Some(completion) = drive.as_mut().and_then(|drive| drive.poll(now)) {
-                    self.shard.handle_completion(now, Bay(bay), completion);
-                }
-            }
+            self.finish_io(now);
         }
     }
+
+    fn start_io(&mut self, now: Time) {
+        while let Some((bay, request)) = self.shard.poll_io() {
+            self.drives[bay.0].as_mut().expect("only open drives get I/O").submit(now, request);
+        }
+        self.drives.iter_mut().flatten().for_each(|drive| drive.kick());
+    }
+
+    /// Returns whether any request had finished.
+    fn finish_io(&mut self, now: Time) -> bool {
+        let mut any = false;
+        for (bay, drive) in self.drives.iter_mut().enumerate() {
+            while let Some(completion) = drive.as_mut().and_then(|drive| drive.poll(now)) {
+                self.shard.handle_completion(now, Bay(bay), completion);
+                any = true;
+            }
+        }
+        any
+    }
+}
+
+fn is_order(message: &Message) -> bool {
+    matches!(message, Message::Peer(Envelope { body: Body::Order { .. }, .. }))
 }

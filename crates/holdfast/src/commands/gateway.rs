@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use holdfast_runtime::gateway::{Gateway, GatewayConfig};
@@ -30,6 +31,12 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     lanes: Option<u16>,
 
+    /// How long a busy thread looks for more work before it sleeps, while the machine has cores
+    /// to spare. 0s saves CPU at light loads, and makes commits slower.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(default_value = "1ms")]
+    poll: Duration,
+
     /// Also serve every attached volume over TCP, write-through. NBD has no authentication, so
     /// anyone who can reach this address can read and write them all.
     #[arg(long, value_name = "ADDRESS:PORT")]
@@ -45,6 +52,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
     let config = GatewayConfig {
         retain_dir: args.retain_dir.unwrap_or_else(default_retain_dir),
         lanes: args.lanes.unwrap_or((cores / CORES_PER_LANE).clamp(1, MAX_DEFAULT_LANES) as u16),
+        poll: args.poll,
         socket_dir: args.socket_dir,
         nbd_listen: args.nbd_listen,
         name,

@@ -36,6 +36,11 @@ pub struct Server {
     /// Threads. [default: one for each drive, as far as there are cores]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     shards: Option<u16>,
+    /// How long a busy thread looks for more work before it sleeps, while the machine has cores
+    /// to spare. 0s saves CPU at light loads, and makes commits slower.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(default_value = "1ms")]
+    poll: Duration,
     /// How long the background scrub takes to read everything once.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     scrub_period: Option<Duration>,
@@ -80,10 +85,10 @@ impl Server {
 
         let cluster = ClusterFile::find(cluster)?;
         let termination = become_daemon()?;
-        let Self { name, rack, listen: address, shards, .. } = self;
+        let Self { name, rack, listen: address, shards, poll, .. } = self;
         server::start(
             &cluster,
-            &ServerConfig { name, rack, address, drives, kind, shards, timing },
+            &ServerConfig { name, rack, address, drives, kind, shards, poll, timing },
         )?;
         termination.wait();
         tracing::info!("server stopped on request");

@@ -38,6 +38,8 @@ pub struct GatewayConfig {
     pub name: String,
     /// At least one.
     pub lanes: u16,
+    /// How long a busy thread looks for more work before it sleeps.
+    pub poll: Duration,
     pub socket_dir: PathBuf,
     /// For writes that are acknowledged and not yet durable. It should be on a tmpfs.
     pub retain_dir: PathBuf,
@@ -100,7 +102,8 @@ impl Gateway {
         let info = GatewayInfo { name: config.name, lanes: config.lanes, uri_template };
         let (mut doors, mut lanes) = (Vec::new(), Vec::new());
         for id in (0..config.lanes).map(|index| LaneId { gateway, index }) {
-            let reactor = Reactor::new(Endpoint::Lane(id), cluster, None)?;
+            let mut reactor = Reactor::new(Endpoint::Lane(id), cluster, None)?;
+            reactor.poll_for(config.poll);
             let (arrivals, door) = mpsc::sync_channel(lane_thread::MAX_CONNECTIONS);
             doors
                 .push(Door { arrivals, waker: Waker::new(reactor.registry(), lane_thread::DOOR)? });

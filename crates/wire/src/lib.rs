@@ -46,12 +46,14 @@ impl Message {
             Self::ToPrimary(stream::ToPrimary {
                 request: stream::Request::Write(write), ..
             }) => Some(&mut write.payload.as_mut()?.bytes),
-            Self::Peer(Envelope { body: Body::Order { order, .. }, .. }) => match order {
-                Order::Append { operation: Operation::Write { payload, .. }, .. } => {
-                    Some(&mut payload.bytes)
-                }
-                _ => None,
-            },
+            Self::Peer(Envelope {
+                body:
+                    Body::Order {
+                        order: Order::Append { operation: Operation::Write { payload, .. }, .. },
+                        ..
+                    },
+                ..
+            }) => Some(&mut payload.bytes),
             _ => None,
         }
     }

@@ -54,6 +54,17 @@ were waiting. A slow read now appends an empty operation. Guarded by `stalls_sta
 **A scrub order was dropped for ever** (seed 1283). It was ignored while the background scrub had a read out, and the two were
 locked in phase. Guarded by `mixed_faults`.
 
+## Found only by 160,000 seeds
+
+**A clean flush succeeded beside a write that had been stuck for 90 ms** (promise 5; three seeds, such as 18007370 at d894e1e).
+The gateway took any answer from the primary as a sign of health, but a primary answers reads and ENOSPC without its followers.
+Only a write's progress counts now. No data was at risk. Guarded by `reads-dispel-doubt`.
+
+**A scrub passed a copy that was damaged on its drive** (two seeds, such as 21008770 at d894e1e; both drives had been losing
+writes). The running store read the blocks, and a fresh opening of the same drive could not, which points at a map that was
+intact in the cache and lost on the drive. The scrub now takes maps from the drive. We did not confirm the cause on those seeds,
+since the change shifts them.
+
 ## Snapshots
 
 **A pruned layer survived on one copy and served old data** (`snapshots` profile). The store went on listing an object that a

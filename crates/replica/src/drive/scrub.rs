@@ -136,6 +136,9 @@ impl Scrub {
         self.is_reading = true;
         match self.place.extent() {
             Some(extent) => {
+                if extent.first == 0 {
+                    copies.local.store.distrust_cache(group, extent.object);
+                }
                 copies.local.read(group, extent.object, extent.blocks(), true, Purpose::Scrub)
             }
             None => {

@@ -104,7 +104,7 @@ impl Index {
     }
 
     /// The object's row, unless a pending deletion hides it.
-    fn row(&self, name: Name) -> Option<&ObjectRow> {
+    pub fn row(&self, name: Name) -> Option<&ObjectRow> {
         if self.is_deleted(name) { None } else { self.directory.get(name) }
     }
 

@@ -17,6 +17,7 @@ use holdfast_drive::{Completion, Request};
 use crate::checkpoint::Census;
 use crate::compaction::Compactor;
 use crate::disk::layout::Layout;
+use crate::disk::map::MAPS_PER_OBJECT;
 use crate::disk::record::Record;
 use crate::disk::rows::Name;
 use crate::disk::superblock::Superblock;
@@ -133,6 +134,14 @@ impl Store {
         let layers =
             self.state.index.layers(Name { group, object }, LayerId(0)..=LayerId(u32::MAX));
         layers.into_iter().filter(|layer| !layer.is_erased()).map(|layer| layer.id)
+    }
+
+    /// Makes the next read of the object take its maps from the drive, so that damage there shows.
+    pub fn distrust_cache(&mut self, group: GroupId, object: ObjectKey) {
+        let index = &mut self.state.index;
+        let Some(row) = index.row(Name { group, object }).copied() else { return };
+        let stored = (0..MAPS_PER_OBJECT).filter_map(|half| row.map(half).address());
+        stored.for_each(|address| index.cache.forget(address));
     }
 
     pub fn space(&self) -> Space {

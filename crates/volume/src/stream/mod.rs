@@ -280,8 +280,14 @@ impl Stream {
     pub fn vouches_for(&self, cx: &mut Context, asked_at: Time) -> bool {
         let State::Open(channel) = &self.state else { return false };
         let timing = &cx.config.timing;
-        let overdue =
-            asked_at - self.quiet_since >= timing.doubt && self.pipeline.oldest_sent_at().is_some();
+        let quiet_since = self.pipeline.oldest_sent_at().map(|_| self.quiet_since);
+        // A primary answers reads and refuses writes on its own, which says nothing of the others.
+        let stuck_since =
+            self.pipeline.writes_stuck_since().filter(|_| !planted("reads-dispel-doubt"));
+        let overdue = quiet_since
+            .into_iter()
+            .chain(stuck_since)
+            .any(|since| asked_at - since >= timing.doubt);
         !overdue
             && cx.routes.was_alive(channel.site.shard, asked_at, timing.silence, self.key.volume)
     }

@@ -255,6 +255,10 @@ impl Pipeline {
         self.writes.is_heavy = is_heavy;
     }
 
+    pub fn writes_stuck_since(&self) -> Option<Time> {
+        self.writes.stuck_since()
+    }
+
     pub fn has_writes(&self) -> bool {
         let reading = self.readings.iter().map(|reading| &reading.piece);
         !self.writes.is_empty() || self.waiting.iter().chain(reading).any(|piece| !piece.is_read())

@@ -43,6 +43,8 @@ pub struct Writes {
     window_blocks: u32,
     last_number: u64,
     refusals: u64,
+    /// When a write last got further, or the primary began to owe one.
+    moved_at: Time,
     /// What primaries are told of the volume.
     pub is_heavy: bool,
 }
@@ -131,6 +133,9 @@ impl Writes {
     }
 
     fn transmit(&mut self, cx: &mut Context, channel: &Channel, resend: bool) {
+        if self.sent == 0 {
+            self.moved_at = cx.now;
+        }
         let write = &mut self.queue[self.sent];
         self.sent += 1;
         self.last_number += 1;
@@ -161,6 +166,7 @@ impl Writes {
         if missed_refusal || held.max(durable) > self.last_number {
             return Err(OutOfStep);
         }
+        let before = (self.sent, self.held);
         let is_durable = |write: &&Unsaved| write.number <= durable;
         let count = self.queue.range(..self.sent).take_while(is_durable).count();
         if planted("released-newest-first") {
@@ -178,6 +184,9 @@ impl Writes {
         while self.held < self.sent && self.queue[self.held].number <= held {
             Self::acknowledge(cx, ledger, &mut self.queue[self.held]);
             self.held += 1;
+        }
+        if (self.sent, self.held) != before {
+            self.moved_at = cx.now;
         }
         Ok(())
     }
@@ -235,6 +244,11 @@ impl Writes {
             let readable = position < self.held && matches!(write.debt, Debt::Durability(_));
             overlap(write.extent, extent) && (durable_only || !readable)
         })
+    }
+
+    /// Since when writes have been waiting without any of them getting further.
+    pub fn stuck_since(&self) -> Option<Time> {
+        (self.sent > 0).then_some(self.moved_at)
     }
 
     pub fn oldest_sent_at(&self) -> Option<Time> {

@@ -108,6 +108,22 @@ fn a_flush_stalls_on_a_lost_link_an_ended_stream_or_an_unanswered_request() {
 }
 
 #[test]
+fn answered_reads_do_not_excuse_a_write_that_is_stuck() {
+    let mut rig = Rig::new();
+    rig.begin(Request::Zero { offset: FAR * BLOCK, length: 4096, fua: true });
+    for _ in 0..6 {
+        rig.pass(10);
+        assert!(rig.ask(read(FAR + 1)).is_some());
+    }
+    let flush = rig.begin(Request::Flush);
+    assert_eq!(rig.answer(flush), None);
+    rig.groups[1].harden(1);
+    rig.groups[1].report();
+    rig.settle();
+    assert_eq!(rig.answer(flush), DONE);
+}
+
+#[test]
 fn a_busy_group_that_keeps_answering_holds_up_no_flush() {
     let mut rig = Rig::new();
     for block in FAR..FAR + 20 {

@@ -8,6 +8,7 @@ mod cluster_file;
 mod daemon;
 mod etcd_tls;
 pub mod gateway;
+mod heap;
 pub mod manager;
 mod polling;
 mod reactor;

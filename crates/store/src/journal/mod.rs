@@ -23,6 +23,9 @@ use crate::{Identity, Ticket};
 
 /// Beyond this, changes gather into a larger batch: the drive is the bottleneck anyway.
 const MAX_BATCHES_WRITING: usize = 3;
+const MAX_GATHERED_BLOCKS: u64 = 64;
+/// Tiny drives gather less or nothing, so that the tests' small writes still overlap.
+const DRIVE_BLOCKS_PER_GATHERED: u64 = 4096;
 
 /// A point between two batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -159,10 +162,19 @@ impl Journal {
     }
 
     pub fn poll(&mut self, io: &mut Io, throttle: bool) {
-        if !self.records.is_empty() && self.batches_writing < MAX_BATCHES_WRITING {
+        if !self.records.is_empty() && self.may_start_batch() {
             self.close_batch(io, throttle);
         }
         self.barriers.poll(io, self.written, self.closed);
+    }
+
+    /// A batch costs two requests and a journal block however small it is, so a small one gathers
+    /// more until those ahead of it are durable.
+    fn may_start_batch(&self) -> bool {
+        let is_behind_another = self.batches_writing > 0 || self.written > self.barriers.durable();
+        let small = (self.layout.blocks / DRIVE_BLOCKS_PER_GATHERED).min(MAX_GATHERED_BLOCKS);
+        let gathers = is_behind_another && (self.data.len() as u64) < small;
+        !gathers && self.batches_writing < MAX_BATCHES_WRITING
     }
 
     /// Whether all is durable, but no journal block says so yet. Until one does, recovery would

@@ -14,7 +14,7 @@ nearly throughout (load average 30 to 95). Rates from it mean little; shares and
   and "durable" apart.
 - **Deep queues are the kernel's copies.** In 1 MiB streaming, `pwrite` had 22% and sockets 30%. The transport's own
   copies had 8% and its frame checksums 6%; with 4 KiB writes, about 4% together. That bounds what a zero-copy codec
-  could gain, so we did not build one.
+  could gain, so we did not build one then ([later we did](fewer-packets-and-requests.md)).
 - **Idle**, a server used 1.0% of a core, the gateway 0.5% and a manager 0.4%.
 
 ## What we tried
@@ -35,7 +35,7 @@ Three runs of 4 s; CPU is the servers' and the gateway's.
 - **Early writes** were ahead of the row above in five runs of six, by 4 to 11%. Kept.
 - **LTO** saved at most 3% of CPU and slows every build. Not now.
 
-## Polling: promising, not decided
+## Polling: a first trial
 
 If wake-ups are the cost, a thread can avoid them by polling. In a trial, `Reactor::wait` polled for up to a limit before it
 slept, but only while most of its recent waits had been shorter than that limit, so an idle thread never polls. We got one
@@ -47,6 +47,5 @@ round of 1 s runs on a half-idle machine, where the bare commit path (sockets an
 | 50 µs | 2,343 | 407 | 71,087 | 117 | 2.8 ms |
 | 300 µs | 4,552 | 1,056 | 88,496 | 112 | 1.2 ms |
 
-One second each is not evidence enough to spend a hypervisor's cores on, so it is not in this commit. Before it goes in, it
-needs repeats, a real disk, the CPU cost at moderate open-loop rates (where every thread may poll all the time), and a
-machine with fewer cores than threads.
+One second each was not evidence enough to spend a hypervisor's cores on. [polling.md](polling.md) has the repeats and the
+decision.

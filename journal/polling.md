@@ -40,7 +40,7 @@ Two conditions keep it from doing harm (`crates/runtime/src/polling.rs`).
   round of heartbeats arrive close together, and could have started an idle thread polling.
 - **The machine must have cores to spare**, going by the count of runnable threads in `/proc/loadavg`, read at most every
   10 ms. On two cores it never polls. We first allowed polling only below half of the cores; 64 committers then made 46,800
-  commits a second, against 55,100 in a run with no such bound. It is now all but an eighth of the cores and two. The count
+  commits a second, against 55,100 in a run with no such bound (and a smaller read buffer). It is now all but an eighth of the cores and two. The count
   is the host's, so a small container on a large busy host does not poll. That errs on the safe side.
 
 Each round of polling also yields, because the kernel likes to put a thread that we have just woken on our own core.

@@ -70,6 +70,10 @@ impl Running {
         spawn(command.stdin(Stdio::null())).map(Self)
     }
 
+    pub fn has_ended(&mut self) -> Result<bool> {
+        Ok(self.0.try_wait()?.is_some())
+    }
+
     pub fn signal(&self, signal: Signal) -> Result<()> {
         Ok(kill_process(Pid::from_child(&self.0), signal)?)
     }

@@ -5,6 +5,8 @@ mod campaign;
 mod disaster;
 mod drive;
 mod gateway;
+mod guests;
+mod hypervisor;
 mod init;
 mod local;
 mod manager;
@@ -55,6 +57,8 @@ pub enum Command {
     Campaign(campaign::Campaign),
     /// Cut a throwaway cluster's power in a flush storm, in compaction or in a rebuild.
     Disaster(disaster::Disaster),
+    /// Cut a throwaway cluster's power under PostgreSQL in a real virtual machine.
+    Guests(guests::Guests),
     /// Time how long guests wait when a drive, server or rack of a throwaway cluster fails.
     Stall(campaign::Stall),
     /// Run whole clusters through faults in virtual time, each from one seed.
@@ -80,6 +84,7 @@ impl Command {
             Self::Verify(verify) => verify.run(),
             Self::Campaign(campaign) => campaign.run(),
             Self::Disaster(disaster) => disaster.run(),
+            Self::Guests(guests) => guests.run(),
             Self::Stall(stall) => stall.run(),
             Self::Simulate(simulate) => simulate.run(),
         }

@@ -98,6 +98,8 @@ enum Action {
     /// Print a volume's NBD URI, attaching it here if it is attached nowhere. Given
     /// VOLUME@NAME, export that snapshot here, read-only.
     Uri { name: String },
+    #[command(flatten)]
+    Hypervisor(super::hypervisor::Action),
 }
 
 #[derive(clap::Args)]
@@ -185,6 +187,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             };
             if json { print_json(&uri) } else { print_table([[uri]]) }
         }
+        Action::Hypervisor(action) => action.run(&client, timeout, json),
         Action::List if json => print_json(&client.list()?),
         Action::List => list(&client.list()?),
         Action::Show { name } if json => print_json(&client.show(&name)?),

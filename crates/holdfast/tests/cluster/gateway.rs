@@ -30,7 +30,7 @@ fn retained_files(dir: &Path) -> Result<usize> {
 }
 
 /// Replaces the cluster's gateway with one that has these further options.
-fn replace_gateway(cluster: &mut Cluster, options: &str) -> Result<Running> {
+pub fn replace_gateway(cluster: &mut Cluster, options: &str) -> Result<Running> {
     cluster.kill(&GATEWAY)?;
     let config = config_path(cluster);
     Running::start(

@@ -11,6 +11,8 @@ mod disasters;
 mod failover;
 mod flushes;
 mod gateway;
+mod guests;
+mod images;
 mod local;
 mod lost_disks;
 mod power;

@@ -30,6 +30,9 @@ pub struct Flushes(VecDeque<Flush>);
 
 impl Flushes {
     pub fn push(&mut self, cx: &mut Context, caller: Caller, retention: &Retention) {
+        if planted("flush-dropped") {
+            return caller.answer(cx, Ok(Answer::Done));
+        }
         let needs = retention.mark();
         if planted("shared-dirty-flag") && self.0.back().is_some_and(|other| other.needs == needs) {
             return caller.answer(cx, Ok(Answer::Done));

@@ -1,0 +1,170 @@
+//! PostgreSQL in a real virtual machine, through power cuts.
+//!
+//! Invariant: after every cut the database is recovered from the volume alone, with nothing left in
+//! the guest's memory, and is compared with a ledger that never was on the volume.
+
+mod ledger;
+mod machine;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+use std::{fmt, fs, thread};
+
+use anyhow::{Context, Result};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use serde::Serialize;
+
+use self::ledger::Ledger;
+pub use self::machine::{Image, Machine};
+use crate::{Cluster, Role, Spec, eventually};
+
+const VOLUME: &str = "db";
+/// A flush that is answered too early loses data only if the cut comes before the drives catch up.
+const FLUSH_TIME: &str = "40ms";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Cut {
+    Server,
+    Gateway,
+    Storage,
+    Everything,
+}
+
+impl fmt::Display for Cut {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::Server => "one server",
+            Self::Gateway => "the gateway",
+            Self::Storage => "all storage, under a running guest",
+            Self::Everything => "everything, the guest included",
+        })
+    }
+}
+
+pub struct Plan {
+    pub spec: Spec,
+    pub image: Image,
+    pub seed: u64,
+    pub cuts: u32,
+    pub kinds: Vec<Cut>,
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    pub cuts: BTreeMap<Cut, u32>,
+    pub confirmed: u64,
+}
+
+pub fn run(plan: &Plan) -> Result<Report> {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(plan.seed);
+    let mut cuts: Vec<_> = plan.kinds.iter().copied().cycle().take(plan.cuts as usize).collect();
+    cuts.shuffle(&mut rng);
+
+    let started = Instant::now();
+    let mut spec = Spec { drives_per_server: 1, drive_bytes: 512 << 20, ..plan.spec.clone() };
+    spec.options.extend(["--sim-latency".into(), FLUSH_TIME.into()]);
+    let cluster = Cluster::up(spec)?;
+    cluster.volume(VOLUME, "--size 256M")?;
+    let machine = boot(&plan.image, &cluster)?;
+    let mut trial = Trial { machine, cluster, image: &plan.image, rng, started };
+    trial.say("Linux has booted. Making ext4 and a PostgreSQL database on the volume");
+    trial.machine.run("create_database")?;
+
+    let mut report = Report { cuts: BTreeMap::new(), confirmed: 0 };
+    for (round, cut) in (1..).zip(cuts) {
+        report.confirmed = trial
+            .round(round, cut)
+            .with_context(|| format!("seed {} failed at cut {round}, of {cut}", plan.seed))?;
+        *report.cuts.entry(cut).or_default() += 1;
+    }
+    drop(trial.machine);
+    trial.cluster.finish()?;
+    Ok(report)
+}
+
+/// The one place that knows how the volume reaches the guest: by the arguments that operators get.
+fn boot(image: &Image, cluster: &Cluster) -> Result<Machine> {
+    let mut disk: Vec<String> =
+        serde_json::from_str(&cluster.run(&format!("volume qemu-args {VOLUME} --json"))?)?;
+    // An error must reach the guest, where it is looked for, and not pause it.
+    let policies = ["-set", "device.vda.werror=report", "-set", "device.vda.rerror=report"];
+    disk.extend(policies.map(String::from));
+    Machine::boot(image, cluster, &disk)
+}
+
+struct Trial<'a> {
+    machine: Machine,
+    cluster: Cluster,
+    image: &'a Image,
+    rng: Xoshiro256PlusPlus,
+    started: Instant,
+}
+
+impl Trial<'_> {
+    /// Gives the number of transactions confirmed so far, all of which are present.
+    fn round(&mut self, round: u32, cut: Cut) -> Result<u64> {
+        self.machine.run(&format!("start_load {round} {}", self.rng.random::<u32>()))?;
+        self.await_commits()?;
+        thread::sleep(Duration::from_millis(self.rng.random_range(0..3000)));
+        self.say(&format!("Cut {round}, during pgbench: {cut}"));
+        self.strike(cut)?;
+        if cut == Cut::Everything {
+            // Only now, or the drives would have had time to save what they were told last.
+            self.machine.kill()?;
+            self.cluster.run_local_up()?;
+            self.machine = boot(self.image, &self.cluster)?;
+            self.say("The cluster is back, and the guest has booted again");
+        } else {
+            if cut == Cut::Server {
+                self.await_commits()?;
+            }
+            self.cluster.start(&self.cluster.out_of_action())?;
+            self.await_commits()?;
+            self.machine.run("check_undisturbed; crash_database")?;
+            self.say("The cluster is back, and pgbench carried on with no error");
+        }
+        self.machine.run("recover_database")?;
+        let ledger = self.ledger()?;
+        ledger.check(&self.machine.run("list_transfers")?)?;
+        self.machine.run("check_database")?;
+        self.cluster.wait_healthy()?;
+        let confirmed = ledger.confirmed();
+        self.say(&format!(
+            "All {confirmed} confirmed transactions are present; e2fsck and pg_amcheck are clean"
+        ));
+        Ok(confirmed)
+    }
+
+    fn strike(&mut self, cut: Cut) -> Result<()> {
+        let (cluster, seed) = (&mut self.cluster, self.rng.random());
+        match cut {
+            Cut::Server => {
+                let servers = cluster.having(Role::Server)?;
+                cluster.cut_power(&[servers.choose(&mut self.rng).context("no server")?], seed)
+            }
+            Cut::Gateway => cluster.kill(&cluster.having(Role::Gateway)?),
+            Cut::Storage => cluster.cut_power(&cluster.names(|it| it.role != Role::Gateway)?, seed),
+            Cut::Everything => cluster.cut_everything(seed),
+        }
+    }
+
+    /// Waits for far more commits than can have been under way already.
+    fn await_commits(&mut self) -> Result<()> {
+        let wanted = self.ledger()?.confirmed() + 40;
+        let waited = eventually("PostgreSQL to commit", || {
+            Ok((self.ledger()?.confirmed() >= wanted).then_some(()))
+        });
+        waited.or_else(|error| self.machine.run("check_undisturbed").and(Err(error)))
+    }
+
+    fn ledger(&self) -> Result<Ledger> {
+        Ledger::parse(&fs::read_to_string(Machine::outbox(&self.cluster))?)
+    }
+
+    fn say(&self, news: &str) {
+        eprintln!("{:4} s  {news}", self.started.elapsed().as_secs());
+    }
+}

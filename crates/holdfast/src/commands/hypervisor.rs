@@ -1,0 +1,129 @@
+//! The `holdfast volume` commands that deal with QEMU, libvirt and their images.
+//!
+//! Invariant: an import writes only to a volume that it has just made, and leaves none if it fails.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand, ValueEnum};
+use holdfast_block::BLOCK_BYTES;
+use holdfast_hypervisor::{Disk, Format, Image};
+use holdfast_manager::api::SnapshotName;
+use holdfast_map::CacheMode;
+use holdfast_nbd::client::Uri;
+use holdfast_runtime::manager::Client;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+use crate::listing::{print_json, print_table};
+use crate::units::format_size;
+
+#[derive(Subcommand)]
+pub enum Action {
+    /// Make a volume from an image file. Zeros take no space. It is left detached.
+    Import {
+        file: PathBuf,
+        name: String,
+        /// [default: by the file's extension, .raw or .qcow2]
+        #[arg(long, value_enum)]
+        format: Option<FormatName>,
+    },
+    /// Copy a snapshot, or a volume that no guest is using, to a new sparse image file.
+    Export {
+        #[arg(value_name = "VOLUME[@NAME]")]
+        name: String,
+        file: PathBuf,
+        /// [default: by the file's extension, .raw or .qcow2]
+        #[arg(long, value_enum)]
+        format: Option<FormatName>,
+    },
+    /// Print the QEMU arguments that give a guest this volume, attaching it as `uri` does.
+    QemuArgs(GuestDisk),
+    /// Print the libvirt <disk> element for this volume, attaching it as `uri` does.
+    LibvirtXml(GuestDisk),
+}
+
+#[derive(Args)]
+pub struct GuestDisk {
+    #[arg(value_name = "VOLUME[@NAME]")]
+    name: String,
+    /// Each of a guest's disks needs its own.
+    #[arg(long, default_value = "vda")]
+    target: String,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum FormatName {
+    Raw,
+    Qcow2,
+}
+
+impl Action {
+    pub fn run(self, client: &Client, timeout: Duration, json: bool) -> Result<()> {
+        let disk = |GuestDisk { name, target }| -> Result<Disk> {
+            let read_only = name.parse::<SnapshotName>().is_ok();
+            Ok(Disk { uri: uri(client, &name, timeout)?, target, read_only })
+        };
+        match self {
+            Self::Import { file, name, format } => {
+                let image = Image::open(&file, choose(format, &file)?)?;
+                let size = image.size_bytes.next_multiple_of(BLOCK_BYTES as u64);
+                client.create(&name, size, CacheMode::WriteBack)?;
+                let copied =
+                    uri(client, &name, timeout).and_then(|uri| image.import(&uri, progress_bar()?));
+                if let Err(error) = copied {
+                    return Err(error.context(match client.delete(&name, true, timeout) {
+                        Ok(_) => "nothing was imported".into(),
+                        Err(_) => format!("{name} is incomplete and must be deleted"),
+                    }));
+                }
+                let volume = client.detach(&name, false, timeout)?;
+                eprintln!("Imported {name} ({})", format_size(volume.size_bytes));
+                if json { print_json(&volume) } else { Ok(()) }
+            }
+            Self::Export { name, file, format } => {
+                let format = choose(format, &file)?;
+                let is_volume = name.parse::<SnapshotName>().is_err();
+                let volume = is_volume.then(|| client.show(&name)).transpose()?;
+                ensure!(
+                    volume.as_ref().is_none_or(|volume| volume.clients == 0),
+                    "{name} is in use, so a copy would mix old and new data. Take a snapshot, and export that"
+                );
+                let uri = uri(client, &name, timeout)?;
+                let copied = holdfast_hypervisor::export(&uri, &file, format, progress_bar()?);
+                if volume.is_some_and(|volume| volume.gateway.is_none()) {
+                    client.detach(&name, false, timeout)?;
+                }
+                copied.map(|()| eprintln!("Exported {name} to {}", file.display()))
+            }
+            Self::QemuArgs(named) if json => print_json(&disk(named)?.qemu_arguments()),
+            Self::QemuArgs(named) => print_table([[disk(named)?.qemu_arguments().join(" ")]]),
+            Self::LibvirtXml(named) if json => print_json(&disk(named)?.libvirt_xml()),
+            Self::LibvirtXml(named) => print_table([[disk(named)?.libvirt_xml()]]),
+        }
+    }
+}
+
+fn uri(client: &Client, name: &str, timeout: Duration) -> Result<Uri> {
+    let uri = match name.parse() {
+        Ok(snapshot) => client.export(&snapshot, timeout)?,
+        Err(_) => client.uri(name, timeout)?,
+    };
+    Ok(uri.parse()?)
+}
+
+fn choose(named: Option<FormatName>, file: &Path) -> Result<Format> {
+    match named {
+        Some(FormatName::Raw) => Ok(Format::Raw),
+        Some(FormatName::Qcow2) => Ok(Format::Qcow2),
+        None => Format::by_extension(file).with_context(|| {
+            format!("the name {} does not tell its format: give --format", file.display())
+        }),
+    }
+}
+
+fn progress_bar() -> Result<impl FnMut(f64)> {
+    let style = ProgressStyle::with_template("copying {wide_bar} {percent}%, {eta} left")?;
+    let bar = ProgressBar::new(100).with_style(style).with_finish(ProgressFinish::AndClear);
+    Ok(move |percent| bar.set_position(percent as u64))
+}

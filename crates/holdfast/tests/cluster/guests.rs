@@ -1,0 +1,110 @@
+//! Real Linux guests, on an emulated processor.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use holdfast_campaign::guests::{self, Cut, Image, Machine, Plan};
+use holdfast_campaign::shell::{self, Cleanup};
+use holdfast_campaign::{Cluster, eventually};
+
+use crate::gateway::replace_gateway;
+use crate::support::{MIB, spec, used_bytes};
+
+fn image() -> Result<Image> {
+    Image::beside(&spec().program)
+}
+
+fn cut(kinds: &[Cut], cuts: u32) -> Result<()> {
+    guests::run(&Plan { spec: spec(), image: image()?, seed: 1, cuts, kinds: kinds.into() })
+        .map(drop)
+}
+
+#[test]
+fn postgresql_keeps_what_it_confirmed_when_everything_loses_power() -> Result<()> {
+    cut(&[Cut::Everything], 3)
+}
+
+#[test]
+fn postgresql_only_pauses_when_a_server_the_gateway_or_all_storage_fails() -> Result<()> {
+    cut(&[Cut::Server, Cut::Gateway, Cut::Storage], 3)
+}
+
+#[test]
+fn the_kernels_nbd_client_mounts_xfs_and_fstrim_frees_the_space() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-listen {address}"))?;
+    cluster.volume("disk", "--size 512M")?;
+    let network = ["-nic".into(), "user,model=virtio-net-pci,ipv6=off".into()];
+    let mut guest = Machine::boot(&image()?, &cluster, &network)?;
+
+    // QEMU's own network shows the host's loopback to the guest as 10.0.2.2.
+    guest.run("ip address add 10.0.2.15/24 dev eth0; ip link set eth0 up")?;
+    guest.run(&format!("nbd-client -N disk 10.0.2.2 {} /dev/nbd0", address.port()))?;
+    guest.run("mkfs.xfs -q /dev/nbd0; mount -t xfs /dev/nbd0 /mnt")?;
+    guest.run("cp /usr/lib/postgresql/15/bin/postgres /tmp/kept; cp /tmp/kept /mnt/kept")?;
+    guest.run("yes | head -c 100000000 >/mnt/big; sync")?;
+    let await_use = |what: &str, is_right: &dyn Fn(usize) -> bool| {
+        eventually(what, || Ok(Some(used_bytes(&cluster)?).filter(|&used| is_right(used))))
+    };
+    let full = await_use("the file to take space", &|used| used > 100 * MIB)?;
+
+    // XFS frees a file's blocks in the background, but has done so once it is unmounted.
+    guest.run("rm /mnt/big; umount /mnt; mount -t xfs /dev/nbd0 /mnt")?;
+    ensure!(used_bytes(&cluster)? > 100 * MIB, "the space should wait for a trim");
+    guest.run("fstrim /mnt")?;
+    let trimmed = await_use("the space to return", &|used| used + 80 * MIB < full)?;
+    eprintln!("fstrim took the volume from {} MiB to {} MiB", full / MIB, trimmed / MIB);
+
+    guest.run("umount /mnt; echo 3 >/proc/sys/vm/drop_caches; xfs_repair -n /dev/nbd0")?;
+    guest.run("mount -t xfs /dev/nbd0 /mnt; cmp /tmp/kept /mnt/kept")?;
+    cluster.finish()
+}
+
+/// libvirt's own driver, with no daemon and none of the isolation that needs a set-up host.
+fn start_domain(root: &Path, domain: &str) -> Result<Cleanup> {
+    let (user, group) = (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
+    fs::create_dir(root.join("etc"))?;
+    let settings = format!(
+        "user = '+{user}'\ngroup = '+{group}'\nsecurity_driver = 'none'\nstdio_handler = 'file'\n\
+         namespaces = []\ncgroup_controllers = []\n"
+    );
+    fs::write(root.join("etc/qemu.conf"), settings)?;
+    File::create(root.join("console"))?;
+    fs::write(root.join("domain.xml"), domain)?;
+    let stop = Cleanup::new(r#"kill -KILL "$(cat "$1/run/qemu/guest.pid")""#, [root])?;
+    let connection = format!("--connect=qemu:///embed?root={}", root.display());
+    shell::run(Command::new("virsh").args([&connection, "create"]).arg(root.join("domain.xml")))?;
+    Ok(stop)
+}
+
+#[test]
+fn a_libvirt_domain_boots_from_an_imported_volume() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let mut import = cluster.command("volume import --format raw");
+    shell::run(import.arg(image()?.bootable_disk()).arg("system"))?;
+    let disk = cluster.run("volume libvirt-xml system")?;
+    let root = tempfile::tempdir_in("/tmp")?;
+    let console = root.path().join("console");
+    let domain = format!(
+        "<domain type='qemu'>
+           <name>guest</name>
+           <memory unit='MiB'>256</memory>
+           <os><type arch='x86_64' machine='pc'>hvm</type><boot dev='hd'/></os>
+           <features><acpi/></features>
+           <devices>{disk}<serial type='file'><source path='{}'/></serial></devices>
+         </domain>",
+        console.display()
+    );
+    let running = start_domain(root.path(), &domain)?;
+    eventually("the domain to boot", || {
+        let said = String::from_utf8_lossy(&fs::read(&console)?).into_owned();
+        ensure!(said.contains("guest: ready, with disks: vda"), "its console says: {said}");
+        Ok(Some(()))
+    })?;
+    drop(running);
+    cluster.finish()
+}

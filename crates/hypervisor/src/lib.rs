@@ -1,0 +1,9 @@
+//! Volumes as QEMU and libvirt see them.
+//!
+//! Invariant: it knows a volume only by its NBD URI. `docs/hypervisors.md` explains the settings.
+
+mod disk;
+mod image;
+
+pub use disk::Disk;
+pub use image::{Format, Image, export};

@@ -32,12 +32,12 @@ EOF
 }
 
 # pgbench logs each transaction once PostgreSQL has confirmed it. Its log is the third serial port,
-# so each line leaves the guest at once.
+# so each line leaves the guest at once. Arguments: the run's number, how many clients, a seed.
 start_load() {
   stty -F /dev/ttyS2 -onlcr clocal
   printf '\nrun %d\n' "$1" >/dev/ttyS2
   sh -c 'echo $$ >/tmp/pgbench.pid; ln -sf /dev/ttyS2 /tmp/ledger.$$; exec "$@"' sh \
-    pgbench -n -c 4 -T 86400 -M prepared -f /transfer.sql -D run="$1" -D number=0 --random-seed="$2" \
+    pgbench -n -c "$2" -T 86400 -M prepared -f /transfer.sql -D run="$1" -D number=0 --random-seed="$3" \
     --log --log-prefix=/tmp/ledger >/tmp/pgbench.log 2>&1 &
 }
 
@@ -63,6 +63,8 @@ recover_database() {
   echo 3 >/proc/sys/vm/drop_caches
   e2fsck -fn /dev/vda
   mount_disk
+  # After a reboot the pid in it may be somebody else's.
+  rm -f $PGDATA/postmaster.pid
   start_database
 }
 

@@ -31,7 +31,7 @@ impl Image {
         found.map(Self).context("there is no guest to boot; scripts/setup builds one")
     }
 
-    /// A raw disk that boots by itself, and then says `guest: ready` on its first serial port.
+    /// A raw disk that boots by itself, and then says that it is ready on its first serial port.
     pub fn bootable_disk(&self) -> PathBuf {
         self.0.join("boot.img")
     }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs, thread};
 
 use anyhow::{Context, Result};
+use holdfast_drive::sim::{Faults, set_faults};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -23,6 +24,9 @@ use crate::{Cluster, Role, Spec, eventually};
 const VOLUME: &str = "db";
 /// A flush that is answered too early loses data only if the cut comes before the drives catch up.
 const FLUSH_TIME: &str = "40ms";
+/// So before some cuts the drives also fall this far behind.
+const LAG: Duration = Duration::from_millis(400);
+const CLIENTS: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -106,11 +110,16 @@ struct Trial<'a> {
 impl Trial<'_> {
     /// Gives the number of transactions confirmed so far, all of which are present.
     fn round(&mut self, round: u32, cut: Cut) -> Result<u64> {
-        self.machine.run(&format!("start_load {round} {}", self.rng.random::<u32>()))?;
-        self.await_commits()?;
+        self.machine.run(&format!("start_load {round} {CLIENTS} {}", self.rng.random::<u32>()))?;
+        self.await_commits(10 * CLIENTS)?;
         thread::sleep(Duration::from_millis(self.rng.random_range(0..3000)));
+        if round % 2 == 1 && matches!(cut, Cut::Storage | Cut::Everything) {
+            self.set_drives(Faults::slow(LAG))?;
+            self.await_commits(2 * CLIENTS)?;
+        }
         self.say(&format!("Cut {round}, during pgbench: {cut}"));
         self.strike(cut)?;
+        self.set_drives(Faults::default())?;
         if cut == Cut::Everything {
             // Only now, or the drives would have had time to save what they were told last.
             self.machine.kill()?;
@@ -118,11 +127,12 @@ impl Trial<'_> {
             self.machine = boot(self.image, &self.cluster)?;
             self.say("The cluster is back, and the guest has booted again");
         } else {
+            thread::sleep(Duration::from_millis(self.rng.random_range(0..3000)));
             if cut == Cut::Server {
-                self.await_commits()?;
+                self.await_commits(10 * CLIENTS)?;
             }
             self.cluster.start(&self.cluster.out_of_action())?;
-            self.await_commits()?;
+            self.await_commits(10 * CLIENTS)?;
             self.machine.run("check_undisturbed; crash_database")?;
             self.say("The cluster is back, and pgbench carried on with no error");
         }
@@ -151,9 +161,13 @@ impl Trial<'_> {
         }
     }
 
-    /// Waits for far more commits than can have been under way already.
-    fn await_commits(&mut self) -> Result<()> {
-        let wanted = self.ledger()?.confirmed() + 40;
+    fn set_drives(&self, faults: Faults) -> Result<()> {
+        Ok(self.cluster.drive_paths()?.iter().try_for_each(|drive| set_faults(drive, faults))?)
+    }
+
+    /// One for each client can have been under way already, so ask for more than that.
+    fn await_commits(&mut self, count: u64) -> Result<()> {
+        let wanted = self.ledger()?.confirmed() + count;
         let waited = eventually("PostgreSQL to commit", || {
             Ok((self.ledger()?.confirmed() >= wanted).then_some(()))
         });

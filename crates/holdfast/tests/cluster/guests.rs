@@ -1,9 +1,8 @@
 //! Real Linux guests, on an emulated processor.
 
-use std::fs::{self, File};
+use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::Command;
 
 use anyhow::{Result, ensure};
 use holdfast_campaign::guests::{self, Cut, Image, Machine, Plan};
@@ -50,13 +49,14 @@ fn the_kernels_nbd_client_mounts_xfs_and_fstrim_frees_the_space() -> Result<()> 
     let await_use = |what: &str, is_right: &dyn Fn(usize) -> bool| {
         eventually(what, || Ok(Some(used_bytes(&cluster)?).filter(|&used| is_right(used))))
     };
-    let full = await_use("the file to take space", &|used| used > 100 * MIB)?;
+    // Beside the big file's 95 MiB, XFS's log takes 64 and the file that is kept 9.
+    let full = await_use("the file to take space", &|used| used > 165 * MIB)?;
 
     // XFS frees a file's blocks in the background, but has done so once it is unmounted.
     guest.run("rm /mnt/big; umount /mnt; mount -t xfs /dev/nbd0 /mnt")?;
-    ensure!(used_bytes(&cluster)? > 100 * MIB, "the space should wait for a trim");
+    ensure!(used_bytes(&cluster)? > 165 * MIB, "the space should wait for a trim");
     guest.run("fstrim /mnt")?;
-    let trimmed = await_use("the space to return", &|used| used + 80 * MIB < full)?;
+    let trimmed = await_use("the space to return", &|used| used < 85 * MIB)?;
     eprintln!("fstrim took the volume from {} MiB to {} MiB", full / MIB, trimmed / MIB);
 
     guest.run("umount /mnt; echo 3 >/proc/sys/vm/drop_caches; xfs_repair -n /dev/nbd0")?;
@@ -64,20 +64,21 @@ fn the_kernels_nbd_client_mounts_xfs_and_fstrim_frees_the_space() -> Result<()> 
     cluster.finish()
 }
 
-/// libvirt's own driver, with no daemon and none of the isolation that needs a set-up host.
-fn start_domain(root: &Path, domain: &str) -> Result<Cleanup> {
-    let (user, group) = (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
+/// libvirt's own driver, with no daemon. For root it wants a host that was set up for it, so root
+/// runs it as `nobody`, who is given the volume's socket as libvirt's user would be.
+fn start_domain(cluster: &Cluster, root: &Path, domain: &str) -> Result<Cleanup> {
     fs::create_dir(root.join("etc"))?;
-    let settings = format!(
-        "user = '+{user}'\ngroup = '+{group}'\nsecurity_driver = 'none'\nstdio_handler = 'file'\n\
-         namespaces = []\ncgroup_controllers = []\n"
-    );
-    fs::write(root.join("etc/qemu.conf"), settings)?;
-    File::create(root.join("console"))?;
+    fs::write(root.join("etc/qemu.conf"), "stdio_handler = 'file'\nmax_core = 0\n")?;
     fs::write(root.join("domain.xml"), domain)?;
     let stop = Cleanup::new(r#"kill -KILL "$(cat "$1/run/qemu/guest.pid")""#, [root])?;
-    let connection = format!("--connect=qemu:///embed?root={}", root.display());
-    shell::run(Command::new("virsh").args([&connection, "create"]).arg(root.join("domain.xml")))?;
+    let start = r#"
+        if [ "$(id -u)" = 0 ]; then
+            chown -R nobody "$1" "$2/gateway1/system.sock"
+            chmod o+x "$2" "$2/gateway1"
+            as="setpriv --reuid nobody --regid nogroup --clear-groups --reset-env"
+        fi
+        $as env HOME="$1" virsh --connect "qemu:///embed?root=$1" create "$1/domain.xml""#;
+    shell::script(start, [root, cluster.dir()])?;
     Ok(stop)
 }
 
@@ -99,7 +100,7 @@ fn a_libvirt_domain_boots_from_an_imported_volume() -> Result<()> {
          </domain>",
         console.display()
     );
-    let running = start_domain(root.path(), &domain)?;
+    let running = start_domain(&cluster, root.path(), &domain)?;
     eventually("the domain to boot", || {
         let said = String::from_utf8_lossy(&fs::read(&console)?).into_owned();
         ensure!(said.contains("guest: ready, with disks: vda"), "its console says: {said}");

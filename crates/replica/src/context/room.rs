@@ -29,6 +29,12 @@ impl Reservations {
         }
     }
 
+    /// For operators: whether a large write would be refused. The room that it asks for tips the
+    /// drive into [`Room::Full`], and is handed back afterwards, so `room` alone would hide that.
+    pub fn is_full(&self, space: Space) -> bool {
+        !space.reclaiming && self.spare(space) < reserve(space) + u64::from(MAX_WRITE_BLOCKS)
+    }
+
     /// What a group is granted unasked. Idle groups sit on theirs, so it is a small share.
     pub fn window(&self, space: Space) -> u64 {
         let above_reserve = self.spare(space).saturating_sub(reserve(space));

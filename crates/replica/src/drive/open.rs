@@ -14,7 +14,7 @@ use holdfast_store::{Event, Failure, Store};
 use holdfast_wire::control::{
     self, CopyReport, CopyState, DriveCounters, DriveReport, DriveState, Orders, Stall,
 };
-use holdfast_wire::peer::{Body, Envelope, Room};
+use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::stream::{Closure, Reply, ToPrimary};
 
 use super::copies::{Copies, Learned};
@@ -277,7 +277,7 @@ impl OpenDrive {
             },
             capacity_blocks: space.capacity,
             used_blocks: space.used,
-            full: local.reservations.room(space) == Room::Full,
+            full: local.reservations.is_full(space),
             copies,
             scrubbed_round: self.scrub.finished_round,
             losses: losses.take(MAX_REPORTED_LOSSES).collect(),

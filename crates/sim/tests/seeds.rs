@@ -92,8 +92,11 @@ fn snapshots_under_faults() {
     for path in ["blocks merged down", "object pruned", "pruned object found by a sync"] {
         assert!(count(&tally, "shard", path) > 0, "{path} never ran");
     }
-    let mut deeds = tally.counts.iter().filter(|((source, _), _)| *source == "operator");
-    assert_eq!(deeds.find(|(_, count)| **count == 0), None);
+    let deeds = "snapshot snapshot-under-a-deposed-writer backup unexport delete-snapshot \
+                 delete-snapshot-under-a-backup clone flatten rollback grow delete forced-takeover";
+    for deed in deeds.split_whitespace() {
+        assert!(count(&tally, "operator", deed) > 0, "{deed} never happened");
+    }
     assert!(count(&tally, "judged", "clean-spans-of-bitmaps") > 0);
 }
 

@@ -29,7 +29,8 @@ store's `damage` tests.
 **Peering waited for room, room for a delete, and the delete for peering** (seeds 11304 and 11567; `full` 286, 407, 532 and
 815). A group's only possible second copy was too full to finish its sync, and managers sent deletes only to groups that
 served. We had this very bug on our list from another system, and had a reserve against it, but a reserve cannot cover a whole
-catch-up. A copy that holds up its group now carries out deletes alone. Guarded by `sync-waits-for-a-delete`.
+catch-up. A copy that holds up its group now carries out deletes alone. The first fix missed the case in which that copy is itself the primary (seed
+17007067). Guarded by `sync-waits-for-a-delete`.
 
 **Nearly empty drives called themselves full** (seeds 2 and 1447), and **idle groups sat on the last room** (`full` 260,
 `ambush` 1078). Both are told in [room as allowances](room-as-allowances.md). Guarded by `full_drives`.
@@ -37,7 +38,7 @@ catch-up. A copy that holds up its group now carries out deletes alone. Guarded 
 **Sixteen unconfirmed deletes held up all later ones** (seed 110331). Managers ordered a group's first sixteen, and a delete
 is confirmed only once an epoch has outlived the read lease. With a cut every 0.4 s none was, so the seventeenth volume and
 all after it kept their space until the drives filled. Managers now go round the list. No test is aimed at this; the `cuts`
-profile met it once in 12,000 seeds.
+profile meets it in one of several thousand seeds.
 
 ## Failure detection
 
@@ -50,6 +51,10 @@ recent contact. Guarded by `mixed_faults`.
 
 **A slow drive stalled reads for 1.8 s** (seed 373). Drives are compared by how fast they make writes durable, and only reads
 were waiting. A slow read now appends an empty operation. Guarded by `stalls_stay_within_their_budgets`.
+
+**A follower said for ever that it needed a manager** (seeds 8001799, 9010646, 12003631 and 21009029), so a serving cluster was
+never called healthy. It had asked to lead for a gateway's sake, the request was lost, and the gateway stopped complaining. A
+proposal that is no longer repeated now lapses. No test is aimed at this.
 
 **A scrub order was dropped for ever** (seed 1283). It was ignored while the background scrub had a read out, and the two were
 locked in phase. Guarded by `mixed_faults`.
@@ -74,6 +79,11 @@ sync had emptied, until its next checkpoint, so another copy kept what it should
 **A flattened clone's bottom layer was never merged**, so overwritten blocks were never freed. Guarded by
 `snapshots_under_faults`.
 
+## Not fixed
+
+**A cut during a blank drive's first format** can garble all four superblocks (seed 203877; once in about 200,000 seeds). The
+drive holds nothing, but stays offline until an operator formats it, as `holdfast status` says.
+
 ## Where the simulator itself was wrong
 
 **Random storms were not enough.** Of the replica's 24 planted bugs, 170 random seeds missed eleven, among them "a restarted
@@ -89,6 +99,8 @@ These failures were the checks' own, and each check was corrected:
   (seed 1796). It now opens such an image as a server would, and a calm clears bad sectors that nothing has overwritten.
 - A copy that was counted but not yet activated was taken for a second voter (seed 1737), so a stall that the protocol demands
   was called needless.
+- A drive that replaced a lying one went on lying, and was not known to be harmed (seed 13002743). And a storm during the
+  founding could harm another drive than the next storm did, with no scrub between them.
 - The operator did not replace a drive that failed before the cluster was founded (seed 2683).
 - ENOSPC after a delete was always a failure, but on a 4 MiB drive the volumes that stay can fill it alone (`full` 330). It is
   now excused only if they do. Our first answer was to make the drives larger, which would have hidden the two bugs in the

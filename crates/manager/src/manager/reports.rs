@@ -65,7 +65,7 @@ impl Manager {
             }
             // A group may be unable to serve until a delete has made room for its sync.
             if copy.state == CopyState::Serving
-                || (copy.state == CopyState::CatchingUp && report.full)
+                || (copy.state != CopyState::Following && report.full)
             {
                 // From a different place each time, so that unconfirmed deletes hold up no others.
                 let purges = || self.map.purges_in(copy.group);

@@ -31,7 +31,12 @@ impl Petition {
 
     pub fn stall(&self, cx: &Context) -> Option<Stall> {
         let waited = cx.now() - self.first?;
-        (waited > cx.timing().patience()).then_some(Stall::NeedsManager)
+        (waited > cx.timing().patience() && !self.has_lapsed(cx)).then_some(Stall::NeedsManager)
+    }
+
+    /// Its reason has gone away, so nobody waits for the answer.
+    fn has_lapsed(&self, cx: &Context) -> bool {
+        cx.now() - self.again_at > cx.timing().patience()
     }
 
     fn send(
@@ -44,6 +49,9 @@ impl Petition {
     ) {
         if cx.now() < self.again_at {
             return;
+        }
+        if self.has_lapsed(cx) {
+            self.first = None;
         }
         if let (None, Some(why)) = (self.first, why) {
             cx.count(why);

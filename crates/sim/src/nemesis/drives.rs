@@ -88,6 +88,8 @@ impl World<'_> {
             Fault::WipeDrive => {
                 let blank = Image::blank(self.scenario.topology.drive_blocks);
                 self.swap_image(slot, blank, span);
+                // It is another drive now, and one that is not on the list.
+                self.slots[slot].drive.set_faults(none);
             }
             _ => match self.slots[slot].snapshot.take() {
                 Some(image) => {

@@ -112,7 +112,11 @@ impl Nemesis {
 impl World<'_> {
     pub fn start_storm(&mut self) {
         self.nemesis.faults_left = self.scenario.faults_per_storm;
-        self.nemesis.victim = self.dice.below(self.slots.len());
+        let drawn = self.dice.below(self.slots.len());
+        // The promises survive harm to one drive between two calms, and no more.
+        if self.nemesis.harmed.is_empty() {
+            self.nemesis.victim = drawn;
+        }
         self.arm(true);
     }
 

@@ -79,12 +79,7 @@ impl World<'_> {
             let (before, during) = (self.dice.within(1..=6), self.dice.within(4..=30));
             for step in 0..before + during {
                 if step >= before && self.nemesis.is_over() {
-                    // The promises survive harm to one drive between two calms, and no more.
-                    let victim = self.nemesis.victim;
                     self.start_storm();
-                    if !self.nemesis.harmed.is_empty() {
-                        self.nemesis.victim = victim;
-                    }
                 }
                 let deed = self.dice.weighted(&deeds);
                 self.perform(deed)?;

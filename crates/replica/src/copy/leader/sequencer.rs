@@ -235,16 +235,21 @@ impl Sequencer {
     /// Prods quiet copies, soon if they owe an answer, in case a message was lost unnoticed.
     pub fn tick(&mut self, cx: &mut Context) {
         let pulse = self.pulse(cx);
+        let is_asking = self.seats.iter().any(|seat| seat.ack.allowance < seat.wanted);
         for seat in &mut self.seats {
             let owes = seat.ack.durable < self.last
                 || seat.ack.allowance < seat.wanted
                 || seat.ack.room != Room::Plenty
                 || !seat.counted;
             let span = if owes { cx.timing().heartbeat } else { cx.timing().idle_check() };
-            if seat.needs_prod(cx.now(), span) {
-                // Idle groups must not sit on the last of a drive's room.
-                if seat.ack.room != Room::Plenty && self.in_flight.is_empty() {
-                    seat.spent = seat.spent.max(seat.ack.allowance);
+            // Idle groups must not sit on the last of a drive's room. One that waits for another
+            // copy's grant keeps its own until the next prod.
+            let hoards = seat.ack.room != Room::Plenty
+                && self.in_flight.is_empty()
+                && seat.spent < seat.ack.allowance;
+            if seat.needs_prod(cx.now(), span) || (hoards && !is_asking) {
+                if hoards {
+                    seat.spent = seat.ack.allowance;
                 }
                 seat.confirm(cx, self.epoch, pulse);
             }

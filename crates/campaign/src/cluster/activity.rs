@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,7 @@ pub(super) const LOG_FILTER: &str = "info,activity=debug";
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Activity {
     pub replaying: u64,
+    /// Only on the [new drive](Lookout::new_drive), and once something has arrived there.
     pub rebuilding: u64,
     pub rewriting: u64,
     /// To within 1%.
@@ -30,6 +32,8 @@ pub struct Activity {
 pub struct Lookout {
     /// By server.
     logs: BTreeMap<String, Log>,
+    /// Its neighbours catch up too, after their server has restarted, but that is no rebuild.
+    pub new_drive: PathBuf,
 }
 
 struct Log {
@@ -46,16 +50,18 @@ impl Lookout {
             let file = BufReader::new(File::open(&server.log)?);
             logs.insert(server.name, Log { file, line: String::new(), drives: BTreeMap::new() });
         }
-        Ok(Self { logs })
+        Ok(Self { logs, new_drive: PathBuf::new() })
     }
 
     pub fn look(&mut self) -> Result<Activity> {
         let mut sum = Activity::default();
         for log in self.logs.values_mut() {
             log.read_on()?;
-            for drive in log.drives.values() {
+            for (slot, drive) in &log.drives {
                 sum.replaying += drive.replaying;
-                sum.rebuilding += drive.rebuilding;
+                if self.new_drive == Path::new(slot) && drive.objects > 0 {
+                    sum.rebuilding += drive.rebuilding;
+                }
                 sum.rewriting += drive.rewriting;
                 sum.objects += drive.objects;
             }
@@ -114,5 +120,5 @@ fn parse(line: &str) -> Option<(String, Activity)> {
         rewriting: number("rewriting=")?,
         objects: number("objects=")?,
     };
-    Some((slot.to_owned(), activity))
+    Some((slot.trim_matches('"').to_owned(), activity))
 }

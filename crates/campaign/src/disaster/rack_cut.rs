@@ -79,6 +79,7 @@ fn strike(stage: &mut Stage, lookout: &mut Lookout, operator: &Operator, turn: u
     stage.say(&format!("wiping {}", lost.display()));
     stage.cluster.kill(&[&name])?;
     stage.cluster.wipe_drive(lost)?;
+    lookout.new_drive.clone_from(lost);
     stage.cluster.start(&[name])?;
     eventually("a rebuild", || Ok((lookout.look()?.rebuilding > 0).then_some(())))?;
     set_faults(lost, Faults::slow(REBUILD_DELAY))?;

@@ -18,7 +18,7 @@ pub enum Danger {
     FlushStorm,
     /// Compaction has moved a good share of all objects, and the checkpoint is not durable.
     Compaction,
-    /// A lost copy is being rebuilt, and the operator is in the middle of a deed.
+    /// The victim's lost drive is being rebuilt, and the operator is in the middle of a deed.
     Rebuild,
     /// One of the victims is replaying its journal.
     Replay,
@@ -64,7 +64,9 @@ impl World<'_> {
             }
             Danger::Rebuild => {
                 self.nemesis.deed.is_some()
-                    && self.activities(all).any(|it| it.rebuilding > 0 && it.objects > 0)
+                    && self
+                        .activities([self.nemesis.victim].into_iter())
+                        .any(|it| it.rebuilding > 0 && it.objects > 0)
             }
             Danger::Replay => self.activities(all.filter(of_victims)).any(|it| it.replaying),
         };

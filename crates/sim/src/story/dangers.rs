@@ -57,8 +57,8 @@ impl World<'_> {
             let (danger, then) = (Danger::Rebuild, Some(Danger::Replay));
             self.nemesis.tripwire =
                 Some(Tripwire { danger, victims: victims.clone(), chance, then });
-            let slot = self.dice.below(self.slots.len());
-            self.harm_drive(Fault::WipeDrive, slot, millis(1));
+            self.nemesis.victim = self.dice.below(self.slots.len());
+            self.harm_drive(Fault::WipeDrive, self.nemesis.victim, millis(1));
             self.race_the_rebuild()?;
             let missed = self.nemesis.tripwire.take();
             self.settle_archive()?;

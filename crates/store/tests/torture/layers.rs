@@ -54,7 +54,7 @@ fn each_block_comes_from_the_highest_layer_that_has_it() {
             for key in (0..LAYERS).map(|layer| in_layer(object.index, layer)) {
                 let may_hold = rig.store().may_hold(GROUP, key);
                 assert_eq!(listed.contains(&key.layer), may_hold);
-                assert!(may_hold || !rig.history.current.objects.contains_key(&(GROUP, key)));
+                assert_eq!(may_hold, rig.history.current.objects.contains_key(&(GROUP, key)));
             }
             let below: Layers =
                 (0..object.layer.0).filter(|_| random.random_bool(0.7)).map(LayerId).collect();

@@ -21,8 +21,9 @@ pub(super) const LOG_FILTER: &str = "info,activity=debug";
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Activity {
     pub replaying: u64,
-    /// Only on the [new drive](Lookout::new_drive), and once something has arrived there.
+    /// Only on the [new drive](Lookout::new_drive).
     pub rebuilding: u64,
+    pub objects_on_new_drive: u64,
     pub rewriting: u64,
     /// To within 1%.
     pub objects: u64,
@@ -59,7 +60,8 @@ impl Lookout {
             log.read_on()?;
             for (slot, drive) in &log.drives {
                 sum.replaying += drive.replaying;
-                if self.new_drive == Path::new(slot) && drive.objects > 0 {
+                if self.new_drive == Path::new(slot) {
+                    sum.objects_on_new_drive = drive.objects;
                     sum.rebuilding += drive.rebuilding;
                 }
                 sum.rewriting += drive.rewriting;
@@ -117,6 +119,7 @@ fn parse(line: &str) -> Option<(String, Activity)> {
     let activity = Activity {
         replaying: rest.starts_with("true").into(),
         rebuilding: number("rebuilding=")?,
+        objects_on_new_drive: 0,
         rewriting: number("rewriting=")?,
         objects: number("objects=")?,
     };

@@ -18,6 +18,7 @@ use crate::{Cluster, Load, Lookout, PATIENCE, Process, Role, Spec, eventually};
 
 /// The part of the ballast that is deleted in each rebuild. It comes on top of the rest.
 const JETTISONED: u64 = 32;
+const MOST_OBJECTS_BEFORE_THE_CUT: u64 = 20_000;
 const JETSAM: &str = "jetsam";
 /// For the operator to make something to delete.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -80,13 +81,22 @@ fn strike(stage: &mut Stage, lookout: &mut Lookout, operator: &Operator, turn: u
     stage.cluster.kill(&[&name])?;
     stage.cluster.wipe_drive(lost)?;
     lookout.new_drive.clone_from(lost);
+    let had = lookout.look()?.objects_on_new_drive;
     stage.cluster.start(&[name])?;
-    eventually("a rebuild", || Ok((lookout.look()?.rebuilding > 0).then_some(())))?;
+    eventually("a rebuild to be well under way", || {
+        let now = lookout.look()?;
+        let enough = (had / 10).min(MOST_OBJECTS_BEFORE_THE_CUT);
+        Ok((now.rebuilding > 0 && now.objects_on_new_drive >= enough).then_some(()))
+    })?;
     set_faults(lost, Faults::slow(REBUILD_DELAY))?;
     stage.cluster.run(&format!("volume delete {JETSAM} --force"))?;
     let met = lookout.freeze_when(&stage.cluster, &victims, "a rebuild", |it| it.rebuilding > 0)?;
+    let arrived = met.objects_on_new_drive;
     let (copies, objects, deed) = (met.rebuilding, met.objects, operator.deed().unwrap_or("pause"));
-    let met = format!("{copies} copies rebuilding, {objects} objects stored, a {deed} under way");
+    let met = format!(
+        "{copies} copies rebuilding ({arrived} of {had} objects), {objects} objects in all, \
+         a {deed} under way"
+    );
     stage.cut(&victims, format!("cut {who} with {met}"))?;
 
     servers.retain(|server| victims.contains(&server.name));

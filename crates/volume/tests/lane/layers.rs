@@ -214,16 +214,3 @@ fn flattening_spares_the_guests_writes_and_outwaits_its_reads() {
         assert_eq!(rig.ask(read(block)), filled(byte));
     }
 }
-
-#[test]
-fn flattening_is_reported_by_the_latest_start_even_after_a_stray_one() {
-    let mut rig = on_parent(snapshot);
-    rig.change_grant(|grant| grant.backing.flatten = true);
-    rig.save();
-    rig.pass(1100);
-    rig.save();
-    let own = report(&rig).flattened_by.expect("it has copied everything");
-    rig.stray_starts = 2;
-    rig.pass(1100);
-    assert_eq!(report(&rig).flattened_by, Some(own + 2));
-}

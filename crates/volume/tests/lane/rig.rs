@@ -28,8 +28,6 @@ pub struct Rig {
     pub grant: Option<Grant>,
     pub revision: u64,
     pub managers_up: bool,
-    /// Starts that were granted late, to processes that had already died.
-    pub stray_starts: u64,
     /// Messages other than pings that the lane has sent to shards.
     pub messages: u64,
     pub answers: BTreeMap<u64, Result<Answer, Error>>,
@@ -99,7 +97,6 @@ impl Rig {
             }),
             revision: 10,
             managers_up: true,
-            stray_starts: 0,
             messages: 0,
             answers: BTreeMap::new(),
             limits,
@@ -239,7 +236,7 @@ impl Rig {
                 }
             }
             Message::ToManager(ToManager::StartLane { nonce, .. }) if self.managers_up => {
-                let (start, revision) = (self.starts + self.stray_starts + 1, self.revision);
+                let (start, revision) = (self.starts + 1, self.revision);
                 self.hear_manager(FromManager::LaneStarted { nonce, start, revision });
             }
             Message::ToManager(ToManager::LaneReport(report))

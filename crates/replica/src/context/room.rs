@@ -3,8 +3,6 @@
 //! Invariant: the allowances outstanding never add up to more than the store will accept, and new
 //! writes stop while there is still a reserve for resends and for peering.
 
-use std::cell::Cell;
-
 use holdfast_store::Space;
 use holdfast_wire::peer::Room;
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
@@ -18,22 +16,15 @@ const WORST_CASE: u64 = 3;
 pub struct Reservations {
     outstanding: u64,
     pub groups: usize,
-    /// What was writable when the drive began to refuse writes.
-    full_at: Cell<Option<u64>>,
 }
 
 impl Reservations {
-    /// Spending an allowance makes a little spare room, since few writes are the worst case. A full
-    /// drive stays full all the same until something is freed, or ENOSPC would come and go.
     pub fn room(&self, space: Space) -> Room {
-        let is_relieved = self.full_at.get().is_none_or(|writable| space.writable > writable);
-        if self.spare(space) >= reserve(space) && is_relieved {
-            self.full_at.set(None);
+        if self.spare(space) >= reserve(space) {
             Room::Plenty
         } else if space.reclaiming {
             Room::Reclaiming
         } else {
-            self.full_at.set(self.full_at.get().or(Some(space.writable)));
             Room::Full
         }
     }

@@ -54,7 +54,9 @@ fn a_busy_cluster_evicts_nobody() {
 
 #[test]
 fn every_rare_path_runs() {
-    let tally = run(None, 10_000..11_000);
+    let mut tally = run(None, 10_000..11_000);
+    // Few seeds draw a disaster, and few disasters end with a lost block.
+    tally.merge(&run(Some(Profile::Disaster), 200..400));
     tally
         .counts
         .iter()

@@ -131,6 +131,8 @@ impl World<'_> {
         let exposed = result.is_err()
             && (self.may_be_damaged(number)
                 || deposed && !self.disks[number].info.parents.is_empty());
+        let is_full = result == Err(Error::NoSpace)
+            && (self.nemesis.has_filled_drives || self.survivors_fill_a_drive());
         self.nemesis.flush_returned |= request == Request::Flush && result.is_ok();
         let disk = &mut self.disks[number];
         trace!(
@@ -148,7 +150,7 @@ impl World<'_> {
             }
             Err(error) => {
                 let (name, explained) = match error {
-                    Error::NoSpace => ("no-space", self.nemesis.has_filled_drives),
+                    Error::NoSpace => ("no-space", is_full),
                     Error::Damaged => ("damaged", exposed),
                     Error::Revoked | Error::WritesLost | Error::Releasing => ("revoked", deposed),
                     Error::Malformed | Error::OutOfRange | Error::ReadOnly | Error::NoBaseline => {

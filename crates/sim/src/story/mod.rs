@@ -137,7 +137,7 @@ impl World<'_> {
     }
 
     /// On the smallest drives, the volumes that stay can be too much by themselves.
-    fn survivors_fill_a_drive(&mut self) -> bool {
+    pub(crate) fn survivors_fill_a_drive(&mut self) -> bool {
         let survivors = self.disks.iter().filter(|disk| !disk.deleted);
         let regions: Vec<_> = survivors.flat_map(|disk| disk.workload.regions()).collect();
         let data: u64 = regions.iter().map(|region| region.length / BLOCK).sum();

@@ -168,6 +168,8 @@ pub enum Operation {
     },
     Zero {
         extent: Extent,
+        /// What its markers take of each copy's allowance.
+        room: u8,
     },
     Fence {
         volume: VolumeId,
@@ -192,9 +194,12 @@ impl Operation {
         match self {
             Self::Write { extent, .. } => extent.count.into(),
             Self::Set { blocks, .. } => {
-                blocks.iter().filter(|(_, it)| matches!(it, Content::Data { .. })).count() as u64
+                let data = blocks.iter().filter(|(_, it)| matches!(it, Content::Data { .. }));
+                // Markers alone may still need both of an object's maps.
+                data.count().max(2) as u64
             }
-            Self::Zero { .. } | Self::Fence { .. } | Self::Prune { .. } | Self::Nothing => 0,
+            Self::Zero { room, .. } => (*room).into(),
+            Self::Fence { .. } | Self::Prune { .. } | Self::Nothing => 0,
         }
     }
 }

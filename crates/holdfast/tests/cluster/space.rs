@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, Spec, eventually};
+use holdfast_campaign::{Cluster, PATIENCE, Spec, eventually};
 use holdfast_nbd::client::Client;
 use holdfast_nbd::{Command, Errno};
 
-use crate::support::{MIB, connect, expect_at, noise, save, spec};
+use crate::support::{MIB, connect, expect_at, json, noise, save, spec};
 
 const DRIVE: usize = 256 * MIB;
 
@@ -74,5 +74,37 @@ fn deleting_brings_a_full_cluster_back() -> Result<()> {
 
     // The name is free again, and nothing of the old volume shows through.
     expect_at(&mut connect(&cluster.volume("hog", "--size 1G")?)?, 0, &vec![0; 16 * MIB])?;
+    cluster.finish()
+}
+
+/// Over a snapshot every trimmed mebibyte leaves a marker, and a drive can list only so many.
+#[test]
+fn trims_that_fill_a_drive_stop_no_other_volume() -> Result<()> {
+    let spec = Spec { drives_per_server: 1, drive_bytes: DRIVE as u64, ..spec() };
+    let cluster = Cluster::up(spec)?;
+    let mut neighbour = connect(&cluster.volume("neighbour", "--size 1G")?)?;
+    let data = noise(1, 8 * MIB);
+    save(&mut neighbour, &data)?;
+    let mut disk = connect(&cluster.volume("vast", "--size 64G")?)?;
+    cluster.run("snapshot create vast@empty")?;
+
+    let trim = |at: u64| Command::Trim { offset: at << 30, length: 1 << 30, fua: false };
+    let refusal = (0..64).find_map(|gibibyte| {
+        disk.submit(0, trim(gibibyte));
+        let answer = disk.wait(PATIENCE).expect("the gateway runs").expect("a trim is answered");
+        answer.result.err()
+    });
+    assert_eq!(refusal.map(|failure| failure.errno), Some(Errno::NoSpace));
+    disk.flush()?;
+    expect_at(&mut neighbour, 0, &data)?;
+
+    disk.disconnect();
+    cluster.run("volume detach vast")?;
+    cluster.run("volume delete vast --force")?;
+    eventually("the delete to finish", || {
+        let is_purged = json(&cluster, "status")?["purging_volumes"] == 0;
+        Ok((is_purged && !is_full(&cluster)?).then_some(()))
+    })?;
+    save(&mut neighbour, &data)?;
     cluster.finish()
 }

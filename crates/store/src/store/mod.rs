@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 pub use background::Pace;
 use bytes::Bytes;
-use holdfast_block::{GroupId, LayerId, Layers, ObjectKey, Time, Version};
+use holdfast_block::{Extent, GroupId, LayerId, Layers, ObjectKey, Time, Version};
 use holdfast_drive::{Completion, Request};
 
 use crate::checkpoint::Census;
@@ -21,7 +21,7 @@ use crate::disk::map::MAPS_PER_OBJECT;
 use crate::disk::record::Record;
 use crate::disk::rows::Name;
 use crate::disk::superblock::Superblock;
-use crate::index::{Index, PageTree};
+use crate::index::{Index, PageTree, maps_to_zero};
 use crate::io::{Io, Purpose};
 use crate::journal::Journal;
 use crate::reader::{self, Reader};
@@ -127,6 +127,14 @@ impl Store {
     /// False only if every block of the object is absent. It needs no I/O.
     pub fn may_hold(&self, group: GroupId, object: ObjectKey) -> bool {
         self.state.index.may_hold(Name { group, object })
+    }
+
+    /// How much of [`Space::writable`] it would take to zero the extent. Markers hold no data, but
+    /// may need a new directory row or new maps.
+    pub fn room_to_zero(&self, group: GroupId, extent: Extent) -> u64 {
+        let name = Name { group, object: extent.object };
+        let growth = self.state.index.growth(name, maps_to_zero(extent));
+        growth.objects.max(growth.maps)
     }
 
     /// Every layer for which [`Store::may_hold`] is true at the object's volume and index, ascending.

@@ -5,6 +5,7 @@
 
 mod chores;
 mod fences;
+mod need;
 mod peering;
 mod reads;
 mod roster;

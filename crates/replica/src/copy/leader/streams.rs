@@ -15,6 +15,7 @@ use holdfast_wire::stream::{
 };
 
 use super::fences::Fences;
+use super::need::Need;
 use super::sequencer::{Origin, Sequencer};
 use crate::config::LEASE_WAIT;
 use crate::context::{Context, Rare};
@@ -246,8 +247,10 @@ impl Streams {
             let volume = self.turns.pop_front().expect("checked above");
             let stream = self.streams.get_mut(&volume).expect("streams are never removed");
             let Some(write) = stream.queue.front() else { continue };
-            let blocks = if write.payload.is_some() { write.extent.count.into() } else { 0 };
-            let room = if blocks == 0 || write.resend { Room::Plenty } else { sequencer.room() };
+            let need = Need::of(cx, sequencer, write);
+            let blocks = need.blocks();
+            let room =
+                if need.only_grows() && !write.resend { sequencer.room() } else { Room::Plenty };
             let may_go = room == Room::Plenty && (blocks == 0 || waiting_for_room.is_none());
             if is_sealed(cx, fences, write) {
                 stream.close(cx, Closure::Sealed);
@@ -255,7 +258,7 @@ impl Streams {
                 refuse(cx, stream);
                 passed = 0;
             } else if may_go && sequencer.make_room(cx, blocks) {
-                number(cx, sequencer, stream);
+                number(cx, sequencer, stream, need);
                 passed = 0;
             } else {
                 waiting_for_room = waiting_for_room.or(may_go.then_some(volume));
@@ -341,15 +344,14 @@ fn refuse(cx: &mut Context, stream: &mut Stream) {
     stream.reply(cx, Reply::NoSpace { epoch: write.epoch, number: write.number });
 }
 
-fn number(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream) {
+fn number(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need: Need) {
     let write = stream.queue.pop_front().expect("the caller looked at it");
     let blocks = window_cost(&write);
-    let Write { number, extent, payload, footing, report_held, .. } = write;
-    let needs_marker = footing == Footing::Covering && !planted("trim-uncovers-ancestor");
-    let operation = match payload {
-        Some(payload) => Operation::Write { extent, payload },
-        None if needs_marker || sequencer.may_hold(cx, extent.object) => Operation::Zero { extent },
-        None => Operation::Nothing,
+    let Write { number, extent, payload, report_held, .. } = write;
+    let operation = match (payload, need) {
+        (Some(payload), _) => Operation::Write { extent, payload },
+        (None, Need::Markers { room, .. }) => Operation::Zero { extent, room },
+        (None, _) => Operation::Nothing,
     };
     let (volume, stream) = (stream.id.volume, stream.serial);
     sequencer.append(cx, operation, Origin::Write { volume, stream, number, blocks, report_held });

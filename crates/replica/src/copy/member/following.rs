@@ -367,7 +367,7 @@ impl Following {
 fn change_for(operation: Operation, version: Version) -> Change {
     match operation {
         Operation::Write { extent, payload } => Change::Write { extent, version, payload },
-        Operation::Zero { extent } => Change::Zero { extent, version },
+        Operation::Zero { extent, .. } => Change::Zero { extent, version },
         Operation::Set { object, blocks } => {
             let block = |(index, content)| (index, Block { version, content });
             Change::Restore { object, blocks: blocks.into_iter().map(block).collect() }

@@ -78,14 +78,19 @@ pub fn understudies(
     answers: &[(DriveId, &Standing)],
     authority: DriveId,
 ) -> Vec<DriveId> {
-    let is_complete =
-        |own: &Standing| answers.iter().all(|(_, said)| own.lineage.contains(said.settled));
+    let is_complete = |own: &Standing| answers.iter().all(|(_, said)| !exposes(said, own));
     let mut others = answers.to_vec();
     others.retain(|&(drive, said)| {
         drive != authority && !record.open_vote && votes(record, drive, said) && is_complete(said)
     });
     others.sort_by_key(|(_, said)| Reverse((said.activated, said.head)));
     others.into_iter().map(|(drive, _)| drive).collect()
+}
+
+/// Whether `witness` proves that `voter` has gone back in time: it lacks a saved write, or missed an
+/// epoch that numbered writes, which happens only once every counted copy has activated it.
+fn exposes(witness: &Standing, voter: &Standing) -> bool {
+    !voter.lineage.contains(witness.settled) || voter.activated < witness.head.epoch
 }
 
 /// No sync from before this says anything about the group as it is now.
@@ -115,7 +120,7 @@ fn authority<'a>(
     // Any copy, voter or not, can prove that the voters have all gone back in time.
     let unrefuted = record.open_vote
         || planted("primary-is-always-authority")
-        || answers.iter().all(|(_, said)| best.lineage.contains(said.settled));
+        || answers.iter().all(|(_, said)| !exposes(said, best));
     (enough && unrefuted).then_some((drive, best))
 }
 
@@ -178,5 +183,20 @@ mod tests {
     fn a_copy_that_knows_of_more_saved_writes_stops_the_voters() {
         let witness = Standing { settled: EPOCH.at(8), ..at(8) };
         assert!(is_stalled(judge(&record(&[A, B]), &[(A, &at(5)), (B, &at(5)), (C, &witness)])));
+    }
+
+    /// `settled` is saved lazily, so after a power cut it may say nothing of the last epoch.
+    #[test]
+    fn a_copy_that_missed_a_serving_epoch_is_an_old_image() {
+        let later = Epoch { round: 2, ..EPOCH };
+        let (old, head) = (at(5), later.at(3));
+        let lineage = old.lineage.clone().extended_to(head);
+        let current = Standing { activated: later, head, lineage, ..Standing::default() };
+        let record = record(&[A, B]);
+        assert_eq!(understudies(&record, &[(A, &old), (B, &current)], B), []);
+        assert!(is_stalled(judge(&record, &[(A, &old), (B, &old), (C, &current)])));
+
+        let only_activated = Standing { activated: later, ..at(5) };
+        assert_eq!(understudies(&record, &[(A, &old), (B, &only_activated)], B), [A]);
     }
 }

@@ -4,6 +4,7 @@
 //! leaves it out and is newer than any config it has been part of.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use holdfast_block::GroupId;
 use holdfast_map::Route;
@@ -32,6 +33,8 @@ pub enum Learned {
     Erased,
     /// The route lists this drive, which has no such copy yet.
     NewGroup,
+    /// A drive with this one's identity has started there since.
+    Displaced(SocketAddr),
 }
 
 impl Copies {
@@ -110,6 +113,13 @@ impl Copies {
             return Learned::Nothing;
         }
         let is_known = self.copies.contains_key(&group);
+        // Only a new start moves a drive, and every route adopted here is from after our own.
+        if let Some(site) = route.site(self.local.id)
+            && site.shard != shared.post.me
+            && (is_known || is_current)
+        {
+            return Learned::Displaced(site.address);
+        }
         match record.member(self.local.id) {
             None if is_known || is_current => self.erase(shared, route),
             None => Learned::Nothing,

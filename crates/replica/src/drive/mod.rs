@@ -106,16 +106,21 @@ impl Drive {
                 Some(Ok(())) => Ok(recover(shared, config, self.blocks)),
                 Some(Err(error)) => Err(error.to_string()),
             },
-            Stage::Open(open) => match open.advance(shared) {
-                Ok(has_worked) => return has_worked,
-                Err(failure) => Err(failure.to_string()),
+            Stage::Open(open) => match (open.advance(shared), open.displaced_by) {
+                (Ok(has_worked), None) => return has_worked,
+                (Ok(_), Some(address)) => Err(format!(
+                    "a copy of this drive has been started at {address} and has taken its place. \
+                     Format this one with `holdfast drive format --force` to use it again"
+                )),
+                (Err(failure), _) => Err(failure.to_string()),
             },
             Stage::Failed { .. } => return false,
         };
         self.stage = next.unwrap_or_else(|reason| {
             tracing::error!(slot = self.slot, "{reason}");
             shared.rare.count(Rare::DriveFailed);
-            Stage::Failed { id: self.store().map(|store| store.identity().drive), reason }
+            let id = self.open().filter(|open| open.displaced_by.is_none()).map(|open| open.id());
+            Stage::Failed { id, reason }
         });
         shared.post.has_news = true;
         true

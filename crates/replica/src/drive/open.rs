@@ -29,6 +29,8 @@ pub struct OpenDrive {
     copies: Copies,
     enrolment: Enrolment,
     scrub: Scrub,
+    /// Where a drive with the same identity has taken this one's place.
+    pub displaced_by: Option<SocketAddr>,
 }
 
 impl OpenDrive {
@@ -60,6 +62,7 @@ impl OpenDrive {
         Self {
             enrolment: Enrolment::new(shared, form),
             scrub: Scrub::load(shared, &copies),
+            displaced_by: None,
             copies,
         }
     }
@@ -145,6 +148,7 @@ impl OpenDrive {
         match self.copies.learn(shared, route, is_current) {
             Learned::Nothing => {}
             Learned::Erased => self.enrolment.disown_answers(shared),
+            Learned::Displaced(address) => self.displaced_by = Some(address),
             Learned::NewGroup => self.enrolment.refresh(shared),
         }
     }

@@ -29,7 +29,10 @@ fn whole_cluster_power_cuts() {
 
 #[test]
 fn full_drives() {
-    run(Some(Profile::Full), 0..100);
+    let tally = run(Some(Profile::Full), 0..100);
+    let excused = count(&tally, "excused", "no-space-after-a-delete");
+    println!("{excused} seeds were excused");
+    assert!(excused <= 5, "an excuse that is needed in {excused} seeds of 100 hides a bug");
 }
 
 #[test]

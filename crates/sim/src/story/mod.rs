@@ -130,14 +130,20 @@ impl World<'_> {
         let before = errors(self);
         self.rush(1000)?;
         self.calm()?;
-        if errors(self) != before && !self.survivors_fill_a_drive() {
-            return Err(self.explain("deleting did not bring space back", String::new()));
+        if errors(self) != before {
+            if !self.survivors_fill_a_drive() {
+                return Err(self.explain("deleting did not bring space back", String::new()));
+            }
+            self.tally.add("excused", "no-space-after-a-delete", 1);
         }
         Ok(())
     }
 
     /// On the smallest drives, the volumes that stay can be too much by themselves.
     pub(crate) fn survivors_fill_a_drive(&mut self) -> bool {
+        if self.scenario.topology.drive_blocks > 1024 {
+            return false;
+        }
         let survivors = self.disks.iter().filter(|disk| !disk.deleted);
         let regions: Vec<_> = survivors.flat_map(|disk| disk.workload.regions()).collect();
         let data: u64 = regions.iter().map(|region| region.length / BLOCK).sum();

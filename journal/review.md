@@ -1,0 +1,68 @@
+# A hostile review
+
+Someone who wrote none of it read all of `replica`, `volume`, `manager/src/decide` and `store/src/recovery`, looking where
+the simulator and the model cannot: at large sizes, at several faults at once, and at what operators do to drive files. It
+was a reading with three experiments on real processes, not a proof. It found no way to lose saved data or give a wrong
+answer with fewer than three faults in one group.
+
+## Found and fixed
+
+**One guest's trim could stop every volume of its groups.** Over a snapshot or a parent, a trim leaves a marker object for
+each mebibyte, and markers were charged to no allowance. Once the directory was full, each copy refused an operation that
+already had its number and left the epoch. The gateway resent it, and ended the next epoch too. On a default local cluster,
+snapshotting an empty 100 GiB volume and discarding it hung after 63 GiB, and a read of *another* volume then hung too.
+`mkfs` on a large clone does the same. The simulator's guests touch a few objects, so it could not get there.
+
+Now the primary asks its store what the markers would take, and charges that (`leader/need.rs`). A trim that can only add
+objects gets ENOSPC from a full drive, and one that may free something uses the reserve. A merge's step is charged for two
+maps even if it moves only markers. Charging every trim was rejected, since trims are how a full drive is emptied.
+`space::trims_that_fill_a_drive_stop_no_other_volume` is the test.
+
+**An old image could stand in for a damaged authority.** The only evidence against an understudy was the others' `settled`,
+which is saved lazily. But a version in any copy's head proves that its epoch served, and so that every counted copy had
+activated it. A voter that has not is now taken for an old image, as understudy or as authority (`votes::exposes`). This
+came from reading, and has a unit test only.
+
+**Two drives with one identity.** A drive's image was restored to the wrong server while the original ran. The later start
+took the identity, and the data stayed right. But the original showed as "starting" for ever, logged that its groups could
+not serve, and kept running its copies' roles. It now fails, with a message that says what happened.
+
+## Limits that remain
+
+- **Three faults can roll a group back in silence.** It takes an image made since the drive's last start and in the same
+  epoch, damage to one newer block on each other copy that answers, and a restart of all of them before `settled` has passed
+  the image. That looks exactly like a power cut with damage in an unconfirmed tail, so the image becomes the source. A
+  gateway that lived through it notices; a restarted one does not. Saving `settled` when a group falls idle would shrink
+  the window to the last moments before the cut, for one more barrier.
+- **Markers are left even where nothing lies beneath.** So discarding a snapshotted volume of more than about 25 times a
+  drive's size fills the directory, and all writes to that drive get ENOSPC until the volume is deleted. Leaving them out
+  needs the gateway to say that it has no parents, and changes what dirty bitmaps show.
+- **Deleted volumes' fences are never collected.** A drive has room for 256 Ki notes, or 64 Ki at 2 GiB. Only the primary's
+  room is checked, so a follower that runs out first would end epochs as the trims did. That is about 8,000 volumes per
+  group in a cluster's life. Read, not reproduced.
+- Two drives with one identity *on the same thread of one server* are not told apart. Read, not reproduced.
+- When a gateway shows that a group lacks saved writes, only that lane is refused. Other gateways' volumes are served.
+
+## Suspicions that were unfounded
+
+| Suspicion | Why not |
+|---|---|
+| An empty page with `more` set ends a listing early, so a sync or a merge skips objects | The store filters before it counts, so such a page is always full. |
+| `lost_versions[&index]` panics after a silent source | Only blocks that the first source reported lost are asked of others. |
+| A stale or repeated chore merges layers again | Its upper layers are empty by then, and numbers are never reused. |
+| A kill in the middle of releasing a write replays it over a later one | Later writes are released, or answered, only afterwards. |
+| The remembered block of a patch outlives a snapshot or a refusal | Its key includes the layer, and a refusal forgets it. |
+| With all of etcd wiped, new groups erase the old ones' copies | `local up` refuses to start such an etcd, and managers doubt a map that is behind a report. Only the first was tried. |
+
+## Fault tests that were changed
+
+| Change | Verdict |
+|---|---|
+| Damage: `HistoryLost` for an unreadable seal or the block after it | Sound. Either could hold an acknowledged commit. It is capped at two blocks, must name the block, and salvage must find everything. |
+| Lying drive: `Foreign` | Sound. It is accepted only after a misdirected write, with both front superblocks really gone. |
+| Managers' rebuilds compare members, not their number | Stricter. |
+| Simulator: a copy that was never activated is no second voter | The old excuse was wrong, since such a copy has no vote. The new one allows errors and stalls, never wrong data. |
+| Simulator: ENOSPC after a delete | **Weaker**, and widened once more for the allowances: it applied to drives of any size, and to any number of seeds. It is now confined to the smallest drives and to 5 seeds in 100. One seed in 300 used it. |
+| Waiting until killed processes are no longer listed | As strict. It waits before the next step, and no verdict changed. |
+| Eight kinds of stall, not seven | Stricter. The eighth has the same budget. |
+| Simulator: cut the power even if a flush storm does not build up | As strict. The seed still fails. |

@@ -66,3 +66,9 @@ not serve, and kept running its copies' roles. It now fails, with a message that
 | Waiting until killed processes are no longer listed | As strict. It waits before the next step, and no verdict changed. |
 | Eight kinds of stall, not seven | Stricter. The eighth has the same budget. |
 | Simulator: cut the power even if a flush storm does not build up | As strict. The seed still fails. |
+| Simulator: ENOSPC from a drive that ordinary volumes fill | The same excuse in more places, and now confined to the smallest drives too. |
+| Simulator: 150 seeds of whole-cluster cuts, not 120 | As strict. The old seeds still run, and the count to reach is the same. |
+| Simulator: snapshots' seeds must do named deeds | The old check was wrong: it demanded deeds that this profile never does. |
+| Simulator: one harmed drive between two calms; a replaced drive stops lying | Narrower, but it is the fault model that the excuses assume. `disaster` still harms several. |
+| Simulator: a delete may wait for a purge | Sound. It is allowed only while some group may need an operator. |
+| `disaster`'s rack cut rests its guests once they are served again | **Weaker**, to spare the host's disk. The cuts still fall under load, but the rest of that rebuild does not. `blank_drives_are_rebuilt_under_load` covers it at a small size. |

@@ -34,8 +34,9 @@ not serve, and kept running its copies' roles. It now fails, with a message that
   the image. That looks exactly like a power cut with damage in an unconfirmed tail, so the image becomes the source. A
   gateway that lived through it notices; a restarted one does not. Saving `settled` when a group falls idle would shrink
   the window to the last moments before the cut, for one more barrier.
-- **Markers are left even where nothing lies beneath.** So discarding a snapshotted volume of more than about 25 times a
-  drive's size fills the directory, and all writes to that drive get ENOSPC until the volume is deleted. Leaving them out
+- **Markers are left even where nothing lies beneath.** A 2 GiB drive lists about 14 times its size in objects, and a
+  15 TB drive little more than its size. Discarding more than that over a snapshot fills the directory, and all writes to
+  that drive get ENOSPC until the volume is deleted. Leaving them out
   needs the gateway to say that it has no parents, and changes what dirty bitmaps show.
 - **Deleted volumes' fences are never collected.** A drive has room for 256 Ki notes, or 64 Ki at 2 GiB. Only the primary's
   room is checked, so a follower that runs out first would end epochs as the trims did. That is about 8,000 volumes per
@@ -72,3 +73,5 @@ not serve, and kept running its copies' roles. It now fails, with a message that
 | Simulator: one harmed drive between two calms; a replaced drive stops lying | Narrower, but it is the fault model that the excuses assume. `disaster` still harms several. |
 | Simulator: a delete may wait for a purge | Sound. It is allowed only while some group may need an operator. |
 | `disaster`'s rack cut rests its guests once they are served again | **Weaker**, to spare the host's disk. The cuts still fall under load, but the rest of that rebuild does not. `blank_drives_are_rebuilt_under_load` covers it at a small size. |
+| Rebuilds are cut only on the wiped drive, and once well under way | Stricter. |
+| The test of a stray gateway start was dropped | Its mechanism is gone, and the two-step release has a test of its own. |

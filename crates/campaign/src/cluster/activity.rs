@@ -21,7 +21,7 @@ pub(super) const LOG_FILTER: &str = "info,activity=debug";
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Activity {
     pub replaying: u64,
-    /// Only on the [new drive](Lookout::new_drive).
+    /// Only on the [new drive](Lookout::note_wiped).
     pub rebuilding: u64,
     pub objects_on_new_drive: u64,
     pub rewriting: u64,
@@ -34,7 +34,7 @@ pub struct Lookout {
     /// By server.
     logs: BTreeMap<String, Log>,
     /// Its neighbours catch up too, after their server has restarted, but that is no rebuild.
-    pub new_drive: PathBuf,
+    new_drive: PathBuf,
 }
 
 struct Log {
@@ -52,6 +52,16 @@ impl Lookout {
             logs.insert(server.name, Log { file, line: String::new(), drives: BTreeMap::new() });
         }
         Ok(Self { logs, new_drive: PathBuf::new() })
+    }
+
+    /// The drive's server is down. Gives the number of objects that it had.
+    pub fn note_wiped(&mut self, drive: &Path) -> Result<u64> {
+        self.new_drive = drive.to_owned();
+        let had = self.look()?.objects_on_new_drive;
+        self.logs
+            .values_mut()
+            .for_each(|log| log.drives.retain(|slot, _| Path::new(slot) != drive));
+        Ok(had)
     }
 
     pub fn look(&mut self) -> Result<Activity> {

@@ -80,8 +80,7 @@ fn strike(stage: &mut Stage, lookout: &mut Lookout, operator: &Operator, turn: u
     stage.say(&format!("wiping {}", lost.display()));
     stage.cluster.kill(&[&name])?;
     stage.cluster.wipe_drive(lost)?;
-    lookout.new_drive.clone_from(lost);
-    let had = lookout.look()?.objects_on_new_drive;
+    let had = lookout.note_wiped(lost)?;
     stage.cluster.start(&[name])?;
     eventually("a rebuild to be well under way", || {
         let now = lookout.look()?;

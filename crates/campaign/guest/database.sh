@@ -53,7 +53,11 @@ check_undisturbed() {
 crash_database() {
   kill "$(cat /tmp/pgbench.pid)"
   as_postgres pg_ctl stop -s -w -t 600 -m immediate
-  umount /mnt
+  # pg_ctl returns when the pid file is gone, a moment before the last process is.
+  until umount /mnt 2>/dev/null; do
+    pidof postgres >/dev/null || { umount /mnt; break; }
+    sleep 0.2
+  done
 }
 
 # The first mount replays ext4's journal, which a read-only check cannot do.

@@ -19,7 +19,9 @@ pub mod stall;
 
 use std::time::{Duration, Instant};
 
-pub use cluster::{Cluster, DriveStatus, Drives, Lookout, Process, Role, Site, Spec, Status};
+pub use cluster::{
+    Cluster, DriveStatus, Drives, Lookout, Problem, Process, Role, Site, Spec, Status,
+};
 pub use load::Load;
 
 /// The limit on anything that should finish soon. Only a hang reaches it, even on two busy cores.

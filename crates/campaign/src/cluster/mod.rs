@@ -19,7 +19,7 @@ use holdfast_nbd::client::Uri;
 
 pub use self::activity::Lookout;
 use self::cache::Cache;
-pub use self::listing::{DriveStatus, Process, Role, Status};
+pub use self::listing::{DriveStatus, Problem, Process, Role, Status};
 use self::network::Network;
 pub use self::network::Site;
 use crate::shell::{self, Cleanup};

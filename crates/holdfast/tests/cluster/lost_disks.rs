@@ -4,9 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, Role, Spec, Status, eventually, shell};
+use holdfast_campaign::{Cluster, Problem, Role, Spec, Status, eventually, shell};
 use holdfast_nbd::Command;
-use holdfast_nbd::client::{Answer, Client, Completion};
+use holdfast_nbd::client::{Answer, Client, Completion, Options};
 
 use crate::support::{MIB, connect, expect_at, loaded, noise, refused, save, spec};
 
@@ -168,6 +168,10 @@ fn a_wiped_etcd_member_does_not_vote() -> Result<()> {
     cluster.finish()
 }
 
+fn blames_map(problem: &Problem) -> bool {
+    problem.what.contains("map")
+}
+
 /// All of etcd is restored from a backup, in which server3 still counts and the volume has had
 /// fewer attachments. The cluster may stall, but it may not believe that map over its drives.
 #[test]
@@ -190,23 +194,31 @@ fn a_map_that_goes_backwards_gives_no_wrong_answer() -> Result<()> {
     shell::script(r#"rm -r "$1/etcd"; mv "$1/backup" "$1/etcd""#, [cluster.dir()])?;
     cluster.start(&cluster.out_of_action())?;
 
-    let mut disk = eventually("the gateway", || connect(&uri).map(Some))?;
-    (0..16)
-        .for_each(|index| disk.submit(index, Command::Read { offset: index << 20, length: 4096 }));
+    // If the managers notice first, the gateway is never even given the volume.
+    let mut disk = None;
+    eventually("the gateway to serve, or the map to be refused", || {
+        disk = Client::connect_with(&uri, &Options { timeout: STALL, ..Options::default() }).ok();
+        let is_refused = || cluster.status().map(|status| status.problems.iter().any(blames_map));
+        Ok((disk.is_some() || is_refused()?).then_some(()))
+    })?;
     let mut served = 0;
-    while let Ok(Some(Completion { cookie, result })) = disk.wait(STALL) {
-        if let Ok(Answer::Data(data)) = result {
-            assert!(data == newest[cookie as usize * MIB..][..4096], "old data came back");
-            served += 1;
+    if let Some(mut disk) = disk {
+        for index in 0..16 {
+            disk.submit(index, Command::Read { offset: index << 20, length: 4096 });
+        }
+        while let Ok(Some(Completion { cookie, result })) = disk.wait(STALL) {
+            if let Ok(Answer::Data(data)) = result {
+                assert!(data == newest[cookie as usize * MIB..][..4096], "old data came back");
+                served += 1;
+            }
         }
     }
     if served < 16 {
         // Accepting a loss would make server3's old copy the truth, so it must not be advised.
         eventually("status to blame the map, and nothing else", || {
             let problems = cluster.status()?.problems;
-            let blames_map = problems.iter().any(|it| it.what.contains("map"));
             let advises_loss = problems.iter().any(|it| it.remedy.contains("accept-loss"));
-            anyhow::ensure!(blames_map && !advises_loss, "{problems:#?}");
+            anyhow::ensure!(problems.iter().any(blames_map) && !advises_loss, "{problems:#?}");
             Ok(Some(()))
         })?;
         refused(&mut cluster.command("accept-loss --all --yes"), "holdfast: ")?;

@@ -1,0 +1,103 @@
+# The independent check
+
+Someone who had written none of the system listed what it promises, recorded what clients sent and got back while its
+parts failed, and judged the records. [docs/testing.md](../docs/testing.md) says how to repeat each check. Everything
+below ran on one 32-core machine that was heavily shared (load average 40 to 200), mostly with the drive files in tmpfs.
+
+## The promises, and what checks them
+
+Tests are in `crates/holdfast/tests/cluster`. Those that run under load judge all of promises 1 to 5.
+
+| Promise | Tests |
+|---|---|
+| 1. Saved means saved, even if every cache is lost at once | `power`, `flushes::a_flush_reaches_the_media` |
+| 2. Whole blocks | `power`, `tools::ext4_*` |
+| 3. Fresh reads; a guest that survives keeps its unflushed writes; no block changes without a write | `power`, `failover` |
+| 4. No silent corruption: repair on read, by scrub, or an error for that block alone | `corruption` |
+| 5. No false success, beyond the delay allowed to a clean flush | `flushes::nothing_succeeds_*` |
+| A clean flush costs no drive I/O | `flushes::clean_flushes_*` |
+| A failed drive, server or rack costs time and never an error | `failover`, `campaign` |
+| Volumes work without etcd and managers; processes start in any order | `failover::volumes_work_*`, `power::everything_*` |
+| An old or empty drive, etcd member or map is not believed; only an operator accepts a loss | `lost_disks` |
+| Catch-up ships at most twice what changed | `failover::a_server_away_*`: 6,291,456 bytes changed, 6,346,814 received |
+| A deposed gateway neither writes nor reads stale data | `takeover` |
+| Full drives wedge nothing, and a delete brings service back | `space` |
+| Bad input gets a clear error, and other volumes do not notice | `bad_input` |
+| Standard tools work unmodified | `tools` |
+
+At `20f2bc8` all 54 tests that the folder then held passed on two cores (`taskset -c 30,31`), in 809 s.
+
+## Campaigns
+
+No promise was broken, no guest got an error and no process crashed in these runs of `holdfast campaign`.
+
+| Commit | Arguments | Rounds | Reads | Writes | Flushes |
+|---|---|--:|--:|--:|--:|
+| about `eb8ea48` | `--seed 11 --duration 8m --rate 1000` | 138 | 858,896 | 501,274 | 99,738 |
+| about `eb8ea48` | `--seed 12 --duration 8m --rate 1000 --servers-per-rack 2 -- --rebuild-grace 2s --sim-latency 2ms` | 132 | 983,405 | 642,265 | 121,349 |
+| about `eb8ea48` | `--seed 13 --duration 8m --rate 1000 --drive-kind cached --drives-per-server 1` | 107 | 927,045 | 526,689 | 100,428 |
+| `9320c43` | `--seed 21 --duration 10m --rate 1000 --drive-size 256M` | 151 | 1,294,022 | 673,894 | 133,343 |
+| `9320c43` | `--seed 23 --duration 10m --rate 1000 --drive-size 256M --racks 4 -- --rebuild-grace 1s` | 116 | 2,623,294 | 678,118 | 136,570 |
+| `20f2bc8` | `--seed 32 --duration 8m --rate 8000 --drive-size 200M --drives-per-server 1` | 170 | 2,209,188 | 2,741,440 | 542,991 |
+| `20f2bc8` | `--seed 35 --duration 8m --rate 1500 --drive-kind cached --drive-size 256M` | 150 | 813,667 | 757,007 | 153,023 |
+| `4e0c800` | `--seed 34 --duration 7m --rate 1000 --no-snapshots --drive-size 256M --racks 5 --drives-per-server 1 --volumes 6 -- --rebuild-grace 500ms` | 54 | 1,636,091 | 261,607 | 55,364 |
+| `4e0c800` | `--seed 36 --duration 7m --rate 1500` | 79 | 1,330,526 | 286,287 | 58,304 |
+| `4e0c800` | `--seed 37 --duration 7m --rate 1500 --drive-kind cached` | 61 | 1,292,062 | 392,509 | 79,148 |
+| `bb55c2c` | `--seed 38 --duration 5m --rate 1500` | 23 | 761,745 | 68,249 | 13,083 |
+| `bb55c2c` | `--seed 39 --duration 5m --rate 1500 --drive-kind cached` | 14 | 625,121 | 50,420 | 11,546 |
+| | | **1,195** | **15,355,062** | **7,579,759** | **1,504,887** |
+
+Three more runs ended early, with clean histories. One hit a race in the campaign's own wait for a killed process. In
+two, guests got ENOSPC, because 256M drives were too small once the campaign also took snapshots: the fullest held 215M
+and 206M of 225M. Both seeds are in the table, one without snapshots and one with the default 512M.
+
+## Stalls
+
+`holdfast stall --rate 26000` at `20f2bc8`, on simulated drives with 0.5 ms flushes. That is half of the 52,671 commits/s
+at which `holdfast bench` saturated the same cluster, during which no copy was evicted. Worst of ten tries, in ms:
+
+| Failure | On failure | On return | Budget |
+|---|--:|--:|--:|
+| Nothing | 38 | 58 | |
+| Server killed | 157 | 217 | 250 |
+| Drive silent | 578 | 40 | 1,000 |
+| Drive slow | 566 | 92 | 1,000 |
+| Server silent | 540 | 105 | 1,000 |
+| Rack silent | 534 | 135 | 1,000 |
+| Rack of etcd's leader silent | 521 | 127 | 1,000 |
+
+Silent here means frozen by SIGSTOP. Partitions are checked for right answers, but not timed.
+
+## What was found in the system
+
+- **With etcd restored from an old backup, `status` advised `accept-loss`.** The two newest copies rightly refused the
+  old map, but reported that under no route, so managers ignored them and heard only the stale copy say "too few votes".
+  Taking the advice would have put the stale copy in the lead. Fixed in `20f2bc8`.
+- **Guests got ENOSPC while `status` said that all was well.** Idle groups had begun to hand back unused room, which
+  lifted a full drive just above its reserve between two refused writes. Fixed in `bb55c2c`.
+- **Not explained:** in seeds 38 and 39, at a load average of 200, rounds were few, and in seed 39 regaining health and
+  service often took 20 to 66 s, where earlier runs mostly took a few. Repeat it on a quiet machine.
+- **Not explained:** after many rebuilds with a 500 ms grace, five equal drives held between 49M and 215M.
+
+## What was found in the tests
+
+The first version of the power-cut tests passed at once, and was nearly worthless. With planted bugs switched on, it
+missed `no-barrier-before-ack`, `held-taken-for-durable`, `fua-ignored`, `flush-on-primary-barrier-alone` and
+`follower-acks-without-flush`. With flushes of 0.5 to 2 ms, a promise made too early is false for only a write or two,
+and some copy nearly always keeps those. The tests now use 40 ms flushes, and one makes two servers slow and leaves the
+fast one off after the cut. All five are caught, and so is `shared-dirty-flag`.
+
+The takeover tests likewise missed `old-claim-accepted` and `reads-without-lease`, because the old gateway was always
+told in time. Now it is frozen while its servers restart, or cut off together with its primaries, and both are caught.
+
+These were tried and not caught by real processes, and rest on the simulator: `takeover-skips-lease`,
+`primary-is-always-authority`, `incomplete-copy-votes` and `old-drive-not-noticed`.
+
+Two tests were wrong. The background scrub's corrupted a stopped server's newest writes, which the restart put right
+before the scrub could. The restored map's expected the gateway to be given its volume, which managers rightly refuse
+if they notice first.
+
+## Not checked
+
+Separate machines, real power loss and real drives. Delayed or reordered packets between real processes. An etcd member
+losing its own disk cache. The 30 s budget for serving after a whole cluster's power returns.

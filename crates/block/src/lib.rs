@@ -8,6 +8,7 @@ mod ids;
 mod layers;
 mod object;
 mod time;
+pub mod trial;
 mod version;
 
 pub use checksum::{Checksum, ChecksumKey};

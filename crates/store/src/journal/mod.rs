@@ -63,6 +63,10 @@ pub struct Journal {
     sessions_full: bool,
 
     submitted: u64,
+    /// The last ticket that somebody waits for, and what that was before the last change.
+    demanded: (u64, u64),
+    /// When the deferred changes are demanded anyway.
+    pub deferred_until: Option<holdfast_block::Time>,
     records: Vec<u8>,
     data: Vec<(u64, Bytes)>,
     /// Data by address, until the drive can return it.
@@ -98,6 +102,8 @@ impl Journal {
             start: superblock.journal_start,
             sessions_full: superblock.sessions.len() == MAX_SESSIONS,
             submitted: 0,
+            demanded: (0, 0),
+            deferred_until: None,
             records: Vec::new(),
             data: Vec::new(),
             unwritten: FxHashMap::default(),
@@ -123,8 +129,20 @@ impl Journal {
     pub fn append(&mut self, record: &Record) -> Ticket {
         record.append_to(&mut self.records);
         self.submitted += 1;
+        self.demanded = (self.submitted, self.demanded.0);
         self.is_sealed = false;
         Ticket(self.submitted)
+    }
+
+    pub fn defer_last(&mut self, now: holdfast_block::Time) {
+        if self.submitted - self.barriers.durable().ticket < 256 {
+            self.demanded.0 = self.demanded.1;
+            self.deferred_until.get_or_insert(now + std::time::Duration::from_millis(20));
+        }
+    }
+
+    pub fn demand(&mut self, ticket: u64) {
+        self.demanded.0 = self.demanded.0.max(ticket);
     }
 
     pub fn submitted(&self) -> u64 {
@@ -165,7 +183,9 @@ impl Journal {
         if !self.records.is_empty() && self.may_start_batch() {
             self.close_batch(io, throttle);
         }
-        self.barriers.poll(io, self.written, self.closed);
+        let durable = self.barriers.durable();
+        let may_wait = durable.ticket < self.submitted && durable.ticket >= self.demanded.0;
+        self.barriers.poll(io, if may_wait { durable } else { self.written }, self.closed);
     }
 
     /// A batch costs two requests and a journal block however small it is, so a small one gathers

@@ -16,3 +16,8 @@ pub fn barriers_on_demand() -> bool {
 pub fn fastest_two() -> bool {
     *TRIAL == "fastest-two"
 }
+
+/// Writes of up to 8 KiB go into the journal, and reach their blocks later, 1 MiB at a time.
+pub fn payloads_in_journal() -> bool {
+    *TRIAL == "payloads-in-journal"
+}

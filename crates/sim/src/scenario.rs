@@ -287,7 +287,7 @@ impl Load {
             // Almost any writer is then a flood.
             limits.fairness.period = millis(1);
             limits.fairness.floor_blocks = 1;
-            limits.fairness.heavy_block_gap = millis(1);
+            limits.fairness.assured_block_gap = millis(1);
         }
         let pace = match profile {
             Profile::Stall => millis(4),

@@ -91,8 +91,9 @@ pub struct Fairness {
     pub period: Duration,
     /// The least window. A volume that keeps eight times as much in flight is heavy.
     pub floor_blocks: u32,
-    /// So is one that keeps the floor in flight, and writes a block this often.
-    pub heavy_block_gap: Duration,
+    /// Any volume may write a block this often, whatever its window. One that writes more, and keeps
+    /// the floor in flight, is heavy too.
+    pub assured_block_gap: Duration,
     /// How much longer a restrained volume may make writes take than they do at the floor.
     pub delay_percent: u32,
 }
@@ -102,7 +103,7 @@ impl Default for Fairness {
         Self {
             period: Duration::from_millis(25),
             floor_blocks: 16,
-            heavy_block_gap: Duration::from_micros(50),
+            assured_block_gap: Duration::from_micros(50),
             delay_percent: 25,
         }
     }

@@ -10,7 +10,7 @@ use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 use super::Volume;
 use crate::Request;
 use crate::context::{Context, Rare, Sleeper};
-use crate::stream::{Piece, Stream};
+use crate::stream::Stream;
 
 impl Volume {
     /// Whether its guests' next requests should stay unread for now.
@@ -60,9 +60,13 @@ impl Volume {
         let is_full = |streams: &[Stream]| {
             window.is_some_and(|it| streams.iter().map(Stream::blocks_in_flight).sum::<u32>() >= it)
         };
-        while let Some(piece) =
-            self.held_back.pop_front_if(|it: &mut Piece| it.is_read() || !is_full(&self.streams))
+        while let Some(piece) = self
+            .held_back
+            .pop_front_if(|it| it.is_read() || share.has_credit(cx.now) || !is_full(&self.streams))
         {
+            if !piece.is_read() {
+                share.note_admitted(cx.now, piece.window_blocks());
+            }
             self.streams[self.grant.volume.stripe_of(piece.extent.object.index)].enqueue(cx, piece);
         }
         if !self.held_back.is_empty() {

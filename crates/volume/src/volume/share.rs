@@ -2,7 +2,7 @@
 //! volume that floods them is held to a window while they have other tenants to serve.
 //!
 //! Invariant: only a *heavy* volume whose primaries report a *light* one is ever restrained, and
-//! then never to less than `floor_blocks`. journal/fair-shares.md has the reasons.
+//! then never below `floor_blocks` or its assured rate. journal/fair-shares.md has the reasons.
 
 use std::time::Duration;
 
@@ -16,12 +16,16 @@ const PERIODS_TO_CHANGE: u8 = 3;
 /// Probes start on whole multiples of this many periods, so that a host's floods pause together
 /// and none takes another's queue for the drives' own delay.
 const PERIODS_PER_PROBE: u32 = 40;
+/// How many periods of its assured rate a volume may save up: enough for a database's checkpoint.
+const PERIODS_SAVED: u32 = 4;
 
 pub struct Share {
     rules: Fairness,
     period: Period,
     is_heavy: bool,
     periods_against: u8,
+    /// When all that it has written would have been sent at the assured rate.
+    assured_until: Time,
     /// Present while the volume is restrained.
     window: Option<Window>,
 }
@@ -56,7 +60,14 @@ impl Tally {
 impl Share {
     pub fn new(now: Time, rules: Fairness) -> Self {
         let period = Period { began: now, ..Period::default() };
-        Self { rules, period, is_heavy: false, periods_against: 0, window: None }
+        Self {
+            rules,
+            period,
+            is_heavy: false,
+            periods_against: 0,
+            assured_until: Time(0),
+            window: None,
+        }
     }
 
     pub fn is_heavy(&self) -> bool {
@@ -66,6 +77,19 @@ impl Share {
     /// A new write may go while fewer blocks than this are on their way.
     pub fn window(&self, now: Time) -> Option<u32> {
         self.window.as_ref().map(|window| window.at(now, &self.rules))
+    }
+
+    /// Whether it has lately written less than its assured rate. No window binds it then.
+    pub fn has_credit(&self, now: Time) -> bool {
+        self.assured_until < now
+    }
+
+    /// Every write counts, inside the window or not, so a flood never has credit to spare.
+    pub fn note_admitted(&mut self, now: Time, blocks: u32) {
+        let saved = (self.rules.period * PERIODS_SAVED).as_nanos() as u64;
+        let from = self.assured_until.max(Time(now.0.saturating_sub(saved)));
+        let until = from + self.rules.assured_block_gap * blocks;
+        self.assured_until = until.min(now + self.rules.period);
     }
 
     pub fn note_crowded(&mut self) {
@@ -91,7 +115,7 @@ impl Share {
             std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
         // By Little's law, `delay / span` is the mean number of blocks in flight.
         let kept_in_flight = |blocks: u32| saved.delay >= span * blocks;
-        let is_fast = rules.heavy_block_gap * saved.blocks >= span;
+        let is_fast = rules.assured_block_gap * saved.blocks >= span;
         let looks_heavy = kept_in_flight(rules.floor_blocks * 8)
             || (is_fast && kept_in_flight(rules.floor_blocks))
             || least_window.is_some_and(|window| kept_in_flight(window - window / 4));

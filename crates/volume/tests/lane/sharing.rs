@@ -1,10 +1,11 @@
 //! Rate limits, and floods that make way for other tenants.
 
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use holdfast_block::LayerId;
 use holdfast_map::RateLimits;
-use holdfast_volume::{Answer, Fairness, Request};
+use holdfast_volume::{Answer, Fairness, Limits, Request};
 
 use crate::rig::*;
 
@@ -73,6 +74,12 @@ fn flood(rig: &mut Rig, rounds: u32, pause: impl Fn(u64) -> u64) -> u64 {
     in_flight
 }
 
+/// These tests' drives are too slow for a flood to exceed the usual assured rate.
+fn stingy() -> Rig {
+    let fairness = Fairness { assured_block_gap: Duration::from_millis(1), ..Fairness::default() };
+    Rig::with_limits(Limits { fairness, ..Limits::default() })
+}
+
 fn crowd(rig: &mut Rig, is_crowded: bool) {
     rig.groups[0].crowded = is_crowded;
 }
@@ -84,7 +91,7 @@ fn queueing(writes: u64) -> u64 {
 #[test]
 fn a_flood_makes_way_only_while_others_are_served() {
     let floor = u64::from(Fairness::default().floor_blocks);
-    let mut rig = Rig::new();
+    let mut rig = stingy();
     assert_eq!(flood(&mut rig, 10, queueing), 256);
     assert!(rig.groups[0].last_was_heavy);
     crowd(&mut rig, true);
@@ -99,14 +106,22 @@ fn a_flood_makes_way_only_while_others_are_served() {
 
 #[test]
 fn a_flood_that_delays_nobody_keeps_its_depth() {
-    let mut rig = Rig::new();
+    let mut rig = stingy();
     crowd(&mut rig, true);
     assert_eq!(flood(&mut rig, 200, |_| 3), 256);
 }
 
 #[test]
-fn a_burst_is_not_a_flood() {
+fn a_deep_queue_within_the_assured_rate_is_never_held_back() {
     let mut rig = Rig::new();
+    crowd(&mut rig, true);
+    assert_eq!(flood(&mut rig, 50, queueing), 256);
+    assert!(rig.groups[0].last_was_heavy);
+}
+
+#[test]
+fn a_burst_is_not_a_flood() {
+    let mut rig = stingy();
     crowd(&mut rig, true);
     for _ in 0..5 {
         assert_eq!(flood(&mut rig, 4, |_| 10), 256);
@@ -116,7 +131,7 @@ fn a_burst_is_not_a_flood() {
 
 #[test]
 fn held_back_writes_keep_their_place_before_reads_and_snapshots() {
-    let mut rig = Rig::new();
+    let mut rig = stingy();
     crowd(&mut rig, true);
     flood(&mut rig, 50, queueing);
     rig.save();

@@ -8,7 +8,6 @@ mod ids;
 mod layers;
 mod object;
 mod time;
-pub mod trial;
 mod version;
 
 pub use checksum::{Checksum, ChecksumKey};

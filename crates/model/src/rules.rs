@@ -6,8 +6,6 @@
 pub enum Rule {
     /// A write is durable only when every counted copy has flushed it, not the primary alone.
     DurableOnEveryCopy,
-    /// Nor are the fastest two enough.
-    DurableOnTheThird,
     /// A new stream first resends what was not reported durable.
     Resend,
     /// The gateway never accepts an epoch lower than one it has seen.

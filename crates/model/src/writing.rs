@@ -98,17 +98,6 @@ impl Protocol {
     pub(crate) fn report_durable(&self, state: &mut State) -> Option<()> {
         let (primary, term) = state.stream()?;
         let sent = state.gateway.sent?;
-        let flushed = term.activated.iter().filter(|&copy| term.durable[copy] >= sent).count();
-        if flushed >= 2 && !self.obeys(Rule::DurableOnTheThird) {
-            if flushed == term.activated.iter().count() {
-                state.copies[primary].cache.settled = (term.epoch, sent);
-            }
-            let gateway = &mut state.gateway;
-            gateway.acknowledged = gateway.written;
-            (gateway.retains, gateway.sent, gateway.saved) =
-                (false, None, (gateway.written, term.epoch));
-            return Some(());
-        }
         match self.obeys(Rule::DurableOnEveryCopy) {
             true => self.everywhere(state, |term| term.durable)?,
             false => self

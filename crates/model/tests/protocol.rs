@@ -58,8 +58,6 @@ macro_rules! fails {
 }
 
 fails! {
-    fails_on_the_fastest_two: DurableOnTheThird within PLAIN;
-    fails_on_the_fastest_two_with_a_bad_drive: DurableOnTheThird within BAD_DRIVE;
     fails_if_the_primary_alone_flushes: DurableOnEveryCopy within BAD_DRIVE;
     fails_without_resends: Resend within BAD_DRIVE;
     fails_if_the_gateway_goes_back: GatewayEpochsRise within BAD_DRIVE;

@@ -139,7 +139,7 @@ impl Scenario {
         let measured = matches!(profile, Profile::Stall | Profile::Busy | Profile::Flushes);
         let haste = if measured { 1 } else { dice.pick(&[1, 4, 10, 10, 10]) };
         let timers = Timers::draw(dice, haste, measured);
-        let mut drawn = Self {
+        Self {
             seed,
             profile,
             topology: Topology::draw(dice, profile),
@@ -157,28 +157,7 @@ impl Scenario {
                 _ => dice.scale(2, 40) as u32,
             },
             meddling: dice.chance(if profile == Profile::Cuts { 0.15 } else { 0.5 }),
-        };
-        if let Some(commits) = crate::story::commits::Commits::wanted() {
-            drawn.topology = Topology {
-                racks: 3,
-                servers_per_rack: 1,
-                shards_per_server: 2,
-                drives_per_shard: 1,
-                gateways: 1,
-                drive_blocks: 1 << 19,
-                groups_per_drive: 4,
-                groups_per_volume: 4,
-                ..drawn.topology
-            };
-            drawn.physics = Physics {
-                drive: commits.latency,
-                network: micros(30),
-                processing: micros(10),
-                ..drawn.physics
-            };
-            (drawn.load.volumes, drawn.load.limits) = (64, Default::default());
         }
-        drawn
     }
 }
 

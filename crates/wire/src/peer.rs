@@ -127,7 +127,6 @@ pub enum Order {
         operation: Operation,
         report_held: bool,
     },
-    Flush,
     /// Asks for an `Ack`, with an allowance of at least `wanted` if there is room.
     Confirm {
         pulse: Pulse,

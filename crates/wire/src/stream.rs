@@ -43,10 +43,6 @@ pub enum Request {
         saved: Version,
     },
     Write(Write),
-    /// Asks every copy for a barrier that covers the writes it holds.
-    Flush {
-        epoch: Epoch,
-    },
     /// Sees every write of the stream that has been reported held.
     Read {
         epoch: Epoch,

@@ -34,8 +34,6 @@ impl World<'_> {
             backlog: own.workload.regions().map(Request::Read).collect(),
             credit: 0,
             refusals: 0,
-            commit_due: None,
-            waits: Vec::new(),
         });
         self.prod(pid);
     }

@@ -66,8 +66,6 @@ pub struct Guest {
     credit: u32,
     /// A deposed guest gives up after a few errors.
     refusals: u32,
-    commit_due: Option<Time>,
-    pub waits: Vec<Duration>,
 }
 
 struct Sent {
@@ -77,11 +75,6 @@ struct Sent {
 }
 
 impl Guest {
-    pub fn commit(&mut self, now: Time, writes: impl Iterator<Item = Request>) {
-        self.backlog.extend(writes.chain([Request::Flush]));
-        self.commit_due = Some(now);
-    }
-
     pub fn is_idle(&self) -> bool {
         self.unanswered.is_empty() && self.backlog.is_empty()
     }

@@ -125,9 +125,6 @@ impl World<'_> {
             return self.answer_backup(Completion { client, tag, result });
         };
         let Sent { op, request, at } = guest.unanswered.remove(&tag).expect("answered only once");
-        guest.waits.extend(
-            guest.commit_due.take_if(|_| request == Request::Flush).map(|due| self.now - due),
-        );
         guest.refusals += u32::from(guest.deposed && result.is_err());
         let (deposed, number) = (guest.deposed, guest.disk);
         // A clone that was taken from its gateway no longer keeps its parents from being deleted.

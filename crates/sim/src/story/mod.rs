@@ -5,7 +5,6 @@
 
 mod ambush;
 mod calm;
-pub mod commits;
 mod copies;
 mod dangers;
 mod disaster;
@@ -39,9 +38,6 @@ pub fn tell(world: &mut World<'_>) -> Result<(), Failure> {
 impl World<'_> {
     fn live(&mut self) -> Result<(), Failure> {
         self.boot()?;
-        if let Some(commits) = commits::Commits::wanted() {
-            return self.measure_commits(&commits);
-        }
         match self.scenario.profile {
             Profile::Mixed | Profile::Cuts => {
                 for _ in 0..self.scenario.storms {
@@ -72,9 +68,6 @@ impl World<'_> {
         }
         for _ in 0..self.scenario.load.volumes {
             let workload = match self.scenario.profile {
-                _ if commits::Commits::wanted().is_some() => {
-                    Workload::scattered(&mut self.dice, 128)
-                }
                 Profile::Busy => Workload::bulk(&mut self.dice, 1024),
                 Profile::Flushes => Workload::flushing(&mut self.dice),
                 Profile::Compaction => Workload::scattered(&mut self.dice, 768),

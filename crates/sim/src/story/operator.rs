@@ -102,10 +102,8 @@ impl World<'_> {
         let disk = self.disks.len();
         let name = format!("vol{disk}");
         // Only flushes that have something to wait for make a storm.
-        let commits = super::commits::Commits::wanted();
-        let odds =
-            if self.scenario.profile == Profile::Flushes || commits.is_some() { 0.0 } else { 1.0 };
-        let cache = if self.dice.chance(0.2 * odds) || commits.is_some_and(|it| it.write_through) {
+        let odds = if self.scenario.profile == Profile::Flushes { 0.0 } else { 1.0 };
+        let cache = if self.dice.chance(0.2 * odds) {
             CacheMode::WriteThrough
         } else {
             CacheMode::WriteBack

@@ -16,17 +16,8 @@ use crate::MAX_NOTE_BYTES;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record {
-    Entry {
-        group: GroupId,
-        head: Option<Version>,
-        action: Action,
-    },
+    Entry { group: GroupId, head: Option<Version>, action: Action },
     Starts(u64),
-    /// The data of a block that a later record of the same frame names.
-    Payload {
-        address: u64,
-        block: Bytes,
-    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -53,7 +53,6 @@ impl Index {
     pub fn apply(&mut self, record: &Record) {
         let (group, head, action) = match record {
             Record::Entry { group, head, action } => (*group, *head, action),
-            Record::Payload { .. } => return,
             Record::Starts(starts) => return self.starts = *starts,
         };
         match action {

@@ -27,9 +27,6 @@ const MAX_GATHERED_BLOCKS: u64 = 64;
 /// Tiny drives gather less or nothing, so that the tests' small writes still overlap.
 const DRIVE_BLOCKS_PER_GATHERED: u64 = 4096;
 
-/// Moves are numbered from here, to tell their writes from those of batches.
-const FIRST_MOVE: u64 = 1 << 62;
-
 /// A point between two batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark {
@@ -66,17 +63,8 @@ pub struct Journal {
     sessions_full: bool,
 
     submitted: u64,
-    /// The last ticket that somebody waits for, and what that was before the last change.
-    demanded: (u64, u64),
-    /// When the deferred changes are demanded anyway.
-    pub deferred_until: Option<holdfast_block::Time>,
     records: Vec<u8>,
     data: Vec<(u64, Bytes)>,
-    /// Payloads that only the journal has, and the moves that are taking some to their blocks.
-    carried: Vec<(u64, Bytes)>,
-    moves: std::collections::BTreeMap<u64, (usize, Vec<u64>)>,
-    next_move: u64,
-    next_move_at_cut: u64,
     /// Data by address, until the drive can return it.
     unwritten: FxHashMap<u64, Bytes>,
     /// The last block's piece, for the next block to repeat.
@@ -110,14 +98,8 @@ impl Journal {
             start: superblock.journal_start,
             sessions_full: superblock.sessions.len() == MAX_SESSIONS,
             submitted: 0,
-            demanded: (0, 0),
-            deferred_until: None,
             records: Vec::new(),
             data: Vec::new(),
-            carried: Vec::new(),
-            moves: Default::default(),
-            next_move: FIRST_MOVE,
-            next_move_at_cut: 0,
             unwritten: FxHashMap::default(),
             previous_piece,
             is_opening: true,
@@ -138,44 +120,11 @@ impl Journal {
         self.data.push((address, block));
     }
 
-    /// Like `stage`, but the block travels in the journal.
-    pub fn carry(&mut self, address: u64, block: Bytes) {
-        Record::Payload { address, block: block.clone() }.append_to(&mut self.records);
-        self.adopt(address, block);
-    }
-
-    /// Takes on a block that is in the journal already.
-    pub fn adopt(&mut self, address: u64, block: Bytes) {
-        self.unwritten.insert(address, block.clone());
-        self.carried.push((address, block));
-    }
-
-    fn move_carried(&mut self, io: &mut Io) {
-        if !self.carried.is_empty() {
-            let writes = io.write_blocks(Purpose::WriteData, self.next_move, &self.carried);
-            let addresses = self.carried.drain(..).map(|(address, _)| address).collect();
-            self.moves.insert(self.next_move, (writes, addresses));
-            self.next_move += 1;
-        }
-    }
-
     pub fn append(&mut self, record: &Record) -> Ticket {
         record.append_to(&mut self.records);
         self.submitted += 1;
-        self.demanded = (self.submitted, self.demanded.0);
         self.is_sealed = false;
         Ticket(self.submitted)
-    }
-
-    pub fn defer_last(&mut self, now: holdfast_block::Time) {
-        if self.submitted - self.barriers.durable().ticket < 256 {
-            self.demanded.0 = self.demanded.1;
-            self.deferred_until.get_or_insert(now + std::time::Duration::from_millis(20));
-        }
-    }
-
-    pub fn demand(&mut self, ticket: u64) {
-        self.demanded.0 = self.demanded.0.max(ticket);
     }
 
     pub fn submitted(&self) -> u64 {
@@ -216,12 +165,7 @@ impl Journal {
         if !self.records.is_empty() && self.may_start_batch() {
             self.close_batch(io, throttle);
         }
-        if self.carried.len() >= 256 {
-            self.move_carried(io);
-        }
-        let durable = self.barriers.durable();
-        let may_wait = durable.ticket < self.submitted && durable.ticket >= self.demanded.0;
-        self.barriers.poll(io, if may_wait { durable } else { self.written }, self.closed);
+        self.barriers.poll(io, self.written, self.closed);
     }
 
     /// A batch costs two requests and a journal block however small it is, so a small one gathers
@@ -250,8 +194,6 @@ impl Journal {
             self.close_batch(io, false);
         }
         self.is_opening = true;
-        self.move_carried(io);
-        self.next_move_at_cut = self.next_move;
         if planted("trim-before-checkpoint") {
             self.start = self.closed.sequence;
             self.send_frames(io);
@@ -263,7 +205,6 @@ impl Journal {
     pub fn has_settled(&self, cut: Mark) -> bool {
         let before = self.batches.iter().take_while(|batch| batch.end <= cut);
         before.map(|batch| batch.writes_in_flight).all(|writes| writes == 0)
-            && self.moves.range(..self.next_move_at_cut).next().is_none()
     }
 
     /// Frees the ring up to `cut`, which the durable superblock `generation` covers. Records that
@@ -285,14 +226,6 @@ impl Journal {
     }
 
     pub fn finish_write(&mut self, batch: u64) {
-        if let Some((writes, addresses)) = self.moves.get_mut(&batch) {
-            *writes -= 1;
-            if *writes == 0 {
-                addresses.iter().for_each(|address| drop(self.unwritten.remove(address)));
-                self.moves.remove(&batch);
-            }
-            return;
-        }
         let batch = self.batch(batch);
         batch.writes_in_flight -= 1;
         if batch.writes_in_flight == 0 {

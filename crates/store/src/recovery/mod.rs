@@ -58,7 +58,6 @@ struct Recovered {
     /// The next generation, with the new session.
     superblock: Superblock,
     last_piece: Vec<u8>,
-    carried: Vec<(u64, bytes::Bytes)>,
 }
 
 pub struct Recovery {
@@ -213,7 +212,7 @@ impl Recovery {
 
 impl Recovered {
     fn into_store(self) -> Store {
-        let Self { loaded, superblock, last_piece, carried } = self;
+        let Self { loaded, superblock, last_piece } = self;
         let Loaded { index, space, pages, stored_maps, needs_checkpoint, damaged_pages } = loaded;
         let mut state = State {
             identity: superblock.identity.clone(),
@@ -230,7 +229,6 @@ impl Recovered {
             events: VecDeque::new(),
             superblock,
         };
-        carried.into_iter().for_each(|(address, block)| state.journal.adopt(address, block));
         damaged_pages.into_iter().for_each(|page| rewrite_page(&mut state, page));
         Store::new(state, needs_checkpoint)
     }

@@ -60,7 +60,6 @@ pub struct Replay {
     /// A loss that the search for the superblock has come upon.
     doubt: Option<String>,
     history_lost: bool,
-    carried: Vec<(u64, bytes::Bytes)>,
 }
 
 impl Replay {
@@ -84,7 +83,6 @@ impl Replay {
             rebuilt: Vec::new(),
             doubt,
             history_lost: false,
-            carried: Vec::new(),
             superblock,
         }
     }
@@ -158,7 +156,7 @@ impl Replay {
         superblock.sessions.truncate(MAX_SESSIONS - 1);
         superblock.sessions.push(Session { id, first: end });
         superblock.trim_journal(superblock.journal_start);
-        Recovered { loaded, superblock, last_piece: self.last_piece, carried: self.carried }
+        Recovered { loaded, superblock, last_piece: self.last_piece }
     }
 
     fn examine(&mut self, bytes: Option<&[u8]>) -> Result<(), OpenError> {
@@ -251,11 +249,6 @@ impl Replay {
             match record {
                 Record::Starts(_) if frame.first < session_start => continue,
                 Record::Starts(_) => {}
-                Record::Payload { address, block } => {
-                    is_sound &= block.len() == holdfast_block::BLOCK_BYTES;
-                    self.carried.push((*address, block.clone()));
-                    continue;
-                }
                 Record::Entry { action, .. } => action.for_each_slot(|_, _, slot| {
                     is_sound &= slot.address().is_none_or(|address| space.allocate_at(address));
                 }),
@@ -284,11 +277,6 @@ fn data_of(frame: &Frame) -> Vec<Want> {
             action.for_each_slot(|object, index, slot| {
                 wants.extend(slot.address().map(|at| want_data(object, index, at, slot)));
             });
-        }
-    }
-    for record in &frame.records {
-        if let Record::Payload { address, .. } = record {
-            wants.retain(|want| want.address != *address);
         }
     }
     wants

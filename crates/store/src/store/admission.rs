@@ -194,16 +194,10 @@ fn place(state: &mut State, change: Change) -> Action {
 
 fn place_blocks(state: &mut State, mut bytes: Bytes) -> Runs {
     let mut runs = Runs::new();
-    let in_journal = holdfast_block::trial::payloads_in_journal() && bytes.len() <= 2 * BLOCK_BYTES;
     while !bytes.is_empty() {
         let wanted = (bytes.len() / BLOCK_BYTES) as u64;
         for address in state.space.allocate(Stream::Guest, wanted).addresses() {
-            let block = bytes.split_to(BLOCK_BYTES);
-            if in_journal {
-                state.journal.carry(address, block)
-            } else {
-                state.journal.stage(address, block)
-            }
+            state.journal.stage(address, bytes.split_to(BLOCK_BYTES));
             match runs.last_mut() {
                 Some(run) if run.start + u64::from(run.count) == address => run.count += 1,
                 _ => runs.push(Run { start: address, count: 1 }),

@@ -96,15 +96,6 @@ impl Store {
         admission::admit(&mut self.state, &mut self.room, entry)
     }
 
-    /// The change just submitted needs no barrier until one is demanded.
-    pub fn defer_last(&mut self, now: Time) {
-        self.state.journal.defer_last(now);
-    }
-
-    pub fn demand(&mut self, ticket: Ticket) {
-        self.state.journal.demand(ticket.0);
-    }
-
     pub fn durable(&self) -> Durable {
         Durable { through: self.state.journal.durable_ticket() }
     }
@@ -215,9 +206,6 @@ impl Store {
             return None;
         }
         let state = &mut *self.state;
-        if state.journal.deferred_until.take_if(|at| *at <= now).is_some() {
-            state.journal.demand(state.journal.submitted());
-        }
         state.io.pop().or_else(|| {
             let throttle = self.background.must_throttle(state);
             state.journal.poll(&mut state.io, throttle);
@@ -252,12 +240,7 @@ impl Store {
     /// When to call `poll_io` even if nothing happens, which may be at once. `None` once an idle
     /// store has gone quiet.
     pub fn wake_at(&self) -> Option<Time> {
-        self.background
-            .wake_at()
-            .into_iter()
-            .chain(self.state.journal.deferred_until)
-            .min()
-            .filter(|_| !self.state.has_failed)
+        self.background.wake_at().filter(|_| !self.state.has_failed)
     }
 
     pub fn stats(&self) -> Stats {

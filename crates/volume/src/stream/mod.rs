@@ -301,14 +301,6 @@ impl Stream {
         self.pipeline.blocks_in_flight()
     }
 
-    pub fn demand_barrier(&mut self, cx: &mut Context) {
-        if let State::Open(channel) = &self.state
-            && self.pipeline.take_undemanded()
-        {
-            channel.ask(cx, Request::Flush { epoch: channel.epoch });
-        }
-    }
-
     pub fn set_heavy(&mut self, is_heavy: bool) {
         self.pipeline.set_heavy(is_heavy);
     }

@@ -251,10 +251,6 @@ impl Pipeline {
         self.writes.blocks_in_flight()
     }
 
-    pub fn take_undemanded(&mut self) -> bool {
-        self.writes.take_undemanded()
-    }
-
     pub fn set_heavy(&mut self, is_heavy: bool) {
         self.writes.is_heavy = is_heavy;
     }

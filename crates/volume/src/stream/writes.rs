@@ -45,7 +45,6 @@ pub struct Writes {
     refusals: u64,
     /// When a write last got further, or the primary began to owe one.
     moved_at: Time,
-    demanded: u64,
     /// What primaries are told of the volume.
     pub is_heavy: bool,
 }
@@ -106,14 +105,6 @@ impl Writes {
             self.transmit(cx, channel, true);
         }
         true
-    }
-
-    /// Whether an acknowledged write has had no barrier asked for.
-    pub fn take_undemanded(&mut self) -> bool {
-        let newest = self.held.checked_sub(1).map_or(0, |last| self.queue[last].number);
-        let is_new = newest > self.demanded;
-        self.demanded = self.demanded.max(newest);
-        is_new
     }
 
     pub fn all_sent(&self) -> bool {

@@ -129,9 +129,6 @@ impl Volume {
         let accepted = match request {
             _ if self.failure.is_some() => Err(Error::Revoked),
             Request::Flush => {
-                if holdfast_block::trial::barriers_on_demand() {
-                    self.streams.iter_mut().for_each(|stream| stream.demand_barrier(cx));
-                }
                 self.flushes.push(cx, caller, &self.ledger.retention);
                 self.answer_flushes(cx);
                 Ok(())

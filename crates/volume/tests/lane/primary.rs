@@ -125,7 +125,6 @@ impl Primary {
                 let reply = self.answer(&read);
                 self.reply(reply);
             }
-            Request::Flush { .. } => {}
             Request::Locate { .. } => unreachable!("the rig answers these"),
         }
         true

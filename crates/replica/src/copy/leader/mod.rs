@@ -270,13 +270,6 @@ impl Serving {
                 return streams.open(cx, sequencer, fences, Opening { lane, id: stream, saved });
             }
             Request::Write(write) => return streams.write(cx, lane, stream, write),
-            Request::Flush { epoch } => {
-                if streams.addressed(cx, lane, stream, epoch).is_some() {
-                    let order = holdfast_wire::peer::Order::Flush;
-                    sequencer.counted().for_each(|seat| seat.order(cx, epoch, order.clone()));
-                }
-                return;
-            }
             Request::Locate { .. } => {
                 return cx.reply(lane, stream, Reply::Located(cx.route.clone()));
             }

@@ -32,8 +32,6 @@ pub struct Sequencer {
     in_flight: VecDeque<InFlight>,
     /// Operations up to here are durable on two counted copies.
     twice_durable: u64,
-    /// Handed out by `next_twice_durable`.
-    told: u64,
     /// How long the latest operation took to become durable everywhere.
     pub latency: Duration,
     lease_asked: Option<Time>,
@@ -79,7 +77,6 @@ impl Sequencer {
             durable: 0,
             in_flight: VecDeque::new(),
             twice_durable: 0,
-            told: 0,
             latency: Duration::ZERO,
             lease_asked: None,
         }
@@ -187,21 +184,11 @@ impl Sequencer {
     /// The next operation that every counted copy has come to hold.
     pub fn next_held(&mut self) -> Option<Origin> {
         self.held = self.held.max(self.durable);
-        let needed = if holdfast_block::trial::fastest_two() { 2 } else { self.counted().count() };
-        if self.counted().filter(|seat| seat.ack.held > self.held).count() < needed {
+        if !self.counted().all(|seat| seat.ack.held > self.held) {
             return None;
         }
         self.held += 1;
         Some(self.in_flight[(self.held - self.durable - 1) as usize].origin)
-    }
-
-    /// The next operation that two counted copies have durably flushed. `settled` still needs all.
-    pub fn next_twice_durable(&mut self) -> Option<Origin> {
-        self.told = self.told.max(self.durable);
-        (self.told < self.twice_durable).then(|| {
-            self.told += 1;
-            self.in_flight[(self.told - self.durable - 1) as usize].origin
-        })
     }
 
     /// The next operation that every counted copy has durably flushed.

@@ -282,10 +282,7 @@ impl Streams {
                 stream.progress.held = number;
             }
         }
-        let on_two = holdfast_block::trial::fastest_two();
-        while let Some(origin) =
-            if on_two { sequencer.next_twice_durable() } else { sequencer.next_durable(cx) }
-        {
+        while let Some(origin) = sequencer.next_durable(cx) {
             if let Origin::Write { volume, stream, number, blocks, .. } = origin
                 && let Some(stream) = self.note_progress(volume, stream)
             {
@@ -294,7 +291,6 @@ impl Streams {
                 stream.write_blocks -= blocks;
             }
         }
-        while sequencer.next_durable(cx).is_some() {}
         for volume in self.to_report.drain(..) {
             let stream = &self.streams[&volume];
             let crowded = cx.shared.crowd.surrounds(cx.now(), volume);

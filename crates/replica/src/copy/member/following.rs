@@ -138,11 +138,6 @@ impl Following {
     ) -> Result<(), Broken> {
         match order {
             Order::Follow(_) => self.ack_due = true,
-            Order::Flush => {
-                if let Some(last) = self.unflushed.back() {
-                    cx.local.store.demand(last.ticket);
-                }
-            }
             Order::Confirm { pulse, wanted, spent } => {
                 self.take_pulse(cx, pulse, self.position.held, history)?;
                 self.allowance.wanted = self.allowance.wanted.max(wanted);
@@ -155,9 +150,6 @@ impl Following {
             Order::Append { pulse, operation, report_held } => {
                 self.take_pulse(cx, pulse, self.position.held + 1, history)?;
                 self.apply(cx, operation, pulse.sequence, damage)?;
-                if report_held && holdfast_block::trial::barriers_on_demand() {
-                    cx.local.store.defer_last(cx.shared.now);
-                }
                 self.ack_due |= report_held;
                 // Riding with a write, the note costs no barrier of its own.
                 if self.is_ready() && cx.now() >= history.save_at {

@@ -42,5 +42,18 @@ generation waits for the lease. The lease is renewed by ordinary acks, or on dem
 
 ## Measured
 
-The first run of the assembled cluster, with fio committing at depth 1 on tmpfs on a machine that was busy with other work:
-42 ms for `kill -9` of a server and 458 ms for `kill -STOP`. docs/testing.md has the command for the worst of ten tries.
+`holdfast stall --rate 27000` at 1f2da3d, on a quiet 8-core virtual machine with simulated drives in memory. That is half of the
+54,000 commits a second at which the same cluster saturated. The longest wait of any request, worst of ten tries, in ms:
+
+| Failure | On failure | On return | Budget |
+|---|--:|--:|--:|
+| None | 14 | 15 | |
+| Server killed | 55 | 19 | 250 |
+| Drive silent | 523 | 19 | 1,000 |
+| Drive slow | 517 | 61 | 1,000 |
+| Server silent | 499 | 17 | 1,000 |
+| Rack silent | 478 | 27 | 1,000 |
+| Rack silent, with etcd's leader | 474 | 23 | 1,000 |
+
+etcd's election costs nothing here, because it is over before the silence is. This is three servers. For a rack of a 300-server
+fleet, see [managers-without-a-leader.md](managers-without-a-leader.md): the swaps alone can take the rest of the second.

@@ -30,7 +30,7 @@ the source's block even if that is older.
 The floor. One mechanism (`replica/src/copy/member/{sync,pull}.rs`) does peering, catch-up, rebuild from empty and repair
 of a damaged block, so the disaster path runs at every failover. It resumes without a bookmark, because what has arrived
 no longer differs. A running copy's floor is a few milliseconds old; a restarted one's is at most a second of writes old,
-since the note rides along with a write once a second and costs no barrier.
+since the note rides along with a write once a second, and is saved by itself only when the group falls idle.
 
 The cost: a resumed rebuild reads again the maps of the objects it already has (8 KiB for each MiB, on both sides).
 

@@ -49,8 +49,17 @@ it. In the runs where the disk was calm, the store was nearly twice as fast with
 disk's sequential rate being five times its random one, and forgot that each block moved is also read, and flushed by a guest's
 barrier. Compaction should still win for large writes on an aged drive, which this benchmark does not try.
 
-It stays on until it has been measured on a quiet machine. If the result holds, let only writes of several blocks earn its
-allowance.
+A quiet 8-core virtual machine agreed, at 1f2da3d (`holdfast drive bench DIR --size 2G --duration 6s`, one run each way, 80% full):
+
+| Load | Writes/s, on / off | Commit p99 µs | CPU µs per write | Device bytes per guest byte |
+|---|--:|--:|--:|--:|
+| Depth 64 | 74,293 / 80,667 | 1,982 / 1,437 | 8.1 / 6.5 | 2.58 / 1.31 |
+| Depth 16 | 42,597 / 50,533 | 1,055 / 675 | 12.7 / 9.4 | 2.89 / 1.34 |
+| Depth 1 | 6,098 / 6,703 | 352 / 307 | 73.9 / 64.5 | 4.71 / 2.56 |
+| 1,670 a second | | 615 / 518 | 150 / 160 | 6.53 / 2.46 |
+
+The bare drive's write and flush had a p99 of 243 and 228 µs in those runs. Compaction is still on, because nobody has yet measured
+large writes on an aged drive without it. The next step is to let only writes of several blocks earn its allowance.
 
 ## What we got wrong
 

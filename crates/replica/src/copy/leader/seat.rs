@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use holdfast_block::{DriveId, Epoch, Time};
+use holdfast_block::{DriveId, Epoch, Time, Version};
 use holdfast_wire::peer::{Ack, Body, Follow, Order, Pulse};
 
 use crate::context::Context;
@@ -19,6 +19,8 @@ pub struct Seat {
     pub spent: u64,
     /// The last allowance asked for.
     pub wanted: u64,
+    /// The `settled` that it was last prodded with.
+    pub told_settled: Version,
     /// When it last said something or was prodded to.
     pub quiet_since: Time,
     /// Time for which the group has waited for this copy alone, less what has been forgiven.
@@ -40,6 +42,7 @@ impl Seat {
             ack: Ack { held: follow.after, durable: follow.after, ..Ack::default() },
             spent: 0,
             wanted: 0,
+            told_settled: Version::ZERO,
             quiet_since: cx.now(),
             debt: Duration::ZERO,
         };

@@ -240,6 +240,7 @@ impl Sequencer {
             let owes = seat.ack.durable < self.last
                 || seat.ack.allowance < seat.wanted
                 || seat.ack.room != Room::Plenty
+                || seat.told_settled < pulse.settled
                 || !seat.counted;
             let span = if owes { cx.timing().heartbeat } else { cx.timing().idle_check() };
             // Idle groups must not sit on the last of a drive's room. One that waits for another
@@ -251,6 +252,7 @@ impl Sequencer {
                 if hoards {
                     seat.spent = seat.ack.allowance;
                 }
+                seat.told_settled = pulse.settled;
                 seat.confirm(cx, self.epoch, pulse);
             }
         }

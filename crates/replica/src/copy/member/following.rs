@@ -143,6 +143,13 @@ impl Following {
                 self.allowance.wanted = self.allowance.wanted.max(wanted);
                 if self.unflushed.is_empty() {
                     self.allowance.take_back(cx, spent);
+                    // No write may come for the note to ride with, and after a restart it is the
+                    // only proof that the last ones were reported durable.
+                    if self.is_ready()
+                        && history.ledger != Ledger::load(&cx.local.store, cx.group())
+                    {
+                        cx.submit(history.ledger.as_change(), None)?;
+                    }
                 }
                 self.ack_due = true;
             }

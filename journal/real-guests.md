@@ -1,0 +1,68 @@
+# PostgreSQL in a real guest, through power cuts
+
+## The problem
+
+Every other fault test drives Holdfast with a client that we wrote, so it shares our beliefs about what a guest does. We
+wanted a verdict from software that does not: QEMU, Linux, ext4 and PostgreSQL, all from Debian.
+
+## The choices
+
+**The ledger is pgbench's own log, written to a serial port.** pgbench logs a transaction once PostgreSQL has confirmed it,
+and a log on a terminal is written line by line. QEMU appends it to a file on the host. So the ledger needs no network and
+no client of ours, and it cannot share the volume's fate. Each client numbers its transactions, so comparing takes one row for
+each client, and a gap shows as well as a lost tail. A transaction confirmed in the guest's last instant may miss the ledger.
+
+**Storage is cut first, and QEMU killed afterwards.** The other order gives the drives time to finish.
+
+**A surviving guest is crashed too, once it has shown that it carried on.** Its caches would hide a lost write, and a clean stop
+would write many of them again. So every cut ends in recovery from the volume alone.
+
+**The whole guest is an initramfs** of 89 MB, which takes 6 s to build. The volume holds only what is under test, and there is
+no shared folder, which would prevent live migration later. The processor is always emulated, so every machine runs the same test.
+
+## Making it able to fail
+
+The planted bug `flush-dropped` answers every flush at once. Drives flush as soon as they can without being asked, so this loses
+only the last moments before a cut, and an emulated guest commits slowly.
+
+| Before cutting everything | Cuts that caught the bug | What the first damaged client lost |
+|---|---|---|
+| Drives flush in 40 ms | 3 of 5, over three seeds | 1 transaction |
+| The same, and drives lag 400 ms for the last eight commits | 6 of 6, over six seeds | 2 or 3 |
+
+The first would have let the bug through a test of three cuts now and then. Now the drives lag before every odd-numbered cut of
+all storage or everything. Only cutting everything can catch this bug: a gateway that survives resends what it retains.
+
+## The long run
+
+```
+for seed in 1 2 3 4 5 6 7; do holdfast guests --seed $seed --cuts 16 & done; wait
+```
+
+The program was built at f13ab6c, and the guest at c64ec74. QEMU 10.0.2, Linux 6.1, PostgreSQL 15, simulated drives, NBD. Each seed
+had a cluster and a guest of its own. It took 8.5 minutes on 32 cores that were very busy with other work (load average 80 to 250).
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Cuts of all storage, the guest surviving | 8 | 8 | 8 | 8 | 8 | 8 | 8 | 56 |
+| Cuts of everything | 8 | 8 | 8 | 8 | 8 | 8 | 8 | 56 |
+| Confirmed transactions | 1,870 | 1,978 | 1,860 | 1,780 | 1,686 | 1,810 | 1,685 | 12,669 |
+
+None was lost, no guest saw an error, and `e2fsck -fn` and `pg_amcheck` were clean after all 112 cuts. Three more cuts passed on
+QEMU 7.2. The guests found no bug in Holdfast. This is a light load, about a hundred transactions a cut; it says nothing of speed.
+
+## What we got wrong
+
+- The first long run failed in three of its seven seeds, each time because the guest could not unmount. `pg_ctl stop` returns when
+  the pid file is gone, and we took that to mean that the processes were. The guest now waits for them. We stopped that run after
+  38 clean cuts, and ran the same seeds again from the start.
+- `fstrim` seemed not to free enough. The test had taken its "before" from the first report over 100 MiB, and had forgotten that XFS's
+  log keeps 64 MiB. Inspecting the drives showed that the space had come back. It now names both levels: 168 MiB, then 72.
+- We meant to run libvirt's embedded driver as root, but it then insists on the user that only the system daemon's package makes.
+  It runs as `nobody`.
+
+## The settings that we print
+
+We stopped the gateway under a guest's write with no reconnect delay. With QEMU's default error policy the guest got `EIO`. With
+`werror=stop` it paused, and finished the write after `cont`. So we print both a delay and that policy: libvirt 9.0 drops the
+delay, and the policy is what protects its guests.

@@ -34,11 +34,12 @@ Of the cuts in `rebuild`, 1,567 raced a snapshot, 133 a snapshot's delete and 13
 | `flush-storm` | 10 | At least 4,000 flushes in flight, from 24 volumes with 4 connections of depth 128 | kept |
 | `compaction --rounds 20` | 20 | 5.3% to 26% of about 230 objects being rewritten | kept |
 | `rack-cut --rounds 2 --sparse 20T --drives 12` | 4 | 21 million objects, 63 million with their copies | kept |
+| `rack-cut --rounds 1 --sparse 8T --drives 8` | 2 | 8.4 million objects; a rack, 20,384 objects into a rebuild of a million | kept |
 | `rack-cut --rounds 2 --real 4G` | 4 | 4 GiB of data, 12 GiB with its copies | kept |
 
-In both `rack-cut` runs the whole cluster's cut met the wiped drive's rebuild (81 objects in, and 1,230 of 12,255). The
-rack's cut came too soon in both, and met only copies catching up; at the default size it meets the rebuild a tenth of
-the way in. All cuts in replay met a replay. Afterwards every volume was deleted, and every drive came back to no bytes
+In the 20T and 4G runs the whole cluster's cut met the wiped drive's rebuild (81 objects in, and 1,230 of 12,255). The
+rack's cut came too soon in both, and met only copies catching up; the 8T run, and those at the default size,
+met the rebuild itself. All cuts in replay met a replay. Afterwards every volume was deleted, and every drive came back to no bytes
 and no objects.
 
 With `shared-dirty-flag` planted, `flush-storm` lost saved writes in 1,164 blocks in two cuts. In the simulator three of

@@ -42,8 +42,12 @@ impl Barriers {
     }
 
     /// Starts a barrier as soon as there is something for it to cover and none is running.
-    pub fn poll(&mut self, io: &mut Io, written: Mark, sent: Mark) {
-        if !self.in_flight() && (written > self.durable || self.requested > self.completed) {
+    ///
+    /// While a batch `is_landing`, a request waits to share that batch's barrier. One of its own
+    /// would just miss the batch, and cost its commits a whole further flush.
+    pub fn poll(&mut self, io: &mut Io, written: Mark, sent: Mark, is_landing: bool) {
+        let is_requested = self.requested > self.completed && !is_landing;
+        if !self.in_flight() && (written > self.durable || is_requested) {
             self.in_flight = Some(if planted("barrier-credits-inflight") { sent } else { written });
             io.barrier();
         }

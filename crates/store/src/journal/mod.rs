@@ -165,7 +165,8 @@ impl Journal {
         if !self.records.is_empty() && self.may_start_batch() {
             self.close_batch(io, throttle);
         }
-        self.barriers.poll(io, self.written, self.closed);
+        let is_landing = self.batches_writing > 0 && !self.is_blocked();
+        self.barriers.poll(io, self.written, self.closed, is_landing);
     }
 
     /// A batch costs two requests and a journal block however small it is, so a small one gathers

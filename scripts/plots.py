@@ -2,7 +2,7 @@
 
 import math
 
-WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 760, 400, 70, 730, 70, 345
+WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 760, 400, 85, 730, 70, 345
 COLOURS = ["#0072b2", "#d55e00", "#009e73"]
 
 
@@ -28,7 +28,7 @@ def lines(title, x_label, series, marks=None):
     parts.append(text((LEFT + RIGHT) / 2, BOTTOM + 42, x_label))
     for y in (times * 10**power for power in range(low, high + 1) for times in (1, 3)):
         if y <= 10**high:
-            parts += [rule(LEFT, up(y), RIGHT, up(y)), text(LEFT - 8, up(y) + 4, f"{y:g} ms", "end")]
+            parts += [rule(LEFT, up(y), RIGHT, up(y)), text(LEFT - 8, up(y) + 4, f"{y:,g} ms", "end")]
     step = 10 ** math.floor(math.log10((last - first) / 2))
     for x in (n * step for n in range(math.ceil(first / step), math.floor(last / step) + 1)):
         parts += [rule(across(x), BOTTOM, across(x), BOTTOM + 5), text(across(x), BOTTOM + 20, f"{x:g}")]
@@ -37,7 +37,7 @@ def lines(title, x_label, series, marks=None):
         parts.append(text(across(x) - 5, TOP + 16, label, "end"))
     for index, ((name, points), colour) in enumerate(zip(series.items(), COLOURS)):
         path = " ".join(f"{across(x):.0f},{up(y):.0f}" for x, y in points)
-        stroke, x = f'stroke="{colour}" stroke-width="2"', LEFT + 110 * index
+        stroke, x = f'stroke="{colour}" stroke-width="2"', LEFT + 220 * index
         parts.append(f'<polyline points="{path}" fill="none" {stroke}/>')
         parts += [rule(x, 46, x + 20, 46, stroke), text(x + 26, 50, name, "start")]
     frame = f'viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13"'

@@ -19,7 +19,9 @@ Three rounds; the second ran in reverse order.
 
 The median is clear. The p99 is not: it was better in two rounds and much worse in the third, and we did not find out why.
 The halving in the last column happened once, in the second round, and stayed for every variant. A lone commit never
-waits, and any other waits for at most one more write than before.
+waits. We thought that any other would wait for at most one more write than before. That was wrong: a checkpoint's barrier
+could start just ahead of the gathered batch and cost it a third flush. Fixing that took the p99 on simulated 2 ms drives
+from 5.4 to 4.06 ms.
 
 It nearly cost us the crash tests. Those explore every order of a few tiny overlapping batches, which this rule would have
 merged into one, and they would have gone on passing. So the threshold shrinks with the drive, and is zero under 16 MiB.

@@ -70,6 +70,15 @@ writes). The running store read the blocks, and a fresh opening of the same driv
 intact in the cache and lost on the drive. The scrub now takes maps from the drive. We did not confirm the cause on those seeds,
 since the change shifts them.
 
+**After a rollback, a deposed gateway read older data instead of an error** (promise 1; seed 4000139 at 4c5e0d0, one in 96,000).
+Managers dropped the layers that the rollback had given up while the old writing layer was still being sealed, and a read that had
+been waiting since before the forced detach saw through the hole. Nothing is tidied now while a seal is due. Guarded by
+`tidied-before-sealed`.
+
+**A group needed an operator though no data was lost** (seed 15001478 at 4c5e0d0). A joiner voted with an activation that was not
+yet durable, a third copy was dropped on the strength of it, and a power cut took the activation back. We had seen this while
+writing it and judged it too unlikely. A copy now answers only once its activation is durable.
+
 ## Snapshots
 
 **A pruned layer survived on one copy and served old data** (`snapshots` profile). The store went on listing an object that a

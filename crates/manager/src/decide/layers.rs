@@ -17,7 +17,11 @@ pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
     if volume.attachment.is_none() || planted("sealed-before-vacated") {
         volume.history.vacated_below = volume.spec.layer;
     }
-    let tidy = volume.history.tidying.is_none().then(|| next_tidy(&volume)).flatten();
+    // Until its layer is sealed, a deposed gateway can still read layers that a rollback gave up.
+    let is_sealed = volume.history.sealed_below >= volume.history.vacated_below
+        || planted("tidied-before-sealed");
+    let may_tidy = volume.history.tidying.is_none() && is_sealed;
+    let tidy = may_tidy.then(|| next_tidy(&volume)).flatten();
     let VolumeRecord { spec, history, .. } = &mut volume;
     let shape = history.shape;
     let errand = |sealed_below, tidy| {

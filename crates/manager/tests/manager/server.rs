@@ -18,6 +18,8 @@ pub struct Server {
     pub chores: BTreeSet<(GroupId, Chore)>,
     /// Every tidy that it has been asked for.
     pub tidies: BTreeSet<Tidy>,
+    /// What was sealed when each of them was.
+    pub tidied_under: BTreeSet<holdfast_block::LayerId>,
     pub scrub_round: u64,
 }
 
@@ -61,6 +63,7 @@ impl Server {
             purges: BTreeSet::new(),
             chores: BTreeSet::new(),
             tidies: BTreeSet::new(),
+            tidied_under: BTreeSet::new(),
             scrub_round: 0,
         }
     }
@@ -86,6 +89,8 @@ impl Server {
                 self.purges.extend(orders.purges);
                 self.tidies
                     .extend(orders.chores.iter().filter_map(|(_, chore)| chore.tidy.clone()));
+                let tidying = orders.chores.iter().filter(|(_, chore)| chore.tidy.is_some());
+                self.tidied_under.extend(tidying.map(|(_, chore)| chore.sealed_below));
                 self.chores.extend(orders.chores);
                 self.scrub_round = self.scrub_round.max(orders.scrub_round);
                 orders.routes

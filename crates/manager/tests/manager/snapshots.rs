@@ -94,6 +94,21 @@ fn a_snapshot_is_sealed_only_after_its_gateway_has_left_it() {
 }
 
 #[test]
+fn nothing_is_tidied_until_a_rollback_has_sealed_the_old_writers_layer() {
+    let mut world = world_with("db");
+    run(&mut world, [take("db@a"), take("db@b"), delete("db@b")]);
+    world.run(10);
+    world.servers.iter_mut().for_each(|server| server.tidied_under.clear());
+    let before = world.volume(0, Request::Show { name: "db".into() });
+    run(&mut world, [rollback("db@a", 1)]);
+    world.run(10);
+    let under: BTreeSet<_> = world.servers.iter().flat_map(|it| it.tidied_under.clone()).collect();
+    assert!(!before.tidying);
+    // Two snapshots and the delete each began a layer, so the rollback began layer 4.
+    assert_eq!(under, BTreeSet::from([LayerId(4)]));
+}
+
+#[test]
 fn only_layers_with_the_same_readers_are_merged() {
     let mut world = world_with("db");
     run(&mut world, [take("db@a"), take("db@b"), take("db@c")]);

@@ -30,6 +30,8 @@ pub struct History {
     pub ledger: Ledger,
     pub unbroken: bool,
     pub caught_up_in: Epoch,
+    /// Of the last activation.
+    pub sealed: Option<Ticket>,
     save_at: Time,
 }
 
@@ -71,7 +73,13 @@ struct Unflushed {
 
 impl History {
     pub fn new(ledger: Ledger) -> Self {
-        Self { ledger, unbroken: false, caught_up_in: Epoch::ZERO, save_at: Time::default() }
+        Self {
+            ledger,
+            unbroken: false,
+            caught_up_in: Epoch::ZERO,
+            sealed: None,
+            save_at: Time::default(),
+        }
     }
 
     fn settle(&mut self, cx: &Context, settled: Version) {
@@ -269,7 +277,8 @@ impl Following {
         if let Stage::Syncing(sync) = &mut self.stage
             && sync.advance(cx, self.position, damage)?
         {
-            self.stage = Stage::Sealing(self.seal(cx, history)?);
+            let ticket = self.seal(cx, history)?;
+            (self.stage, history.sealed) = (Stage::Sealing(ticket), Some(ticket));
             damage.retain_volumes(|volume| !notes::is_deleted(cx, volume));
             damage.try_again();
         }

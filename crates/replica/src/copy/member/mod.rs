@@ -66,8 +66,16 @@ impl Member {
     }
 
     pub fn handle_poll(&self, cx: &mut Context, from: DriveId, nonce: u64) {
-        let standing = Box::new(self.standing(cx));
-        cx.send(from, Epoch::ZERO, Body::Answer { nonce, pledge: None, standing });
+        self.answer(cx, from, Epoch::ZERO, nonce, None);
+    }
+
+    /// Others may be dropped on the strength of this vote, so it waits until a power cut cannot
+    /// take it back. The question is repeated.
+    fn answer(&self, cx: &mut Context, to: DriveId, epoch: Epoch, nonce: u64, pledge: Option<u64>) {
+        if self.history.sealed.is_none_or(|ticket| cx.is_durable(ticket)) {
+            let standing = Box::new(self.standing(cx));
+            cx.send(to, epoch, Body::Answer { nonce, pledge, standing });
+        }
     }
 
     pub fn handle_prepare(&mut self, cx: &mut Context, from: DriveId, epoch: Epoch, nonce: u64) {
@@ -86,8 +94,7 @@ impl Member {
             self.pledge = Some(Pledge { nonce, token: cx.shared.nonce(), following: None });
         }
         let pledge = self.pledge.as_ref().filter(is_ours).map(|pledge| pledge.token);
-        let standing = Box::new(self.standing(cx));
-        cx.send(from, epoch, Body::Answer { nonce, pledge, standing });
+        self.answer(cx, from, epoch, nonce, pledge);
     }
 
     pub fn handle_order(

@@ -1,5 +1,11 @@
 # The baseline: `first-working` beside Ceph
 
+first-working: 4e0c800ca8dad545f210515eeb9814e782b4b56d
+
+At that commit real clients commit to a three-copy volume, and the tests of that pass. Three other tests failed there, and were fixed
+later: one of a full cluster's status, and two in the simulator. Its drives and messages are not compatible with later commits';
+`scripts/compare-peers --baseline BINARY` runs it as a cluster of its own.
+
 The first version that worked, before any tuning, measured in the run that [docs/performance.md](../docs/performance.md)
 describes. Median (range) of three alternating runs of 3 s on a quiet 32-core virtual machine; per second unless named.
 

@@ -1,0 +1,59 @@
+# The journal
+
+One file for each key decision: the problem, what was tried, what was chosen, and what we got wrong.
+
+## The job
+
+- [The main job, and how it is measured](main-job.md)
+- [The baseline: `first-working` beside Ceph](baseline.md)
+
+## One drive
+
+- [How real drives behave, and what follows](how-drives-behave.md)
+- [Three ways to reach a drive](drive-engines.md)
+- [The store's layout](store-layout.md)
+- [Compaction without a reverse map](store-compaction.md)
+
+## Replication
+
+- [Peering and catch-up without a log](peering-without-a-log.md)
+- [Failure detection and failover](failure-detection.md)
+- [Room as allowances](room-as-allowances.md)
+
+## The gateway
+
+- [Retain a write when it is acknowledged, and replay in order](retain-when-acknowledged.md)
+- [When a flush that needs no message must stall](doubting-a-flush.md)
+- [A flood makes way, when someone is there to make way for](fair-shares.md)
+
+## Managers and processes
+
+- [Managers without a leader](managers-without-a-leader.md)
+- [Placing groups and volumes](placing-groups-and-volumes.md)
+- [The event loop and the transport](epoll-and-one-connection-per-pair.md)
+- [A cluster on one machine](local-clusters.md)
+
+## Snapshots
+
+- [Layers as sets, and who may read a parent](layers-as-sets.md)
+- [Snapshots without a pause](snapshots-without-a-pause.md)
+
+## Speed
+
+- [A first profile of the whole commit path](commit-path-profile.md)
+- [Polling while busy](polling.md)
+- [Fewer packets, requests and copies](fewer-packets-and-requests.md)
+- [Four choices on the commit path, built both ways](commit-trade-offs.md)
+
+## Evidence
+
+- [Judging a history without searching](judging-histories.md)
+- [What the store's torture tests found](torturing-the-store.md)
+- [Modelling the protocol](modelling-the-protocol.md)
+- [Bugs found by simulation](bugs-found-by-simulation.md)
+- [Judging snapshots, and what that found](judging-snapshots.md)
+- [The three disasters](three-disasters.md)
+- [PostgreSQL in a real guest, through power cuts](real-guests.md)
+- [A hostile review](review.md)
+- [The independent check](independent-check.md)
+- [The long runs](long-runs.md)

@@ -1,0 +1,50 @@
+# The long runs
+
+## Three million power cuts
+
+`holdfast simulate --seeds N000000..N006000 --every-path`, for N from 1 to 16, on the code of 9287544. Each range takes two to
+three minutes on eight cores.
+
+96,000 seeds made **3,374,859 whole-cluster power cuts under load, and broke no promise**. Every rare path ran in every range. Two
+seeds (12004118 and 15003818) are reported as failed because their disaster never reached its dangerous state; they were not
+looked into.
+
+It was the fourth such run, and the first three are why it was worth making:
+
+| Code | Seeds | Cuts | Failed | Of which |
+|---|--:|--:|--:|---|
+| d894e1e | 160,000 | 5.6 million | 74 | Three broke promise 5. Two lost data after the simulator had wrongly destroyed every copy. Most were deletes that starved. |
+| 78b6285, nearly | 45,000 | 1.5 million | 3 | All about ENOSPC on 4 MiB drives. |
+| 4c5e0d0 | 96,000 | 3.4 million | 4 | One wrong read after a rollback, and one needless stall. |
+
+[bugs-found-by-simulation.md](bugs-found-by-simulation.md) has the causes. The worst came once in 96,000 seeds, and the test suite
+runs about 5,000, so make a long run after any change to a protocol. A clean one is not a proof either: a trial design that the
+model showed to be unsafe passed 3,000 seeds ([commit-trade-offs.md](commit-trade-offs.md)).
+
+## Seven machines
+
+Six virtual machines of two cores were servers in three racks, each with two 1 GiB drive files on the real drive path. Three of them
+also ran etcd and a manager, installed as in [docs/install.md](../docs/install.md). A seventh ran the gateway and
+
+```
+holdfast verify URI1 ... URI6 --duration 235s --rate 1500
+```
+
+Every five seconds or so came a fault from outside: power loss of a server, a rack or all six; a two-second freeze; a rack cut off,
+alone or with the gateway; a one-way cut; 10% packet loss with reordering and duplicates; or `kill -9` of the gateway.
+
+| Code | Faults | Reads | Writes | Flushes | Failed requests | Promises |
+|---|--:|--:|--:|--:|--:|---|
+| d894e1e | 46 | 882,762 | 865,913 | 165,506 | 0 | kept |
+| 4c5e0d0 | 46 | 915,525 | 856,164 | 164,415 | 0 | kept |
+| 9287544, for 195 s | 39 | 728,756 | 702,059 | 140,222 | 0 | kept |
+
+Each ended healthy, with no action but starting the processes. A first attempt kept its promises but hardly ran, because our start
+script took dead processes for live ones.
+
+These machines' power loss drops the page cache but keeps O_DIRECT writes, so it tests etcd's durability and ours only in part.
+Barriers are tested on simulated drives and beneath a cache that is not ours. `verify` was not told of outages, so promise 5 was not
+put to the test here.
+
+**Noticed and left:** the same twelve drives were given between 32 and 64 groups, and more were founded during the faults. It does no
+harm to the promises, but the number should not depend on timing.

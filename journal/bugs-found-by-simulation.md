@@ -77,7 +77,9 @@ been waiting since before the forced detach saw through the hole. Nothing is tid
 
 **A group needed an operator though no data was lost** (seed 15001478 at 4c5e0d0). A joiner voted with an activation that was not
 yet durable, a third copy was dropped on the strength of it, and a power cut took the activation back. We had seen this while
-writing it and judged it too unlikely. A copy now answers only once its activation is durable.
+writing it and judged it too unlikely. A copy now answers only once its activation is durable. That second
+defence hid the planted `serves-before-activation-is-durable` from 3,600 ambushes, so the plant now removes both. Nothing tests
+the first one alone.
 
 ## Snapshots
 

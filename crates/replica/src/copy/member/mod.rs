@@ -11,6 +11,7 @@ mod source;
 mod sync;
 
 use holdfast_block::{DriveId, Epoch, Time, Version, VolumeId};
+use holdfast_plant::planted;
 use holdfast_wire::control::CopyState;
 use holdfast_wire::peer::{Body, Order, Pulled, Query, Standing};
 
@@ -72,7 +73,8 @@ impl Member {
     /// Others may be dropped on the strength of this vote, so it waits until a power cut cannot
     /// take it back. The question is repeated.
     fn answer(&self, cx: &mut Context, to: DriveId, epoch: Epoch, nonce: u64, pledge: Option<u64>) {
-        if self.history.sealed.is_none_or(|ticket| cx.is_durable(ticket)) {
+        let is_durable = self.history.sealed.is_none_or(|ticket| cx.is_durable(ticket));
+        if is_durable || planted("serves-before-activation-is-durable") {
             let standing = Box::new(self.standing(cx));
             cx.send(to, epoch, Body::Answer { nonce, pledge, standing });
         }

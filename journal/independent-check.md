@@ -102,7 +102,13 @@ Two tests were wrong. The background scrub's corrupted a stopped server's newest
 before the scrub could. The restored map's expected the gateway to be given its volume, which managers rightly refuse
 if they notice first.
 
-## Not checked
+## After the last two fixes
+
+The author of those fixes ran the same campaign at `c09b1fc`, on a quiet machine. `--seed 51 --duration 2m --rate 1500` made 277,635
+writes, and `--seed 52` with `--drive-kind cached` 223,805. No promise was broken and no request failed. Runs on separate machines are in
+[long-runs.md](long-runs.md).
+
+## Not checked here
 
 Separate machines, real power loss and real drives. Delayed or reordered packets between real processes. An etcd member
 losing its own disk cache. The 30 s budget for serving after a whole cluster's power returns.

@@ -17,6 +17,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 ## Replication
 
 - [Peering and catch-up without a log](peering-without-a-log.md)
+- [When the copy with the longest history is damaged](damaged-authority.md)
 - [Failure detection and failover](failure-detection.md)
 - [Room as allowances](room-as-allowances.md)
 

@@ -29,11 +29,6 @@ not serve, and kept running its copies' roles. It now fails, with a message that
 
 ## Limits that remain
 
-- **Three faults can roll a group back in silence.** It takes an image made since the drive's last start and in the same
-  epoch, damage to one newer block on each other copy that answers, and a restart of all of them before `settled` has passed
-  the image. That looks exactly like a power cut with damage in an unconfirmed tail, so the image becomes the source. A
-  gateway that lived through it notices; a restarted one does not. Since this review, `settled` is also saved
-  when a group has been idle for 100 ms, so only the last second of writes before the cut is exposed.
 - **Markers are left even where nothing lies beneath.** A 2 GiB drive lists about 14 times its size in objects, and a
   15 TB drive little more than its size. Discarding more than that over a snapshot fills the directory, and all writes to
   that drive get ENOSPC until the volume is deleted. Leaving them out

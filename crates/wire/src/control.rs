@@ -207,6 +207,9 @@ pub enum Stall {
     BehindGateway,
     /// The route is older than an epoch that this copy has been in.
     MapWentBackwards,
+    /// The copies that have the last writes are damaged, and nobody can vouch that `intact`, which
+    /// lacks those writes, is not an old image. An operator must accept a possible loss.
+    NewestIsDamaged { intact: DriveId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

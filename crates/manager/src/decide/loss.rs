@@ -16,7 +16,9 @@ use crate::mirror::Record;
 /// Whether only a missing drive's return, or an acceptance of loss, can restart the group.
 pub fn has_lost_its_vote(view: View, group: &GroupRecord) -> bool {
     match view.stall(group.id) {
-        Some(Stall::TooFewVotes { .. } | Stall::BehindGateway) => true,
+        Some(Stall::TooFewVotes { .. } | Stall::BehindGateway | Stall::NewestIsDamaged { .. }) => {
+            true
+        }
         _ => !group.counted().any(|drive| view.is_up(drive)),
     }
 }

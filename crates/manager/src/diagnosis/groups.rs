@@ -16,6 +16,7 @@ use crate::fleet::View;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Verdict {
     BehindGateway,
+    NewestIsDamaged,
     TooFewVotes,
     Unheard,
     MapWentBackwards,
@@ -58,6 +59,7 @@ fn judge(view: View, group: &GroupRecord) -> Verdict {
             _ if !group.counted().any(|drive| view.is_up(drive)) => Verdict::Unheard,
             Some(Stall::BehindGateway) => Verdict::BehindGateway,
             Some(Stall::TooFewVotes { .. }) => Verdict::TooFewVotes,
+            Some(Stall::NewestIsDamaged { .. }) => Verdict::NewestIsDamaged,
             Some(Stall::MapWentBackwards) => Verdict::MapWentBackwards,
             Some(Stall::NoSecondCopy { .. }) => Verdict::NoSecondCopy,
             Some(Stall::NeedsManager) => Verdict::NeedsManager,
@@ -99,6 +101,11 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::TooFewVotes => status.critical(
             stalled("too few copies answer to prove that they have every saved write"),
             or_accept(),
+        ),
+        Verdict::NewestIsDamaged => status.critical(
+            stalled("the last writes before a restart are damaged on every copy that has them"),
+            "`holdfast accept-loss` goes on without those writes. They were never saved, unless the \
+             intact copy's drive was restored from an image or lies about flushes.",
         ),
         Verdict::Unheard => status.critical(stalled("no counted copy is reporting"), or_accept()),
         Verdict::MapWentBackwards => status.critical(

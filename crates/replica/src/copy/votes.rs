@@ -71,20 +71,48 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &Standing)]) -> Verdict 
     }
 }
 
-/// The voters that can take a damaged authority's place, the best first. Every voter holds all that
-/// was reported durable, unless it is an old image, so those that anyone can expose are left out.
-pub fn understudies(
+/// The copy that the others are made identical to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Source {
+    pub drive: DriveId,
+    /// If it proves to be damaged, another voter is next in line.
+    pub has_understudy: bool,
+}
+
+/// The authority, or the best voter that can take its place if it is among the `damaged`.
+///
+/// An understudy's history is shorter, and an old image looks just like a copy that lost its cache.
+/// So it needs what the authority needed: a second voter that has no more than it has. Without one,
+/// going on would either undo writes that may have been saved, or give up blocks that are intact.
+pub fn source(
     record: &GroupRecord,
     answers: &[(DriveId, &Standing)],
     authority: DriveId,
-) -> Vec<DriveId> {
-    let is_complete = |own: &Standing| answers.iter().all(|(_, said)| !exposes(said, own));
-    let mut others = answers.to_vec();
-    others.retain(|&(drive, said)| {
-        drive != authority && !record.open_vote && votes(record, drive, said) && is_complete(said)
+    damaged: &[DriveId],
+) -> Result<Source, Stall> {
+    let rank = |said: &Standing| (said.activated, said.head);
+    let mut voters = answers.to_vec();
+    voters.retain(|&(drive, said)| votes(record, drive, said));
+    voters.sort_by_key(|&(drive, said)| (drive != authority, Reverse(rank(said))));
+    let best = voters[0].1;
+    let could_be_whole = |own: &Standing| {
+        // An open vote is given to old and empty copies too.
+        let is_peer = !record.open_vote || (!own.outdated && own.activated == best.activated);
+        is_peer && answers.iter().all(|(_, said)| !exposes(said, own))
+    };
+    let mut line = voters.iter().filter(|&&(drive, said)| {
+        !damaged.contains(&drive) && (drive == authority || could_be_whole(said))
     });
-    others.sort_by_key(|(_, said)| Reverse((said.activated, said.head)));
-    others.into_iter().map(|(drive, _)| drive).collect()
+    let Some(&(drive, own)) = line.next() else {
+        return Ok(Source { drive: authority, has_understudy: false });
+    };
+    let is_seconded = voters.iter().any(|&(other, said)| other != drive && rank(said) <= rank(own));
+    let is_proven = drive == authority || own.unbroken || is_seconded || record.open_vote;
+    if is_proven || planted("understudy-needs-no-second") {
+        Ok(Source { drive, has_understudy: line.next().is_some() })
+    } else {
+        Err(Stall::NewestIsDamaged { intact: drive })
+    }
 }
 
 /// Whether `witness` proves that `voter` has gone back in time: it lacks a saved write, or missed an
@@ -193,10 +221,23 @@ mod tests {
         let lineage = old.lineage.clone().extended_to(head);
         let current = Standing { activated: later, head, lineage, ..Standing::default() };
         let record = record(&[A, B]);
-        assert_eq!(understudies(&record, &[(A, &old), (B, &current)], B), []);
+        let alone = Ok(Source { drive: B, has_understudy: false });
+        assert_eq!(source(&record, &[(A, &old), (B, &current)], B, &[]), alone);
         assert!(is_stalled(judge(&record, &[(A, &old), (B, &old), (C, &current)])));
 
         let only_activated = Standing { activated: later, ..at(5) };
-        assert_eq!(understudies(&record, &[(A, &old), (B, &only_activated)], B), [A]);
+        let backed = Ok(Source { drive: B, has_understudy: true });
+        assert_eq!(source(&record, &[(A, &old), (B, &only_activated)], B, &[]), backed);
+    }
+
+    #[test]
+    fn an_understudy_needs_a_second_voter_or_an_operator() {
+        let record = record(&[A, B, C]);
+        let (short, middle, long) = (at(5), at(7), at(9));
+        let answers = [(A, &short), (B, &middle), (C, &long)];
+        let drive = |record, damaged| source(record, &answers, C, damaged).map(|it| it.drive);
+        assert_eq!(drive(&record, &[C]), Ok(B));
+        assert_eq!(drive(&record, &[C, B]), Err(Stall::NewestIsDamaged { intact: A }));
+        assert_eq!(drive(&record.after_accepting_loss(&[A, B, C]).unwrap(), &[C, B]), Ok(A));
     }
 }

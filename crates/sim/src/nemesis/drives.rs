@@ -123,6 +123,11 @@ impl World<'_> {
         }
     }
 
+    pub fn blocks_written_since(&self, slot: usize, before: &Image) -> Vec<u64> {
+        let now = self.slots[slot].drive.image();
+        now.written().into_iter().filter(|&at| now.block(at) != before.block(at)).collect()
+    }
+
     /// The server is down meanwhile.
     pub fn swap_image(&mut self, slot: usize, image: Image, span: Duration) {
         self.cut_for(self.machine_of_slot(slot), span);

@@ -26,7 +26,7 @@ type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
 
 impl<'a> World<'a> {
     pub(super) fn ambush(&mut self) -> Result<(), Failure> {
-        let plots: [(_, Plot<'a>); 12] = [
+        let plots: [(_, Plot<'a>); 13] = [
             ("old-image-leads", Self::old_image_leads),
             ("old-image-returns-first", Self::old_image_returns_first),
             ("two-old-images", Self::two_old_images),
@@ -39,6 +39,7 @@ impl<'a> World<'a> {
             ("catch-up-from-a-damaged-copy", Self::catch_up_from_a_damaged_copy),
             ("recruit-has-no-room", Self::recruit_has_no_room),
             ("old-map-restored", Self::old_map_restored),
+            ("old-image-beside-damage", Self::old_image_beside_damage),
         ];
         let (name, plot) = plots[self.scenario.seed as usize % plots.len()];
         self.work()?;
@@ -184,6 +185,31 @@ impl<'a> World<'a> {
         self.damage(cast[0]);
         self.cut_servers(None);
         self.wait_out_storm()
+    }
+
+    /// Of two counted copies, one is an image from a moment ago, and the other has lost a block that
+    /// was saved in that moment. The image must not pass for a copy that merely lost its cache.
+    fn old_image_beside_damage(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        self.kill(c);
+        self.work()?;
+        let (old, damaged) = self.dice.pick(&[(a, b), (b, a)]);
+        self.take_snapshot(old);
+        let before = self.slots[damaged].drive.image().clone();
+        self.work()?;
+        let saved = self.blocks_written_since(damaged, &before);
+        // Until a later batch vouches for it, a damaged batch is just a torn tail to its store.
+        self.work()?;
+        self.list_as_harmed(damaged, self.drive_in(damaged).expect("its server runs"));
+        self.roll_back(&[old], None);
+        if !saved.is_empty() {
+            self.slots[damaged].drive.rot(self.dice.pick(&saved));
+        }
+        self.revive(c);
+        self.wait_out_storm()?;
+        self.read_back(true);
+        self.run_for(millis(3000))?;
+        // In the calm an operator may accept a loss, and then the image does become the source.
+        self.judge()
     }
 
     /// A copy that was away must not keep its old version of a block that its source has lost.

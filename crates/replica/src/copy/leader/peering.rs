@@ -14,7 +14,7 @@ use super::seat::Seat;
 use crate::context::{Context, Rare};
 use crate::copy::canvass::{Answer, Canvass, Question};
 use crate::copy::petition::Petition;
-use crate::copy::votes::{self, Verdict};
+use crate::copy::votes::{self, Source, Verdict};
 
 pub struct Peering {
     pub epoch: Epoch,
@@ -144,45 +144,37 @@ impl Peering {
     fn act_on_verdict(&mut self, cx: &mut Context) {
         let Some(verdict) = self.canvass.verdict(cx) else { return };
         let last_stall = self.stall.take();
+        let sole = |drive| Source { drive, has_understudy: false };
         match verdict {
             Verdict::Proceed { authority } => {
-                self.sync(cx, authority, cx.route.record.counted().collect(), false);
+                let (record, answers) = (&cx.route.record, self.canvass.standings());
+                match votes::source(record, &answers, authority, &self.damaged) {
+                    Ok(source) => self.sync(cx, source, record.counted().collect(), false),
+                    Err(stall) => self.stall = Some(stall),
+                }
             }
             Verdict::Recruit { authority, recruit } => {
                 cx.count(Rare::SecondCopyRecruited);
-                self.sync(cx, authority, vec![authority, recruit], true);
+                self.sync(cx, sole(authority), vec![authority, recruit], true);
             }
             Verdict::Recount { counted } if planted("serves-before-the-swap") => {
                 let heard =
                     counted.into_iter().filter(|&drive| self.canvass.answer(drive).is_some());
-                self.sync(cx, cx.me(), heard.collect(), false);
+                self.sync(cx, sole(cx.me()), heard.collect(), false);
             }
             Verdict::Recount { counted } => {
                 self.petition.recount(cx, counted, Rare::AbsentCopyDropped);
             }
-            Verdict::Stalled(stall) => {
-                if last_stall.as_ref() != Some(&stall) {
-                    cx.count(Rare::StalledForVotes);
-                    tracing::warn!(group = %cx.group(), ?stall, "the group cannot serve");
-                }
-                self.stall = Some(stall);
-            }
+            Verdict::Stalled(stall) => self.stall = Some(stall),
+        }
+        if let Some(stall) = self.stall.as_ref().filter(|_| self.stall != last_stall) {
+            cx.count(Rare::StalledForVotes);
+            tracing::warn!(group = %cx.group(), ?stall, "the group cannot serve");
         }
     }
 
-    fn sync(
-        &mut self,
-        cx: &mut Context,
-        authority: DriveId,
-        crew: Vec<DriveId>,
-        is_recruiting: bool,
-    ) {
-        let mut sources =
-            votes::understudies(&cx.route.record, &self.canvass.standings(), authority);
-        sources.insert(0, authority);
-        sources.retain(|drive| crew.contains(drive) && !self.damaged.contains(drive));
-        let (source, may_object) =
-            (sources.first().copied().unwrap_or(authority), sources.len() > 1);
+    fn sync(&mut self, cx: &mut Context, source: Source, crew: Vec<DriveId>, is_recruiting: bool) {
+        let Source { drive: source, has_understudy: may_object } = source;
         let answer = |drive| self.canvass.answer(drive).expect("a verdict names only those heard");
         let lineage = answer(source).standing.lineage.clone();
         let follow = Follow { source, lineage, after: 0, background: false, may_object };

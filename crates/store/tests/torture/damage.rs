@@ -30,6 +30,9 @@ enum Harm {
 const HARMS: [Harm; 6] =
     [Harm::FlippedBit, Harm::Zeroed, Harm::Garbage, Harm::Unreadable, Harm::Stale, Harm::Neighbour];
 
+/// Above the low water of the smallest store, with a few writes to spare.
+const AMPLE_BLOCKS: u64 = 110;
+
 /// A quiet store with some history, and for each block what it held before its last write.
 fn used_store(seed: u64) -> (Rig, Image) {
     let mut rig = Rig::small(seed);
@@ -53,9 +56,15 @@ fn used_store(seed: u64) -> (Rig, Image) {
     };
     rest(&mut rig, Time(u64::MAX));
     if seed.is_multiple_of(2) {
+        // A store that is short of room checkpoints at once, and would leave no journal to damage.
+        for volume in [0, u32::MAX, 1].map(VolumeId) {
+            rig.commit(change(Change::Delete { volume, layer: None }, 10_000));
+            rest(&mut rig, Time(u64::MAX));
+            if rig.store().space().writable > AMPLE_BLOCKS {
+                break;
+            }
+        }
         // Long enough to seal the journal, and too short for a checkpoint to empty it.
-        rig.commit(change(Change::Delete { volume: VolumeId(0), layer: None }, 10_000));
-        rest(&mut rig, Time(u64::MAX));
         let checkpoints = rig.store().stats().checkpoints;
         (1..=4).for_each(|n| rig.commit(write(object(0), n, 2, 10_000 + u64::from(n))));
         let sealed = rig.now + Duration::from_millis(50);

@@ -42,9 +42,14 @@ pub struct GroupSummary {
 /// Writes an empty store. Without `force`, only onto a blank drive.
 pub fn format(drive: &mut dyn Drive, identity: Identity, force: bool) -> Result<Summary, Error> {
     let format = Format::new(drive.blocks(), identity)?;
-    if !force && let Some(holds) = contents(drive) {
-        return Err(Error::NotBlank { holds });
-    }
+    let format = match force {
+        true => format,
+        false => match inspect(drive) {
+            Err(Error::Open(OpenError::Blank)) => format,
+            Err(Error::Open(OpenError::HalfFormatted)) => format.resumed(),
+            found => return Err(Error::NotBlank { holds: contents(found) }),
+        },
+    };
     blocking::run(drive, &mut Time(0), format)?;
     inspect(drive)
 }
@@ -74,16 +79,18 @@ pub fn check(
 }
 
 /// What a format would erase.
-fn contents(drive: &mut dyn Drive) -> Option<String> {
-    Some(match inspect(drive) {
-        Err(Error::Open(OpenError::Blank)) => return None,
+fn contents(found: Result<Summary, Error>) -> String {
+    match found {
         Ok(found) => format!("holds store {} of cluster {}", found.drive, found.cluster),
         Err(Error::Open(OpenError::Foreign)) => {
             "holds something that is not a Holdfast store".into()
         }
         Err(Error::Open(OpenError::NewerFormat { .. })) => "holds a store of a newer format".into(),
+        Err(Error::Open(OpenError::OlderFormat { .. })) => {
+            "holds a store of an older format".into()
+        }
         Err(_) => "is not blank, and may hold a damaged store".into(),
-    })
+    }
 }
 
 fn summarise(store: &Store, started: Instant) -> Summary {

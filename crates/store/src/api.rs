@@ -169,10 +169,17 @@ pub enum Failure {
 pub enum OpenError {
     #[error("the drive is blank; format it with `holdfast drive format`")]
     Blank,
+    #[error("the drive's format was cut short; run `holdfast drive format` again")]
+    HalfFormatted,
     #[error("the drive holds something that is not a Holdfast store; check the path")]
     Foreign,
     #[error("the drive has format {found} and this program reads up to {supported}; upgrade it")]
     NewerFormat { found: u32, supported: u32 },
+    #[error(
+        "the drive has format {found}, which this program no longer reads (it has {supported}). \
+         Export its volumes with the program that wrote it, then format it"
+    )]
+    OlderFormat { found: u32, supported: u32 },
     #[error("the drive belongs to cluster {found}, not {expected}; check the path")]
     OtherCluster { found: ClusterId, expected: ClusterId },
     #[error("the drive has {found} blocks and needs at least {needed}")]

@@ -1,18 +1,26 @@
 //! Invariant: an empty store is its superblocks and nothing else. Every other block is reached
 //! only through a checksum or carries the drive's identity, so what the drive held before is inert.
+//!
+//! A cut can turn any block being written into garbage, which looks like somebody else's data. So
+//! superblocks are written only behind a durable [`mark`], and no store opens until that is gone.
 
+use std::collections::VecDeque;
+
+use holdfast_block::BLOCK_BYTES;
 use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Request};
 
-use crate::disk::layout::{Layout, SUPERBLOCK_SLOTS, Tuning};
-use crate::disk::superblock::Superblock;
-use crate::io::Io;
+use crate::disk::layout::{Layout, Tuning};
+use crate::disk::superblock::{MARK_ADDRESS, Superblock, mark};
+use crate::io::{Io, Purpose};
 use crate::{Identity, OpenError};
 
 /// Writes an empty store, with a layout that suits the drive's size (from 4 MiB to 256 TiB).
 pub struct Format {
     io: Io,
-    barrier_issued: bool,
+    /// Sets of blocks still to be written. Each is made durable before the next.
+    steps: VecDeque<Vec<(u64, [u8; BLOCK_BYTES])>>,
+    is_flushed: bool,
     outcome: Option<Result<(), OpenError>>,
 }
 
@@ -32,31 +40,50 @@ impl Format {
             maps_lost: 0,
             sessions: Vec::new(),
         };
-        let mut io = Io::default();
         // Every slot, so that no superblock of an earlier store survives.
-        for generation in 0..SUPERBLOCK_SLOTS {
+        let [[first, even], [second, odd]] = [0, 1].map(|generation| {
             superblock.generation = generation;
-            io.write_superblock(&superblock);
-        }
-        Ok(Self { io, barrier_issued: false, outcome: Some(Ok(())) })
+            superblock.addresses().map(|address| (address, superblock.encode()))
+        });
+        // The first block stays zero for as long as the mark counts: see `recovery::superblocks`.
+        let steps = [
+            vec![(MARK_ADDRESS, mark())],
+            vec![second, even, odd],
+            vec![(MARK_ADDRESS, [0; BLOCK_BYTES])],
+            vec![first],
+        ];
+        Ok(Self { io: Io::default(), steps: steps.into(), is_flushed: true, outcome: Some(Ok(())) })
+    }
+
+    /// For a drive that is [`OpenError::HalfFormatted`]. Its mark is not written again, since a cut
+    /// could tear that too.
+    pub fn resumed(mut self) -> Self {
+        self.steps.pop_front();
+        self
     }
 
     pub fn poll_io(&mut self) -> Option<Request> {
+        if self.io.is_idle() {
+            if !std::mem::replace(&mut self.is_flushed, true) {
+                self.io.barrier();
+            } else if let Some(blocks) = self.steps.pop_front() {
+                self.io.write_blocks(Purpose::WritePages, 0, &blocks);
+                self.is_flushed = false;
+            }
+        }
         self.io.pop()
     }
 
     pub fn handle_completion(&mut self, completion: Completion) {
         if let Err(failure) = self.io.finish(completion) {
             self.outcome = Some(Err(failure.into()));
-        }
-        if self.io.is_idle() && !std::mem::replace(&mut self.barrier_issued, true) {
-            self.io.barrier();
+            self.steps.clear();
         }
     }
 
     /// `Some` once, when no I/O is in flight.
     pub fn poll_done(&mut self) -> Option<Result<(), OpenError>> {
-        self.outcome.take_if(|_| self.io.is_idle())
+        self.outcome.take_if(|_| self.steps.is_empty() && self.is_flushed && self.io.is_idle())
     }
 }
 

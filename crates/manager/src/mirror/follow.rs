@@ -8,6 +8,7 @@ use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GroupRecord, LaneId};
 use holdfast_wire::control::Chore;
 
+use super::records::FORMAT;
 use super::{DriveRecord, GatewayRecord, Key, Mirror, Record, VolumeRecord, shuffle};
 use crate::etcd::{Change, Entry, Revision};
 
@@ -31,11 +32,17 @@ pub enum Refusal {
     Config { group: GroupId, seen: u32, found: u32 },
     #[error("etcd's record {0} is damaged, or was written by a newer version of Holdfast")]
     Unreadable(Key),
+    #[error("etcd's record {0} has format {1}, so an older version of Holdfast wrote it")]
+    OlderFormat(Key, u8),
 }
 
 impl Refusal {
     pub fn remedy(&self) -> &'static str {
         match self {
+            Self::OlderFormat(..) => {
+                "Run the release that wrote it, export the volumes, and import them into a new \
+                 cluster. This manager changes nothing meanwhile."
+            }
             Self::Unreadable(_) => "Upgrade this manager. It changes nothing meanwhile.",
             _ => {
                 "Start etcd on its newest data; an old backup or an empty etcd would undo saved \
@@ -228,5 +235,8 @@ fn share(volume: &VolumeRecord) -> u64 {
 }
 
 fn decode(key: Key, value: &[u8]) -> Result<Record, Refusal> {
-    Record::decode(key, value).ok_or(Refusal::Unreadable(key))
+    Record::decode(key, value).ok_or(match value.first() {
+        Some(&format) if format < FORMAT => Refusal::OlderFormat(key, format),
+        _ => Refusal::Unreadable(key),
+    })
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::History;
 
 const PREFIX: &str = "holdfast/";
-const FORMAT: u8 = 1;
+pub(super) const FORMAT: u8 = 2;
 
 /// In this order, a record refers only to earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -145,6 +145,11 @@ fn a_record_of_a_later_format_stops_the_manager_and_a_foreign_key_does_not() {
     assert_eq!(world.call(0, Request::List), Ok(Response::Volumes(Vec::new())));
     let mut value = world.etcd.entries["holdfast/groups/0"].value.clone();
     value[0] += 1;
-    put(&mut world, "holdfast/groups/0", value);
+    put(&mut world, "holdfast/groups/0", value.clone());
     assert_says(&world.status(0), "newer version");
+
+    let mut world = World::healthy(3, 3, 1);
+    value[0] -= 2;
+    put(&mut world, "holdfast/groups/0", value);
+    assert_says(&world.status(0), "older version");
 }

@@ -24,6 +24,7 @@ use crate::context::{Rare, Shared};
 pub struct Drive {
     slot: String,
     blocks: u64,
+    claimed: Option<DriveId>,
     stage: Stage,
     /// Requests that the drive has not finished, oldest first.
     in_flight: VecDeque<(u64, Time)>,
@@ -40,17 +41,34 @@ enum Stage {
 impl Drive {
     pub fn new(shared: &mut Shared, config: &Config, slot: String, blocks: u64) -> Self {
         let stage = recover(shared, config, blocks);
-        Self { slot, blocks, stage, in_flight: VecDeque::new(), logged: Activity::default() }
+        Self {
+            slot,
+            blocks,
+            claimed: None,
+            stage,
+            in_flight: VecDeque::new(),
+            logged: Activity::default(),
+        }
     }
 
     pub fn failed(slot: String, reason: String) -> Self {
         Self {
             slot,
             blocks: 0,
+            claimed: None,
             stage: Stage::Failed { id: None, reason },
             in_flight: VecDeque::new(),
             logged: Activity::default(),
         }
+    }
+
+    pub fn slot(&self) -> &str {
+        &self.slot
+    }
+
+    /// The identity that its superblock claimed.
+    pub fn claimed(&self) -> Option<DriveId> {
+        self.claimed
     }
 
     pub fn open(&mut self) -> Option<&mut OpenDrive> {
@@ -82,7 +100,10 @@ impl Drive {
             self.in_flight.remove(at);
         }
         match &mut self.stage {
-            Stage::Recovering(recovery) => recovery.handle_completion(completion),
+            Stage::Recovering(recovery) => {
+                recovery.handle_completion(completion);
+                self.claimed = recovery.drive();
+            }
             Stage::Formatting(format) => format.handle_completion(completion),
             Stage::Open(open) => open.handle_completion(now, completion),
             Stage::Failed { .. } => {}
@@ -98,7 +119,8 @@ impl Drive {
                     tracing::info!(slot = self.slot, drive = %store.identity().drive, "drive recovered");
                     Ok(Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store))))
                 }
-                Some(Err(OpenError::Blank)) => self.format(shared, config),
+                Some(Err(OpenError::Blank)) => self.format(shared, config, |format| format),
+                Some(Err(OpenError::HalfFormatted)) => self.format(shared, config, Format::resumed),
                 Some(Err(error)) => Err(error.to_string()),
             },
             Stage::Formatting(format) => match format.poll_done() {
@@ -116,23 +138,50 @@ impl Drive {
             },
             Stage::Failed { .. } => return false,
         };
-        self.stage = next.unwrap_or_else(|reason| {
-            tracing::error!(slot = self.slot, "{reason}");
-            shared.rare.count(Rare::DriveFailed);
-            let id = self.open().filter(|open| open.displaced_by.is_none()).map(|open| open.id());
-            Stage::Failed { id, reason }
-        });
+        match next {
+            Ok(stage) => self.stage = stage,
+            Err(reason) => self.fail(shared, reason),
+        }
         shared.post.has_news = true;
         true
     }
 
-    fn format(&self, shared: &mut Shared, config: &Config) -> Result<Stage, String> {
+    fn fail(&mut self, shared: &mut Shared, reason: String) {
+        tracing::error!(slot = self.slot, "{reason}");
+        shared.rare.count(Rare::DriveFailed);
+        let id = self.open().filter(|open| open.displaced_by.is_none()).map(|open| open.id());
+        self.stage = Stage::Failed { id, reason };
+    }
+
+    /// Nothing says which of two such drives to believe, and if they are two paths to one device
+    /// they would overwrite each other. So neither serves.
+    pub fn fail_as_twin_of(&mut self, shared: &mut Shared, other_slot: &str) {
+        match &mut self.stage {
+            Stage::Open(open) => open.withdraw(shared),
+            Stage::Failed { .. } => return,
+            Stage::Recovering(_) | Stage::Formatting(_) => {}
+        }
+        let reason = format!(
+            "it has the same identity as {other_slot}, so neither is used. If they are two paths \
+             to one device, list only one. If one is a copy, take it out or format it with \
+             `holdfast drive format --force`. Then restart the server"
+        );
+        self.fail(shared, reason);
+        shared.post.has_news = true;
+    }
+
+    fn format(
+        &self,
+        shared: &mut Shared,
+        config: &Config,
+        adapt: fn(Format) -> Format,
+    ) -> Result<Stage, String> {
         tracing::info!(slot = self.slot, "the drive is blank; formatting it");
         shared.rare.count(Rare::BlankDriveFormatted);
         let drive = DriveId(shared.nonce());
         let identity = Identity { cluster: config.cluster, drive, key: config.key.clone() };
         let format = Format::new(self.blocks, identity).map_err(|error| error.to_string())?;
-        Ok(Stage::Formatting(Box::new(format)))
+        Ok(Stage::Formatting(Box::new(adapt(format))))
     }
 
     pub fn poll_io(&mut self, now: Time) -> Option<Request> {

@@ -188,6 +188,11 @@ impl OpenDrive {
         });
     }
 
+    /// Tells the others that its copies are out of service.
+    pub fn withdraw(&mut self, shared: &mut Shared) {
+        self.copies.for_each(shared, |roles, cx| roles.withdraw(cx));
+    }
+
     pub fn handle_link_down(&mut self, shared: &mut Shared, peer: Endpoint) {
         self.copies.for_each(shared, |roles, cx| match peer {
             Endpoint::Shard(shard) => roles.handle_shard_down(cx, shard),
@@ -220,7 +225,7 @@ impl OpenDrive {
                 return Ok(());
             }
             Event::Failed(failure) => {
-                self.copies.for_each(shared, |roles, cx| roles.withdraw(cx));
+                self.withdraw(shared);
                 return Err(failure);
             }
         };
@@ -244,7 +249,7 @@ impl OpenDrive {
             if is_hung {
                 tracing::warn!(slot, "the drive has stopped answering; withdrawing its copies");
                 shared.rare.count(Rare::DriveHung);
-                self.copies.for_each(shared, |roles, cx| roles.withdraw(cx));
+                self.withdraw(shared);
             } else {
                 tracing::info!(slot, "the drive answers again");
                 self.copies.for_each(shared, |roles, cx| roles.take_office(cx));

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use holdfast_block::{DriveId, Time};
 use holdfast_drive::{Completion, Request};
 use holdfast_map::{Endpoint, ShardId};
+use holdfast_plant::planted;
 use holdfast_store::Store;
 use holdfast_wire::control::{FromManager, Report};
 use holdfast_wire::peer::{Body, Envelope};
@@ -73,7 +74,23 @@ impl Shard {
 
     pub fn handle_completion(&mut self, now: Time, bay: Bay, completion: Completion) {
         self.set_time(now);
-        self.drives[bay.0].handle_completion(now, completion);
+        let drive = &mut self.drives[bay.0];
+        let was_unknown = drive.claimed().is_none();
+        drive.handle_completion(now, completion);
+        if was_unknown && let Some(id) = drive.claimed() {
+            self.refuse_twins(bay, id);
+        }
+    }
+
+    /// Routes and messages name a drive and its shard, so two with one name here would take turns
+    /// at being the same copy. Between shards, the route says which has been displaced.
+    fn refuse_twins(&mut self, bay: Bay, id: DriveId) {
+        let is_twin = |&other: &usize| other != bay.0 && self.drives[other].claimed() == Some(id);
+        let twin = (0..self.drives.len()).find(is_twin).filter(|_| !planted("twins-both-serve"));
+        if let Some(Ok([one, other])) = twin.map(|it| self.drives.get_disjoint_mut([bay.0, it])) {
+            one.fail_as_twin_of(&mut self.shared, other.slot());
+            other.fail_as_twin_of(&mut self.shared, one.slot());
+        }
     }
 
     pub fn report(&mut self) -> Report {

@@ -10,7 +10,9 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligne
 use super::layout::{Layout, SUPERBLOCK_SLOTS, Tuning};
 use crate::Identity;
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+/// Just beyond what must be zeros on a blank drive, so that a torn [`mark`] leaves it blank.
+pub const MARK_ADDRESS: u64 = 256;
 pub const MAX_SESSIONS: usize = 64;
 const MAGIC: [u8; 8] = *b"HOLDFAST";
 /// Magic, format version and checksum keep their places and meaning in every format.
@@ -64,8 +66,8 @@ pub struct Superblock {
 /// What a superblock's place holds.
 pub enum Found {
     Valid(Box<Superblock>),
-    /// Says that it is of a later format. Damage can say that too, unless it is `intact`.
-    Newer {
+    /// Says that it is of another format. Damage can say that too, unless it is `intact`.
+    OtherFormat {
         format: u32,
         intact: bool,
     },
@@ -131,7 +133,9 @@ impl Superblock {
         };
         let intact = checksum_of(block) == fields.checksum.get();
         match fields.format.get() {
-            format if format > FORMAT_VERSION => Found::Newer { format, intact },
+            format if format > FORMAT_VERSION || (format < FORMAT_VERSION && intact) => {
+                Found::OtherFormat { format, intact }
+            }
             FORMAT_VERSION if intact => {
                 Self::from_fields(fields).map_or(Found::Damaged, |valid| Found::Valid(valid.into()))
             }
@@ -165,6 +169,12 @@ impl Superblock {
         let counters = [superblock.generation, superblock.journal_start, superblock.maps_lost];
         counters.iter().all(|counter| *counter < MAX_COUNTER).then_some(superblock)
     }
+}
+
+/// Says that a format is under way, so the superblocks' places hold nothing of value.
+pub fn mark() -> [u8; BLOCK_BYTES] {
+    const WORDS: &[u8] = b"Holdfast is formatting this drive.\n";
+    std::array::from_fn(|at| WORDS[at % WORDS.len()])
 }
 
 /// Under a fixed key, since the cluster's own is inside the block.

@@ -9,6 +9,7 @@ mod superblocks;
 
 use std::collections::VecDeque;
 
+use holdfast_block::DriveId;
 use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Request};
 use pages::{Loaded, PageLoader};
@@ -72,6 +73,7 @@ pub struct Recovery {
     /// Sets of blocks that the stage has asked for, oldest first, and the number of the first.
     reads: VecDeque<Option<Fetched>>,
     first_read: u64,
+    drive: Option<DriveId>,
     stage: Stage,
 }
 
@@ -88,6 +90,7 @@ impl Recovery {
             doubt: None,
             reads: VecDeque::new(),
             first_read: 0,
+            drive: None,
             stage: Stage::Flush,
         }
     }
@@ -127,6 +130,11 @@ impl Recovery {
         None
     }
 
+    /// Known from the superblock, and so before anything is written.
+    pub fn drive(&self) -> Option<DriveId> {
+        self.drive
+    }
+
     /// Whether it has reached the journal, and has yet to finish.
     pub fn is_replaying(&self) -> bool {
         matches!(self.stage, Stage::Journal(_) | Stage::Commit { .. })
@@ -146,6 +154,7 @@ impl Recovery {
                 }
                 Need::Nothing(Newest { superblock, doubt }) => {
                     self.doubt = doubt;
+                    self.drive = Some(superblock.identity.drive);
                     self.key = superblock.identity.key.clone();
                     Stage::Pages(Box::new(PageLoader::new(superblock)))
                 }

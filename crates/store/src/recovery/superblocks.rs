@@ -1,24 +1,29 @@
 //! Finds the newest superblock, or says what the drive is instead.
 //!
 //! Invariant: a drive is called blank, which invites a format, only if its first MiB and its
-//! superblocks' places were all read and hold nothing but zeros.
+//! superblocks' places were all read and hold nothing but zeros. It is called half formatted, which
+//! does too, only if it bears a format's mark, shows no sign of having been opened, and has zeros
+//! wherever that format had not yet written.
 
 use std::ops::Range;
 
+use holdfast_plant::planted;
+
 use super::Need;
 use crate::disk::layout::{MIN_BLOCKS, SUPERBLOCK_SLOTS};
-use crate::disk::superblock::{FORMAT_VERSION, Found, Superblock};
+use crate::disk::superblock::{FORMAT_VERSION, Found, MARK_ADDRESS, Superblock, mark};
 use crate::io::{Expect, Fetched, Want};
 use crate::{Failure, OpenError, OpenOptions};
 
 /// Partition tables, volume managers and file systems all sign a device within this much.
-const SIGNATURE_BLOCKS: u64 = 256;
+const SIGNATURE_BLOCKS: u64 = MARK_ADDRESS;
 
 #[derive(Clone, Copy)]
 enum Reading {
     Nothing,
     Front,
     Back,
+    /// And after them, the place of a format's mark.
     Signatures,
 }
 
@@ -64,9 +69,19 @@ impl Search {
 
     pub fn advance(
         &mut self,
-        fetched: Fetched,
+        mut fetched: Fetched,
         options: &OpenOptions,
     ) -> Result<Need<Newest>, OpenError> {
+        if let Reading::Signatures = self.reading {
+            let is_marked = fetched.pop().is_some_and(|it| it.is_ok_and(|it| it[..] == mark()));
+            let mut signatures = fetched.iter().map(|it| it.as_ref().is_ok_and(|it| is_zeros(it)));
+            if is_marked && (signatures.all(|is| is) || planted("mark-alone-invites-a-format")) {
+                return Err(OpenError::HalfFormatted);
+            }
+            if self.newest.is_some() {
+                fetched.clear();
+            }
+        }
         for outcome in &fetched {
             let place = outcome.as_ref().map_or(Ok(Place::Unreadable), |at| self.examine(at))?;
             self.places.push(place);
@@ -82,16 +97,20 @@ impl Search {
                 self.newest = newest;
                 Ok(self.read(Reading::Back, formatted - SUPERBLOCK_SLOTS..formatted))
             }
-            (Reading::Back, Some(newest)) => match options.cluster {
+            (Reading::Back, newest)
+                if self.places[0] == Place::Zeros
+                    && newest.as_ref().is_none_or(|newest| newest.sessions.is_empty()) =>
+            {
+                self.newest = newest;
+                Ok(self.read(Reading::Signatures, SUPERBLOCK_SLOTS..SIGNATURE_BLOCKS + 1))
+            }
+            (Reading::Back | Reading::Signatures, Some(newest)) => match options.cluster {
                 Some(expected) if expected != newest.identity.cluster => {
                     Err(OpenError::OtherCluster { found: newest.identity.cluster, expected })
                 }
                 _ => self.judge(*newest).map(Need::Nothing),
             },
-            (Reading::Back, None) if self.saw_only_zeros() => {
-                Ok(self.read(Reading::Signatures, SUPERBLOCK_SLOTS..SIGNATURE_BLOCKS))
-            }
-            (Reading::Back | Reading::Signatures, _) => Err(self.verdict()),
+            (Reading::Back | Reading::Signatures, None) => Err(self.verdict()),
         }
     }
 
@@ -108,13 +127,13 @@ impl Search {
                 }
                 Place::Valid
             }
-            Found::Newer { format, intact: true } => return Err(newer_format(format)),
-            Found::Newer { format, intact: false } => {
+            Found::OtherFormat { format, intact: true } => return Err(other_format(format)),
+            Found::OtherFormat { format, intact: false } => {
                 self.newer_format = Some(format);
                 Place::SomethingElse
             }
             Found::Damaged => Place::Damaged,
-            Found::Unrecognised if block.iter().all(|byte| *byte == 0) => Place::Zeros,
+            Found::Unrecognised if is_zeros(block) => Place::Zeros,
             Found::Unrecognised => Place::SomethingElse,
         })
     }
@@ -128,7 +147,7 @@ impl Search {
         let doubt = if front.iter().all(|place| *place == Place::Zeros) {
             Some("the front of the drive")
         } else if front.iter().all(|place| matches!(place, Place::Zeros | Place::SomethingElse)) {
-            return Err(self.newer_format.map_or(OpenError::Foreign, newer_format));
+            return Err(self.newer_format.map_or(OpenError::Foreign, other_format));
         } else if successor.contains(&Place::Unreadable) && !successor.contains(&Place::Valid) {
             Some("a superblock that may be the newest")
         } else {
@@ -147,13 +166,20 @@ impl Search {
             _ if self.places.iter().any(is_damage) => {
                 Failure::Metadata { what: "the superblock".into() }.into()
             }
-            Some(format) => newer_format(format),
+            Some(format) => other_format(format),
             None if self.saw_only_zeros() => OpenError::Blank,
             None => OpenError::Foreign,
         }
     }
 }
 
-fn newer_format(found: u32) -> OpenError {
-    OpenError::NewerFormat { found, supported: FORMAT_VERSION }
+fn is_zeros(block: &[u8]) -> bool {
+    block.iter().all(|byte| *byte == 0)
+}
+
+fn other_format(found: u32) -> OpenError {
+    match found > FORMAT_VERSION {
+        true => OpenError::NewerFormat { found, supported: FORMAT_VERSION },
+        false => OpenError::OlderFormat { found, supported: FORMAT_VERSION },
+    }
 }

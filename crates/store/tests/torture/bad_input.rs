@@ -17,15 +17,16 @@ use crate::workload::{GROUP, Workload, object, payload, version, write};
 
 const SUPERBLOCKS: [u64; 4] = [0, 1, SMALL - 2, SMALL - 1];
 const FORMAT_VERSION_AT: usize = 8;
+const CHECKSUM_AT: std::ops::Range<usize> = 12..20;
 
-fn used_image() -> Image {
+pub fn used_image() -> Image {
     let mut rig = Rig::small(1);
     Workload::new(1, 300).run(&mut rig, 2000);
     rig.drive.image().clone()
 }
 
 /// Even salvage must leave such a drive alone.
-fn refusal(image: Image, cluster: ClusterId) -> OpenError {
+pub fn refusal(image: Image, cluster: ClusterId) -> OpenError {
     let [plain, salvaging] = [false, true].map(|salvage| {
         let Rig { mut drive, mut now, .. } = Rig::on(image.clone(), 0);
         let options = OpenOptions { cluster: Some(cluster), salvage, entropy: 1 };
@@ -70,6 +71,23 @@ fn a_newer_format_is_refused_untouched() {
     assert_eq!(
         refusal(image, CLUSTER),
         OpenError::NewerFormat { found, supported: FORMAT_VERSION }
+    );
+}
+
+#[test]
+fn an_older_format_is_refused_untouched() {
+    let (mut image, found) = (used_image(), FORMAT_VERSION - 1);
+    for block in SUPERBLOCKS {
+        let mut bytes = *image.block(block);
+        bytes[FORMAT_VERSION_AT..][..4].copy_from_slice(&found.to_le_bytes());
+        bytes[CHECKSUM_AT].fill(0);
+        let checksum = holdfast_block::ChecksumKey::new([0; 32]).of_bytes(&bytes).0;
+        bytes[CHECKSUM_AT].copy_from_slice(&checksum.to_le_bytes());
+        image.set_block(block, &bytes);
+    }
+    assert_eq!(
+        refusal(image, CLUSTER),
+        OpenError::OlderFormat { found, supported: FORMAT_VERSION }
     );
 }
 

@@ -15,6 +15,7 @@ mod bad_input;
 mod damage;
 mod edges;
 mod every_crash;
+mod first_format;
 mod full_drive;
 mod fuzz;
 mod power_cuts;

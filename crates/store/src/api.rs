@@ -4,8 +4,8 @@
 
 use bytes::Bytes;
 use holdfast_block::{
-    Block, BlockSet, ChecksumKey, ClusterId, DriveId, Extent, GroupId, LayerId, ObjectKey, Payload,
-    Version, VolumeId,
+    Block, BlockSet, ChecksumKey, ClusterId, DriveId, Extent, GroupId, ObjectKey, Payload, Version,
+    VolumeId,
 };
 use holdfast_drive::DriveError;
 
@@ -45,10 +45,9 @@ pub enum Change {
         object: ObjectKey,
         blocks: Vec<(u16, Block)>,
     },
-    /// Removes the group's objects of one layer, or with `None` of the whole volume.
+    /// Removes the group's objects of the volume, in every layer.
     Delete {
         volume: VolumeId,
-        layer: Option<LayerId>,
     },
     /// Sets or removes a small value, of at most [`MAX_NOTE_BYTES`], that the caller keeps with the
     /// group. A group may have thousands.

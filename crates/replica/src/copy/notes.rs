@@ -114,7 +114,7 @@ pub fn finish_purges(store: &mut Store, group: GroupId) -> Result<(), Refusal> {
 
 fn purge(volume: VolumeId) -> [Change; 2] {
     let done = Change::Note { name: UNPURGED + u64::from(volume.0), value: None };
-    [Change::Delete { volume, layer: None }, done]
+    [Change::Delete { volume }, done]
 }
 
 fn volumes_under(

@@ -229,10 +229,9 @@ impl Checkpoint {
         let Some(&scope) = index.frozen.deletions.first() else { return false };
         let from = index.directory.iter_from(after.map_or(Included(scope.first()), Excluded));
         let rows: Vec<_> =
-            from.take_while(|row| scope.reaches(row.key())).take(most).copied().collect();
+            from.take_while(|row| scope.covers(row.key())).take(most).copied().collect();
         let last_grave = index.directory.last().and_then(|row| row.key().grave_number());
-        let doomed = rows.iter().filter(|row| scope.covers(row.key()));
-        for (grave, row) in (last_grave.map_or(0, |last| last + 1)..).zip(doomed) {
+        for (grave, row) in (last_grave.map_or(0, |last| last + 1)..).zip(&rows) {
             index.directory.remove(row.key());
             index.directory.put(row.renamed(Name::grave(grave)));
         }

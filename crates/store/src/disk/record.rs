@@ -4,9 +4,7 @@
 //! so the two cannot differ.
 
 use bytes::Bytes;
-use holdfast_block::{
-    Checksum, Extent, GroupId, LayerId, OBJECT_BLOCKS, ObjectKey, Version, VolumeId,
-};
+use holdfast_block::{Checksum, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -38,7 +36,6 @@ pub enum Action {
     },
     Delete {
         volume: VolumeId,
-        layer: Option<LayerId>,
     },
     Note {
         name: u64,

@@ -67,8 +67,8 @@ impl Index {
             }
             Action::Zero { extent, version } => self.zero(group, *extent, *version),
             Action::Erase { object } => self.erase(Name { group, object: *object }),
-            Action::Delete { volume, layer } => {
-                self.active.delete(Scope { group, volume: Some(*volume), layer: *layer });
+            Action::Delete { volume } => {
+                self.active.delete(Scope { group, volume: Some(*volume) });
             }
             Action::Note { name, value } => {
                 self.notes.set_note(group, *name, value.as_deref());

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::{GroupId, LayerId, ObjectKey, Version, VolumeId};
+use holdfast_block::{GroupId, ObjectKey, Version, VolumeId};
 use smallvec::SmallVec;
 
 use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Slot, map_of};
@@ -19,12 +19,11 @@ const FILLED_MAP_WEIGHT: u64 = 8;
 pub struct Scope {
     pub group: GroupId,
     pub volume: Option<VolumeId>,
-    pub layer: Option<LayerId>,
 }
 
 impl Scope {
     pub fn whole(group: GroupId) -> Self {
-        Self { group, volume: None, layer: None }
+        Self { group, volume: None }
     }
 
     pub fn first(self) -> Name {
@@ -32,13 +31,8 @@ impl Scope {
         Name { group: self.group, object }
     }
 
-    /// Whether a search from [`Scope::first`] has to go as far as `name`.
-    pub fn reaches(self, name: Name) -> bool {
-        name.group == self.group && self.volume.is_none_or(|volume| volume == name.object.volume)
-    }
-
     pub fn covers(self, name: Name) -> bool {
-        self.reaches(name) && self.layer.is_none_or(|layer| layer == name.object.layer)
+        name.group == self.group && self.volume.is_none_or(|volume| volume == name.object.volume)
     }
 }
 
@@ -142,17 +136,14 @@ pub struct Overlay {
 
 impl Overlay {
     pub fn deletes(&self, name: Name) -> bool {
-        let (volume, layer) = (Some(name.object.volume), Some(name.object.layer));
-        !self.deletions.is_empty()
-            && [(None, None), (volume, None), (volume, layer)].into_iter().any(|(volume, layer)| {
-                self.deletions.contains(&Scope { group: name.group, volume, layer })
-            })
+        let is_listed = |volume| self.deletions.contains(&Scope { group: name.group, volume });
+        !self.deletions.is_empty() && (is_listed(None) || is_listed(Some(name.object.volume)))
     }
 
     pub fn delete(&mut self, scope: Scope) {
         let reached = self.patches.range(scope.first()..).map(|(name, _)| *name);
-        let names: Vec<Name> = reached.take_while(|name| scope.reaches(*name)).collect();
-        for name in names.into_iter().filter(|name| scope.covers(*name)) {
+        let names: Vec<Name> = reached.take_while(|name| scope.covers(*name)).collect();
+        for name in names {
             let patch = self.patches.remove(&name).expect("it was just seen");
             self.tally.added_objects -= u64::from(patch.adds_object);
             self.tally.added_maps -= patch.added_maps();

@@ -186,7 +186,7 @@ fn place(state: &mut State, change: Change) -> Action {
             Action::Restore { object, blocks: blocks.collect() }
         }
         Change::Zero { extent, version } => Action::Zero { extent, version },
-        Change::Delete { volume, layer } => Action::Delete { volume, layer },
+        Change::Delete { volume } => Action::Delete { volume },
         Change::Note { name, value } => Action::Note { name, value },
         Change::DropGroup => Action::DropGroup,
     }

@@ -58,7 +58,7 @@ fn used_store(seed: u64) -> (Rig, Image) {
     if seed.is_multiple_of(2) {
         // A store that is short of room checkpoints at once, and would leave no journal to damage.
         for volume in [0, u32::MAX, 1].map(VolumeId) {
-            rig.commit(change(Change::Delete { volume, layer: None }, 10_000));
+            rig.commit(change(Change::Delete { volume }, 10_000));
             rest(&mut rig, Time(u64::MAX));
             if rig.store().space().writable > AMPLE_BLOCKS {
                 break;

@@ -93,7 +93,7 @@ fn every_kind_of_change_and_a_checkpoint() {
         Start(change(Change::Restore { object: object(0), blocks: vec![(0, Block::ABSENT)] }, 4)),
         Start(Step::Starts(5)),
         Await,
-        Start(change(Change::Delete { volume: VolumeId(1), layer: None }, 6)),
+        Start(change(Change::Delete { volume: VolumeId(1) }, 6)),
         Start(write(object(0), 1, 1, 7)),
         Checkpoint,
     ];

@@ -92,7 +92,7 @@ fn a_full_drive_checkpoints_deletes_and_comes_back() {
             }
             assert!(rig.store().stats().checkpoints > checkpoints);
 
-            rig.commit(change(Change::Delete { volume: VolumeId(1), layer: None }, filler.tick()));
+            rig.commit(change(Change::Delete { volume: VolumeId(1) }, filler.tick()));
             rig.idle(filler.random.random_range(0..60));
             crash_and_verify(&mut rig);
             rig.store().request_checkpoint();

@@ -40,11 +40,10 @@ fn each_block_comes_from_the_highest_layer_that_has_it() {
                     let blocks = extent.indices().map(|index| (index, Block::ABSENT)).collect();
                     change(Change::Restore { object, blocks }, sequence)
                 }
-                8..11 => erase(object, sequence),
-                11 => change(
-                    Change::Delete { volume: VolumeId(1), layer: Some(object.layer) },
-                    sequence,
-                ),
+                11 if object.layer == LayerId(0) => {
+                    change(Change::Delete { volume: VolumeId(1) }, sequence)
+                }
+                8..12 => erase(object, sequence),
                 _ => write(object, first, count, sequence),
             };
             let _ = rig.submit(step);

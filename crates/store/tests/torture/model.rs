@@ -133,9 +133,9 @@ impl State {
             Change::Restore { object, blocks } => {
                 self.set((group, *object), blocks.iter().map(|(n, block)| (*n, Cell::of(block))));
             }
-            Change::Delete { volume, layer } => self.objects.retain(|(owner, key), _| {
-                (*owner, key.volume, key.layer) != (group, *volume, layer.unwrap_or(key.layer))
-            }),
+            Change::Delete { volume } => {
+                self.objects.retain(|(owner, key), _| (*owner, key.volume) != (group, *volume));
+            }
             Change::Note { name, value: Some(value) } => {
                 self.notes.insert((group, *name), value.clone());
             }

@@ -181,10 +181,11 @@ impl Workload {
             }
             Kind::Zero => Change::Zero { extent: self.extent(object, self.width), version },
             Kind::Restore => self.restore(object),
-            Kind::Delete => {
-                let layer = self.random.random_bool(0.7).then_some(object.layer);
-                Change::Delete { volume: object.volume, layer }
+            Kind::Delete if self.random.random_bool(0.7) => {
+                let blocks = BlockSet::ALL.iter().map(|index| (index, Block::ABSENT)).collect();
+                Change::Restore { object, blocks }
             }
+            Kind::Delete => Change::Delete { volume: object.volume },
             Kind::Note => {
                 let length = pick(&mut self.random, &[0, 8, 50, MAX_NOTE_BYTES]);
                 let value = Bytes::copy_from_slice(&pattern(self.sequence)[..length]);

@@ -13,7 +13,7 @@ use rand::Rng;
 use crate::campaign::{Tally, campaign};
 use crate::model::{Cell, Damage, Place, State, Step, Value, pattern};
 use crate::rig::{Rig, SMALL};
-use crate::workload::{Workload, change, object, payload, write};
+use crate::workload::{GROUP, Workload, change, object, payload, write};
 
 #[derive(Clone, Copy, Debug)]
 enum Harm {
@@ -57,8 +57,11 @@ fn used_store(seed: u64) -> (Rig, Image) {
     rest(&mut rig, Time(u64::MAX));
     if seed.is_multiple_of(2) {
         // A store that is short of room checkpoints at once, and would leave no journal to damage.
-        for volume in [0, u32::MAX, 1].map(VolumeId) {
-            rig.commit(change(Change::Delete { volume }, 10_000));
+        let others = rig.store().groups().into_iter().filter(|&group| group != GROUP);
+        let drops = others.map(|group| Entry { group, change: Change::DropGroup, head: None });
+        let delete = change(Change::Delete { volume: VolumeId(0) }, 10_000);
+        for step in [delete].into_iter().chain(drops.map(Step::Entry)) {
+            rig.commit(step);
             rest(&mut rig, Time(u64::MAX));
             if rig.store().space().writable > AMPLE_BLOCKS {
                 break;

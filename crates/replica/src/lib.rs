@@ -13,5 +13,6 @@ mod drive;
 mod shard;
 
 pub use config::{Config, Timing};
+pub use copy::notes::activated;
 pub use drive::Activity;
 pub use shard::{Bay, Shard};

@@ -4,12 +4,14 @@
 //! to them follows from the seed. Only drives, network, clocks, etcd and guests are simulated.
 //!
 //! A `Scenario` is drawn from the seed. The `world` runs it, `guest`s load it, the `nemesis`
-//! breaks it, and the `story` plays the operator and checks the outcome.
+//! breaks it, the `auditor` checks what servers claim, and the `story` plays the operator and checks the outcome.
 
+mod auditor;
 mod campaign;
 mod dice;
 mod guest;
 mod nemesis;
+mod opened;
 mod outcome;
 mod scenario;
 mod story;

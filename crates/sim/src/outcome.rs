@@ -8,7 +8,8 @@ use std::time::Duration;
 use crate::Profile;
 use crate::nemesis::Fault;
 
-const WATCHED: [(&str, &[&str]); 5] = [
+const WATCHED: [(&str, &[&str]); 6] = [
+    ("audited", &["epoch-served", "fence", "settled", "vote", "write-durable"]),
     ("fault", &["gateway-died-between-two-stores", "old-image-restored", "one-way-partition"]),
     ("network", &["message-lost", "message-overtaken", "message-repeated"]),
     ("etcd", &["applied-but-reported-failed", "late-or-repeated", "lost"]),

@@ -44,6 +44,11 @@ impl Ledger {
     }
 }
 
+/// The last epoch whose starting state the copy held in full while counted.
+pub fn activated(store: &Store, group: GroupId) -> Epoch {
+    Ledger::load(store, group).activated
+}
+
 /// The history that the copy holds, up to its head.
 pub fn lineage(store: &Store, group: GroupId) -> Lineage {
     load::<Lineage>(store, group, LINEAGE).unwrap_or_default().extended_to(store.head(group))

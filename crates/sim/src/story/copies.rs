@@ -4,91 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{BlockSet, Checksum, Content, DriveId, GroupId, ObjectKey, Time, Version};
-use holdfast_drive::sim::{Latency, SimConfig, SimDrive};
-use holdfast_drive::{Drive, blocking};
-use holdfast_store::{Event, List, OpenOptions, Read, Recovery, Store};
+use holdfast_block::{DriveId, GroupId};
 
 use crate::Failure;
 use crate::dice::millis;
+use crate::opened::{Contents, Held, Opened};
 use crate::world::World;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Held {
-    Zero(Version),
-    Data(Version, Checksum),
-    Lost,
-}
-
-type Contents = BTreeMap<(ObjectKey, u16), Held>;
-
-struct Opened {
-    drive: SimDrive,
-    store: Store,
-    now: Time,
-}
-
-impl Opened {
-    fn new(original: &SimDrive) -> Result<Self, String> {
-        let config = SimConfig { latency: Latency::INSTANT, ..SimConfig::default() };
-        let (mut drive, mut now) =
-            (SimDrive::with_image(original.image().clone(), config), Time(0));
-        original.unreadable().for_each(|block| drive.make_unreadable(block));
-        // An unreadable block just past the journal's end rightly makes a start suspect a loss.
-        let salvage = original.unreadable().next().is_some();
-        let recovery =
-            Recovery::new(drive.blocks(), OpenOptions { salvage, ..OpenOptions::default() });
-        let store =
-            blocking::run(&mut drive, &mut now, recovery).map_err(|error| error.to_string())?;
-        Ok(Self { drive, store, now })
-    }
-
-    fn answer(&mut self) -> Event {
-        loop {
-            while let Some(request) = self.store.poll_io(self.now) {
-                self.drive.submit(self.now, request);
-            }
-            match self.store.poll_event() {
-                Some(Event::Damaged { .. }) => continue,
-                Some(event) => return event,
-                None => {}
-            }
-            let done = blocking::wait(&mut self.drive, &mut self.now).expect("the store answers");
-            self.store.handle_completion(self.now, done);
-        }
-    }
-
-    fn contents(&mut self, group: GroupId) -> Contents {
-        let (mut contents, mut after) = (Contents::new(), None);
-        loop {
-            self.store.list(List { token: 0, group, after, newer_than: Version::ZERO, limit: 256 });
-            let Event::Listed { objects, more, .. } = self.answer() else { panic!("no listing") };
-            after = objects.last().copied();
-            for object in objects {
-                self.store.read(Read {
-                    token: 0,
-                    group,
-                    object,
-                    blocks: BlockSet::ALL,
-                    with_data: true,
-                });
-                let Event::Read { blocks, .. } = self.answer() else { panic!("no blocks") };
-                for (index, block) in (0..).zip(blocks) {
-                    let held = match block.content {
-                        Content::Absent => continue,
-                        Content::Zero => Held::Zero(block.version),
-                        Content::Data { checksum, .. } => Held::Data(block.version, checksum),
-                        Content::Lost => Held::Lost,
-                    };
-                    contents.insert((object, index), held);
-                }
-            }
-            if !more {
-                return contents;
-            }
-        }
-    }
-}
 
 impl World<'_> {
     /// Guests are at rest. Only erasing a surplus copy, or a repair, may still be under way.

@@ -16,6 +16,7 @@ use holdfast_manager::api;
 use holdfast_map::Endpoint;
 use rustc_hash::FxHashMap;
 
+use crate::auditor::Auditor;
 use crate::dice::Dice;
 use crate::guest::{Archive, Disk};
 use crate::nemesis::{Nemesis, Undo};
@@ -53,6 +54,7 @@ pub struct World<'a> {
     pub disks: Vec<Disk>,
     pub archive: Archive,
     pub nemesis: Nemesis,
+    pub auditor: Auditor,
     /// The answer to the operator's one call.
     pub response: Option<(api::CallId, Result<api::Response, api::Error>)>,
     pub tally: Tally,
@@ -82,6 +84,7 @@ impl<'a> World<'a> {
             disks: Vec::new(),
             archive: Archive::default(),
             nemesis: Nemesis::default(),
+            auditor: Auditor::default(),
             response: None,
             tally: Tally::watching(),
             trace,
@@ -140,6 +143,7 @@ impl<'a> World<'a> {
             };
             self.now = at;
             self.handle(event);
+            self.audit();
             self.step_nemesis();
             if let Some(failure) = self.failure.take() {
                 return Err(failure);

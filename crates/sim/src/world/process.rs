@@ -237,6 +237,7 @@ impl World<'_> {
             if let Message::ToManager(ToManager::Report(report)) = &outgoing.message {
                 self.nemesis.overhear(report);
             }
+            self.auditor.overhear(&outgoing.message);
             self.send(pid, outgoing);
             worked = true;
         }
@@ -309,6 +310,7 @@ impl World<'_> {
             any = true;
         }
         self.nemesis.watch(manager.groups());
+        self.auditor.watch(manager.groups());
         any
     }
 }

@@ -195,6 +195,7 @@ impl Sequencer {
     pub fn next_durable(&mut self, cx: &Context) -> Option<Origin> {
         let has_it = |seat: &Seat| {
             seat.ack.durable > self.durable
+                || (planted("fastest-two-are-enough") && self.twice_durable > self.durable)
                 || (planted("flush-on-primary-barrier-alone") && seat.drive != cx.me())
         };
         if !self.counted().all(has_it) {

@@ -74,7 +74,7 @@ impl Member {
     /// take it back. The question is repeated.
     fn answer(&self, cx: &mut Context, to: DriveId, epoch: Epoch, nonce: u64, pledge: Option<u64>) {
         let is_durable = self.history.sealed.is_none_or(|ticket| cx.is_durable(ticket));
-        if is_durable || planted("serves-before-activation-is-durable") {
+        if is_durable || planted("votes-before-activation-is-durable") {
             let standing = Box::new(self.standing(cx));
             cx.send(to, epoch, Body::Answer { nonce, pledge, standing });
         }

@@ -1,0 +1,223 @@
+//! Checks what servers say is durable against their drives, in the instant in which they say it.
+//!
+//! Invariant: it believes no running store, and changes nothing in the run. It asks what each
+//! drive would hold if the power went now and every cached write were lost.
+//!
+//! A promise made too early harms a guest only if the right faults follow within microseconds, so
+//! histories alone can miss it for thousands of seeds.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use holdfast_block::{DriveId, Epoch, Extent, GroupId, Version, VolumeId};
+use holdfast_map::GroupRecord;
+use holdfast_wire::Message;
+use holdfast_wire::peer::{Body, Envelope, Holder, Operation, Order};
+use holdfast_wire::stream::{Reply, Request, StreamId, ToLane, ToPrimary};
+use rustc_hash::FxHashMap;
+
+use crate::opened::Opened;
+use crate::world::World;
+
+/// Opening a drive is dear. Each kind of claim may read one block for this many events.
+const EVENTS_PER_BLOCK: u64 = 12;
+
+#[derive(Default)]
+pub struct Auditor {
+    /// The newest that any manager has seen.
+    records: BTreeMap<GroupId, GroupRecord>,
+    slots: BTreeMap<DriveId, usize>,
+    /// Writes of data that are not yet reported durable, with their numbers.
+    sent: FxHashMap<StreamId, VecDeque<(u64, Data)>>,
+    /// Of each group's newest epoch.
+    numbered: BTreeMap<GroupId, Numbered>,
+    claims: Vec<Claim>,
+    /// The last epoch that each copy was found to have activated, so that no budget goes on it again.
+    activated: BTreeMap<(DriveId, GroupId), Epoch>,
+    /// For each kind of claim, the event from which another may be checked.
+    rests_until: BTreeMap<&'static str, u64>,
+}
+
+/// Tells one write from another: where it goes, and the checksum of its first block.
+type Data = (Extent, holdfast_block::Checksum);
+
+/// The first sequence number that each operation was given.
+#[derive(Default)]
+struct Numbered {
+    epoch: Epoch,
+    writes: FxHashMap<Data, u64>,
+    fences: BTreeMap<(VolumeId, Holder), u64>,
+}
+
+struct Claim {
+    kind: &'static str,
+    group: GroupId,
+    /// It speaks for every copy that is counted in this config, or for one drive.
+    config: u32,
+    only: Option<DriveId>,
+    fact: Fact,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fact {
+    Activated(Epoch),
+    /// Every operation up to this one, whose data is at the extent.
+    Holds(Version, Option<Extent>),
+}
+
+impl Auditor {
+    pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>) {
+        for record in groups {
+            if self.records.get(&record.id).is_none_or(|known| known.config < record.config) {
+                self.records.insert(record.id, record.clone());
+            }
+        }
+    }
+
+    pub fn overhear(&mut self, message: &Message) {
+        match message {
+            Message::ToPrimary(ToPrimary { stream, request: Request::Write(write), .. }) => {
+                if let Some(payload) = &write.payload {
+                    let data = (write.extent, payload.checksums[0]);
+                    self.sent.entry(*stream).or_default().push_back((write.number, data));
+                }
+            }
+            Message::Peer(envelope) => self.overhear_copy(envelope),
+            Message::ToLane(ToLane { stream, reply }) => self.overhear_primary(*stream, reply),
+            _ => {}
+        }
+    }
+
+    fn overhear_copy(&mut self, &Envelope { group, from, epoch, ref body, .. }: &Envelope) {
+        match body {
+            Body::Order { order: Order::Append { pulse, operation, .. }, .. } => {
+                let numbered = self.numbered.entry(group).or_default();
+                if numbered.epoch < epoch {
+                    *numbered = Numbered { epoch, ..Numbered::default() };
+                }
+                match operation {
+                    _ if numbered.epoch != epoch => {}
+                    Operation::Write { extent, payload } => {
+                        let data = (*extent, payload.checksums[0]);
+                        numbered.writes.entry(data).or_insert(pulse.sequence);
+                    }
+                    Operation::Fence { volume, fence } => {
+                        numbered.fences.entry((*volume, fence.holder)).or_insert(pulse.sequence);
+                    }
+                    _ => {}
+                }
+                if pulse.sequence == 1 {
+                    self.claim("epoch-served", group, epoch, Fact::Activated(epoch));
+                }
+                self.claim("settled", group, epoch, Fact::Holds(pulse.settled, None));
+            }
+            Body::Answer { standing, .. } => {
+                let Some(record) = self.records.get(&group) else { return };
+                let (config, fact) = (record.config, Fact::Activated(standing.activated));
+                self.claims.push(Claim { kind: "vote", group, config, only: Some(from), fact });
+            }
+            _ => {}
+        }
+    }
+
+    fn overhear_primary(&mut self, stream: StreamId, reply: &Reply) {
+        let group = stream.group;
+        let numbered = |epoch| self.numbered.get(&group).filter(|it| it.epoch == epoch);
+        match *reply {
+            Reply::Opened { epoch } => {
+                let key = (stream.volume, Holder::Gateway(stream.claim));
+                if let Some(&sequence) = numbered(epoch).and_then(|it| it.fences.get(&key)) {
+                    self.claim("fence", group, epoch, Fact::Holds(epoch.at(sequence), None));
+                }
+                self.claim("epoch-served", group, epoch, Fact::Activated(epoch));
+            }
+            Reply::NoSpace { number, .. } => {
+                self.sent.entry(stream).or_default().retain(|(own, _)| *own != number);
+            }
+            Reply::Progress(progress) => {
+                let (epoch, sent) = (progress.epoch, self.sent.entry(stream).or_default());
+                let done = sent.partition_point(|(number, _)| *number <= progress.durable);
+                let last = sent.drain(..done).next_back();
+                if let Some((_, data)) = last
+                    && let Some(numbered) = numbered(epoch)
+                {
+                    // No copy can hold what the primary has yet to send.
+                    let sequence = numbered.writes.get(&data).copied().unwrap_or(u64::MAX);
+                    let fact = Fact::Holds(epoch.at(sequence), Some(data.0));
+                    self.claim("write-durable", group, epoch, fact);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn has_proven(&self, drive: DriveId, claim: &Claim) -> bool {
+        let activated = self.activated.get(&(drive, claim.group)).copied().unwrap_or(Epoch::ZERO);
+        matches!(claim.fact, Fact::Activated(epoch) if epoch <= activated)
+    }
+
+    fn claim(&mut self, kind: &'static str, group: GroupId, epoch: Epoch, fact: Fact) {
+        self.claims.push(Claim { kind, group, config: epoch.config, only: None, fact });
+    }
+}
+
+impl World<'_> {
+    /// Checks the claims of the event that is just ending, as far as their budgets go.
+    pub(crate) fn audit(&mut self) {
+        while let Some(claim) = self.auditor.claims.pop() {
+            let rests_until = self.auditor.rests_until.get(claim.kind).copied().unwrap_or(0);
+            if self.events < rests_until {
+                continue;
+            }
+            let mut blocks = 0;
+            for (drive, slot) in self.copies_bound_by(&claim) {
+                self.tally.add("audited", claim.kind, 1);
+                match self.check(drive, slot, &claim) {
+                    Ok(read) => blocks += read,
+                    Err(why) => {
+                        let Claim { kind, group, fact, .. } = claim;
+                        let details = format!("{group} {fact:?}, but were slot{slot} cut: {why}");
+                        return self.fail(&format!("a claim is not durable ({kind})"), details);
+                    }
+                }
+            }
+            self.auditor.rests_until.insert(claim.kind, self.events + blocks * EVENTS_PER_BLOCK);
+        }
+    }
+
+    /// A drive that was harmed may have lost anything, and a later record may have had a copy erased.
+    fn copies_bound_by(&mut self, claim: &Claim) -> Vec<(DriveId, usize)> {
+        for slot in 0..self.slots.len() {
+            if let Some(drive) = self.drive_in(slot) {
+                self.auditor.slots.insert(drive, slot);
+            }
+        }
+        let record = self.auditor.records.get(&claim.group).filter(|it| it.config == claim.config);
+        let drives = record.into_iter().flat_map(GroupRecord::counted);
+        drives
+            .filter(|&drive| claim.only.is_none_or(|only| only == drive))
+            .filter(|&drive| !self.auditor.has_proven(drive, claim))
+            .filter_map(|drive| Some((drive, *self.auditor.slots.get(&drive)?)))
+            .filter(|&(_, slot)| !self.slots[slot].ever_harmed)
+            .collect()
+    }
+
+    /// Returns how many blocks it read.
+    fn check(&mut self, drive: DriveId, slot: usize, claim: &Claim) -> Result<u64, String> {
+        let mut opened = Opened::after_the_worst_cut(&self.slots[slot].drive)?;
+        let (group, head) = (claim.group, opened.store.head(claim.group));
+        let activated = holdfast_replica::activated(&opened.store, group);
+        self.auditor.activated.insert((drive, group), activated);
+        match claim.fact {
+            Fact::Activated(epoch) if activated < epoch => {
+                Err(format!("it activated {activated:?}"))
+            }
+            Fact::Holds(version, _) if head < version => Err(format!("its head is {head:?}")),
+            Fact::Holds(_, Some(extent))
+                if !self.nemesis.is_exposed(group) && opened.has_lost(group, extent) =>
+            {
+                Err("the data is lost".to_owned())
+            }
+            _ => Ok(opened.blocks_read()),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! A private image of a drive, opened as a start would open it.
+//!
+//! Invariant: the drive itself is not disturbed.
+
+use std::collections::BTreeMap;
+
+use holdfast_block::{
+    Block, BlockSet, Checksum, Content, Extent, GroupId, ObjectKey, Time, Version,
+};
+use holdfast_drive::sim::{Image, Latency, SimConfig, SimDrive};
+use holdfast_drive::{Drive, blocking};
+use holdfast_store::{Event, List, OpenOptions, Read, Recovery, Store};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Held {
+    Zero(Version),
+    Data(Version, Checksum),
+    Lost,
+}
+
+pub type Contents = BTreeMap<(ObjectKey, u16), Held>;
+
+pub struct Opened {
+    drive: SimDrive,
+    pub store: Store,
+    now: Time,
+}
+
+impl Opened {
+    pub fn new(original: &SimDrive) -> Result<Self, String> {
+        Self::of(original.image().clone(), original.unreadable().collect())
+    }
+
+    /// As if the power went now, and took every write that no barrier has covered.
+    pub fn after_the_worst_cut(original: &SimDrive) -> Result<Self, String> {
+        Self::of(original.volatile().image_keeping(|_| false), Vec::new())
+    }
+
+    fn of(image: Image, unreadable: Vec<u64>) -> Result<Self, String> {
+        let config = SimConfig { latency: Latency::INSTANT, ..SimConfig::default() };
+        let (mut drive, mut now) = (SimDrive::with_image(image, config), Time(0));
+        unreadable.iter().for_each(|&block| drive.make_unreadable(block));
+        // An unreadable block just past the journal's end rightly makes a start suspect a loss.
+        let salvage = !unreadable.is_empty();
+        let recovery =
+            Recovery::new(drive.blocks(), OpenOptions { salvage, ..OpenOptions::default() });
+        let store =
+            blocking::run(&mut drive, &mut now, recovery).map_err(|error| error.to_string())?;
+        Ok(Self { drive, store, now })
+    }
+
+    fn answer(&mut self) -> Event {
+        loop {
+            while let Some(request) = self.store.poll_io(self.now) {
+                self.drive.submit(self.now, request);
+            }
+            match self.store.poll_event() {
+                Some(Event::Damaged { .. }) => continue,
+                Some(event) => return event,
+                None => {}
+            }
+            let done = blocking::wait(&mut self.drive, &mut self.now).expect("the store answers");
+            self.store.handle_completion(self.now, done);
+        }
+    }
+
+    pub fn blocks_read(&self) -> u64 {
+        self.drive.counters().blocks_read
+    }
+
+    fn read(&mut self, group: GroupId, object: ObjectKey, blocks: BlockSet) -> Vec<Block> {
+        self.store.read(Read { token: 0, group, object, blocks, with_data: true });
+        let Event::Read { blocks, .. } = self.answer() else { panic!("no blocks") };
+        blocks
+    }
+
+    pub fn has_lost(&mut self, group: GroupId, extent: Extent) -> bool {
+        let blocks = self.read(group, extent.object, extent.blocks());
+        blocks.iter().any(|block| matches!(block.content, Content::Lost))
+    }
+
+    pub fn contents(&mut self, group: GroupId) -> Contents {
+        let (mut contents, mut after) = (Contents::new(), None);
+        loop {
+            self.store.list(List { token: 0, group, after, newer_than: Version::ZERO, limit: 256 });
+            let Event::Listed { objects, more, .. } = self.answer() else { panic!("no listing") };
+            after = objects.last().copied();
+            for object in objects {
+                for (index, block) in (0..).zip(self.read(group, object, BlockSet::ALL)) {
+                    let held = match block.content {
+                        Content::Absent => continue,
+                        Content::Zero => Held::Zero(block.version),
+                        Content::Data { checksum, .. } => Held::Data(block.version, checksum),
+                        Content::Lost => Held::Lost,
+                    };
+                    contents.insert((object, index), held);
+                }
+            }
+            if !more {
+                return contents;
+            }
+        }
+    }
+}

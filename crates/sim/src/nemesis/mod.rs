@@ -44,6 +44,8 @@ pub struct Nemesis {
     /// Only then may a guest be told that there is no space.
     pub has_filled_drives: bool,
     pub tripwire: Option<Tripwire>,
+    /// For each slot. A rebuild is under way once it has added to these.
+    pub objects_after_the_wipe: Vec<u64>,
     /// In the event that is just ending.
     pub flush_returned: bool,
     /// What the operator is in the middle of.

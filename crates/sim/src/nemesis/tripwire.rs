@@ -63,10 +63,7 @@ impl World<'_> {
                 rewriting > 0 && rewriting * 100 >= objects * PERCENT_REWRITING
             }
             Danger::Rebuild => {
-                self.nemesis.deed.is_some()
-                    && self
-                        .activities([self.nemesis.victim].into_iter())
-                        .any(|it| it.rebuilding > 0 && it.objects > 0)
+                self.nemesis.deed.is_some() && all.into_iter().any(|slot| self.is_rebuilding(slot))
             }
             Danger::Replay => self.activities(all.filter(of_victims)).any(|it| it.replaying),
         };
@@ -79,8 +76,21 @@ impl World<'_> {
         self.nemesis.tripwire = Some(wire);
     }
 
+    /// The lost drive's copies go to its successor, or to another server if that is slow to start.
+    /// Its neighbours restarted with it, and merely catch up.
+    fn is_rebuilding(&self, slot: usize) -> bool {
+        let (victim, activity) = (self.nemesis.victim, self.activity_of(slot));
+        (slot == victim || self.machine_of_slot(slot) != self.machine_of_slot(victim))
+            && activity.rebuilding > 0
+            && activity.objects > self.nemesis.objects_after_the_wipe[slot]
+    }
+
+    pub fn activity_of(&self, slot: usize) -> Activity {
+        self.bay_of(slot).map(|(shard, bay)| shard.activity(bay)).unwrap_or_default()
+    }
+
     fn activities(&self, slots: impl Iterator<Item = usize>) -> impl Iterator<Item = Activity> {
-        slots.filter_map(|slot| self.bay_of(slot)).map(|(shard, bay)| shard.activity(bay))
+        slots.map(|slot| self.activity_of(slot))
     }
 
     pub fn trip(&mut self, wire: &Tripwire) {

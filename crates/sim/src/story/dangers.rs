@@ -57,7 +57,7 @@ impl World<'_> {
             let (danger, then) = (Danger::Rebuild, Some(Danger::Replay));
             self.nemesis.tripwire =
                 Some(Tripwire { danger, victims: victims.clone(), chance, then });
-            self.nemesis.victim = self.dice.below(self.slots.len());
+            self.choose_a_drive_to_lose();
             self.harm_drive(Fault::WipeDrive, self.nemesis.victim, millis(1));
             self.race_the_rebuild()?;
             let missed = self.nemesis.tripwire.take();
@@ -68,6 +68,20 @@ impl World<'_> {
             chance = (chance * 5.0).min(1.0);
         }
         Err(self.explain(NEVER_REACHED, String::new()))
+    }
+
+    /// With few groups for each volume, most drives hold nothing to rebuild.
+    fn choose_a_drive_to_lose(&mut self) {
+        let slots = 0..self.slots.len();
+        let mut objects: Vec<_> =
+            slots.clone().map(|slot| self.activity_of(slot).objects).collect();
+        let holders: Vec<_> = slots.filter(|&slot| objects[slot] > 0).collect();
+        self.nemesis.victim = match holders.is_empty() {
+            true => self.dice.below(objects.len()),
+            false => self.dice.pick(&holders),
+        };
+        objects[self.nemesis.victim] = 0;
+        self.nemesis.objects_after_the_wipe = objects;
     }
 
     fn race_the_rebuild(&mut self) -> Result<(), Failure> {

@@ -3,13 +3,33 @@
 //! Invariant: with these settings every flush reaches the gateway, and trouble pauses a guest and
 //! never shows it an error.
 
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail};
 use holdfast_nbd::client::{Address, Uri};
 
 /// QEMU has no value for "for ever". After a day it pauses the guest instead.
 const RECONNECT_SECONDS: u32 = 24 * 60 * 60;
 
+/// How QEMU reaches the gateway.
+pub enum Connection {
+    Nbd(Uri),
+    /// The guest's memory must be shared.
+    VhostUser(PathBuf),
+}
+
+impl Connection {
+    /// To the volume that has this NBD URI.
+    pub fn vhost_user(uri: &Uri) -> Result<Self> {
+        let Address::Unix(path) = &uri.address else {
+            bail!("vhost-user needs a gateway on this host")
+        };
+        Ok(Self::VhostUser(path.with_extension(holdfast_vhost::SOCKET_EXTENSION)))
+    }
+}
+
 pub struct Disk {
-    pub uri: Uri,
+    pub connection: Connection,
     /// The guest's name for it, such as `vda`. No two disks of a guest may share one.
     pub target: String,
     pub read_only: bool,
@@ -17,8 +37,52 @@ pub struct Disk {
 
 impl Disk {
     pub fn qemu_arguments(&self) -> Vec<String> {
-        let Self { uri, target, read_only } = self;
-        let escape = |text: &str| text.replace(',', ",,");
+        match &self.connection {
+            Connection::Nbd(uri) => self.nbd_arguments(uri),
+            Connection::VhostUser(socket) => self.vhost_user_arguments(socket),
+        }
+    }
+
+    /// For a domain's `<devices>`.
+    pub fn libvirt_xml(&self) -> String {
+        match &self.connection {
+            Connection::Nbd(uri) => self.nbd_xml(uri),
+            Connection::VhostUser(socket) => self.vhost_user_xml(socket),
+        }
+    }
+
+    /// QEMU gives the disk a queue for each of the guest's processors.
+    fn vhost_user_arguments(&self, socket: &Path) -> Vec<String> {
+        let (path, target) = (escape(&socket.to_string_lossy()), escape(&self.target));
+        // QEMU 9.2 added `reconnect-ms`, and deprecated the older spelling.
+        let reconnect = match qemu_version() {
+            Some(version) if version < (9, 2) => "reconnect=1",
+            _ => "reconnect-ms=100",
+        };
+        vec![
+            "-chardev".into(),
+            format!("socket,id=holdfast-{target},path={path},{reconnect}"),
+            "-device".into(),
+            format!("vhost-user-blk-pci,id={target},chardev=holdfast-{target}"),
+        ]
+    }
+
+    /// libvirt refuses `<readonly/>` here. The gateway itself tells the guest.
+    fn vhost_user_xml(&self, socket: &Path) -> String {
+        let (path, target) = (escape_xml(&socket.to_string_lossy()), escape_xml(&self.target));
+        format!(
+            "<disk type='vhostuser' device='disk' snapshot='no'>
+  <driver name='qemu' type='raw'/>
+  <source type='unix' path='{path}'>
+    <reconnect enabled='yes' timeout='1'/>
+  </source>
+  <target dev='{target}' bus='virtio'/>
+</disk>"
+        )
+    }
+
+    fn nbd_arguments(&self, uri: &Uri) -> Vec<String> {
+        let Self { target, read_only, .. } = self;
         let server = match &uri.address {
             Address::Unix(path) => {
                 format!("server.type=unix,server.path={}", escape(&path.to_string_lossy()))
@@ -43,15 +107,14 @@ impl Disk {
         ]
     }
 
-    /// For a domain's `<devices>`.
-    pub fn libvirt_xml(&self) -> String {
-        let host = match &self.uri.address {
+    fn nbd_xml(&self, uri: &Uri) -> String {
+        let host = match &uri.address {
             Address::Unix(path) => {
                 format!("transport='unix' socket='{}'", escape_xml(&path.to_string_lossy()))
             }
             Address::Tcp { host, port } => format!("name='{}' port='{port}'", escape_xml(host)),
         };
-        let (export, target) = (escape_xml(&self.uri.export), escape_xml(&self.target));
+        let (export, target) = (escape_xml(&uri.export), escape_xml(&self.target));
         let read_only = if self.read_only { "\n  <readonly/>" } else { "" };
         format!(
             "<disk type='network' device='disk'>
@@ -67,6 +130,18 @@ impl Disk {
     }
 }
 
+/// Of the QEMU on this host, which is where a gateway's sockets can be used.
+fn qemu_version() -> Option<(u32, u32)> {
+    let program = format!("qemu-system-{}", std::env::consts::ARCH);
+    let said = std::process::Command::new(program).arg("--version").output().ok()?.stdout;
+    let mut numbers = str::from_utf8(&said).ok()?.split_once("version ")?.1.split('.');
+    Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?))
+}
+
+fn escape(text: &str) -> String {
+    text.replace(',', ",,")
+}
+
 fn escape_xml(text: &str) -> String {
     text.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;")
 }
@@ -78,7 +153,11 @@ mod tests {
     #[test]
     fn odd_characters_stay_inside_their_values() {
         let uri = "nbd+unix:///db?socket=/a,b%27%3C%26.sock".parse().unwrap();
-        let disk = Disk { uri, target: "vdb".into(), read_only: true };
+        let connection = Connection::vhost_user(&uri).unwrap();
+        let disk = Disk { connection, target: "vdb".into(), read_only: true };
+        assert!(disk.qemu_arguments()[1].contains("path=/a,,b'<&.vblk,reconnect"));
+        assert!(disk.libvirt_xml().contains("path='/a,b&apos;&lt;&amp;.vblk'"));
+        let disk = Disk { connection: Connection::Nbd(uri), target: "vdb".into(), read_only: true };
         assert!(disk.qemu_arguments()[1].contains("server.path=/a,,b'<&.sock,export=db,"));
         assert!(disk.libvirt_xml().contains("socket='/a,b&apos;&lt;&amp;.sock'"));
     }

@@ -5,5 +5,5 @@
 mod disk;
 mod image;
 
-pub use disk::Disk;
+pub use disk::{Connection, Disk};
 pub use image::{Format, Image, export};

@@ -18,5 +18,5 @@ mod transport;
 pub use clock::now;
 pub use cluster_file::{ClusterFile, ClusterFileError, EtcdAccess, ManagerAddress, Secrets};
 pub use daemon::{Termination, become_daemon, entropy};
-pub use reactor::{FIRST_RESERVED_TOKEN, Reactor};
+pub use reactor::{FIRST_RESERVED_TOKEN, Reactor, Watched};
 pub use transport::{Incoming, listen};

@@ -22,6 +22,24 @@ pub const FIRST_RESERVED_TOKEN: usize = 1 << 62;
 const ALARM: Token = Token(FIRST_RESERVED_TOKEN);
 const EVENTS_PER_TURN: usize = 1024;
 
+/// Work that appears in memory, such as a guest's ring, and brings an event only if that is asked for.
+pub trait Watched {
+    /// Called often, so it must be cheap.
+    fn has_work(&self) -> bool;
+    /// Asks for an event for all later work. Returns `false` if some has come already.
+    fn may_sleep(&mut self) -> bool;
+}
+
+impl Watched for () {
+    fn has_work(&self) -> bool {
+        false
+    }
+
+    fn may_sleep(&mut self) -> bool {
+        true
+    }
+}
+
 /// Each turn is [`wait`](Self::wait), [`deliver`](Self::deliver), the owner's own
 /// [`events`](Self::events), the node's `advance`, and [`dispatch`](Self::dispatch).
 pub struct Reactor {
@@ -60,14 +78,23 @@ impl Reactor {
     /// Blocks until something happens or `wake_at` has come, and perhaps not as long. Returns the
     /// time after the sockets were read.
     pub fn wait(&mut self, wake_at: Option<Time>) -> io::Result<Time> {
+        self.wait_watching(wake_at, &mut ())
+    }
+
+    /// Like [`wait`](Self::wait), and work in `watched` ends it too.
+    pub fn wait_watching(
+        &mut self,
+        wake_at: Option<Time>,
+        watched: &mut impl Watched,
+    ) -> io::Result<Time> {
         let deadline = wake_at.into_iter().chain(self.transport.wake_at()).min();
         let began = now();
         if deadline.is_some_and(|deadline| deadline <= began) {
             self.collect_events(Some(Duration::ZERO))?;
         } else {
             deadline.map(|deadline| self.alarm.ring_by(deadline)).transpose()?;
-            if !self.spin(began)? {
-                self.collect_events(None)?;
+            if !self.spin(began, watched)? {
+                self.collect_events((!watched.may_sleep()).then_some(Duration::ZERO))?;
             }
             self.polling.record_wait(now() - began);
         }
@@ -83,12 +110,13 @@ impl Reactor {
     }
 
     /// Returns whether it found something.
-    fn spin(&mut self, began: Time) -> io::Result<bool> {
+    fn spin(&mut self, began: Time, watched: &impl Watched) -> io::Result<bool> {
         let Some(allowance) = self.polling.allowance(began) else { return Ok(false) };
         loop {
             self.collect_events(Some(Duration::ZERO))?;
-            if !self.events.is_empty() || now() - began >= allowance {
-                return Ok(!self.events.is_empty());
+            let has_work = !self.events.is_empty() || watched.has_work();
+            if has_work || now() - began >= allowance {
+                return Ok(has_work);
             }
             // The kernel often puts a thread that we have just woken on our own core.
             std::thread::yield_now();

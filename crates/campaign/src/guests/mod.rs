@@ -48,9 +48,37 @@ impl fmt::Display for Cut {
     }
 }
 
+/// How a volume reaches a guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Frontend {
+    Nbd,
+    VhostUser,
+}
+
+impl Frontend {
+    /// QEMU's arguments for a guest's first disk: those that operators get, and what they must add.
+    pub fn disk(self, cluster: &Cluster, volume: &str) -> Result<Vec<String>> {
+        let (option, added) = match self {
+            // An error must reach the guest, where it is looked for, and not pause it.
+            Self::Nbd => ("", "-set device.vda.werror=report -set device.vda.rerror=report"),
+            // Each processor gets a queue of its own.
+            Self::VhostUser => (
+                " --vhost-user",
+                "-smp 2 -machine memory-backend=ram \
+                 -object memory-backend-memfd,id=ram,size=512M,share=on",
+            ),
+        };
+        let printed = cluster.run(&format!("volume qemu-args {volume} --json{option}"))?;
+        let mut arguments: Vec<String> = serde_json::from_str(&printed)?;
+        arguments.extend(added.split(' ').map(String::from));
+        Ok(arguments)
+    }
+}
+
 pub struct Plan {
     pub spec: Spec,
     pub image: Image,
+    pub frontend: Frontend,
     pub seed: u64,
     pub cuts: u32,
     pub kinds: Vec<Cut>,
@@ -72,8 +100,8 @@ pub fn run(plan: &Plan) -> Result<Report> {
     spec.options.extend(["--sim-latency".into(), FLUSH_TIME.into()]);
     let cluster = Cluster::up(spec)?;
     cluster.volume(VOLUME, "--size 256M")?;
-    let machine = boot(&plan.image, &cluster)?;
-    let mut trial = Trial { machine, cluster, image: &plan.image, rng, started };
+    let machine = boot(plan, &cluster)?;
+    let mut trial = Trial { machine, cluster, plan, rng, started };
     trial.say("Linux has booted. Making ext4 and a PostgreSQL database on the volume");
     trial.machine.run("create_database")?;
 
@@ -89,20 +117,14 @@ pub fn run(plan: &Plan) -> Result<Report> {
     Ok(report)
 }
 
-/// The one place that knows how the volume reaches the guest: by the arguments that operators get.
-fn boot(image: &Image, cluster: &Cluster) -> Result<Machine> {
-    let mut disk: Vec<String> =
-        serde_json::from_str(&cluster.run(&format!("volume qemu-args {VOLUME} --json"))?)?;
-    // An error must reach the guest, where it is looked for, and not pause it.
-    let policies = ["-set", "device.vda.werror=report", "-set", "device.vda.rerror=report"];
-    disk.extend(policies.map(String::from));
-    Machine::boot(image, cluster, &disk)
+fn boot(plan: &Plan, cluster: &Cluster) -> Result<Machine> {
+    Machine::boot(&plan.image, cluster, &plan.frontend.disk(cluster, VOLUME)?)
 }
 
 struct Trial<'a> {
     machine: Machine,
     cluster: Cluster,
-    image: &'a Image,
+    plan: &'a Plan,
     rng: Xoshiro256PlusPlus,
     started: Instant,
 }
@@ -124,7 +146,7 @@ impl Trial<'_> {
             // Only now, or the drives would have had time to save what they were told last.
             self.machine.kill()?;
             self.cluster.run_local_up()?;
-            self.machine = boot(self.image, &self.cluster)?;
+            self.machine = boot(self.plan, &self.cluster)?;
             self.say("The cluster is back, and the guest has booted again");
         } else {
             thread::sleep(Duration::from_millis(self.rng.random_range(0..3000)));

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::{Args, ValueEnum, value_parser};
 use holdfast_campaign::Spec;
-use holdfast_campaign::guests::{self, Cut, Image, Plan};
+use holdfast_campaign::guests::{self, Cut, Frontend, Image, Plan};
 
 use crate::listing::print_json;
 
@@ -21,6 +21,9 @@ pub struct Guests {
     /// What to cut. Each one named is used equally often.
     #[arg(long, value_enum, value_delimiter = ',', default_value = "storage,everything")]
     kinds: Vec<Kind>,
+    /// Give the guest its disk by vhost-user-blk instead of NBD.
+    #[arg(long)]
+    vhost_user: bool,
     /// Where to make the cluster's folder, which is kept if the run fails [default: the temporary folder]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -56,6 +59,7 @@ impl Guests {
                 parent: self.dir.unwrap_or_else(std::env::temp_dir),
                 ..Spec::new(program)
             },
+            frontend: if self.vhost_user { Frontend::VhostUser } else { Frontend::Nbd },
             seed: self.seed,
             cuts: self.cuts,
             kinds: kinds.collect(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use holdfast_block::BLOCK_BYTES;
-use holdfast_hypervisor::{Disk, Format, Image};
+use holdfast_hypervisor::{Connection, Disk, Format, Image};
 use holdfast_manager::api::SnapshotName;
 use holdfast_map::CacheMode;
 use holdfast_nbd::client::Uri;
@@ -50,6 +50,10 @@ pub struct GuestDisk {
     /// Each of a guest's disks needs its own.
     #[arg(long, default_value = "vda")]
     target: String,
+    /// Connect by vhost-user-blk, which is faster than NBD. The guest's memory must be shared:
+    /// give QEMU `-object memory-backend-memfd,id=ram,size=SIZE,share=on -machine memory-backend=ram`.
+    #[arg(long)]
+    vhost_user: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -60,9 +64,12 @@ pub enum FormatName {
 
 impl Action {
     pub fn run(self, client: &Client, timeout: Duration, json: bool) -> Result<()> {
-        let disk = |GuestDisk { name, target }| -> Result<Disk> {
+        let disk = |GuestDisk { name, target, vhost_user }| -> Result<Disk> {
             let read_only = name.parse::<SnapshotName>().is_ok();
-            Ok(Disk { uri: uri(client, &name, timeout)?, target, read_only })
+            let uri = uri(client, &name, timeout)?;
+            let connection =
+                if vhost_user { Connection::vhost_user(&uri)? } else { Connection::Nbd(uri) };
+            Ok(Disk { connection, target, read_only })
         };
         match self {
             Self::Import { file, name, format } => {

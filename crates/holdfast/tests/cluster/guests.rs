@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use holdfast_campaign::guests::{self, Cut, Image, Machine, Plan};
+use holdfast_campaign::guests::{self, Cut, Frontend, Image, Machine, Plan};
 use holdfast_campaign::shell::{self, Cleanup};
 use holdfast_campaign::{Cluster, eventually};
 
@@ -16,19 +16,29 @@ fn image() -> Result<Image> {
     Image::beside(&spec().program)
 }
 
-fn cut(kinds: &[Cut], cuts: u32) -> Result<()> {
-    guests::run(&Plan { spec: spec(), image: image()?, seed: 1, cuts, kinds: kinds.into() })
-        .map(drop)
+fn cut(frontend: Frontend, kinds: &[Cut], cuts: u32) -> Result<()> {
+    let plan = Plan { spec: spec(), image: image()?, frontend, seed: 1, cuts, kinds: kinds.into() };
+    guests::run(&plan).map(drop)
 }
 
 #[test]
 fn postgresql_keeps_what_it_confirmed_when_everything_loses_power() -> Result<()> {
-    cut(&[Cut::Everything], 3)
+    cut(Frontend::Nbd, &[Cut::Everything], 3)
 }
 
 #[test]
 fn postgresql_only_pauses_when_a_server_the_gateway_or_all_storage_fails() -> Result<()> {
-    cut(&[Cut::Server, Cut::Gateway, Cut::Storage], 3)
+    cut(Frontend::Nbd, &[Cut::Server, Cut::Gateway, Cut::Storage], 3)
+}
+
+#[test]
+fn over_vhost_user_postgresql_keeps_what_it_confirmed() -> Result<()> {
+    cut(Frontend::VhostUser, &[Cut::Everything], 3)
+}
+
+#[test]
+fn over_vhost_user_postgresql_only_pauses() -> Result<()> {
+    cut(Frontend::VhostUser, &[Cut::Server, Cut::Gateway, Cut::Storage], 3)
 }
 
 #[test]

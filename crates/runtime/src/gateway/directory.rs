@@ -1,7 +1,7 @@
 //! The volumes' unix sockets, and which volume goes by each name.
 //!
-//! Invariant: a volume's socket has the same path in every process, and that path fits a socket
-//! address. Only the volume that holds a name can remove its socket.
+//! Invariant: a volume's sockets have the same paths in every process, and those fit a socket
+//! address. Only the volume that holds a name can remove its sockets.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -22,6 +22,28 @@ use super::{GatewayError, lock, make_own_dir, translate};
 /// A socket address holds 107 bytes: this, a slash, a name of 48 and `.sock`.
 const MAX_DIR_BYTES: usize = 53;
 
+/// Each volume has a socket for each.
+#[derive(Clone, Copy)]
+pub enum Frontend {
+    Nbd,
+    VhostUser,
+}
+
+impl Frontend {
+    pub const ALL: [Self; 2] = [Self::Nbd, Self::VhostUser];
+
+    fn extension(self) -> &'static str {
+        match self {
+            Self::Nbd => "sock",
+            Self::VhostUser => holdfast_vhost::SOCKET_EXTENSION,
+        }
+    }
+
+    fn socket(self, dir: &Path, name: &str) -> PathBuf {
+        dir.join(format!("{name}.{}", self.extension()))
+    }
+}
+
 pub struct Directory {
     /// As guests are told it.
     dir: PathBuf,
@@ -34,7 +56,7 @@ pub struct Directory {
 struct State {
     volumes: BTreeMap<String, (VolumeId, Export)>,
     /// The last process's sockets, listening again so that its guests wait instead of failing.
-    unclaimed: BTreeMap<String, UnixListener>,
+    unclaimed: BTreeMap<PathBuf, UnixListener>,
     lanes_starting: u16,
 }
 
@@ -58,18 +80,22 @@ impl Directory {
     }
 
     pub fn uri_template(&self) -> String {
-        format!("nbd+unix:///{{name}}?socket={}", socket_path(&self.dir, "{name}").display())
+        format!(
+            "nbd+unix:///{{name}}?socket={}",
+            Frontend::Nbd.socket(&self.dir, "{name}").display()
+        )
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the process")
     }
 
-    /// Gives the volume its name, and the socket that goes with it.
-    pub fn publish(&self, volume: &VolumeSpec) -> io::Result<UnixListener> {
+    /// Gives the volume its name, and one of the sockets that go with it.
+    pub fn publish(&self, volume: &VolumeSpec, frontend: Frontend) -> io::Result<UnixListener> {
         let mut state = self.state();
         state.volumes.insert(volume.name.clone(), (volume.id, translate::export(volume)));
-        state.unclaimed.remove(&volume.name).map_or_else(|| bind(&self.dir, &volume.name), Ok)
+        let path = frontend.socket(&self.dir, &volume.name);
+        state.unclaimed.remove(&path).map_or_else(|| bind(&path), Ok)
     }
 
     pub fn update(&self, volume: VolumeId, export: &Export) {
@@ -85,7 +111,9 @@ impl Directory {
         let mut state = self.state();
         if state.volumes.get(name).is_some_and(|&(id, _)| id == volume) {
             state.volumes.remove(name);
-            let _ = fs::remove_file(socket_path(&self.dir, name));
+            for frontend in Frontend::ALL {
+                let _ = fs::remove_file(frontend.socket(&self.dir, name));
+            }
         }
     }
 
@@ -94,8 +122,8 @@ impl Directory {
         let mut state = self.state();
         state.lanes_starting -= 1;
         if state.lanes_starting == 0 {
-            for name in std::mem::take(&mut state.unclaimed).into_keys() {
-                let _ = fs::remove_file(socket_path(&self.dir, &name));
+            for path in std::mem::take(&mut state.unclaimed).into_keys() {
+                let _ = fs::remove_file(path);
             }
         }
     }
@@ -119,27 +147,23 @@ impl Exports for Directory {
     }
 }
 
-fn socket_path(dir: &Path, name: &str) -> PathBuf {
-    dir.join(format!("{name}.sock"))
-}
-
-fn bind(dir: &Path, name: &str) -> io::Result<UnixListener> {
-    let path = socket_path(dir, name);
+fn bind(path: &Path) -> io::Result<UnixListener> {
     if path.symlink_metadata().is_ok_and(|old| old.file_type().is_socket()) {
-        fs::remove_file(&path)?;
+        fs::remove_file(path)?;
     }
     UnixListener::bind(path)
 }
 
-fn listen_again(dir: &Path) -> io::Result<BTreeMap<String, UnixListener>> {
+fn listen_again(dir: &Path) -> io::Result<BTreeMap<PathBuf, UnixListener>> {
     let mut listeners = BTreeMap::new();
     for entry in fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()? {
-        if let Some(name) = entry.file_name().to_str().and_then(|name| name.strip_suffix(".sock"))
+        let path = entry.path();
+        if Frontend::ALL.iter().any(|it| path.extension() == Some(it.extension().as_ref()))
             // One that answers is some other program's.
-            && std::os::unix::net::UnixStream::connect(entry.path()).is_err()
-            && let Ok(listener) = bind(dir, name)
+            && std::os::unix::net::UnixStream::connect(&path).is_err()
+            && let Ok(listener) = bind(&path)
         {
-            listeners.insert(name.to_owned(), listener);
+            listeners.insert(path, listener);
         }
     }
     Ok(listeners)
@@ -195,12 +219,16 @@ mod tests {
         let (deep, name) = (root.path().join("deep & odd/".repeat(20)), "n".repeat(48));
         let first = Directory::open(&deep, 1).unwrap();
         let uri = first.uri_template();
-        drop((first.publish(&volume(1, &name)).unwrap(), first.publish(&volume(2, "gone")), first));
+        drop((
+            first.publish(&volume(1, &name), Frontend::Nbd).unwrap(),
+            first.publish(&volume(2, "gone"), Frontend::Nbd),
+            first,
+        ));
 
         let second = Directory::open(&deep, 1).unwrap();
         assert_eq!(second.uri_template(), uri);
         let _early_guest = connect(&second, &name).unwrap();
-        second.publish(&volume(1, &name)).unwrap().accept().unwrap();
+        second.publish(&volume(1, &name), Frontend::Nbd).unwrap().accept().unwrap();
         second.lane_has_started();
         assert_eq!(connect(&second, "gone").unwrap_err().kind(), io::ErrorKind::NotFound);
         second.close();
@@ -210,7 +238,8 @@ mod tests {
     fn a_late_detach_spares_the_new_owner_of_the_name() {
         let root = tempfile::tempdir().unwrap();
         let directory = Directory::open(root.path(), 2).unwrap();
-        let _listeners = [1, 2].map(|id| directory.publish(&volume(id, "db")).unwrap());
+        let _listeners =
+            [1, 2].map(|id| directory.publish(&volume(id, "db"), Frontend::Nbd).unwrap());
         directory.withdraw(VolumeId(1), "db");
         assert!(connect(&directory, "db").is_ok());
         directory.withdraw(VolumeId(2), "db");

@@ -1,4 +1,5 @@
-//! The gateway process: one thread for each lane, and NBD in front. docs/gateway.md explains it.
+//! The gateway process: one thread for each lane, with NBD and vhost-user-blk in front.
+//! docs/gateway.md explains it.
 //!
 //! Invariant: a guest's request is read, sent on and answered by one thread, which takes no lock
 //! to do so. Lanes share only the directory of sockets, when volumes come and go.
@@ -125,7 +126,8 @@ impl Gateway {
             let (shared, host, tcp) = (shared.clone(), host.clone(), tcp.take());
             let run = move || {
                 let lane = Lane::new(now(), config, Box::new(host));
-                if let Err(error) = LaneThread::new(lane, reactor, shared, door).run(tcp) {
+                let thread = LaneThread::new(lane, reactor, shared, door);
+                if let Err(error) = thread.and_then(|thread| thread.run(tcp)) {
                     tracing::error!("lane {} cannot go on: {error}. Restart the gateway", id.index);
                     process::exit(1);
                 }

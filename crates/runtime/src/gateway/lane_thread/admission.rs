@@ -1,6 +1,6 @@
 //! Volumes and clients coming and going.
 //!
-//! Invariant: a volume has a socket and clients here exactly while the lane has it attached, and
+//! Invariant: a volume has sockets and clients here exactly while the lane has it attached, and
 //! never more than [`MAX_CONNECTIONS`] clients.
 
 use std::collections::BTreeSet;
@@ -10,17 +10,24 @@ use holdfast_block::VolumeId;
 use holdfast_map::VolumeSpec;
 use holdfast_nbd::server::Export;
 use holdfast_volume::{Event, Origin};
-use mio::net::{TcpListener, UnixListener};
+use mio::net::{TcpListener, UnixStream};
 use mio::{Interest, Token};
 
 use super::{DOOR, LaneThread, MAX_CONNECTIONS, TCP, client};
 use crate::gateway::connection::Connection;
+use crate::gateway::directory::Frontend;
 use crate::gateway::{guest_process, translate};
 
 pub struct Exported {
     pub export: Export,
+    /// Its vhost-user devices too.
     pub connections: BTreeSet<Token>,
-    listener: Option<(Token, UnixListener)>,
+    listeners: Vec<Token>,
+}
+
+enum Arrival {
+    Nbd(Box<Connection>),
+    VhostUser(UnixStream, VolumeId),
 }
 
 impl LaneThread {
@@ -30,7 +37,7 @@ impl LaneThread {
         self.reactor.registry().register(listener, TCP, Interest::READABLE)
     }
 
-    fn new_token(&mut self) -> Token {
+    pub(super) fn new_token(&mut self) -> Token {
         self.last_token.0 += 1;
         self.last_token
     }
@@ -52,7 +59,7 @@ impl LaneThread {
                     self.shared.directory.withdraw(volume, &name);
                     let exported = self.volumes.remove(&volume).expect("it was attached");
                     exported.connections.into_iter().for_each(|token| self.close(token));
-                    exported.listener.map(|(token, _)| self.listeners.remove(&token));
+                    exported.listeners.iter().for_each(|token| drop(self.listeners.remove(token)));
                 }
             }
         }
@@ -63,14 +70,17 @@ impl LaneThread {
     }
 
     fn export(&mut self, spec: &VolumeSpec) {
-        let token = self.new_token();
-        let listener = self.shared.directory.publish(spec).and_then(|mut listener| {
+        let mut listeners = Vec::new();
+        let published = Frontend::ALL.into_iter().try_for_each(|frontend| {
+            let (token, mut listener) =
+                (self.new_token(), self.shared.directory.publish(spec, frontend)?);
             self.reactor.registry().register(&mut listener, token, Interest::READABLE)?;
-            self.listeners.insert(token, spec.id);
-            Ok((token, listener))
+            self.listeners.insert(token, (spec.id, frontend, listener));
+            listeners.push(token);
+            io::Result::Ok(())
         });
-        match &listener {
-            Ok(_) => tracing::info!(volume = spec.name, "attached"),
+        match published {
+            Ok(()) => tracing::info!(volume = spec.name, "attached"),
             Err(error) => {
                 let why = format!(
                     "the gateway cannot make its socket ({error}). Put that right and restart it"
@@ -80,7 +90,7 @@ impl LaneThread {
             }
         }
         let export = translate::export(spec);
-        let exported = Exported { export, connections: BTreeSet::new(), listener: listener.ok() };
+        let exported = Exported { export, connections: BTreeSet::new(), listeners };
         self.volumes.insert(spec.id, exported);
     }
 
@@ -89,7 +99,10 @@ impl LaneThread {
         exported.export.size = spec.size_bytes;
         self.shared.directory.update(spec.id, &exported.export);
         for token in &exported.connections {
-            self.connections.get_mut(token).expect("it is open").grow(spec.size_bytes);
+            match self.connections.get_mut(token) {
+                Some(connection) => connection.grow(spec.size_bytes),
+                None => self.devices.grow(*token, spec.size_bytes),
+            }
         }
     }
 
@@ -97,8 +110,12 @@ impl LaneThread {
     pub(super) fn accept_clients(&mut self) {
         for token in std::mem::take(&mut self.to_accept) {
             let is_empty = (0..MAX_CONNECTIONS).find_map(|_| match self.accept(token) {
-                Ok(connection) => {
-                    self.admit(connection);
+                Ok(Arrival::Nbd(connection)) => {
+                    self.admit(*connection);
+                    None
+                }
+                Ok(Arrival::VhostUser(socket, volume)) => {
+                    self.admit_device(socket, volume);
                     None
                 }
                 Err(error) => Some(error.kind() == io::ErrorKind::WouldBlock),
@@ -109,24 +126,29 @@ impl LaneThread {
         }
     }
 
-    fn accept(&mut self, token: Token) -> io::Result<Connection> {
+    fn accept(&mut self, token: Token) -> io::Result<Arrival> {
         let nobody = || io::Error::from(io::ErrorKind::WouldBlock);
+        let nbd = |connection| Arrival::Nbd(Box::new(connection));
         match token {
-            DOOR => self.door.try_recv().map_err(|_| nobody()),
+            DOOR => self.door.try_recv().map(nbd).map_err(|_| nobody()),
             // Until every lane has started, a client would be told that its volume does not exist.
             TCP if !self.shared.directory.is_complete() => Err(io::ErrorKind::ResourceBusy.into()),
             TCP => {
                 let (socket, _) = self.tcp.as_ref().ok_or_else(nobody)?.accept()?;
                 socket.set_nodelay(true)?;
                 rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
-                Ok(Connection::new(socket, Origin::Remote, None))
+                Ok(nbd(Connection::new(socket, Origin::Remote, None)))
             }
             _ => {
-                let volume = *self.listeners.get(&token).ok_or_else(nobody)?;
-                let (_, listener) = self.volumes[&volume].listener.as_ref().ok_or_else(nobody)?;
+                let (volume, frontend, listener) = self.listeners.get(&token).ok_or_else(nobody)?;
                 let (socket, _) = listener.accept()?;
-                let origin = Origin::Local(guest_process::at_far_end(&socket));
-                Ok(Connection::new(socket, origin, Some(volume)))
+                Ok(match frontend {
+                    Frontend::VhostUser => Arrival::VhostUser(socket, *volume),
+                    Frontend::Nbd => {
+                        let origin = Origin::Local(guest_process::at_far_end(&socket));
+                        nbd(Connection::new(socket, origin, Some(*volume)))
+                    }
+                })
             }
         }
     }
@@ -152,11 +174,16 @@ impl LaneThread {
         }
     }
 
-    fn join(&mut self, token: Token, volume: VolumeId, origin: Origin) -> io::Result<()> {
+    pub(super) fn join(
+        &mut self,
+        token: Token,
+        volume: VolumeId,
+        origin: Origin,
+    ) -> io::Result<()> {
         let exported = self.volumes.get(&volume).ok_or(io::ErrorKind::NotFound)?;
         // Over TCP, a client that has gone looks just like one that has only finished sending.
         let is_suspect = |old: &&Token| {
-            self.connections[old].half_closed && self.connections[old].origin == origin
+            self.connections.get(old).is_some_and(|old| old.half_closed && old.origin == origin)
         };
         for old in exported.connections.iter().filter(is_suspect).copied().collect::<Vec<_>>() {
             self.close(old);

@@ -4,6 +4,7 @@
 //! otherwise land on top of what it writes after reconnecting.
 
 mod admission;
+mod devices;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering;
@@ -17,12 +18,14 @@ use holdfast_plant::planted;
 use holdfast_volume::{ClientId, Lane};
 use holdfast_wire::Node;
 use mio::Token;
-use mio::net::TcpListener;
+use mio::net::{TcpListener, UnixListener};
 use rustc_hash::FxHashMap;
 
 use self::admission::Exported;
+use self::devices::Devices;
 use super::Shared;
 use super::connection::{Connection, Pause};
+use super::directory::Frontend;
 use crate::{Reactor, now};
 
 pub const DOOR: Token = Token(0);
@@ -40,14 +43,16 @@ pub struct LaneThread {
     tcp: Option<TcpListener>,
     has_started: bool,
     volumes: FxHashMap<VolumeId, Exported>,
-    listeners: FxHashMap<Token, VolumeId>,
+    listeners: FxHashMap<Token, (VolumeId, Frontend, UnixListener)>,
     /// Listeners that may have clients waiting.
     to_accept: BTreeSet<Token>,
     /// TCP clients that have not yet named a volume, oldest first.
     strangers: BTreeSet<Token>,
     /// A connection's token is also its [`ClientId`], and is never used again.
     connections: FxHashMap<Token, Connection>,
+    devices: Devices,
     last_token: Token,
+    /// Connections and devices alike.
     to_read: VecDeque<Token>,
     to_write: Vec<Token>,
     /// Token, and whether the client has stopped sending and has stopped listening.
@@ -64,8 +69,9 @@ impl LaneThread {
         reactor: Reactor,
         shared: Arc<Shared>,
         door: mpsc::Receiver<Connection>,
-    ) -> Self {
-        Self {
+    ) -> io::Result<Self> {
+        Ok(Self {
+            devices: Devices::new(reactor.registry().try_clone()?),
             lane,
             reactor,
             shared,
@@ -81,7 +87,7 @@ impl LaneThread {
             to_read: VecDeque::new(),
             to_write: Vec::new(),
             signals: Vec::new(),
-        }
+        })
     }
 
     pub fn run(mut self, tcp: Option<std::net::TcpListener>) -> io::Result<()> {
@@ -108,7 +114,7 @@ impl LaneThread {
     /// Waits, hears the servers, and answers the guests at once, so that they can be working while
     /// the lane reads their requests.
     fn listen(&mut self, wake_at: Option<Time>) -> io::Result<()> {
-        let now = self.reactor.wait(wake_at)?;
+        let now = self.reactor.wait_watching(wake_at, &mut self.devices)?;
         self.reactor.deliver(now, &mut self.lane);
         let mut signals = mem::take(&mut self.signals);
         let events = self.reactor.events();
@@ -121,11 +127,13 @@ impl LaneThread {
                     connection.handle_readable();
                     self.list_for_work(token);
                 }
+                None if self.devices.handle_event(token, half_closed || closed, now) => {}
                 None => drop(self.to_accept.insert(token)),
             }
         }
         self.signals = signals;
         self.write_answers();
+        self.attend_devices(now);
         self.follow_volumes();
         Ok(())
     }
@@ -162,7 +170,9 @@ impl LaneThread {
     }
 
     fn take_turn(&mut self, token: Token) {
-        let Some(connection) = self.connections.get_mut(&token) else { return };
+        let Some(connection) = self.connections.get_mut(&token) else {
+            return self.take_device_turn(token);
+        };
         let exports: &dyn Exports = match connection.volume {
             Some(volume) => &self.volumes[&volume].export,
             None => &self.shared.directory,
@@ -187,7 +197,10 @@ impl LaneThread {
     fn write_answers(&mut self) {
         while let Some(completion) = self.lane.poll_completion() {
             let token = Token(completion.client.0 as usize);
-            let connection = self.connections.get_mut(&token).expect("closing disconnects");
+            let Some(connection) = self.connections.get_mut(&token) else {
+                self.devices.answer(token, completion);
+                continue;
+            };
             if let Some((tag, next)) = connection.answer(completion.tag, completion.result) {
                 self.lane.submit(now(), completion.client, tag, next);
                 // `speak` may already have sent this turn's messages.
@@ -197,6 +210,7 @@ impl LaneThread {
                 self.to_write.push(token);
             }
         }
+        self.notify_devices();
         let mut to_write = mem::take(&mut self.to_write);
         for token in to_write.drain(..) {
             let Some(connection) = self.connections.get_mut(&token) else { continue };
@@ -226,6 +240,7 @@ impl LaneThread {
         self.lane.disconnect(client(token));
         self.strangers.remove(&token);
         let volume = self.connections.remove(&token).and_then(|connection| connection.volume);
+        let volume = volume.or_else(|| self.devices.remove(token));
         if let Some(exported) = volume.and_then(|id| self.volumes.get_mut(&id)) {
             exported.connections.remove(&token);
         }

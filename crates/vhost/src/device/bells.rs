@@ -1,0 +1,48 @@
+//! The event descriptors by which a guest and its disk wake each other.
+//!
+//! Invariant: a kick is in the owner's poller exactly as long as it is held. Closing it would not
+//! be enough, since QEMU keeps it open.
+
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::rc::Rc;
+
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+
+use crate::Error;
+
+/// It is never read: every write brings an edge-triggered poller a new event regardless.
+pub struct Kick {
+    file: OwnedFd,
+    registry: Rc<Registry>,
+}
+
+impl Kick {
+    pub fn new(file: OwnedFd, registry: Rc<Registry>, token: Token) -> Result<Self, Error> {
+        registry.register(&mut SourceFd(&file.as_raw_fd()), token, Interest::READABLE)?;
+        Ok(Self { file, registry })
+    }
+}
+
+impl Drop for Kick {
+    fn drop(&mut self) {
+        let _ = self.registry.deregister(&mut SourceFd(&self.file.as_raw_fd()));
+    }
+}
+
+pub struct Interrupt(OwnedFd);
+
+impl Interrupt {
+    pub fn new(file: OwnedFd) -> Result<Self, Error> {
+        rustix::io::ioctl_fionbio(&file, true)?;
+        Ok(Self(file))
+    }
+
+    pub fn raise(&self) -> Result<(), Error> {
+        match rustix::io::write(&self.0, &1_u64.to_ne_bytes()) {
+            // One that is full has been raised already.
+            Ok(_) | Err(rustix::io::Errno::AGAIN) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+}

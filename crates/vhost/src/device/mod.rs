@@ -1,0 +1,230 @@
+//! One QEMU's connection: its control socket, its guest's memory, and its rings.
+//!
+//! Invariant: QEMU hears that a ring has stopped only when all that was taken from it is answered,
+//! and that the last has stopped only when every write is durable too. So a guest that leaves this
+//! host leaves nothing behind in it.
+
+mod bells;
+mod channel;
+mod control;
+
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+
+use holdfast_plant::planted;
+use mio::net::UnixStream;
+use mio::{Interest, Registry, Token};
+
+use self::bells::{Interrupt, Kick};
+use self::channel::Inbox;
+use crate::memory::Memory;
+use crate::ring::{Addresses, InflightRegion, Misuse, Ring};
+use crate::{Command, Disk, Error, Outcome};
+
+/// Names a command until it is finished.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tag(pub u64);
+
+impl Tag {
+    const LAST_FLUSH: Self = Self(u64::MAX);
+
+    fn new(queue: usize, head: u16) -> Self {
+        Self((queue as u64) << u16::BITS | u64::from(head))
+    }
+
+    fn parts(self) -> (usize, u16) {
+        ((self.0 >> u16::BITS) as usize, self.0 as u16)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Taken {
+    /// Carry it out, and call [`Device::finish`] once.
+    Command(Tag, Command),
+    /// The request needed no command.
+    Settled,
+}
+
+/// What QEMU has said about one ring, and the ring itself while it runs.
+#[derive(Default)]
+struct Queue {
+    size: u16,
+    base: u16,
+    addresses: Option<Addresses>,
+    interrupt: Option<Interrupt>,
+    is_enabled: bool,
+    running: Option<Running>,
+}
+
+struct Running {
+    ring: Ring,
+    _kick: Kick,
+    /// The guest has misused it, and must reset the disk to be heard again.
+    is_broken: bool,
+}
+
+/// QEMU is waiting to hear that this queue has stopped.
+#[derive(Clone, Copy)]
+struct Stop {
+    queue: usize,
+    flush: LastFlush,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LastFlush {
+    Owed,
+    Asked,
+    Over,
+}
+
+/// Each turn is [`converse`](Self::converse), [`take`](Self::take) and [`finish`](Self::finish) as
+/// there is need, and then [`notify`](Self::notify). After any error, drop it.
+pub struct Device {
+    socket: UnixStream,
+    inbox: Inbox,
+    registry: Rc<Registry>,
+    kick_token: Token,
+    disk: Disk,
+    features: u64,
+    memory: Memory,
+    inflight: Option<InflightRegion>,
+    queues: Vec<Queue>,
+    /// The queue to take from next, so that none starves another.
+    turn: usize,
+    stop: Option<Stop>,
+    /// For messages from us to QEMU.
+    back_channel: Option<OwnedFd>,
+    /// QEMU does not ask again when it reconnects.
+    size_told: Option<u64>,
+}
+
+impl Device {
+    /// `registry` reports control messages as the first token, and kicks as the second.
+    pub fn new(
+        mut socket: UnixStream,
+        disk: Disk,
+        registry: Rc<Registry>,
+        [token, kick_token]: [Token; 2],
+    ) -> Result<Self, Error> {
+        registry.register(&mut socket, token, Interest::READABLE)?;
+        Ok(Self {
+            socket,
+            inbox: Inbox::default(),
+            registry,
+            kick_token,
+            disk,
+            features: 0,
+            memory: Memory::default(),
+            inflight: None,
+            queues: Vec::new(),
+            turn: 0,
+            stop: None,
+            back_channel: None,
+            size_told: None,
+        })
+    }
+
+    /// Whether [`take`](Self::take) would find something. It only looks at memory.
+    pub fn has_requests(&self) -> bool {
+        self.owes_last_flush() || (0..self.queues.len()).any(|queue| self.has_request(queue))
+    }
+
+    fn has_request(&self, index: usize) -> bool {
+        let queue = &self.queues[index];
+        let Some(Running { ring, is_broken: false, .. }) = &queue.running else { return false };
+        if !self.memory.may_be_changed() {
+            false
+        } else if self.stop.is_some_and(|stop| stop.queue == index) {
+            ring.has_inherited_request()
+        } else {
+            queue.is_enabled && (ring.has_inherited_request() || ring.has_new_request(&self.memory))
+        }
+    }
+
+    fn is_drained(&self, queue: usize) -> bool {
+        self.queues[queue].running.as_ref().is_none_or(|Running { ring, is_broken, .. }| {
+            planted("vhost-stops-undrained")
+                || (ring.is_idle() && (*is_broken || !ring.has_inherited_request()))
+        })
+    }
+
+    fn owes_last_flush(&self) -> bool {
+        self.stop.is_some_and(|stop| stop.flush == LastFlush::Owed && self.is_drained(stop.queue))
+    }
+
+    pub fn take(&mut self) -> Result<Option<Taken>, Error> {
+        if self.owes_last_flush() {
+            self.stop.iter_mut().for_each(|stop| stop.flush = LastFlush::Asked);
+            return Ok(Some(Taken::Command(Tag::LAST_FLUSH, Command::Flush)));
+        }
+        let mut queues = (self.turn..self.queues.len()).chain(0..self.turn);
+        let Some(queue) = queues.find(|&queue| self.has_request(queue)) else {
+            return self.memory.fuse.check().map(|()| None);
+        };
+        self.turn = queue + 1;
+        let Self { disk, memory, features, .. } = self;
+        let running = self.queues[queue].running.as_mut().expect("it has a request");
+        let taken = running.ring.take(memory, |chain| disk.parse(memory, *features, chain));
+        // Otherwise the zeros that stand in for lost memory could reach the volume.
+        if !planted("vhost-lost-memory-written") {
+            memory.fuse.check()?;
+        }
+        match taken {
+            Ok(Some((head, Ok(command)))) => {
+                return Ok(Some(Taken::Command(Tag::new(queue, head), command)));
+            }
+            Ok(Some((head, Err(outcome)))) => self.finish(Tag::new(queue, head), &outcome)?,
+            Ok(None) => {}
+            Err(Misuse(how)) => {
+                running.is_broken = true;
+                tracing::warn!(
+                    volume = disk.name,
+                    queue,
+                    "ignoring a queue until the guest resets its disk: {how}"
+                );
+            }
+        }
+        Ok(Some(Taken::Settled))
+    }
+
+    /// A guest that is polling sees the outcome at once.
+    pub fn finish(&mut self, tag: Tag, outcome: &Outcome) -> Result<(), Error> {
+        if tag == Tag::LAST_FLUSH {
+            // It fails only if the volume has been taken away, and QEMU has no way to hear that.
+            self.stop.iter_mut().for_each(|stop| stop.flush = LastFlush::Over);
+            return Ok(());
+        }
+        let ((queue, head), memory) = (tag.parts(), &self.memory);
+        let running = self.queues[queue].running.as_mut().expect("it stops only when drained");
+        running.ring.finish(memory, head, |reply| reply.write(memory, outcome))
+    }
+
+    /// Interrupts the guest where it wants that, and tells QEMU of a stop that has ended.
+    /// Returns whether one has, in which case it is time to [`converse`](Self::converse) again.
+    pub fn notify(&mut self) -> Result<bool, Error> {
+        for Queue { running, interrupt, .. } in &mut self.queues {
+            if let Some(running) = running
+                && running.ring.wants_interrupt(&self.memory)?
+            {
+                interrupt.iter().try_for_each(Interrupt::raise)?;
+            }
+        }
+        self.end_stop()
+    }
+
+    /// An owner that calls [`has_requests`](Self::has_requests) often can spare the guest its kicks.
+    /// It must call that once more after it wants them again.
+    pub fn want_kicks(&mut self, wanted: bool) -> Result<(), Error> {
+        let queues =
+            self.queues.iter_mut().filter(|it| it.is_enabled && self.memory.may_be_changed());
+        let mut rings =
+            queues.filter_map(|queue| queue.running.as_mut()).filter(|it| !it.is_broken);
+        rings.try_for_each(|running| running.ring.want_kicks(&self.memory, wanted))?;
+        self.memory.fuse.check()
+    }
+
+    pub fn grow(&mut self, size_bytes: u64) {
+        self.disk.size_bytes = size_bytes;
+        self.announce_size();
+    }
+}

@@ -1,0 +1,51 @@
+//! vhost-user-blk: a virtio disk whose rings the gateway reads straight from the guest's memory.
+//! docs/vhost-user.md explains it.
+//!
+//! Invariant: nothing that a guest writes, and no silence or exit of its QEMU, makes a call here
+//! block, panic or touch memory that is not that guest's.
+
+mod block;
+mod device;
+mod memory;
+mod ring;
+
+use std::io;
+
+pub use block::{Command, Disk, Outcome};
+pub use device::{Device, Tag, Taken};
+
+/// A volume's socket lies beside its NBD one, with this extension in place of `sock`.
+pub const SOCKET_EXTENSION: &str = "vblk";
+
+/// Each of these ends the connection.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the other side hung up")]
+    Closed,
+    #[error("the other side broke the vhost-user protocol: {0}")]
+    Protocol(&'static str),
+    #[error(
+        "the guest's memory is not on tmpfs or hugetlbfs; give QEMU a memory-backend-memfd with \
+         share=on"
+    )]
+    UnsuitableMemory,
+    #[error("shared memory was cut short, or its file system is full")]
+    MemoryLost,
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => Self::Closed,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+impl From<rustix::io::Errno> for Error {
+    fn from(error: rustix::io::Errno) -> Self {
+        io::Error::from(error).into()
+    }
+}

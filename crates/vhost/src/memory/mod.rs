@@ -1,0 +1,146 @@
+//! A guest's memory, and the log of the pages that we have changed in it.
+//!
+//! Invariant: while QEMU asks for logging, a page is marked after each store to it, so that a
+//! migration which copied it earlier copies it again.
+
+mod mapping;
+
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU8, Ordering};
+
+use holdfast_plant::planted;
+use vhost::vhost_user::message::VhostUserMemoryRegion;
+use vm_memory::{
+    Bytes, GuestAddress, GuestMemoryRegion, GuestMemoryRegionBytes, GuestMemoryResult,
+    GuestRegionCollection, MemoryRegionAddress, VolatileMemory, VolatileSlice,
+};
+
+pub use self::mapping::{Fuse, Mapping};
+use crate::Error;
+
+/// The protocol's limit.
+pub const MAX_REGIONS: usize = 8;
+/// So that one connection cannot use up the process's address space.
+const MAX_GUEST_BYTES: u64 = 8 << 40;
+/// What one bit of the log stands for, whatever the size of the machine's pages.
+const LOGGED_PAGE_BYTES: u64 = 4096;
+
+pub struct Region {
+    mapping: Mapping,
+    start: GuestAddress,
+    /// Where QEMU has it, which is how QEMU names the rings.
+    start_in_qemu: u64,
+}
+
+impl GuestMemoryRegion for Region {
+    type B = ();
+
+    fn len(&self) -> u64 {
+        self.mapping.bytes().len() as u64
+    }
+
+    fn start_addr(&self) -> GuestAddress {
+        self.start
+    }
+
+    fn bitmap(&self) {}
+
+    fn get_slice(
+        &self,
+        offset: MemoryRegionAddress,
+        count: usize,
+    ) -> GuestMemoryResult<VolatileSlice<'_>> {
+        Ok(self.mapping.bytes().subslice(offset.0 as usize, count)?)
+    }
+}
+
+impl GuestMemoryRegionBytes for Region {}
+
+pub struct Memory {
+    pub ram: GuestRegionCollection<Region>,
+    pub fuse: Fuse,
+    pub is_logging: bool,
+    log: Option<Mapping>,
+}
+
+impl Default for Memory {
+    fn default() -> Self {
+        Self {
+            ram: GuestRegionCollection::new(),
+            fuse: Fuse::default(),
+            is_logging: false,
+            log: None,
+        }
+    }
+}
+
+impl Memory {
+    pub fn set_table(
+        &mut self,
+        table: impl Iterator<Item = (VhostUserMemoryRegion, OwnedFd)>,
+    ) -> Result<(), Error> {
+        let (mut regions, mut total) = (Vec::new(), 0_u64);
+        for (region, file) in table {
+            let VhostUserMemoryRegion { guest_phys_addr, memory_size, user_addr, mmap_offset } =
+                region;
+            total = total.saturating_add(memory_size);
+            if total > MAX_GUEST_BYTES || guest_phys_addr.checked_add(memory_size).is_none() {
+                return Err(Error::Protocol("the guest has more than 8 TiB of memory"));
+            }
+            let mapping = Mapping::new(&file, mmap_offset, memory_size, &self.fuse)?;
+            regions.push(Region {
+                mapping,
+                start: GuestAddress(guest_phys_addr),
+                start_in_qemu: user_addr,
+            });
+        }
+        regions.sort_by_key(|region| region.start);
+        self.ram = GuestRegionCollection::from_regions(regions)
+            .map_err(|_| Error::Protocol("the regions of memory overlap, or there are none"))?;
+        Ok(())
+    }
+
+    pub fn set_log(&mut self, file: &OwnedFd, offset: u64, length: u64) -> Result<(), Error> {
+        if length > MAX_GUEST_BYTES / LOGGED_PAGE_BYTES {
+            return Err(Error::Protocol("the dirty log is too long"));
+        }
+        self.log = Some(Mapping::new(file, offset, length, &self.fuse)?);
+        Ok(())
+    }
+
+    /// Not when QEMU has asked for logging and has yet to send the log.
+    pub fn may_be_changed(&self) -> bool {
+        !self.is_logging || self.log.is_some()
+    }
+
+    pub fn locate(&self, address_in_qemu: u64) -> Result<GuestAddress, Error> {
+        let within = |region: &Region| {
+            let offset = address_in_qemu.checked_sub(region.start_in_qemu)?;
+            (offset < region.len()).then(|| GuestAddress(region.start.0 + offset))
+        };
+        let found = vm_memory::GuestMemoryBackend::iter(&self.ram).find_map(within);
+        found.ok_or(Error::Protocol("a ring lies outside the guest's memory"))
+    }
+
+    /// Returns whether the whole range was the guest's memory.
+    pub fn write(&self, at: GuestAddress, bytes: &[u8]) -> Result<bool, Error> {
+        let written = self.ram.write(bytes, at).unwrap_or(0);
+        if !planted("vhost-reads-not-logged") {
+            self.mark_changed(at, written)?;
+        }
+        Ok(written == bytes.len())
+    }
+
+    pub fn mark_changed(&self, at: GuestAddress, length: usize) -> Result<(), Error> {
+        let Some(log) = self.log.as_ref().filter(|_| self.is_logging && length > 0) else {
+            return Ok(());
+        };
+        let (log, last) = (log.bytes(), at.0.saturating_add(length as u64 - 1));
+        for page in at.0 / LOGGED_PAGE_BYTES..=last / LOGGED_PAGE_BYTES {
+            log.get_atomic_ref::<AtomicU8>((page / 8) as usize)
+                .map_err(|_| Error::Protocol("the dirty log does not cover the guest's memory"))?
+                .fetch_or(1 << (page % 8), Ordering::SeqCst);
+        }
+        Ok(())
+    }
+}

@@ -15,8 +15,8 @@ use crate::{Message, PROTOCOL_VERSION};
 
 /// Far above any payload, because a lane's whole list of volumes is one message.
 pub const MAX_BODY_BYTES: usize = 32 << 20;
-/// A payload of this size travels behind its message, from the memory that it is already in.
-const MIN_BULK_BYTES: usize = 16 << 10;
+/// A frame that lacks this much is worth a read of its own.
+const MIN_DIRECT_BYTES: usize = 32 << 10;
 /// So much is set aside for a frame that has begun to arrive, to spare moving it as it grows.
 const MAX_RESERVED_BYTES: usize = 512 << 10;
 const HEADER_BYTES: usize = size_of::<Header>();
@@ -62,17 +62,17 @@ impl FrameKey {
         self.key.of_bytes(&place).0
     }
 
-    fn header_for(&mut self, body: &[u8], bulk: &[u8]) -> Header {
-        let (body_bytes, bulk_bytes) = (body.len() as u32, bulk.len() as u32);
+    /// The bulk's own checksums are in the body, and its receiver verifies them.
+    fn header_for(&mut self, body: &[u8], bulk_bytes: u32) -> Header {
+        let body_bytes = body.len() as u32;
         let place = self.place(body_bytes, bulk_bytes);
         self.frames += 1;
-        let contents = self.key.of_bytes(body).0 ^ self.key.of_bytes(bulk).0.rotate_left(1);
         Header {
             body_bytes: body_bytes.into(),
             bulk_bytes: bulk_bytes.into(),
             version: PROTOCOL_VERSION.into(),
             length_check: (place as u16).into(),
-            checksum: (contents ^ place).into(),
+            checksum: (self.key.of_bytes(body).0 ^ place).into(),
         }
     }
 }
@@ -91,21 +91,24 @@ pub struct FrameWriter {
 
 impl FrameWriter {
     pub fn push(&mut self, mut message: Message) -> Result<(), FrameError> {
-        let large = message.payload_mut().filter(|bytes| bytes.len() >= MIN_BULK_BYTES);
-        let bulk = large.map(mem::take).unwrap_or_default();
-        let start = self.bytes.len();
+        let (start, first_bulk, mut bulk_bytes) = (self.bytes.len(), self.bulks.len(), 0);
+        message.take_bulk(|part| {
+            bulk_bytes += part.len();
+            self.bulks.push_back((start, part));
+        });
         self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
         postcard::to_io(&message, &mut self.bytes).expect("a vector takes any message");
         let body_bytes = self.bytes.len() - start - HEADER_BYTES;
-        if body_bytes + bulk.len() > MAX_BODY_BYTES {
+        if body_bytes + bulk_bytes > MAX_BODY_BYTES {
             self.bytes.truncate(start);
-            return Err(FrameError::TooLong(body_bytes + bulk.len()));
+            self.bulks.truncate(first_bulk);
+            return Err(FrameError::TooLong(body_bytes + bulk_bytes));
         }
-        split_frame(&mut self.bytes[start..]).0.body_bytes.set(body_bytes as u32);
-        if !bulk.is_empty() {
-            self.bulk_bytes += bulk.len();
-            self.bulks.push_back((self.bytes.len(), bulk));
-        }
+        let (header, _) = split_frame(&mut self.bytes[start..]);
+        header.body_bytes.set(body_bytes as u32);
+        header.bulk_bytes.set(bulk_bytes as u32);
+        self.bulks.range_mut(first_bulk..).for_each(|(at, _)| *at = self.bytes.len());
+        self.bulk_bytes += bulk_bytes;
         Ok(())
     }
 
@@ -119,8 +122,7 @@ impl FrameWriter {
             let (header, rest) = split_frame(&mut self.bytes[self.sealed..]);
             let body = &rest[..header.body_bytes.get() as usize];
             self.sealed += HEADER_BYTES + body.len();
-            let bulk = self.bulks.binary_search_by_key(&self.sealed, |&(at, _)| at);
-            *header = key.header_for(body, bulk.map_or(&[], |index| &self.bulks[index].1));
+            *header = key.header_for(body, header.bulk_bytes.get());
         }
         let (bytes, mut from) = (&self.bytes, self.sent);
         let bulks = self.bulks.iter().map(|(at, bulk)| (*at, &bulk[..]));
@@ -172,21 +174,23 @@ impl FrameReader {
         Self { key, partial: Vec::new() }
     }
 
-    /// Hands each message that `input` completes to `accept`. Whole frames are decoded in place.
+    /// Hands each message that `input` completes to `accept`. Whole frames are decoded in place,
+    /// and `keep` makes their bulks outlive `input`.
     pub fn feed(
         &mut self,
         mut input: &[u8],
+        mut keep: impl FnMut(&[u8]) -> Bytes,
         mut accept: impl FnMut(Message),
     ) -> Result<(), FrameError> {
         while !input.is_empty() {
             if self.partial.is_empty()
                 && let Some(frame) = input.split_off(..self.frame_bytes(input)?)
             {
-                accept(open(&mut self.key, frame, Bytes::copy_from_slice)?);
+                accept(open(&mut self.key, frame, &mut keep)?);
                 continue;
             }
             let missing = self.frame_bytes(&self.partial)? - self.partial.len();
-            self.partial.reserve(missing.min(MAX_RESERVED_BYTES));
+            self.partial.reserve(missing.min(MAX_RESERVED_BYTES) + HEADER_BYTES);
             let (taken, rest) = input.split_at(missing.min(input.len()));
             self.partial.extend_from_slice(taken);
             input = rest;
@@ -196,6 +200,25 @@ impl FrameReader {
             }
         }
         Ok(())
+    }
+
+    /// If much of a frame is still to come, where to append it, which spares a copy. It has room
+    /// for the next header too, so that a run of large frames is all read in this way. Call
+    /// [`Self::filled`] afterwards.
+    pub fn large_frame(&mut self) -> Option<&mut Vec<u8>> {
+        let missing = self.frame_bytes(&self.partial).ok()? - self.partial.len();
+        (missing >= MIN_DIRECT_BYTES).then(|| {
+            self.partial.reserve(missing.min(MAX_RESERVED_BYTES) + HEADER_BYTES);
+            &mut self.partial
+        })
+    }
+
+    pub fn filled(&mut self, accept: impl FnMut(Message)) -> Result<(), FrameError> {
+        if self.partial.len() < self.frame_bytes(&self.partial)? {
+            return Ok(());
+        }
+        let input = Bytes::from(mem::take(&mut self.partial));
+        self.feed(&input, |bulk| input.slice_ref(bulk), accept)
     }
 
     /// How long the frame that begins with `start` is, as far as can be told yet.
@@ -221,27 +244,29 @@ fn open(
 ) -> Result<Message, FrameError> {
     let (header, rest) = Header::ref_from_prefix(frame).expect("the frame was measured");
     let (body, bulk) = rest.split_at(header.body_bytes.get() as usize);
-    if key.header_for(body, bulk).as_bytes() != header.as_bytes() {
+    if key.header_for(body, bulk.len() as u32).as_bytes() != header.as_bytes() {
         return Err(FrameError::Damaged);
     }
     let Ok((mut message, [])) = postcard::take_from_bytes::<Message>(body) else {
         return Err(FrameError::Unintelligible);
     };
-    if !bulk.is_empty() {
-        let place = message.payload_mut().filter(|bytes| bytes.is_empty());
-        *place.ok_or(FrameError::Unintelligible)? = keep(bulk);
+    if !bulk.is_empty() && !message.put_bulk(keep(bulk)) {
+        return Err(FrameError::Unintelligible);
     }
     Ok(message)
 }
 
 #[cfg(test)]
 mod tests {
-    use holdfast_block::{Epoch, Extent, ObjectKey, Payload, Version};
+    use holdfast_block::{
+        BLOCK_BYTES, Block, Checksum, Content, Epoch, Extent, ObjectKey, Payload, Version,
+    };
     use proptest::prelude::*;
 
     use super::*;
     use crate::control::{Report, ToManager};
     use crate::peer::{Body, Envelope, Operation, Order, Pulse};
+    use crate::stream::{Reply, StreamId, ToLane};
 
     fn key() -> FrameKey {
         FrameKey::new([7; 32])
@@ -263,6 +288,19 @@ mod tests {
         Message::Peer(Envelope { group, from, to, epoch: Epoch::ZERO, body })
     }
 
+    /// Every third block has no data.
+    fn answer(count: usize, block_bytes: usize) -> Message {
+        let content = |n| match n % 3 {
+            2 => Content::Zero,
+            _ => Content::Data { checksum: Checksum(7), bytes: vec![n as u8; block_bytes].into() },
+        };
+        let blocks = (0..count).map(|n| Block { content: content(n), ..Block::ABSENT }).collect();
+        let (group, volume, claim) = Default::default();
+        let stream = StreamId { group, volume, claim, number: 1 };
+        let reply = Reply::Blocks { epoch: Epoch::ZERO, id: 1, blocks };
+        Message::ToLane(ToLane { stream, reply })
+    }
+
     fn encode(messages: &[Message]) -> Vec<u8> {
         let mut writer = FrameWriter::default();
         messages.iter().for_each(|message| writer.push(message.clone()).unwrap());
@@ -271,14 +309,17 @@ mod tests {
 
     fn decode(key: FrameKey, bytes: &[u8]) -> (Vec<Message>, Result<(), FrameError>) {
         let mut messages = Vec::new();
-        let result = FrameReader::new(key).feed(bytes, |message| messages.push(message));
+        let result = FrameReader::new(key)
+            .feed(bytes, Bytes::copy_from_slice, |message| messages.push(message));
         (messages, result)
     }
 
     #[test]
-    fn every_flipped_bit_is_noticed_without_waiting_for_more() {
-        for intact in [message(40), append(MIN_BULK_BYTES)].map(|message| encode(&[message])) {
-            for bit in 0..intact.len() * 8 {
+    fn every_flipped_bit_outside_the_bulk_is_noticed_without_waiting_for_more() {
+        let cases = [(message(40), 0), (append(99), 99), (answer(3, BLOCK_BYTES), 2 * BLOCK_BYTES)];
+        for (message, bulk_bytes) in cases {
+            let intact = encode(&[message]);
+            for bit in 0..(intact.len() - bulk_bytes) * 8 {
                 let mut bytes = intact.clone();
                 bytes[bit / 8] ^= 1 << (bit % 8);
                 assert_eq!(decode(key(), &bytes), (vec![], Err(FrameError::Damaged)), "bit {bit}");
@@ -298,17 +339,22 @@ mod tests {
         let mut writer = FrameWriter::default();
         assert!(matches!(writer.push(message(MAX_BODY_BYTES)), Err(FrameError::TooLong(_))));
         assert_eq!(writer.unsent_bytes(), 0);
-        let header = key().header_for(&vec![0; MAX_BODY_BYTES], &[0]);
+        let header = key().header_for(&vec![0; MAX_BODY_BYTES], 1);
         assert!(matches!(decode(key(), header.as_bytes()).1, Err(FrameError::TooLong(_))));
     }
 
     proptest! {
         #[test]
         fn messages_survive_any_segmentation(
-            sizes in prop::collection::vec((0..600usize, any::<bool>()), 1..20),
+            sizes in prop::collection::vec((0..600usize, 0..4), 1..20),
             segment in prop_oneof![1..700usize, 700..50_000usize],
         ) {
-            let either = |(size, large)| if large { append(size * 50) } else { message(size) };
+            let either = |(size, kind)| match kind {
+                0 => append(size * 200),
+                1 => answer(size / 20, BLOCK_BYTES),
+                2 => answer(size, 0),
+                _ => message(size),
+            };
             let sent: Vec<_> = sizes.into_iter().map(either).collect();
             let (mut writer, mut sealing) = (FrameWriter::default(), key());
             let (mut reader, mut received) = (FrameReader::new(key()), Vec::new());
@@ -316,7 +362,13 @@ mod tests {
             while unpushed.next().map(|m| writer.push(m)).is_some() || writer.unsent_bytes() > 0 {
                 let unsent = writer.seal(&mut sealing).flatten();
                 let bytes: Vec<_> = unsent.take(segment).copied().collect();
-                reader.feed(&bytes, |message| received.push(message)).unwrap();
+                let accept = |message| received.push(message);
+                if let Some(frame) = reader.large_frame() {
+                    frame.extend_from_slice(&bytes);
+                    reader.filled(accept).unwrap();
+                } else {
+                    reader.feed(&bytes, Bytes::copy_from_slice, accept).unwrap();
+                }
                 writer.mark_sent(bytes.len());
             }
             prop_assert_eq!(received, sent);
@@ -324,7 +376,7 @@ mod tests {
 
         #[test]
         fn sealed_nonsense_never_panics(body in prop::collection::vec(0..8u8, 0..200)) {
-            let frame = [key().header_for(&body, &[]).as_bytes(), &body].concat();
+            let frame = [key().header_for(&body, 0).as_bytes(), &body].concat();
             let (messages, result) = decode(key(), &frame);
             prop_assert!(messages.len() == 1 || result == Err(FrameError::Unintelligible));
         }

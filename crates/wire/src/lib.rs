@@ -2,6 +2,7 @@
 //!
 //! Invariant: safety never depends on delivery. Any message may be lost, delayed or repeated.
 
+mod bulk;
 pub mod control;
 pub mod frame;
 pub mod handshake;
@@ -9,7 +10,6 @@ mod node;
 pub mod peer;
 pub mod stream;
 
-use bytes::Bytes;
 use holdfast_block::Time;
 use serde::{Deserialize, Serialize};
 
@@ -37,24 +37,5 @@ pub enum Message {
 impl Message {
     pub fn ping(now: Time) -> Self {
         Self::Ping { sent: now.0 }
-    }
-
-    /// The guest's data, if this carries a write.
-    fn payload_mut(&mut self) -> Option<&mut Bytes> {
-        use peer::{Body, Envelope, Operation, Order};
-        match self {
-            Self::ToPrimary(stream::ToPrimary {
-                request: stream::Request::Write(write), ..
-            }) => Some(&mut write.payload.as_mut()?.bytes),
-            Self::Peer(Envelope {
-                body:
-                    Body::Order {
-                        order: Order::Append { operation: Operation::Write { payload, .. }, .. },
-                        ..
-                    },
-                ..
-            }) => Some(&mut payload.bytes),
-            _ => None,
-        }
     }
 }

@@ -11,13 +11,15 @@ use holdfast_wire::frame::{FrameKey, FrameReader, FrameWriter};
 use holdfast_wire::handshake::Session;
 use mio::event::Event;
 use mio::net::TcpStream;
+use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use smallvec::SmallVec;
 
 use super::Breakage;
+use super::landing::{BUFFER_BYTES, Landing};
 
-const PARTS_PER_WRITE: usize = 32;
+const PARTS_PER_WRITE: usize = 128;
 
 pub(super) struct Connection {
     pub peer: Endpoint,
@@ -43,21 +45,37 @@ impl Connection {
         event.is_readable() || self.closing
     }
 
-    /// Reads at most `scratch`'s size, and returns whether there may be more.
+    /// Reads once, so that a busy connection cannot starve the rest. Returns whether there may be
+    /// more.
     pub fn read(
         &mut self,
-        scratch: &mut [u8],
+        landing: &mut Landing,
         accept: impl FnMut(Message),
     ) -> Result<bool, Breakage> {
-        match self.stream.read(scratch) {
-            Ok(0) => Err(Breakage::Closed),
-            Ok(bytes) => {
-                self.reader.feed(&scratch[..bytes], accept)?;
-                Ok(bytes == scratch.len() || self.closing)
-            }
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
-            Err(error) => Err(error.into()),
+        match self.read_frames(landing, accept) {
+            Ok((0, _)) => Err(Breakage::Closed),
+            Ok((bytes, room)) => Ok(bytes == room || self.closing),
+            Err(Breakage::Io(error)) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+            Err(breakage) => Err(breakage),
         }
+    }
+
+    /// Returns how many bytes came, and how many there was room for.
+    fn read_frames(
+        &mut self,
+        landing: &mut Landing,
+        accept: impl FnMut(Message),
+    ) -> Result<(usize, usize), Breakage> {
+        if let Some(frame) = self.reader.large_frame() {
+            let room = frame.capacity() - frame.len();
+            let bytes =
+                rustix::io::read(&self.stream, spare_capacity(frame)).map_err(io::Error::from)?;
+            self.reader.filled(accept)?;
+            return Ok((bytes, room));
+        }
+        let landed = landing.read(|room| self.stream.read(room))?;
+        self.reader.feed(landed.bytes(), landed.keeper(), accept)?;
+        Ok((landed.bytes().len(), BUFFER_BYTES))
     }
 
     pub fn write(&mut self, outbox: &mut FrameWriter) -> Result<(), Breakage> {

@@ -6,6 +6,7 @@
 mod breakage;
 mod connection;
 mod dialling;
+mod landing;
 mod link;
 mod opening;
 mod socket;
@@ -27,6 +28,7 @@ use rustc_hash::FxHashMap;
 
 use self::breakage::{Breakage, BreakageLog};
 use self::connection::Connection;
+use self::landing::Landing;
 use self::link::{Link, State};
 use self::opening::Opening;
 pub use self::socket::listen;
@@ -34,8 +36,6 @@ use crate::{ClusterFile, now};
 
 /// The cores bound what they have outstanding well below this, so only a stuck peer reaches it.
 const MAX_UNSENT_BYTES: usize = 256 << 20;
-/// The most that one connection can bring in a turn, so that a busy one cannot starve the rest.
-const READ_BYTES: usize = 1 << 20;
 /// So much is written without waiting for the end of the turn, while it is still in the cache.
 const WRITE_EARLY_BYTES: usize = 128 << 10;
 const TIDY_EVERY: Duration = Duration::from_secs(10);
@@ -70,7 +70,7 @@ pub(crate) struct Transport {
     to_flush: Vec<Endpoint>,
     inbox: VecDeque<Incoming>,
     timers: BinaryHeap<Reverse<(Time, Timer)>>,
-    scratch: Vec<u8>,
+    landing: Landing,
     log: BreakageLog,
 }
 
@@ -102,7 +102,7 @@ impl Transport {
             to_flush: Vec::new(),
             inbox: VecDeque::new(),
             timers: [Reverse((now() + TIDY_EVERY, Timer::Tidy))].into(),
-            scratch: vec![0; READ_BYTES],
+            landing: Landing::default(),
             log: BreakageLog::default(),
         })
     }
@@ -217,7 +217,7 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&token) else { return false };
         let peer = connection.peer;
         let accept = |message| self.inbox.push_back(Incoming::Message(peer, message));
-        connection.read(&mut self.scratch, accept).unwrap_or_else(|breakage| {
+        connection.read(&mut self.landing, accept).unwrap_or_else(|breakage| {
             self.break_link(peer, breakage);
             false
         })
@@ -242,6 +242,7 @@ impl Transport {
 
     /// Forgets the peers that have gone, and frees the buffers that bursts have grown.
     fn tidy(&mut self, now: Time) {
+        self.landing.shrink();
         self.links.retain(|_, link| {
             link.outbox.shrink();
             link.state != State::Idle || link.listed || now - link.dial_from < TIDY_EVERY

@@ -40,7 +40,7 @@ pub struct History {
 pub enum Broken {
     Gap,
     Overdrawn,
-    Store(#[expect(dead_code, reason = "shown in the log")] Refusal),
+    Store(Refusal),
 }
 
 pub struct Following {

@@ -201,6 +201,9 @@ impl Member {
         if let Some(following) = self.pledge.as_mut().and_then(|pledge| pledge.following.as_mut())
             && let Err(why) = step(following, cx, &mut self.history, &mut self.damage)
         {
+            if matches!(why, Broken::Store(holdfast_store::Refusal::Invalid)) {
+                tracing::warn!("a primary's write came damaged; if this recurs, check the network");
+            }
             tracing::debug!(group = %cx.group(), drive = %cx.me(), ?why, "leaving the epoch");
             self.break_pledge(cx);
         }

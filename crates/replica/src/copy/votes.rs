@@ -94,19 +94,18 @@ pub fn source(
     let mut voters = answers.to_vec();
     voters.retain(|&(drive, said)| votes(record, drive, said));
     voters.sort_by_key(|&(drive, said)| (drive != authority, Reverse(rank(said))));
-    let best = voters[0].1;
-    let could_be_whole = |own: &Standing| {
-        // An open vote is given to old and empty copies too.
-        let is_peer = !record.open_vote || (!own.outdated && own.activated == best.activated);
-        is_peer && answers.iter().all(|(_, said)| !exposes(said, own))
-    };
+    // An open vote is given to old and empty copies too.
+    let could_be_whole =
+        |own: &Standing| !own.outdated && answers.iter().all(|(_, said)| !exposes(said, own));
     let mut line = voters.iter().filter(|&&(drive, said)| {
         !damaged.contains(&drive) && (drive == authority || could_be_whole(said))
     });
     let Some(&(drive, own)) = line.next() else {
         return Ok(Source { drive: authority, has_understudy: false });
     };
-    let is_seconded = voters.iter().any(|&(other, said)| other != drive && rank(said) <= rank(own));
+    let is_seconded = voters
+        .iter()
+        .any(|&(other, said)| other != drive && rank(said) <= rank(own) && could_be_whole(said));
     let is_proven = drive == authority || own.unbroken || is_seconded || record.open_vote;
     if is_proven || planted("understudy-needs-no-second") {
         Ok(Source { drive, has_understudy: line.next().is_some() })
@@ -239,5 +238,23 @@ mod tests {
         assert_eq!(drive(&record, &[C]), Ok(B));
         assert_eq!(drive(&record, &[C, B]), Err(Stall::NewestIsDamaged { intact: A }));
         assert_eq!(drive(&record.after_accepting_loss(&[A, B, C]).unwrap(), &[C, B]), Ok(A));
+    }
+
+    /// The source activates at once, and a copy that objects to it never does.
+    #[test]
+    fn an_accepted_loss_goes_back_to_the_copy_that_objected() {
+        let record = record(&[A, B]).after_accepting_loss(&[A, B]).unwrap();
+        let damaged = Standing { activated: Epoch { round: 2, ..EPOCH }, ..at(9) };
+        let chosen = |other| source(&record, &[(A, &other), (B, &damaged)], B, &[B]).unwrap().drive;
+        assert_eq!(chosen(at(5)), A);
+        assert_eq!(chosen(Standing::default()), B, "an empty copy is no understudy");
+    }
+
+    #[test]
+    fn a_known_old_image_seconds_nobody() {
+        let damaged = Standing { settled: EPOCH.at(6), ..at(9) };
+        let answers = [(A, &at(5)), (B, &at(7)), (C, &damaged)];
+        let chosen = source(&record(&[A, B, C]), &answers, C, &[C]);
+        assert_eq!(chosen, Err(Stall::NewestIsDamaged { intact: B }));
     }
 }

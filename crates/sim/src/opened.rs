@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{
-    Block, BlockSet, Checksum, Content, Extent, GroupId, ObjectKey, Time, Version,
+    BLOCK_BYTES, Block, BlockSet, Checksum, Content, Extent, GroupId, ObjectKey, Time, Version,
 };
 use holdfast_drive::sim::{Image, Latency, SimConfig, SimDrive};
 use holdfast_drive::{Drive, blocking};
@@ -34,6 +34,14 @@ impl Opened {
     /// As if the power went now, and took every write that no barrier has covered.
     pub fn after_the_worst_cut(original: &SimDrive) -> Result<Self, String> {
         Self::of(original.volatile().image_keeping(|_| false), Vec::new())
+    }
+
+    /// Whether damage to this block would cost the group data, and leave the drive able to start.
+    pub fn would_miss(original: &SimDrive, block: u64, group: GroupId) -> bool {
+        let mut image = original.image().clone();
+        image.set_block(block, &[0xEE; BLOCK_BYTES]);
+        Self::of(image, Vec::new())
+            .is_ok_and(|mut it| it.contents(group).values().any(|held| *held == Held::Lost))
     }
 
     fn of(image: Image, unreadable: Vec<u64>) -> Result<Self, String> {

@@ -37,7 +37,7 @@ fn full_drives() {
 
 #[test]
 fn ambushes() {
-    run(Some(Profile::Ambush), 0..1100);
+    run(Some(Profile::Ambush), 0..1300);
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub struct Nemesis {
     /// Groups that, at some time, had a harmed member and not two other voters. Only they may lose a
     /// block or need an operator.
     exposed: BTreeSet<GroupId>,
+    /// Those of them that were so since the last calm. A lost block lasts, but a stall may not.
+    pub exposed_lately: BTreeSet<GroupId>,
     /// The highest config in which each group was seen to serve. A copy counted since has no vote.
     served: BTreeMap<GroupId, u32>,
     /// Whether any manager has seen a group with a member that is not counted.
@@ -77,11 +79,6 @@ impl Nemesis {
         self.exposed.contains(&group)
     }
 
-    /// Since the last calm.
-    pub fn has_exposed_a_group(&self) -> bool {
-        !self.harmed.is_empty() && !self.exposed.is_empty()
-    }
-
     pub fn is_over(&self) -> bool {
         self.faults_left + self.in_force == 0
     }
@@ -106,6 +103,7 @@ impl Nemesis {
                 && record.members.iter().filter(votes).count() < MIN_COUNTED
             {
                 self.exposed.insert(record.id);
+                self.exposed_lately.insert(record.id);
             }
         }
     }

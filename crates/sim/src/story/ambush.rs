@@ -17,6 +17,7 @@ use holdfast_wire::stream::{Request, ToPrimary};
 use super::PATIENCE;
 use crate::Failure;
 use crate::dice::{micros, millis};
+use crate::opened::Opened;
 use crate::trace::trace;
 use crate::world::{Role, World};
 
@@ -26,7 +27,7 @@ type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
 
 impl<'a> World<'a> {
     pub(super) fn ambush(&mut self) -> Result<(), Failure> {
-        let plots: [(_, Plot<'a>); 13] = [
+        let plots: [(_, Plot<'a>); 14] = [
             ("old-image-leads", Self::old_image_leads),
             ("old-image-returns-first", Self::old_image_returns_first),
             ("two-old-images", Self::two_old_images),
@@ -40,6 +41,7 @@ impl<'a> World<'a> {
             ("recruit-has-no-room", Self::recruit_has_no_room),
             ("old-map-restored", Self::old_map_restored),
             ("old-image-beside-damage", Self::old_image_beside_damage),
+            ("damage-in-an-unsaved-tail", Self::damage_in_an_unsaved_tail),
         ];
         let (name, plot) = plots[self.scenario.seed as usize % plots.len()];
         self.work()?;
@@ -187,6 +189,23 @@ impl<'a> World<'a> {
         self.wait_out_storm()
     }
 
+    /// The same, with the damage in data that only that copy has.
+    fn damage_in_an_unsaved_tail(&mut self, cast @ [a, ..]: Cast) -> Result<(), Failure> {
+        let (span, before) = (self.silence() / 2, self.slots[a].drive.image().clone());
+        self.run_ahead(cast, span)?;
+        self.run_for(span)?;
+        self.list_as_harmed(a, self.drive_in(a).expect("its server runs"));
+        // A gateway would resend the tail, and so paper over the loss.
+        self.cut_hypervisors();
+        self.cut_servers(None);
+        let (tail, group) = (self.blocks_written_since(a, &before), self.disks[0].info.groups[0]);
+        let drive = &mut self.slots[a].drive;
+        if let Some(block) = tail.into_iter().find(|&it| Opened::would_miss(drive, it, group)) {
+            drive.rot(block);
+        }
+        self.wait_out_storm()
+    }
+
     /// Of two counted copies, one is an image from a moment ago, and the other has lost a block that
     /// was saved in that moment. The image must not pass for a copy that merely lost its cache.
     fn old_image_beside_damage(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
@@ -201,8 +220,12 @@ impl<'a> World<'a> {
         self.work()?;
         self.list_as_harmed(damaged, self.drive_in(damaged).expect("its server runs"));
         self.roll_back(&[old], None);
+        // Most of those blocks are dead by now, so half of the seeds look for one that is not.
+        let (drive, group) = (&mut self.slots[damaged].drive, self.disks[0].info.groups[0]);
+        let aims = self.dice.chance(0.5);
+        let live = saved.iter().copied().find(|&it| aims && Opened::would_miss(drive, it, group));
         if !saved.is_empty() {
-            self.slots[damaged].drive.rot(self.dice.pick(&saved));
+            drive.rot(live.unwrap_or_else(|| self.dice.pick(&saved)));
         }
         self.revive(c);
         self.wait_out_storm()?;
@@ -289,7 +312,10 @@ impl<'a> World<'a> {
             Ok((world.status()?.purging_volumes == 0).then_some(()))
         })?;
         self.revive(b);
-        Ok(())
+        self.calm()?;
+        // The space must really be back.
+        self.nemesis.has_filled_drives = false;
+        self.work()
     }
 
     /// etcd is restored from an old backup. The servers must refuse it, and say so.

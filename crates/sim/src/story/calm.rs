@@ -28,6 +28,7 @@ impl World<'_> {
         }
         self.await_identical_copies()?;
         self.nemesis.harmed.clear();
+        self.nemesis.exposed_lately.clear();
         for slot in &mut self.slots {
             // Bad sectors in free space would make a second victim in the next storm.
             slot.drive.make_all_readable();
@@ -105,7 +106,7 @@ impl World<'_> {
 
     fn accept_losses(&mut self, status: &Status) -> Result<(), Failure> {
         for &group in &status.stalled_groups {
-            if !self.nemesis.is_exposed(group) {
+            if !self.nemesis.exposed_lately.contains(&group) {
                 return Err(self.explain("a sound group needs an operator", String::new()));
             }
             if !status.problems.iter().any(|problem| problem.severity == Severity::Critical) {

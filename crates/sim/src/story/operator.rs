@@ -78,7 +78,9 @@ impl World<'_> {
             trace!(world, "operator", "is told {response:?}");
             match response {
                 // It may be waiting for an accepted loss, which only the calm brings.
-                Err(error) if waits_for_purge(&error) && world.nemesis.has_exposed_a_group() => {
+                Err(error)
+                    if waits_for_purge(&error) && !world.nemesis.exposed_lately.is_empty() =>
+                {
                     Ok(Some(Err(error)))
                 }
                 Err(error) if error.kind == ErrorKind::Unavailable => Ok(None),

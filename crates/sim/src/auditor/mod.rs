@@ -6,6 +6,8 @@
 //! A promise made too early harms a guest only if the right faults follow within microseconds, so
 //! histories alone can miss it for thousands of seeds.
 
+mod fencing;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::{DriveId, Epoch, Extent, GroupId, Version, VolumeId};
@@ -15,6 +17,7 @@ use holdfast_wire::peer::{Body, Envelope, Holder, Operation, Order};
 use holdfast_wire::stream::{Reply, Request, StreamId, ToLane, ToPrimary};
 use rustc_hash::FxHashMap;
 
+use self::fencing::{Breach, Fencing};
 use crate::opened::Opened;
 use crate::world::World;
 
@@ -31,6 +34,8 @@ pub struct Auditor {
     /// Of each group's newest epoch.
     numbered: BTreeMap<GroupId, Numbered>,
     claims: Vec<Claim>,
+    fencing: Fencing,
+    breaches: Vec<Breach>,
     /// The last epoch that each copy was found to have activated, so that no budget goes on it again.
     activated: BTreeMap<(DriveId, GroupId), Epoch>,
     /// For each kind of claim, the event from which another may be checked.
@@ -74,6 +79,7 @@ impl Auditor {
     }
 
     pub fn overhear(&mut self, message: &Message) {
+        self.breaches.extend(self.fencing.overhear(message));
         match message {
             Message::ToPrimary(ToPrimary { stream, request: Request::Write(write), .. }) => {
                 if let Some(payload) = &write.payload {
@@ -163,6 +169,12 @@ impl Auditor {
 impl World<'_> {
     /// Checks the claims of the event that is just ending, as far as their budgets go.
     pub(crate) fn audit(&mut self) {
+        while let Some(Breach { what, stream }) = self.auditor.breaches.pop() {
+            // Fences go with the rest when a loss is accepted.
+            if self.auditor.records.get(&stream.group).is_some_and(|it| it.history_from == 1) {
+                return self.fail(what, format!("{stream:?}"));
+            }
+        }
         while let Some(claim) = self.auditor.claims.pop() {
             let rests_until = self.auditor.rests_until.get(claim.kind).copied().unwrap_or(0);
             if self.events < rests_until {

@@ -41,6 +41,12 @@ fn all_servers_lose_power_on_the_real_drive_path() -> Result<()> {
     guests_survive(spec, Cluster::cut_servers).map(drop)
 }
 
+/// Slow flushes keep the gateway waiting. Fast ones keep it retaining and releasing.
+#[test]
+fn the_gateway_is_killed_over_fast_drives() -> Result<()> {
+    guests_survive(spec(), |cluster, _| cluster.kill(&["gateway1"])).map(drop)
+}
+
 #[test]
 fn the_gateway_is_killed() -> Result<()> {
     guests_survive(slow_flushes(), |cluster, _| cluster.kill(&["gateway1"])).map(drop)

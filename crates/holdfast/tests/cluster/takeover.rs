@@ -36,6 +36,35 @@ fn from_a_running_gateway() -> Result<()> {
     load.conclude(cluster).map(drop)
 }
 
+/// `absent` sleeps through the takeover with its connections open, and wakes while no manager can
+/// tell it anything.
+fn slept_through(activity: Activity, absent: &[&str]) -> Result<()> {
+    let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+    let mut load = Load::start(&cluster, 1, &workload())?;
+    load.set_activity(activity)?;
+    sleep(Duration::from_millis(200));
+    cluster.freeze(absent)?;
+    let deposed = take_over(&cluster, &mut load)?;
+
+    cluster.freeze(&cluster.having(Role::Manager)?)?;
+    cluster.start(absent)?;
+    sleep(Duration::from_secs(2));
+    cluster.start(&cluster.out_of_action())?;
+    expect_errors(deposed)?;
+    load.wait_for_service()?;
+    load.conclude(cluster).map(drop)
+}
+
+#[test]
+fn from_a_frozen_gateway_that_keeps_its_connections() -> Result<()> {
+    slept_through(Activity::Mixed, &["gateway1"])
+}
+
+#[test]
+fn from_a_reader_that_was_frozen_along_with_a_primary() -> Result<()> {
+    slept_through(Activity::Reads, &["gateway1", "server1"])
+}
+
 /// Nobody tells the old gateway: the servers have lost its connections, and the managers are away
 /// when it wakes. Only the fence on the drives stands in its way.
 #[test]

@@ -58,3 +58,4 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [A hostile review](review.md)
 - [The independent check](independent-check.md)
 - [The long runs](long-runs.md)
+- [Auditing claims](auditing-claims.md)

@@ -48,7 +48,8 @@ variant that was faster everywhere. But a copy could then lack a saved write wit
 such a copy vote alone. The model checker loses a saved write in twelve steps, with no crash at all: two copies flush it,
 and the third takes over and syncs one of them back.
 
-**The simulator passed 3,000 seeds with this unsafe design**, which says something about what seeds can show. Making it safe
+**The simulator passed 3,000 seeds with this unsafe design**, which says something about what seeds can show
+(it now [catches it at once](auditing-claims.md)). Making it safe
 would mean giving up the lone vote, and a saved write would still rest on two drives, not three. We keep the margin. A copy
 that is slow for long is dropped anyway.
 

@@ -6,8 +6,10 @@
 three minutes on eight cores.
 
 96,000 seeds made **3,374,859 whole-cluster power cuts under load, and broke no promise**. Every rare path ran in every range. Two
-seeds (12004118 and 15003818) are reported as failed because their disaster never reached its dangerous state; they were not
-looked into.
+seeds (12004118 and 15003818) are reported as failed because their disaster never reached its dangerous state; both were the
+simulator's own fault. It chose the drive to wipe blindly, and the first seed drew an empty one ten times running. In the second, five
+of the ten held data, but the disks were slow and the grace period 220 ms, so each rebuild went to the rack's other server, where the
+tripwire was not looking. It now wipes a drive that holds data, and follows the rebuild wherever it goes.
 
 It was the fourth such run, and the first three are why it was worth making:
 
@@ -19,7 +21,8 @@ It was the fourth such run, and the first three are why it was worth making:
 
 [bugs-found-by-simulation.md](bugs-found-by-simulation.md) has the causes. The worst came once in 96,000 seeds, and the test suite
 runs about 5,000, so make a long run after any change to a protocol. A clean one is not a proof either: a trial design that the
-model showed to be unsafe passed 3,000 seeds ([commit-trade-offs.md](commit-trade-offs.md)).
+model showed to be unsafe passed 3,000 seeds ([commit-trade-offs.md](commit-trade-offs.md)), until the simulator began to
+[audit claims](auditing-claims.md).
 
 ## Seven machines
 

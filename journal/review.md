@@ -70,3 +70,19 @@ not serve, and kept running its copies' roles. It now fails, with a message that
 | `disaster`'s rack cut rests its guests once they are served again | **Weaker**, to spare the host's disk. The cuts still fall under load, but the rest of that rebuild does not. `blank_drives_are_rebuilt_under_load` covers it at a small size. |
 | Rebuilds are cut only on the wiped drive, and once well under way | Stricter. |
 | The test of a stray gateway start was dropped | Its mechanism is gone, and the two-step release has a test of its own. |
+| `9320c43`: power cuts and gateway kills over 40 ms flushes, on smaller drives | Stricter against early promises. But no test killed a gateway over fast drives any more, so one does again. `a_flush_reaches_the_media` asks for two copies, not three, which is all that is promised. |
+| `9320c43`: the takeover tests | The new ones are sharper, but **two cases were lost**: a frozen gateway whose connections survive, and any frozen primary when the tests do not run as root. Both are back, beside the new ones. |
+| `7b255a1`: background scrub, and a map that goes backwards | Additions only. The second accepted any problem in status as the explanation; it has since been made to demand the right one. |
+| `f13ab6c`: `fstrim` must go from over 165 MiB to under 85 | Stricter: that is still 80 MiB, with both ends fixed. The old test was wrong. It took the first reading over 100 MiB as full, and 73 MiB can never be freed, so an early reading could not pass. |
+| `8d1f89f`: the simulator's first excuses | It changed no older test. But one was **too wide**: a group that was ever exposed could need `accept-loss`, or hold up a delete, in any later storm. That now ends at the next calm. |
+| `d6c769a`: copies are compared with their bad sectors | Stricter. |
+| `cb7c6fa`: that comparison opens a drive with bad sectors by salvage | Sound. The running drive must be healthy first, and what salvage finds must still equal the other copies. Bad sectors are forgotten at a calm, which is the fault model above. It also spared `full` its smallest drives, which was weaker and has been undone. |
+| `ea7b41b`: ENOSPC is excused once drives were filled | The same for `full`. In the new ambush it was **too wide**, since nothing asked for the space back; now guests write again with no excuse. All ambushes have had one drive size since, which is narrower; `mixed` has the others. |
+| `old-image-beside-damage` spares a drive's last batch | Sound. Damage there is a torn tail, and leaves no trace of the write on any copy. |
+
+## A second look at the damaged authority
+
+The [rule for understudies](damaged-authority.md) was read by someone else as it landed. No way to wrong data was found. But
+`accept-loss` did not go back to the understudy, as status promised: it marked the intact block lost, in all eight stalled seeds
+that were tried. Only copies that had activated the authority's epoch were taken for its peers, and a source activates at once, while a copy that
+objects never does. The unit test gave both the same epoch, and the simulator allows lost blocks in such a group. After the fix, none of seven stalled seeds lost a block.

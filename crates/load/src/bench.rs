@@ -9,6 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use holdfast_nbd::client::{Client, Uri};
 
+use crate::connection::Frontend;
 use crate::cpu::{CpuSample, process_seconds};
 use crate::guest::Guest;
 use crate::ledger::{Ledger, is_expendable};
@@ -55,6 +56,7 @@ impl Setup {
 pub struct Bench {
     setup: Setup,
     uris: Vec<Uri>,
+    frontend: Frontend,
     ledgers: Vec<Ledger>,
 }
 
@@ -72,7 +74,12 @@ impl Bench {
         setup.watched.iter().try_for_each(|process| process_seconds(process.pid).map(drop))?;
         let open = |uri| inspect(uri, &setup).map_err(|problem| problem.on(uri));
         let ledgers = uris.iter().map(open).collect::<Result<_, _>>()?;
-        Ok(Self { setup, uris, ledgers })
+        Ok(Self { setup, uris, frontend: Frontend::Nbd, ledgers })
+    }
+
+    /// For the timed runs from now on. Filling and reading back always go by NBD.
+    pub fn set_frontend(&mut self, frontend: Frontend) {
+        self.frontend = frontend;
     }
 
     /// The bytes in use over all volumes, which is where `progress` ends.
@@ -94,7 +101,7 @@ impl Bench {
         let (passed, span) = (AtomicU64::new(0), self.span());
         let threads = self.threads(usize::MAX);
         let sweeps = self.ledgers.iter_mut().map(|ledger| (Sweep::new(pass, ledger, &passed), 1.0));
-        let mut crews = assign(&self.uris, sweeps, threads, || 0)?;
+        let mut crews = assign(&self.uris, Frontend::Nbd, sweeps, threads, || 0)?;
         let phase = &self.setup.start_phase();
         run_phase(phase, &mut crews, || {
             while passed.load(Relaxed) < span && sleep_until(phase, phase.now() + 20_000_000) {
@@ -112,7 +119,8 @@ impl Bench {
         let guests = self.ledgers.iter_mut().zip(workload.shares(self.uris.len())).enumerate();
         let guests = guests
             .map(|(index, (ledger, share))| (Guest::new(index, ledger, workload, share), share));
-        let mut crews = assign(&self.uris, guests, threads, || Tally::new(workload))?;
+        let mut crews =
+            assign(&self.uris, self.frontend, guests, threads, || Tally::new(workload))?;
 
         let window = workload.window();
         let phase = &self.setup.start_phase();
@@ -187,13 +195,14 @@ fn close_volume(Lane { link, traffic }: Lane<Guest>) -> VolumeReport {
 /// Connects each volume, and gives it to the thread that has the least load so far.
 fn assign<T: Traffic>(
     uris: &[Uri],
+    frontend: Frontend,
     sources: impl Iterator<Item = (T, f64)>,
     threads: usize,
     new_tally: impl Fn() -> T::Tally,
 ) -> Result<Vec<Crew<T>>, Error> {
     let mut crews: Vec<_> = (0..threads).map(|_| (0.0, (Vec::new(), new_tally()))).collect();
     for (uri, (traffic, share)) in uris.iter().zip(sources) {
-        let link = Link::connect(uri).map_err(|problem| problem.on(uri))?;
+        let link = Link::connect(uri, frontend).map_err(|problem| problem.on(uri))?;
         let idlest = crews.iter_mut().min_by(|a, b| f64::total_cmp(&a.0, &b.0));
         let (load, (lanes, _)) = idlest.expect("there is a thread");
         *load += share;

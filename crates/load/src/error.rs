@@ -28,8 +28,14 @@ pub enum Problem {
     Unfit,
     #[error("a request went unanswered for {0:?}. Check the server, or raise --patience")]
     Stuck(Duration),
+    #[error("vhost-user reaches only a gateway on this host; name a nbd+unix URI")]
+    NotLocal,
+    #[error("a request failed. vhost-user cannot say why; see `holdfast status`")]
+    Failed,
     #[error(transparent)]
     Client(#[from] client::Error),
+    #[error("over vhost-user: {0}")]
+    VhostUser(#[from] holdfast_vhost::Error),
 }
 
 impl Problem {

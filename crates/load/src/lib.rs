@@ -7,6 +7,7 @@
 //! and the read-back) and a `link` to its server, and spreads them over `worker` threads.
 
 mod bench;
+mod connection;
 mod cpu;
 mod error;
 mod guest;
@@ -22,6 +23,7 @@ mod worker;
 mod workload;
 
 pub use bench::{Bench, Setup};
+pub use connection::Frontend;
 pub use cpu::WatchedProcess;
 pub use error::{Error, Problem};
 pub use report::{CpuPerWrite, Interval, Report, VolumeReport, Waits};

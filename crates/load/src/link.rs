@@ -8,10 +8,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use holdfast_nbd::Command;
-use holdfast_nbd::client::{self, Answer, Client, Options, Uri};
+use holdfast_nbd::client::{Answer, Options, Uri};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use slab::Slab;
 
+use crate::connection::{Connection, Frontend};
 use crate::{Nanos, Problem};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(5);
@@ -24,25 +25,26 @@ pub struct Outstanding<Tag> {
 
 enum State {
     Up {
-        client: Box<Client>,
+        client: Connection,
         interest: EventFlags,
     },
     /// A thread dials until it fills this slot, or finds that nobody else holds it.
-    Dialling(Arc<Mutex<Option<Client>>>),
+    Dialling(Arc<Mutex<Option<Connection>>>),
 }
 
 pub struct Link<Tag> {
     pub uri: Uri,
     pub reconnects: u64,
+    frontend: Frontend,
     state: State,
     outstanding: Slab<Outstanding<Tag>>,
 }
 
 impl<Tag> Link<Tag> {
-    pub fn connect(uri: &Uri) -> Result<Self, Problem> {
-        let client = Box::new(Client::connect(uri)?);
+    pub fn connect(uri: &Uri, frontend: Frontend) -> Result<Self, Problem> {
+        let client = Connection::open(uri, frontend, &Options::default())?;
         let state = State::Up { client, interest: EventFlags::empty() };
-        Ok(Self { uri: uri.clone(), reconnects: 0, state, outstanding: Slab::new() })
+        Ok(Self { uri: uri.clone(), reconnects: 0, frontend, state, outstanding: Slab::new() })
     }
 
     pub fn in_flight(&self) -> usize {
@@ -68,31 +70,29 @@ impl<Tag> Link<Tag> {
     pub fn send(&mut self, poller: &OwnedFd, token: u64) -> rustix::io::Result<()> {
         self.adopt_new_connection();
         let State::Up { client, interest } = &mut self.state else { return Ok(()) };
-        // A broken socket polls as readable, so `receive` sees its last replies and then its end.
-        let full = matches!(client.send(), Ok(false));
-        let wanted = if full { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
-        match std::mem::replace(interest, wanted) {
-            had if had == wanted => Ok(()),
-            had if had.is_empty() => {
-                epoll::add(poller, &**client, EventData::new_u64(token), wanted)
-            }
-            _ => epoll::modify(poller, &**client, EventData::new_u64(token), wanted),
+        let wanted = if client.send() { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+        let had = std::mem::replace(interest, wanted);
+        if had == wanted {
+            return Ok(());
         }
+        let watch = if had.is_empty() { epoll::add } else { epoll::modify };
+        let mut files = client.descriptors().into_iter();
+        files.try_for_each(|file| watch(poller, file, EventData::new_u64(token), wanted))
     }
 
     pub fn receive(&mut self) {
         if let State::Up { client, .. } = &mut self.state
-            && client.receive().is_err()
+            && !client.receive()
         {
-            self.state = State::Dialling(dial(self.uri.clone()));
+            self.state = State::Dialling(dial(self.uri.clone(), self.frontend));
         }
     }
 
     /// The next request that succeeded. One that failed ends the benchmark.
-    pub fn next_answer(&mut self) -> Result<Option<(Outstanding<Tag>, Answer)>, client::Error> {
+    pub fn next_answer(&mut self) -> Result<Option<(Outstanding<Tag>, Answer)>, Problem> {
         let State::Up { client, .. } = &mut self.state else { return Ok(None) };
-        let Some(completion) = client.next_completion()? else { return Ok(None) };
-        Ok(Some((self.outstanding.remove(completion.cookie as usize), completion.result?)))
+        let Some((cookie, answer)) = client.next_answer()? else { return Ok(None) };
+        Ok(Some((self.outstanding.remove(cookie as usize), answer)))
     }
 
     fn adopt_new_connection(&mut self) {
@@ -102,23 +102,23 @@ impl<Tag> Link<Tag> {
             client.submit(cookie as u64, request.command.clone());
         }
         self.reconnects += 1;
-        self.state = State::Up { client: Box::new(client), interest: EventFlags::empty() };
+        self.state = State::Up { client, interest: EventFlags::empty() };
     }
 
     pub fn close(self) {
         if let State::Up { client, .. } = self.state {
-            client.disconnect();
+            client.close();
         }
     }
 }
 
-fn dial(uri: Uri) -> Arc<Mutex<Option<Client>>> {
+fn dial(uri: Uri, frontend: Frontend) -> Arc<Mutex<Option<Connection>>> {
     let slot = Arc::new(Mutex::new(None));
     let shared = Arc::clone(&slot);
     std::thread::spawn(move || {
         let options = Options { timeout: Duration::from_secs(5), ..Options::default() };
         while Arc::strong_count(&shared) > 1 {
-            if let Ok(client) = Client::connect_with(&uri, &options) {
+            if let Ok(client) = Connection::open(&uri, frontend, &options) {
                 return *shared.lock().expect("adopting never panics") = Some(client);
             }
             std::thread::sleep(REDIAL_PAUSE);

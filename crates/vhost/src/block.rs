@@ -153,6 +153,7 @@ impl Disk {
                 let data = readable.copy_out(memory).ok_or(Outcome::Failed)?.into();
                 Ok(Command::Write { offset, data, fua })
             }
+            (VIRTIO_BLK_T_FLUSH, _, _) if planted("vhost-flush-dropped") => Err(Outcome::Done),
             (VIRTIO_BLK_T_FLUSH, _, _) => Ok(Command::Flush),
             (VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES, 16, 0) if !self.read_only => {
                 let range = u128::from_le_bytes(readable.take(memory).ok_or(Outcome::Failed)?);

@@ -5,13 +5,17 @@
 //! block, panic or touch memory that is not that guest's.
 
 mod block;
+mod client;
 mod device;
 mod memory;
 mod ring;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 
 pub use block::{Command, Disk, Outcome};
+pub use client::Client;
 pub use device::{Device, Tag, Taken};
 
 /// A volume's socket lies beside its NBD one, with this extension in place of `sock`.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use holdfast_load::{
-    Bench, Bound, Error, Problem, Report, Setup, Shape, WatchedProcess, Workload, highest_rate,
+    Bench, Bound, Error, Frontend, Problem, Report, Setup, Shape, WatchedProcess, Workload,
+    highest_rate,
 };
 use holdfast_local::LocalCluster;
 use holdfast_map::CacheMode;
@@ -35,6 +36,9 @@ pub struct Args {
     /// Overwrite volumes even if they hold data that no benchmark wrote.
     #[arg(long)]
     force: bool,
+    /// Measure over vhost-user-blk instead of NBD. The volumes must be a Holdfast gateway's, on this host.
+    #[arg(long)]
+    vhost_user: bool,
 
     /// `uniform` or `skewed` commits of 4 KiB, or a `database`'s log, checkpoints and reads.
     #[arg(long, default_value = "skewed", help_heading = "Workload")]
@@ -158,6 +162,7 @@ fn measure(args: &Args, uris: Vec<Uri>, span: u64) -> anyhow::Result<()> {
         watched: args.pid.clone(),
     };
     let mut bench = Bench::open(uris, setup)?;
+    bench.set_frontend(if args.vhost_user { Frontend::VhostUser } else { Frontend::Nbd });
     if !args.no_fill {
         bench.fill(progress("filling", bench.span()))?;
     }

@@ -83,7 +83,7 @@ fn start_domain(cluster: &Cluster, root: &Path, domain: &str) -> Result<Cleanup>
     let stop = Cleanup::new(r#"kill -KILL "$(cat "$1/run/qemu/guest.pid")""#, [root])?;
     let start = r#"
         if [ "$(id -u)" = 0 ]; then
-            chown -R nobody "$1" "$2/gateway1/system.sock"
+            chown -R nobody "$1" "$2"/gateway1/system.*
             chmod o+x "$2" "$2/gateway1"
             as="setpriv --reuid nobody --regid nogroup --clear-groups --reset-env"
         fi
@@ -94,16 +94,28 @@ fn start_domain(cluster: &Cluster, root: &Path, domain: &str) -> Result<Cleanup>
 
 #[test]
 fn a_libvirt_domain_boots_from_an_imported_volume() -> Result<()> {
+    boot_domain("", "")
+}
+
+#[test]
+fn a_libvirt_domain_boots_over_vhost_user() -> Result<()> {
+    boot_domain(
+        " --vhost-user",
+        "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>",
+    )
+}
+
+fn boot_domain(options: &str, backing: &str) -> Result<()> {
     let cluster = Cluster::up(spec())?;
     let mut import = cluster.command("volume import --format raw");
     shell::run(import.arg(image()?.bootable_disk()).arg("system"))?;
-    let disk = cluster.run("volume libvirt-xml system")?;
+    let disk = cluster.run(&format!("volume libvirt-xml system{options}"))?;
     let root = tempfile::tempdir_in("/tmp")?;
     let console = root.path().join("console");
     let domain = format!(
         "<domain type='qemu'>
            <name>guest</name>
-           <memory unit='MiB'>256</memory>
+           <memory unit='MiB'>256</memory>{backing}
            <os><type arch='x86_64' machine='pc'>hvm</type><boot dev='hd'/></os>
            <features><acpi/></features>
            <devices>{disk}<serial type='file'><source path='{}'/></serial></devices>

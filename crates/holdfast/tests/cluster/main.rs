@@ -21,3 +21,4 @@ mod space;
 mod support;
 mod takeover;
 mod tools;
+mod vhost_user;

@@ -1,0 +1,190 @@
+//! vhost-user-blk on a running cluster, with a real guest and with our own client.
+
+use std::io::Write;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use holdfast_campaign::guests::{Frontend, Image, Machine};
+use holdfast_campaign::{Cluster, PATIENCE, Role, eventually};
+use holdfast_drive::sim::{Faults, set_faults};
+use holdfast_nbd::client::{Address, Uri};
+use holdfast_vhost::{Client, Command, Outcome, SOCKET_EXTENSION};
+
+use crate::support::{BLOCK, MIB, connect, expect_at, json, noise, spec, used_bytes};
+
+const GATEWAY: [&str; 1] = ["gateway1"];
+
+fn socket(uri: &Uri) -> PathBuf {
+    let Address::Unix(path) = &uri.address else { unreachable!("the gateway is local") };
+    path.with_extension(SOCKET_EXTENSION)
+}
+
+/// Offers a write for each block, and gives their number.
+fn offer(disk: &mut Client, data: &[u8]) -> Result<usize> {
+    for (offset, block) in (0..).step_by(BLOCK).zip(data.chunks(BLOCK)) {
+        disk.submit(offset, Command::Write { offset, data: block.to_vec().into(), fua: false });
+    }
+    disk.send()?;
+    Ok(data.len() / BLOCK)
+}
+
+fn await_answers(disk: &mut Client, count: usize) -> Result<()> {
+    for _ in 0..count {
+        let (_, outcome) = disk.wait(PATIENCE)?.context("a request went unanswered")?;
+        ensure!(outcome == Outcome::Done, "a request ended in {outcome:?}");
+    }
+    Ok(())
+}
+
+fn write(disk: &mut Client, data: &[u8]) -> Result<()> {
+    let count = offer(disk, data)?;
+    await_answers(disk, count)
+}
+
+#[test]
+fn linux_gets_queues_trims_growth_and_a_read_only_snapshot() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    connect(&cluster.volume("old", "--size 1M")?)?.write(0, vec![b'x'; BLOCK])?;
+    cluster.run("snapshot create old@monday")?;
+    cluster.volume("disk", "--size 64M")?;
+    let mut disks = Frontend::VhostUser.disk(&cluster, "disk")?;
+    let snapshot = json(&cluster, "volume qemu-args old@monday --vhost-user --target vdb")?;
+    disks.extend(serde_json::from_value::<Vec<String>>(snapshot)?);
+    let mut guest = Machine::boot(&Image::beside(&spec().program)?, &cluster, &disks)?;
+
+    let facts = "cd /sys/block; echo $(ls vda/mq) $(cat vda/serial) $(cat vda/cache_type vd?/ro)";
+    assert_eq!(guest.run(facts)?, "0 1 disk write back 0 1");
+    guest.run("if echo write through >/sys/block/vda/cache_type; then false; fi")?;
+    assert_eq!(guest.run("head -c 3 /dev/vdb")?, "xxx");
+
+    // One writer on each processor, and so on each queue.
+    guest.run("head -c 16777216 /dev/urandom >/tmp/data")?;
+    let half = |n: u8| {
+        format!(
+            "taskset {} dd if=/tmp/data of=/dev/vda bs=8M count=1 skip={n} seek={n} oflag=direct",
+            n + 1
+        )
+    };
+    guest.run(&format!(
+        "{} & {}; wait $!; cmp -n 16777216 /tmp/data /dev/vda",
+        half(0),
+        half(1)
+    ))?;
+    let await_use = |is_right: fn(usize) -> bool| {
+        eventually("the space", || Ok(is_right(used_bytes(&cluster)?).then_some(())))
+    };
+    await_use(|used| used >= 16 * MIB)?;
+    guest.run("blkdiscard /dev/vda; cmp -n 16777216 /dev/zero /dev/vda")?;
+    await_use(|used| used < 8 * MIB)?;
+    // Linux zeroes the journal and the inode tables with write-zeroes, which take no space.
+    guest.run("mkfs.ext4 -q -b 4096 -J size=16 -E nodiscard,lazy_journal_init=0 /dev/vda; sync")?;
+    guest
+        .run("[ $(cat /sys/block/vda/queue/write_zeroes_max_bytes) -gt 0 ]; e2fsck -fn /dev/vda")?;
+    await_use(|used| used < 8 * MIB)?;
+
+    let mut await_size = |mib: usize| {
+        eventually("the guest to see its disk grow", || {
+            let sectors = guest.run("cat /sys/block/vda/size")?;
+            Ok((sectors == (mib * MIB / 512).to_string()).then_some(()))
+        })
+    };
+    cluster.run("volume resize disk --size 96M")?;
+    await_size(96)?;
+    cluster.kill(&GATEWAY)?;
+    // It may give up waiting for the gateway, but the record has changed.
+    holdfast_campaign::shell::attempt(
+        &mut cluster.command("volume resize disk --size 128M --timeout 1s"),
+    )?;
+    cluster.start(&GATEWAY)?;
+    await_size(128)?;
+    guest.run("dd if=/tmp/data of=/dev/vda bs=1M seek=112 conv=fsync")?;
+    cluster.finish()
+}
+
+#[test]
+fn requests_in_flight_outlive_their_gateway_and_are_answered_once() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let (uri, data) = (cluster.volume("disk", "--size 64M")?, noise(1, MIB / 2));
+    let (mut disk, servers) = (Client::connect(&socket(&uri))?, cluster.having(Role::Server)?);
+    cluster.freeze(&servers)?;
+    let count = offer(&mut disk, &data)?;
+    // The gateway refuses this by itself, which leaves a gap before it in the order of answers.
+    disk.submit(1, Command::Read { offset: 1 << 40, length: 512 });
+    assert_eq!(disk.wait(PATIENCE)?, Some((1, Outcome::Failed)));
+    cluster.kill(&GATEWAY)?;
+    cluster.start(&servers)?;
+    cluster.start(&GATEWAY)?;
+    disk.reconnect(eventually("the socket", || Ok(UnixStream::connect(socket(&uri)).ok()))?)?;
+    await_answers(&mut disk, count)?;
+    assert_eq!(disk.wait(Duration::from_millis(200))?, None);
+    expect_at(&mut connect(&uri)?, 0, &data)?;
+    cluster.finish()
+}
+
+/// Nobody flushes, and the drives lag, so whatever is only cached is lost with the gateway's host.
+fn survives_the_host(act: impl FnOnce(PathBuf, &[u8]) -> Result<()>) -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let (uri, data) = (cluster.volume("disk", "--size 64M")?, noise(1, MIB / 4));
+    let set_drives = |cluster: &Cluster, faults| -> Result<()> {
+        Ok(cluster.drive_paths()?.iter().try_for_each(|drive| set_faults(drive, faults))?)
+    };
+    // This opens the streams, which takes barriers of its own.
+    crate::support::save(&mut connect(&uri)?, &noise(2, data.len()))?;
+    set_drives(&cluster, Faults::slow(Duration::from_millis(400)))?;
+    act(socket(&uri), &data)?;
+    cluster.cut_everything(1)?;
+    set_drives(&cluster, Faults::default())?;
+    cluster.run_local_up()?;
+    expect_at(&mut eventually("the gateway", || connect(&uri).map(Some))?, 0, &data)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_guest_that_cannot_flush_loses_nothing() -> Result<()> {
+    survives_the_host(|socket, data| write(&mut Client::connect_without_flush(&socket)?, data))
+}
+
+#[test]
+fn a_guest_that_has_been_stopped_leaves_nothing_in_its_host() -> Result<()> {
+    survives_the_host(|socket, data| {
+        let mut disk = Client::connect(&socket)?;
+        write(&mut disk, data)?;
+        Ok(disk.stop()?)
+    })
+}
+
+/// All are on one volume, and so on one thread.
+#[test]
+fn clients_that_stall_shrink_or_hang_up_harm_nobody() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let (uri, data) = (cluster.volume("disk", "--size 64M")?, noise(1, 4 * MIB));
+    let mut stalled = UnixStream::connect(socket(&uri))?;
+    stalled.write_all(&[1, 0, 0, 0, 1])?;
+    let mut honest = Client::connect(&socket(&uri))?;
+    let [mut shrunk, mut gone] = [Client::connect(&socket(&uri))?, Client::connect(&socket(&uri))?];
+    write(&mut honest, &data)?;
+
+    cluster.freeze(&GATEWAY)?;
+    offer(&mut gone, &noise(2, BLOCK))?;
+    drop(gone);
+    offer(&mut shrunk, &noise(3, BLOCK))?;
+    // The ring and the request's header are left, and its data is not.
+    shrunk.memory().set_len(4 * 4096)?;
+    cluster.start(&GATEWAY)?;
+    assert!(matches!(shrunk.wait(PATIENCE), Err(holdfast_vhost::Error::Closed)));
+
+    honest.submit(0, Command::Read { offset: 0, length: MIB as u32 });
+    assert!(honest.wait(PATIENCE)? == Some((0, Outcome::Data(data[..MIB].to_vec().into()))));
+    cluster.finish()
+}
+
+#[test]
+fn the_benchmark_reads_back_by_nbd_what_it_wrote_by_vhost_user() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let options = "--vhost-user --shape database --volumes 2 --span 16M --rate 300 --duration 2s";
+    let report = json(&cluster, &format!("bench {options}"))?;
+    assert!(report["writes_s"].as_f64() > Some(0.0) && report["read_back_bytes"] == 32 * MIB);
+    cluster.finish()
+}

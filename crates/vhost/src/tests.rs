@@ -1,0 +1,364 @@
+//! A device with a client in front of it, and the test in the volume's place.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::rc::Rc;
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mio::{Events, Poll, Token};
+use rand::{Rng, RngCore, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use vhost::vhost_user::message::VhostUserVirtioFeatures;
+use vhost::{VhostBackend, VhostUserDirtyLogRegion};
+use virtio_queue::desc::split::Descriptor;
+use vm_memory::ByteValued;
+
+use crate::client::driver::{AVAILABLE, DATA, HEADER, MEMORY_BYTES, STATUS, USED, slot_address};
+use crate::{Client, Command, Device, Disk, Error, Outcome, Tag, Taken};
+
+const SIZE: u64 = 1 << 20;
+const KICKS: Token = Token(1);
+
+struct Rig {
+    device: Device,
+    client: Client,
+    poll: Poll,
+}
+
+fn device(poll: &Poll) -> (Device, UnixStream) {
+    let (ours, theirs) = UnixStream::pair().unwrap();
+    let disk = Disk { name: "db".into(), size_bytes: SIZE, read_only: false };
+    let (socket, registry) =
+        (mio::net::UnixStream::from_std(ours), poll.registry().try_clone().unwrap());
+    (Device::new(socket, disk, Rc::new(registry), [Token(0), KICKS]).unwrap(), theirs)
+}
+
+/// Has `device` obey messages while QEMU does something that waits for it.
+fn obey<T: Send, E: Send + std::fmt::Debug>(
+    device: &mut Device,
+    qemu: impl FnOnce() -> Result<T, E> + Send,
+) -> T {
+    thread::scope(|scope| {
+        let qemu = scope.spawn(qemu);
+        while !qemu.is_finished() {
+            device.converse().unwrap();
+            thread::yield_now();
+        }
+        qemu.join().unwrap().unwrap()
+    })
+}
+
+fn write(block: u8) -> Command {
+    Command::Write { offset: 4096 * u64::from(block), data: vec![block; 4096].into(), fua: false }
+}
+
+impl Rig {
+    fn new(can_flush: bool) -> Self {
+        let poll = Poll::new().unwrap();
+        let (mut device, socket) = device(&poll);
+        let client = obey(&mut device, || Client::over(socket, can_flush));
+        Self { device, client, poll }
+    }
+
+    fn restart_gateway(&mut self) {
+        let socket;
+        (self.device, socket) = device(&self.poll);
+        obey(&mut self.device, || self.client.reconnect(socket));
+    }
+
+    /// Each command's cookie is its place in the list.
+    fn offer(&mut self, commands: impl IntoIterator<Item = Command>) {
+        (0..).zip(commands).for_each(|(cookie, command)| self.client.submit(cookie, command));
+        self.client.send().unwrap();
+    }
+
+    fn take_all(&mut self) -> (Vec<Tag>, Vec<Command>) {
+        let taken = std::iter::from_fn(|| self.device.take().unwrap());
+        taken
+            .filter_map(|it| {
+                if let Taken::Command(tag, command) = it { Some((tag, command)) } else { None }
+            })
+            .unzip()
+    }
+
+    fn finish(&mut self, tag: Tag) {
+        self.device.finish(tag, &Outcome::Done).unwrap();
+    }
+
+    fn answers(&mut self) -> Vec<(u64, Outcome)> {
+        std::iter::from_fn(|| self.client.next_completion().unwrap()).collect()
+    }
+
+    fn was_kicked(&mut self) -> bool {
+        let mut events = Events::with_capacity(8);
+        self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events.iter().any(|event| event.token() == KICKS)
+    }
+
+    fn was_interrupted(&mut self) -> bool {
+        self.device.notify().unwrap();
+        rustix::io::read(self.client.descriptors()[0], &mut [0; 8]).is_ok()
+    }
+
+    fn begin_migration(&mut self) -> File {
+        let log =
+            File::from(rustix::fs::memfd_create("log", rustix::fs::MemfdFlags::CLOEXEC).unwrap());
+        let mmap_size = MEMORY_BYTES.div_ceil(8 * 4096);
+        log.set_len(mmap_size).unwrap();
+        let Client { frontend, features, .. } = &self.client;
+        let region =
+            VhostUserDirtyLogRegion { mmap_size, mmap_offset: 0, mmap_handle: log.as_raw_fd() };
+        obey(&mut self.device, || {
+            frontend.set_log_base(0, Some(region))?;
+            frontend.set_features(features | VhostUserVirtioFeatures::LOG_ALL.bits())
+        });
+        log
+    }
+
+    fn memory(&self, length: usize) -> Vec<u8> {
+        let mut bytes = vec![0; length];
+        self.client.memory().read_exact_at(&mut bytes, 0).unwrap();
+        bytes
+    }
+}
+
+#[test]
+fn commands_arrive_as_private_copies_and_bad_ones_fail_alone() {
+    let mut rig = Rig::new(true);
+    let zero = Command::Zero { offset: 512, length: 1024, fua: false };
+    let good = [write(7), Command::Read { offset: 0, length: 512 }, zero, Command::Flush];
+    let bad =
+        [Command::Read { offset: SIZE, length: 512 }, Command::Read { offset: 0, length: 100 }];
+    rig.offer(good.iter().chain(&bad).cloned());
+    let (tags, commands) = rig.take_all();
+    rig.client.driver.write(slot_address(0) + DATA, b"changed in flight");
+    assert_eq!(commands, good);
+    let data = Outcome::Data(Bytes::from(vec![9; 512]));
+    rig.device.finish(tags[1], &data).unwrap();
+    assert_eq!(rig.answers(), [(4, Outcome::Failed), (5, Outcome::Failed), (1, data)]);
+
+    rig.device.grow(2 * SIZE);
+    rig.offer([bad[0].clone()]);
+    assert_eq!(rig.take_all().1, bad[..1]);
+}
+
+#[test]
+fn a_guest_that_cannot_flush_is_not_cached() {
+    let mut rig = Rig::new(false);
+    rig.offer([write(1), Command::Zero { offset: 0, length: 512, fua: false }]);
+    assert!(matches!(
+        rig.take_all().1[..],
+        [Command::Write { fua: true, .. }, Command::Zero { fua: true, .. }]
+    ));
+}
+
+#[test]
+fn kicks_and_interrupts_come_only_when_asked_for() {
+    let mut rig = Rig::new(true);
+    assert!(rig.was_interrupted(), "a start repeats the last");
+    for _ in 0..3 {
+        rig.device.want_kicks(true).unwrap();
+        rig.offer([write(0)]);
+        assert!(rig.was_kicked());
+        rig.offer([write(1)]);
+        assert!(!rig.was_kicked() && rig.device.has_requests());
+        let (tags, _) = rig.take_all();
+        rig.finish(tags[0]);
+        assert!(rig.was_interrupted());
+        rig.finish(tags[1]);
+        assert!(!rig.was_interrupted());
+        assert_eq!(rig.answers().len(), 2);
+    }
+}
+
+#[test]
+fn a_new_gateway_takes_up_exactly_what_is_unanswered() {
+    let mut rig = Rig::new(true);
+    rig.offer((0..4).map(write));
+    let (tags, _) = rig.take_all();
+    rig.finish(tags[1]);
+    assert_eq!(rig.answers(), [(1, Outcome::Done)]);
+    // This one has the second's head, and so is out of the order of heads.
+    rig.offer([write(4)]);
+    rig.take_all();
+    rig.offer([write(5)]);
+    for _ in 0..2 {
+        rig.restart_gateway();
+        assert_eq!(rig.take_all().1, [0, 2, 3, 4, 5].map(write));
+    }
+}
+
+#[test]
+fn a_kill_in_the_middle_of_an_answer_does_not_repeat_it() {
+    let mut rig = Rig::new(true);
+    rig.offer((0..3).map(write));
+    let (tags, _) = rig.take_all();
+    let (record, mut before) =
+        (rig.client.inflight.as_ref().unwrap().1.try_clone().unwrap(), [0; 64]);
+    record.read_exact_at(&mut before, 14).unwrap();
+    rig.finish(tags[2]);
+    // All is undone that comes after the used ring's index: everything from byte 14 on.
+    record.write_all_at(&before, 14).unwrap();
+    rig.restart_gateway();
+    assert_eq!(rig.take_all().1, [0, 1].map(write));
+    assert_eq!(rig.answers(), [(2, Outcome::Done)]);
+}
+
+#[test]
+fn a_stop_waits_for_every_answer_and_then_for_a_flush() {
+    let mut rig = Rig::new(true);
+    rig.offer([write(0)]);
+    let (tags, _) = rig.take_all();
+    rig.offer([write(1)]);
+    assert!(rig.was_kicked());
+    let frontend = rig.client.frontend.clone();
+    let qemu = thread::spawn(move || frontend.get_vring_base(0).unwrap());
+    // The request is in the socket once the poller says so, for all older news has been taken.
+    rig.poll.poll(&mut Events::with_capacity(8), None).unwrap();
+    rig.device.converse().unwrap();
+    // The second write is left for whoever starts the ring again.
+    assert!(rig.take_all().0.is_empty() && !rig.device.notify().unwrap());
+    rig.finish(tags[0]);
+    assert!(!rig.device.notify().unwrap());
+    let (tags, commands) = rig.take_all();
+    assert!(commands == [Command::Flush] && !rig.device.notify().unwrap());
+    rig.finish(tags[0]);
+    assert!(rig.device.notify().unwrap());
+    assert_eq!(qemu.join().unwrap(), 1);
+}
+
+#[test]
+fn a_migration_is_told_of_every_page_that_changes() {
+    const LOOKED_AT: usize = slot_address(1) as usize;
+    let mut rig = Rig::new(true);
+    rig.offer([Command::Read { offset: 0, length: 9 * 4096 }]);
+    let (tags, _) = rig.take_all();
+    rig.client.driver.write(slot_address(0) + STATUS, &[0xff]);
+    let (log, before) = (rig.begin_migration(), rig.memory(LOOKED_AT));
+    rig.device.finish(tags[0], &Outcome::Data(vec![1; 9 * 4096].into())).unwrap();
+    let (after, mut bits) = (rig.memory(LOOKED_AT), [0; 64]);
+    log.read_exact_at(&mut bits, 0).unwrap();
+    let pages = || 0..LOOKED_AT / 4096;
+    let changed =
+        pages().filter(|page| before[page * 4096..][..4096] != after[page * 4096..][..4096]);
+    let marked: Vec<_> = pages().filter(|page| bits[page / 8] & 1 << (page % 8) != 0).collect();
+    assert_eq!(marked, changed.collect::<Vec<_>>());
+    assert_eq!(marked.len(), 9 + 2, "the data, the status and the used ring");
+}
+
+#[test]
+fn a_migration_that_outlives_its_gateway_needs_no_inflight_record() {
+    let mut rig = Rig::new(true);
+    rig.begin_migration();
+    rig.offer((0..3).map(write));
+    let (tags, _) = rig.take_all();
+    rig.finish(tags[2]);
+    rig.finish(tags[0]);
+    rig.client.inflight = None;
+    rig.restart_gateway();
+    let (tags, commands) = rig.take_all();
+    assert_eq!(commands, [1, 2].map(write));
+    tags.into_iter().for_each(|tag| rig.finish(tag));
+    assert_eq!(rig.answers(), [0, 1, 2].map(|cookie| (cookie, Outcome::Done)));
+}
+
+#[test]
+fn memory_that_is_cut_short_ends_the_connection_and_writes_nothing() {
+    let mut rig = Rig::new(true);
+    rig.offer([write(1)]);
+    rig.client.memory().set_len(slot_address(0) + DATA).unwrap();
+    assert!(matches!(rig.device.take(), Err(Error::MemoryLost)));
+
+    let mut rig = Rig::new(true);
+    rig.offer([Command::Read { offset: 0, length: 512 }]);
+    let (tags, _) = rig.take_all();
+    rig.client.memory().set_len(0).unwrap();
+    let finished = rig.device.finish(tags[0], &Outcome::Data(vec![1; 512].into()));
+    assert!(matches!(finished, Err(Error::MemoryLost)));
+}
+
+#[test]
+fn a_chain_that_loops_silences_its_ring() {
+    let mut rig = Rig::new(true);
+    rig.offer([write(0), write(1)]);
+    rig.client.driver.write(slot_address(0), Descriptor::new(0, 16, 1, 0).as_slice());
+    assert!(rig.take_all().0.is_empty() && !rig.device.has_requests());
+}
+
+#[test]
+fn scribbled_rings_never_yield_a_command_outside_the_disk() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+    let (mut commands, mut refusals) = (0, 0);
+    for _ in 0..1000 {
+        let mut rig = Rig::new(true);
+        let zero = Command::Zero { offset: 0, length: 512, fua: false };
+        rig.offer([write(1), Command::Read { offset: 0, length: 4096 }, zero, Command::Flush]);
+        let scribble = |rig: &Rig, rng: &mut Xoshiro256PlusPlus| {
+            let slot = slot_address(rng.random_range(0..4));
+            let places = [
+                (0, 64),
+                (AVAILABLE, 12),
+                (USED, 12),
+                (slot, 48),
+                (slot, 48),
+                (slot + HEADER, 16),
+                (slot + DATA, 16),
+            ];
+            let (start, length) = places[rng.random_range(0..places.len())];
+            let noise = [0, u64::MAX, rng.random_range(0..8), rng.random()][rng.random_range(0..4)];
+            let noise = &noise.to_le_bytes()[..1 << rng.random_range(0..4)];
+            rig.client
+                .driver
+                .write(start + (rng.random_range(0..length) & !(noise.len() as u64 - 1)), noise);
+        };
+        for _ in 0..8 {
+            scribble(&rig, &mut rng);
+            let Some(Taken::Command(tag, command)) = rig.device.take().unwrap() else {
+                refusals += 1;
+                continue;
+            };
+            let (offset, length, outcome) = match command {
+                Command::Read { offset, length } => {
+                    (offset, length, Outcome::Data(vec![0; length as usize].into()))
+                }
+                Command::Write { offset, data, .. } => (offset, data.len() as u32, Outcome::Done),
+                Command::Zero { offset, length, .. } => (offset, length, Outcome::Done),
+                Command::Flush => (0, 0, Outcome::Done),
+            };
+            assert!(offset + u64::from(length) <= SIZE && (offset | u64::from(length)) % 512 == 0);
+            scribble(&rig, &mut rng);
+            rig.device.finish(tag, &outcome).unwrap();
+            rig.device.notify().unwrap();
+            commands += 1;
+        }
+    }
+    assert!(commands > 1000 && refusals > 1000, "{commands} commands, {refusals} refusals");
+}
+
+#[test]
+fn half_a_message_is_not_waited_for_and_nonsense_is_an_error() {
+    let (poll, mut rng) = (Poll::new().unwrap(), Xoshiro256PlusPlus::seed_from_u64(1));
+    for _ in 0..5000 {
+        let (mut device, mut qemu) = device(&poll);
+        for _ in 0..8 {
+            let mut body = vec![0; [0, 8, 12, 24, 40][rng.random_range(0..5)]];
+            let noisy = rng.random_range(0..=body.len());
+            rng.fill_bytes(&mut body[noisy..]);
+            let header = [rng.random_range(1..34), 1, body.len() as u32].map(u32::to_ne_bytes);
+            let message = [header.as_flattened(), &body].concat();
+            let (first, rest) = message.split_at(rng.random_range(0..message.len()));
+            qemu.write_all(first).unwrap();
+            device.converse().unwrap();
+            qemu.write_all(rest).unwrap();
+            if device.converse().is_err() {
+                break;
+            }
+            assert_eq!(device.take().unwrap(), None);
+        }
+    }
+}

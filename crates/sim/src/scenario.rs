@@ -36,10 +36,14 @@ pub enum Profile {
     Compaction,
     /// A rack or the cluster loses power in a rebuild, and again in journal replay.
     Rebuild,
+    /// Dozens of volumes come and go under faults, and then more than one drive can list.
+    Churn,
+    /// Trims over snapshots and parents, in more places than a drive can list.
+    Discards,
 }
 
 impl Profile {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 13] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -51,8 +55,10 @@ impl Profile {
         Self::Flushes,
         Self::Compaction,
         Self::Rebuild,
+        Self::Churn,
+        Self::Discards,
     ];
-    const WEIGHTS: [u32; 11] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4];
+    const WEIGHTS: [u32; 13] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2];
 }
 
 impl fmt::Display for Profile {
@@ -198,6 +204,17 @@ impl Topology {
                 ..usual
             },
             Profile::Snapshots | Profile::Rebuild => Self { drive_blocks: 1 << 14, ..usual },
+            // Likewise, so that the story knows what fills them.
+            Profile::Churn | Profile::Discards => Self {
+                racks: 3,
+                servers_per_rack: 1,
+                shards_per_server: 1,
+                drives_per_shard: 1,
+                drive_blocks: 4096,
+                groups_per_drive: dice.within(3..=4),
+                groups_per_volume: dice.within(3..=4),
+                ..usual
+            },
             Profile::Flushes => Self { drive_blocks: 1 << 16, ..usual },
             _ => usual,
         }
@@ -273,7 +290,7 @@ impl Load {
             _ => dice.span(timers.shard.silence / 16, timers.shard.silence),
         };
         let volumes = dice.within(match profile {
-            Profile::Compaction => 1..=1,
+            Profile::Compaction | Profile::Churn | Profile::Discards => 1..=1,
             Profile::Cuts | Profile::Snapshots => 1..=2,
             Profile::Rebuild => 2..=3,
             Profile::Flushes => 24..=32,

@@ -126,3 +126,17 @@ fn rack_cuts_during_recovery() {
         assert!(count(&tally, "cut-raced", deed) > 0, "no cut raced a {deed}");
     }
 }
+
+#[test]
+fn volume_churn() {
+    let tally = run(Some(Profile::Churn), 0..60);
+    assert!(count(&tally, "judged", "fences-were-collected") >= 50);
+    assert!(count(&tally, "judged", "a-refused-volume-started-later") >= 5);
+    assert!(count(&tally, "shard", "delete found by a sync") > 0);
+}
+
+#[test]
+fn vast_discards() {
+    let tally = run(Some(Profile::Discards), 0..20);
+    assert!(count(&tally, "judged", "others-wrote-beside-refused-trims") >= 5);
+}

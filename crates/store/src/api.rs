@@ -99,6 +99,8 @@ pub struct Space {
     /// This many more data blocks will be accepted, however they are scattered. The store's own
     /// reserve for maps, checkpoints and compaction is already taken off.
     pub writable: u64,
+    /// Whether so little of the directory is left that it is best kept for objects with data.
+    pub is_crowded: bool,
     /// Whether background work that may raise `writable` is still to finish. The store hurries
     /// that work when `writable` is low, so "low and not reclaiming" means really full.
     pub reclaiming: bool,

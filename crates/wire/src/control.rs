@@ -9,6 +9,8 @@ use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{Grant, Proposal, Route};
 use serde::{Deserialize, Serialize};
 
+use crate::peer::Gap;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToManager {
     Enrol(Enrolment),
@@ -87,11 +89,19 @@ pub struct Orders {
     /// on seeing a newer route that leaves it out.
     pub routes: Vec<Route>,
     /// Deleted volumes, for the groups that the shard leads or has no room to catch up with.
-    pub purges: Vec<(GroupId, VolumeId)>,
+    pub purges: Vec<(GroupId, Purge)>,
     /// For the groups that it leads. Repeated until `ChoreDone`.
     pub chores: Vec<(GroupId, Chore)>,
     /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
     pub scrub_round: u64,
+}
+
+/// Removes a deleted volume from a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    pub volume: VolumeId,
+    /// Around it, up to the group's live volumes on either side. One fence can stand for all of it.
+    pub gap: Gap,
 }
 
 /// Brings a group up to date with a volume's layers. docs/snapshots.md explains them.

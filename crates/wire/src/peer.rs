@@ -210,8 +210,47 @@ pub enum Holder {
     #[default]
     Unclaimed,
     Gateway(Claim),
-    /// The volume is deleted, and its data goes with it.
-    Nobody,
+    /// The volume is deleted, and its data goes with it. So are all the others in the gap.
+    Nobody(Gap),
+}
+
+impl Holder {
+    pub fn gap(self) -> Option<Gap> {
+        match self {
+            Self::Nobody(gap) => Some(gap),
+            _ => None,
+        }
+    }
+
+    pub fn is_nobody(self) -> bool {
+        self.gap().is_some()
+    }
+}
+
+/// Volume ids, both ends included, of which none will ever again be a live volume's in one group.
+/// That stays true whoever says it and however late, so gaps that touch can be joined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gap {
+    pub first: VolumeId,
+    pub last: VolumeId,
+}
+
+impl Gap {
+    pub fn of(volume: VolumeId) -> Self {
+        Self { first: volume, last: volume }
+    }
+
+    pub fn contains(self, volume: VolumeId) -> bool {
+        (self.first..=self.last).contains(&volume)
+    }
+
+    /// `None` if some id lies between them.
+    pub fn join(self, other: Self) -> Option<Self> {
+        let touches =
+            self.first.max(other.first).0 <= self.last.min(other.last).0.saturating_add(1);
+        touches
+            .then(|| Self { first: self.first.min(other.first), last: self.last.max(other.last) })
+    }
 }
 
 /// All that a group knows of a volume beside its blocks.
@@ -240,6 +279,9 @@ pub struct Ack {
     /// The data blocks that the primary may send, counted from the `Follow`.
     pub allowance: u64,
     pub room: Room,
+    /// What is left of the drive's directory is kept for writes, so trims may add no objects.
+    pub is_crowded: bool,
+    pub room_for_fences: FenceRoom,
     /// The latest [`Pulse::sent`].
     pub echo: Option<u64>,
 }
@@ -252,6 +294,20 @@ pub enum Room {
     Reclaiming,
     /// New writes are refused.
     Full,
+}
+
+/// Whether a copy takes fences for volumes that have none yet. If so, the primary may number
+/// [`FenceRoom::AT_ONCE`] of them beyond what the ack says is held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FenceRoom {
+    #[default]
+    Plenty,
+    OnlyForDeletes,
+    Full,
+}
+
+impl FenceRoom {
+    pub const AT_ONCE: usize = 4;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

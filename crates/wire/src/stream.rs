@@ -84,9 +84,9 @@ impl Read {
 /// How a write's layer stands to the rest of its volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Footing {
-    /// Nothing lies beneath it, so zeros need no marker where nothing was written.
+    /// Only the volume's own layers lie beneath it, so zeros need no marker where those are empty.
     Ground,
-    /// It hides a lower layer, or a clone's parent.
+    /// It is zeros, and a clone's parent may have data there.
     Covering,
     /// It copies a clone's parent into the layer beneath all the clone's own. That changes nothing
     /// that anyone reads, so the layer may be sealed.
@@ -169,6 +169,8 @@ pub enum Closure {
     Sealed,
     /// A snapshot of the volume has been deleted since the shape that the reader named.
     Reshaped { shape: u64 },
+    /// A copy's drive lists as many volumes as it can. Keep trying: some may be deleted.
+    TooManyVolumes,
     /// The group holds less than `saved`. Keep trying: a better copy or an operator may come.
     Behind,
 }

@@ -77,7 +77,42 @@ fn deleting_brings_a_full_cluster_back() -> Result<()> {
     cluster.finish()
 }
 
-/// Over a snapshot every trimmed mebibyte leaves a marker, and a drive can list only so many.
+/// Returns the first refusal.
+fn trim(disk: &mut Client, gibibytes: u64) -> Option<Errno> {
+    (0..gibibytes).find_map(|at| {
+        disk.submit(0, Command::Trim { offset: at << 30, length: 1 << 30, fua: false });
+        let answer = disk.wait(PATIENCE).expect("the gateway runs").expect("a trim is answered");
+        answer.result.err().map(|failure| failure.errno)
+    })
+}
+
+/// As `mkfs` does. These drives list 3.5 GiB of objects.
+#[test]
+fn vast_trims_over_a_snapshot_or_a_parent_leave_next_to_nothing() -> Result<()> {
+    let spec = Spec { drives_per_server: 1, drive_bytes: DRIVE as u64, ..spec() };
+    let cluster = Cluster::up(spec)?;
+    let mut disk = connect(&cluster.volume("vast", "--size 64G")?)?;
+    let data = noise(1, 8 * MIB);
+    save(&mut disk, &data)?;
+    cluster.run("snapshot create vast@image")?;
+    cluster.run("volume clone vast@image clone")?;
+    cluster.run("volume attach clone")?;
+    let mut clone = connect(&cluster.run("volume uri clone")?.trim().parse()?)?;
+    expect_at(&mut clone, 0, &data)?;
+
+    for disk in [&mut disk, &mut clone] {
+        let began = std::time::Instant::now();
+        assert_eq!(trim(disk, 64), None);
+        disk.flush()?;
+        eprintln!("64 GiB were trimmed in {:.1?}", began.elapsed());
+        expect_at(disk, 0, &vec![0; 16 * MIB])?;
+    }
+    expect_at(&mut connect(&cluster.run("volume uri vast@image")?.trim().parse()?)?, 0, &data)?;
+    save(&mut clone, &data)?;
+    cluster.finish()
+}
+
+/// Over each snapshot every mebibyte with data leaves a marker, and a drive can list only so many.
 #[test]
 fn trims_that_fill_a_drive_stop_no_other_volume() -> Result<()> {
     let spec = Spec { drives_per_server: 1, drive_bytes: DRIVE as u64, ..spec() };
@@ -85,18 +120,25 @@ fn trims_that_fill_a_drive_stop_no_other_volume() -> Result<()> {
     let mut neighbour = connect(&cluster.volume("neighbour", "--size 1G")?)?;
     let data = noise(1, 8 * MIB);
     save(&mut neighbour, &data)?;
-    let mut disk = connect(&cluster.volume("vast", "--size 64G")?)?;
-    cluster.run("snapshot create vast@empty")?;
+    let mut disk = connect(&cluster.volume("vast", "--size 1G")?)?;
+    for index in 0..512 {
+        let (offset, data) = ((index * MIB) as u64, noise(2, 4096).into());
+        disk.submit(0, Command::Write { offset, data, fua: false });
+        assert!(disk.wait(PATIENCE)?.expect("a write is answered").result.is_ok());
+    }
 
-    let trim = |at: u64| Command::Trim { offset: at << 30, length: 1 << 30, fua: false };
-    let refusal = (0..64).find_map(|gibibyte| {
-        disk.submit(0, trim(gibibyte));
-        let answer = disk.wait(PATIENCE).expect("the gateway runs").expect("a trim is answered");
-        answer.result.err()
-    });
-    assert_eq!(refusal.map(|failure| failure.errno), Some(Errno::NoSpace));
+    let mut refusals = Vec::new();
+    for round in 0..10 {
+        cluster.run(&format!("snapshot create vast@{round}"))?;
+        refusals.push(trim(&mut disk, 1));
+    }
+    assert_eq!((refusals[0], refusals[9]), (None, Some(Errno::NoSpace)));
     disk.flush()?;
     expect_at(&mut neighbour, 0, &data)?;
+    assert!(!is_full(&cluster)?);
+    let more = noise(3, DRIVE / 2);
+    save(&mut neighbour, &more)?;
+    expect_at(&mut neighbour, 0, &more)?;
 
     disk.disconnect();
     cluster.run("volume detach vast")?;
@@ -105,6 +147,8 @@ fn trims_that_fill_a_drive_stop_no_other_volume() -> Result<()> {
         let is_purged = json(&cluster, "status")?["purging_volumes"] == 0;
         Ok((is_purged && !is_full(&cluster)?).then_some(()))
     })?;
+    cluster.run("snapshot create neighbour@full")?;
+    eventually("trims to be taken again", || Ok(trim(&mut neighbour, 1).is_none().then_some(())))?;
     save(&mut neighbour, &data)?;
     cluster.finish()
 }

@@ -161,7 +161,9 @@ impl Manager {
         for (shard, pending) in std::mem::take(&mut self.orders) {
             let orders = Orders {
                 routes: self.map.routes(pending.routes),
-                purges: pending.purges.into_iter().collect(),
+                purges: (pending.purges.into_iter())
+                    .map(|(group, volume)| (group, self.map.purge(group, volume)))
+                    .collect(),
                 chores: pending.chores.into_iter().collect(),
                 scrub_round: self.map.scrub_round,
             };

@@ -181,6 +181,7 @@ impl Mirror {
         let id = volume.spec.id;
         for &group in &volume.spec.groups {
             self.provision(group, |bytes| bytes + share(&volume));
+            self.volumes_by_group.insert((group, id));
         }
         self.volumes_by_name.insert(volume.spec.name.clone(), id);
         self.served_by_gateway.extend(volume.served().map(|served| (served, id)));
@@ -193,6 +194,7 @@ impl Mirror {
         let Some(volume) = self.volumes.remove(&id) else { return };
         for &group in &volume.spec.groups {
             self.provision(group, |bytes| bytes - share(&volume));
+            self.volumes_by_group.remove(&(group, id));
             self.chores_by_group.remove(&(group, id));
         }
         self.volumes_by_name.remove(&volume.spec.name);

@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GatewayId, GroupRecord, LaneId, Route, Site};
-use holdfast_wire::control::Chore;
+use holdfast_plant::planted;
+use holdfast_wire::control::{Chore, Purge};
+use holdfast_wire::peer::Gap;
 
 pub use follow::{News, Refusal};
 pub use history::{Errand, History, Snapshot};
@@ -36,6 +38,7 @@ pub struct Mirror {
     volumes_by_name: BTreeMap<String, VolumeId>,
     /// Attached volumes and exports, each with the volume whose record has it.
     served_by_gateway: BTreeMap<(GatewayId, VolumeId), VolumeId>,
+    volumes_by_group: BTreeSet<(GroupId, VolumeId)>,
     chores_by_group: BTreeSet<(GroupId, VolumeId)>,
     purges_by_group: BTreeSet<(GroupId, VolumeId)>,
     /// The bytes of volumes that each group would hold if they were written in full.
@@ -141,6 +144,22 @@ impl Mirror {
 
     pub fn purges_in(&self, group: GroupId) -> impl Iterator<Item = (GroupId, VolumeId)> + '_ {
         self.purges_by_group.range((group, VolumeId(0))..=(group, VolumeId(u32::MAX))).copied()
+    }
+
+    /// Ids are given out in rising order, and a volume's groups never change. So an id that has
+    /// been given out, and is no live volume's in this group, never will be.
+    pub fn purge(&self, group: GroupId, volume: VolumeId) -> Purge {
+        if planted("fences-never-collected") {
+            return Purge { volume, gap: Gap::of(volume) };
+        }
+        let live = |ids: std::ops::RangeInclusive<u32>| {
+            let keys = (group, VolumeId(*ids.start()))..=(group, VolumeId(*ids.end()));
+            self.volumes_by_group.range(keys).map(|(_, id)| id.0)
+        };
+        let newest = if planted("gap-takes-future-ids") { u32::MAX } else { self.last_volume.0 };
+        let first = live(0..=volume.0).next_back().map_or(0, |below| below.saturating_add(1));
+        let last = live(volume.0..=u32::MAX).next().map_or(newest, |above| above.saturating_sub(1));
+        Purge { volume, gap: Gap { first: VolumeId(first), last: VolumeId(last) } }
     }
 
     /// What the group has yet to do, for any volume.

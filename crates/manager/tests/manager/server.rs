@@ -86,7 +86,7 @@ impl Server {
                 routes
             }
             FromManager::Orders(orders) => {
-                self.purges.extend(orders.purges);
+                self.purges.extend(orders.purges.iter().map(|(group, it)| (*group, it.volume)));
                 self.tidies
                     .extend(orders.chores.iter().filter_map(|(_, chore)| chore.tidy.clone()));
                 let tidying = orders.chores.iter().filter(|(_, chore)| chore.tidy.is_some());

@@ -17,7 +17,7 @@ use holdfast_block::{DriveId, Epoch, GroupId, Time, Version};
 use holdfast_map::{LaneId, Proposal, Route};
 use holdfast_store::{Change, Entry, Refusal, Store, Ticket};
 use holdfast_wire::control::DriveCounters;
-use holdfast_wire::peer::{Body, Envelope};
+use holdfast_wire::peer::{Body, Envelope, FenceRoom};
 use holdfast_wire::stream::{Reply, StreamId};
 
 pub use crowd::Crowd;
@@ -72,6 +72,12 @@ pub struct Context<'a> {
     pub shared: &'a mut Shared,
     pub local: &'a mut Local,
     pub route: &'a Route,
+}
+
+impl Local {
+    pub fn room_for_fences(&self) -> FenceRoom {
+        self.reservations.room_for_fences(self.store.notes_free())
+    }
 }
 
 impl Context<'_> {

@@ -36,6 +36,9 @@ rare_paths! {
     DamagedSourcePassedOver "damaged authority passed over",
     PurgedEarly "volume deleted to make room for a sync",
     FencePulled "fence pulled",
+    GapPulled "delete found by a sync",
+    FencesJoined "deleted volumes' fences joined",
+    VolumeRefused "volume refused for lack of notes",
     AllowanceHandedBack "unused room handed back",
     BlockRepaired "block repaired",
     BlockUnrepairable "block unrepairable",
@@ -46,6 +49,8 @@ rare_paths! {
     TakeoverWaitedForLease "volume takeover waited for the lease",
     ClaimFenced "claim fenced",
     StreamGap "gap in a stream",
+    MarkerSpared "trim over nothing in a higher layer",
+    MarkerRefused "trim refused to keep room for writes",
     WriteRefusedFull "write refused for space",
 }
 

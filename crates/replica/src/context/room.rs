@@ -4,13 +4,17 @@
 //! writes stop while there is still a reserve for resends and for peering.
 
 use holdfast_store::Space;
-use holdfast_wire::peer::Room;
+use holdfast_wire::peer::{FenceRoom, Room};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 /// The most that one group may have on its way to this drive: 4 MiB.
 const MAX_WINDOW_BLOCKS: u64 = 1024;
 /// The store promises as if each block needed a map, kept twice, so one promised block ties up three.
 const WORST_CASE: u64 = 3;
+/// Kept for the notes that peering needs.
+const SPARE_NOTES: u64 = 32;
+/// Deleting a volume that a group has never heard of can take a note.
+const NOTES_FOR_DELETES: u64 = 32;
 
 #[derive(Default)]
 pub struct Reservations {
@@ -19,8 +23,14 @@ pub struct Reservations {
 }
 
 impl Reservations {
+    /// For new writes whose room has been granted already.
     pub fn room(&self, space: Space) -> Room {
-        if self.spare(space) >= reserve(space) {
+        self.room_for(space, 0)
+    }
+
+    /// What `room` would say if this much more were granted.
+    pub fn room_for(&self, space: Space, blocks: u64) -> Room {
+        if self.spare(space) >= reserve(space) + blocks {
             Room::Plenty
         } else if space.reclaiming {
             Room::Reclaiming
@@ -29,10 +39,14 @@ impl Reservations {
         }
     }
 
-    /// For operators: whether a large write would be refused. The room that it asks for tips the
-    /// drive into [`Room::Full`], and is handed back afterwards, so `room` alone would hide that.
-    pub fn is_full(&self, space: Space) -> bool {
-        !space.reclaiming && self.spare(space) < reserve(space) + u64::from(MAX_WRITE_BLOCKS)
+    /// Each group may add a few more after it has been told of the last room.
+    pub fn room_for_fences(&self, notes_free: u64) -> FenceRoom {
+        let on_their_way = (self.groups * FenceRoom::AT_ONCE) as u64;
+        match notes_free.saturating_sub(SPARE_NOTES + on_their_way) {
+            0 => FenceRoom::Full,
+            left if left <= NOTES_FOR_DELETES => FenceRoom::OnlyForDeletes,
+            _ => FenceRoom::Plenty,
+        }
     }
 
     /// What a group is granted unasked. Idle groups sit on theirs, so it is a small share.

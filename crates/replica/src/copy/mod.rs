@@ -4,6 +4,7 @@
 //! also leads if the record names it, or else watches the primary if it is counted.
 
 mod canvass;
+pub mod fence_notes;
 mod leader;
 mod member;
 pub mod notes;
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{BlockSet, DriveId, ObjectKey, Time, VolumeId};
 use holdfast_map::{LaneId, Route, ShardId};
-use holdfast_wire::control::{Chore, CopyState, Loss};
+use holdfast_wire::control::{Chore, CopyState, Loss, Purge};
 use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
 
@@ -181,10 +182,10 @@ impl Roles {
         }
     }
 
-    pub fn purge(&mut self, cx: &mut Context, volume: VolumeId) {
-        self.member.purge_early(cx, volume);
+    pub fn purge(&mut self, cx: &mut Context, purge: Purge) {
+        self.member.purge_early(cx, purge.volume);
         if let Office::Leader(leader) = &mut self.office {
-            leader.purge(cx, volume);
+            leader.purge(cx, purge);
         }
     }
 

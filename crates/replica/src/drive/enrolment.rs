@@ -11,7 +11,8 @@ use holdfast_store::{Entry, Refusal, Store, Ticket};
 use holdfast_wire::control::{self, ToManager};
 
 use crate::context::{Rare, Shared};
-use crate::copy::notes::{self, Ledger};
+use crate::copy::fence_notes;
+use crate::copy::notes::Ledger;
 
 pub struct Enrolment {
     /// The parts of the request that never change.
@@ -82,7 +83,7 @@ impl Enrolment {
                 for group in
                     store.groups().into_iter().filter(|&group| group != super::scrub::NOTES)
                 {
-                    notes::finish_purges(store, group)?;
+                    fence_notes::finish_purges(store, group)?;
                     let ledger = Ledger::load(store, group);
                     if is_outdated && ledger != Ledger::default() {
                         let change = Ledger { outdated: true, ..ledger }.as_change();

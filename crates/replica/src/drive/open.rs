@@ -14,8 +14,8 @@ use holdfast_store::{Event, Failure, Store};
 use holdfast_wire::control::{
     self, CopyReport, CopyState, DriveCounters, DriveReport, DriveState, Orders, Stall,
 };
-use holdfast_wire::peer::{Body, Envelope};
-use holdfast_wire::stream::{Closure, Reply, ToPrimary};
+use holdfast_wire::peer::{Body, Envelope, Room};
+use holdfast_wire::stream::{Closure, MAX_WRITE_BLOCKS, Reply, ToPrimary};
 
 use super::copies::{Copies, Learned};
 use super::enrolment::Enrolment;
@@ -135,8 +135,8 @@ impl OpenDrive {
             return;
         }
         orders.routes.iter().for_each(|route| self.learn(shared, route, false));
-        for &(group, volume) in &orders.purges {
-            self.copies.with(shared, group, |roles, cx| roles.purge(cx, volume));
+        for &(group, purge) in &orders.purges {
+            self.copies.with(shared, group, |roles, cx| roles.purge(cx, purge));
         }
         for (group, chore) in &orders.chores {
             self.copies.with(shared, *group, |roles, _| roles.handle_chore(chore.clone()));
@@ -286,7 +286,8 @@ impl OpenDrive {
             },
             capacity_blocks: space.capacity,
             used_blocks: space.used,
-            full: local.reservations.is_full(space),
+            // The room that a large write asks for is handed back once it has been refused.
+            full: local.reservations.room_for(space, MAX_WRITE_BLOCKS.into()) == Room::Full,
             copies,
             scrubbed_round: self.scrub.finished_round,
             losses: losses.take(MAX_REPORTED_LOSSES).collect(),

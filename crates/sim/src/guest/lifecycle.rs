@@ -113,6 +113,15 @@ impl World<'_> {
         self.prod_guests();
     }
 
+    /// Has the disk's guest send these before anything new.
+    pub fn dictate(&mut self, disk: usize, requests: &[Request]) {
+        let guests = self.processes.iter_mut().flat_map(|process| &mut process.guests);
+        for guest in guests.filter(|guest| guest.disk == disk && !guest.deposed) {
+            guest.backlog.extend(requests);
+        }
+        self.prod_guests();
+    }
+
     pub fn read_as_deposed_guests(&mut self) {
         let guests = self.processes.iter_mut().flat_map(|process| &mut process.guests);
         for guest in guests.filter(|guest| guest.deposed) {

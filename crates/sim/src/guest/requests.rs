@@ -131,8 +131,10 @@ impl World<'_> {
         let exposed = result.is_err()
             && (self.may_be_damaged(number)
                 || deposed && !self.disks[number].info.parents.is_empty());
+        let is_surplus_trim =
+            self.nemesis.trims_too_much == Some(number) && matches!(request, Request::Zero { .. });
         let is_full = result == Err(Error::NoSpace)
-            && (self.nemesis.has_filled_drives || self.survivors_fill_a_drive());
+            && (self.nemesis.has_filled_drives || is_surplus_trim || self.survivors_fill_a_drive());
         self.nemesis.flush_returned |= request == Request::Flush && result.is_ok();
         let disk = &mut self.disks[number];
         trace!(

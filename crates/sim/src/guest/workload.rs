@@ -51,6 +51,23 @@ impl Workload {
         }
     }
 
+    /// As `draw`, in a few blocks.
+    pub fn tiny(dice: &mut Dice) -> Self {
+        Self { regions: dice.within(1..=3), region_blocks: 4, ..Self::draw(dice) }
+    }
+
+    /// A block at each end of very many objects. It writes only what a story tells it to.
+    pub fn vast(dice: &mut Dice, regions: u64) -> Self {
+        Self {
+            depth: 16,
+            regions,
+            region_blocks: 2,
+            mix: [(Kind::Write, 0), (Kind::Read, 10), (Kind::Zero, 1), (Kind::Flush, 3)],
+            unaligned: 0.0,
+            ..Self::draw(dice)
+        }
+    }
+
     /// Long writes all over about `blocks` blocks.
     pub fn bulk(dice: &mut Dice, blocks: u64) -> Self {
         let region_blocks = u64::from(OBJECT_BLOCKS);

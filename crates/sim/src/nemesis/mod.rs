@@ -45,6 +45,8 @@ pub struct Nemesis {
     pub saw_eviction: bool,
     /// Only then may a guest be told that there is no space.
     pub has_filled_drives: bool,
+    /// The disk whose trims may be refused.
+    pub trims_too_much: Option<usize>,
     pub tripwire: Option<Tripwire>,
     /// For each slot. A rebuild is under way once it has added to these.
     pub objects_after_the_wipe: Vec<u64>,

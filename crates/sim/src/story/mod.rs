@@ -5,9 +5,11 @@
 
 mod ambush;
 mod calm;
+mod churn;
 mod copies;
 mod dangers;
 mod disaster;
+mod discards;
 mod measures;
 mod operator;
 mod reckoning;
@@ -54,6 +56,8 @@ impl World<'_> {
             Profile::Snapshots => self.snapshot_storms(),
             Profile::Flushes => self.cut_under_load(Danger::FlushStorm),
             Profile::Compaction => self.cut_under_load(Danger::Compaction),
+            Profile::Churn => self.churn(),
+            Profile::Discards => self.discard_vastly(),
             Profile::Rebuild => self.cut_during_recovery(),
         }
     }
@@ -72,6 +76,7 @@ impl World<'_> {
                 Profile::Flushes => Workload::flushing(&mut self.dice),
                 Profile::Compaction => Workload::scattered(&mut self.dice, 768),
                 Profile::Rebuild => Workload::scattered(&mut self.dice, 192),
+                Profile::Churn | Profile::Discards => Workload::tiny(&mut self.dice),
                 _ => Workload::draw(&mut self.dice),
             };
             self.create_volume(workload)?;

@@ -156,7 +156,7 @@ impl World<'_> {
         }
     }
 
-    fn take_snapshot_of(&mut self, disk: usize) -> Result<usize, Failure> {
+    pub(super) fn take_snapshot_of(&mut self, disk: usize) -> Result<usize, Failure> {
         let index = self.archive.snapshots.len();
         let name =
             SnapshotName { volume: self.disks[disk].info.name.clone(), name: format!("s{index}") };
@@ -303,7 +303,7 @@ impl World<'_> {
         Ok(deleted)
     }
 
-    fn clone_from(&mut self, index: usize, host: MachineId) -> Result<bool, Failure> {
+    pub(super) fn clone_from(&mut self, index: usize, host: MachineId) -> Result<bool, Failure> {
         let Snapshot { disk: parent, ref name, .. } = self.archive.snapshots[index];
         let snapshot = name.clone();
         let mut ancestors = self.disks[parent].ancestors.clone();

@@ -77,7 +77,7 @@ impl Index {
             }
             Action::DropGroup => {
                 self.active.delete(Scope::whole(group));
-                let names = self.notes.notes(group).map(|(name, _)| Some(name));
+                let names = self.notes.among(group, 0..=u64::MAX).map(|(name, _)| Some(name));
                 self.active.notes.extend(names.chain([None]).map(|name| (group, name)));
                 self.notes.drop_group(group);
             }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound::Unbounded;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use holdfast_block::{GroupId, Version};
@@ -55,8 +56,13 @@ impl Notes {
         self.groups.get(&group)?.notes.get(&name)
     }
 
-    pub fn notes(&self, group: GroupId) -> impl Iterator<Item = (u64, &Bytes)> {
-        let notes = self.groups.get(&group).into_iter().flat_map(|group| &group.notes);
+    pub fn among(
+        &self,
+        group: GroupId,
+        names: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = (u64, &Bytes)> {
+        let notes = self.groups.get(&group).map(|group| group.notes.range(names));
+        let notes = notes.into_iter().flatten();
         notes.map(|(name, value)| (*name, value))
     }
 

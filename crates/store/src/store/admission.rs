@@ -48,10 +48,16 @@ impl Room {
         (self.blocks / (1 + BLOCKS_PER_MAP)).min(objects_left(state)).max(0) as u64
     }
 
+    /// A quarter of the directory counts as little, unless less would list all the data that fits.
+    pub fn is_crowded(&self, state: &State) -> bool {
+        let layout = &state.superblock.layout;
+        let to_fill = self.blocks / i64::from(OBJECT_BLOCKS) + 2 * layout.spare_objects() as i64;
+        objects_left(state) < to_fill.min(layout.max_objects as i64 / 4).max(low_water(state))
+    }
+
     /// Whether writers may soon wait for the space that overwritten blocks still take.
     pub fn is_short(&self, state: &State) -> bool {
-        // Callers promise room to their writers in advance, so they run short well above zero.
-        let low_water = (state.superblock.layout.capacity() / 32).clamp(96, 112 << 10) as i64;
+        let low_water = low_water(state);
         let until_reclaimed = state.index.active.tally.weight as i64 * 3 / 2;
         objects_left(state) < low_water
             || self.blocks - until_reclaimed < low_water * (1 + BLOCKS_PER_MAP)
@@ -71,6 +77,11 @@ impl Room {
         let growth = state.index.growth(name, maps);
         growth.objects as i64 <= objects.max(0) && BLOCKS_PER_MAP * growth.maps as i64 <= blocks
     }
+}
+
+/// Callers promise room to their writers in advance, so they run short well above zero.
+fn low_water(state: &State) -> i64 {
+    (state.superblock.layout.capacity() / 32).clamp(96, 112 << 10) as i64
 }
 
 fn objects_left(state: &State) -> i64 {

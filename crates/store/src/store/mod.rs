@@ -8,6 +8,7 @@ mod background;
 mod full_size;
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 pub use background::Pace;
 use bytes::Bytes;
@@ -124,6 +125,11 @@ impl Store {
         self.state.events.push_back(Event::Listed { token, objects, more });
     }
 
+    /// The group's first object after `after`. It needs no I/O.
+    pub fn next_object(&self, group: GroupId, after: Option<ObjectKey>) -> Option<ObjectKey> {
+        self.state.index.newer_objects(group, after, Version::ZERO, 1).pop()
+    }
+
     /// False only if every block of the object is absent. It needs no I/O.
     pub fn may_hold(&self, group: GroupId, object: ObjectKey) -> bool {
         self.state.index.may_hold(Name { group, object })
@@ -157,6 +163,7 @@ impl Store {
             capacity: self.layout().capacity(),
             used: self.room.used(),
             writable: self.room.writable(&self.state),
+            is_crowded: self.room.is_crowded(&self.state),
             reclaiming: self.background.is_reclaiming(&self.state),
         }
     }
@@ -176,7 +183,15 @@ impl Store {
 
     /// Ascending by name.
     pub fn notes(&self, group: GroupId) -> impl Iterator<Item = (u64, &Bytes)> {
-        self.state.index.notes.notes(group)
+        self.notes_among(group, 0..=u64::MAX)
+    }
+
+    pub fn notes_among(
+        &self,
+        group: GroupId,
+        names: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = (u64, &Bytes)> {
+        self.state.index.notes.among(group, names)
     }
 
     /// This many more notes will be accepted. Each group's head counts as one.

@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::Region;
 
 /// The last byte is the format's version.
-pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\x01");
+pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\x02");
 pub const CHUNK_SLOTS: usize = 15;
 pub const CHUNK_BYTES: usize = (CHUNK_SLOTS + 1) * BLOCK_BYTES;
 /// The label comes before the first chunk's descriptors. Other chunks leave that space unused.
@@ -46,6 +46,8 @@ pub struct Descriptor {
     pub first: U16,
     /// How many blocks to zero, or 0 if the slot holds data.
     pub zeros: U16,
+    /// 1 if zeros may hide data of a clone's parents.
+    pub covers_parents: u8,
 }
 
 /// Where one descriptor and its block live.

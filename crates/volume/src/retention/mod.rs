@@ -51,6 +51,7 @@ pub struct Mark(u64);
 pub struct Recovered {
     pub extent: Extent,
     pub payload: Option<Payload>,
+    pub covers_parents: bool,
     pub kept: Kept,
 }
 
@@ -80,7 +81,12 @@ impl Retention {
             self.kept.insert(write.ticket, write.guest);
             self.next_ticket = write.ticket + 1;
             let kept = Kept { ticket: write.ticket, slots: smallvec![write.slot] };
-            Recovered { extent: write.extent, payload: write.payload, kept }
+            Recovered {
+                extent: write.extent,
+                payload: write.payload,
+                covers_parents: write.covers_parents,
+                kept,
+            }
         });
         recovered.collect()
     }
@@ -92,6 +98,7 @@ impl Retention {
         guest: GuestId,
         extent: Extent,
         payload: Option<&Payload>,
+        covers_parents: bool,
     ) -> Option<Kept> {
         let needed = payload.map_or(1, |payload| payload.checksums.len());
         if self.free.len() < needed && !self.grow(cx, needed) {
@@ -109,6 +116,7 @@ impl Retention {
                 layer: extent.object.layer.0.into(),
                 first: index.into(),
                 zeros: if payload.is_some() { 0 } else { extent.count }.into(),
+                covers_parents: covers_parents.into(),
             };
             let (at, ticket) = (slot.descriptor_offset(), self.next_ticket);
             if planted("retained-before-stored") {

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{BLOCK_BYTES, Checksum, Extent, LayerId, ObjectKey, Payload, VolumeId};
+use holdfast_plant::planted;
 
 use super::layout::{self, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Garbled, Label, MAGIC, Slot};
 use crate::context::Context;
@@ -28,6 +29,7 @@ pub(super) struct Remnant {
     pub guest: GuestId,
     pub extent: Extent,
     pub payload: Option<Payload>,
+    pub covers_parents: bool,
 }
 
 impl Remains {
@@ -36,7 +38,7 @@ impl Remains {
         match cx.host.open(volume) {
             Ok(region) => {
                 if remains.scan(cx, volume, &*region).is_err() {
-                    remains.flaw = Some("it is damaged, or from a newer version".to_owned());
+                    remains.flaw = Some("it is damaged, or from another version".to_owned());
                 }
                 remains.region = Some(region);
             }
@@ -107,6 +109,14 @@ impl Remnant {
             region.read(slot.data_offset(), &mut bytes);
             Payload { checksums: vec![Checksum(descriptor.checksum.get())], bytes: bytes.into() }
         });
-        Self { ticket, slot, guest: GuestId(descriptor.guest.get()), extent, payload }
+        Self {
+            ticket,
+            slot,
+            guest: GuestId(descriptor.guest.get()),
+            extent,
+            payload,
+            covers_parents: descriptor.covers_parents != 0
+                && !planted("recovered-trim-uncovers-parent"),
+        }
     }
 }

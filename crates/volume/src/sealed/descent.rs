@@ -35,8 +35,8 @@ pub enum Purpose {
     Read(RequestKey),
     /// Which blocks differ from the snapshot of this name.
     Changes(RequestKey, Arc<str>),
-    /// The rest of a block that is being partly written.
-    Patch(RequestKey),
+    /// The rest of a block that is being partly written, or whether zeros have anything to hide.
+    Piece(RequestKey),
     Flatten,
 }
 

@@ -7,7 +7,7 @@ mod piece;
 mod pipeline;
 mod writes;
 
-use holdfast_block::{Content, Epoch, Extent, GroupId, LayerId, Time};
+use holdfast_block::{Block, Epoch, Extent, GroupId, LayerId, Time};
 use holdfast_map::{Claim, Site};
 use holdfast_plant::planted;
 use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
@@ -36,6 +36,8 @@ pub struct Stream {
     /// When the first stream ended, of those that have ended without getting anything done.
     troubled_since: Option<Time>,
     strikes: u32,
+    /// The group has no room to list the volume.
+    pub is_turned_away: bool,
     alarm: Alarm,
 }
 
@@ -78,6 +80,7 @@ impl Stream {
             quiet_since: cx.now,
             troubled_since: None,
             strikes: 0,
+            is_turned_away: false,
             alarm,
         }
     }
@@ -100,15 +103,15 @@ impl Stream {
         self.dispatch(cx);
     }
 
-    /// Gives a clone's patch the block that its parents hold.
-    pub fn finish_patch(
+    /// Tells a clone's piece what its parents hold.
+    pub fn hear_parents(
         &mut self,
         cx: &mut Context,
         ledger: &mut Ledger,
-        patch: (RequestKey, Extent),
-        base: &Content,
+        asker: (RequestKey, Extent),
+        blocks: &[Block],
     ) {
-        self.pipeline.finish_patch(cx, ledger, patch, base);
+        self.pipeline.hear_parents(cx, ledger, asker, blocks);
         self.dispatch(cx);
     }
 
@@ -177,7 +180,12 @@ impl Stream {
             }
             _ if !is_current => {}
             (_, State::Closed) => {}
-            (Reply::Closed(_), _) => self.retry(cx),
+            (Reply::Closed(closure), _) => {
+                if closure == Closure::TooManyVolumes && !self.is_turned_away {
+                    (self.is_turned_away, cx.has_news) = (true, true);
+                }
+                self.retry(cx);
+            }
             (Reply::Opened { epoch }, &State::Opening { site, .. }) => {
                 self.handle_opened(cx, ledger, Channel { site, id: self.id, epoch });
             }
@@ -201,7 +209,7 @@ impl Stream {
             return self.retry(cx);
         }
         group.epoch = channel.epoch;
-        self.state = State::Open(channel);
+        (self.state, self.is_turned_away) = (State::Open(channel), false);
         cx.has_news = true;
         self.resume(cx, ledger);
     }

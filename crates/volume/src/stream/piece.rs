@@ -19,10 +19,12 @@ pub struct Piece {
     pub bad_answers: u8,
     /// It began as a patch.
     pub merged: bool,
-    /// Only for work that reads.
+    /// Only for work that reads, and for zeros until a clone's parents have been asked about them.
     pub beneath: Option<Arc<Beneath>>,
-    /// It is a patch, and a clone's parents are being asked for its block.
+    /// A clone's parents are being asked what they have in its place.
     pub awaits_parents: bool,
+    /// It is zeros, and they may have data there.
+    pub covers_parents: bool,
 }
 
 #[derive(Clone)]
@@ -70,7 +72,11 @@ impl Piece {
         work: Work,
         beneath: &Option<Arc<Beneath>>,
     ) -> Self {
-        let beneath = beneath.as_ref().filter(|_| !matches!(work, Work::Write { .. })).cloned();
+        let is_needed = |beneath: &&Arc<Beneath>| match &work {
+            Work::Write { data, .. } => data.is_none() && beneath.sources.is_some(),
+            _ => true,
+        };
+        let beneath = beneath.as_ref().filter(is_needed).cloned();
         Self {
             request,
             extent,
@@ -79,6 +85,7 @@ impl Piece {
             merged: false,
             beneath,
             awaits_parents: false,
+            covers_parents: false,
         }
     }
 

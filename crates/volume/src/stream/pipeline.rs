@@ -74,13 +74,27 @@ impl Pipeline {
     pub fn dispatch(&mut self, cx: &mut Context, channel: &Channel) {
         let mut passed = 0;
         while passed < self.waiting.len().min(MAX_OVERTAKEN) && self.writes.all_sent() {
-            if self.must_wait(passed) {
+            if self.must_wait(passed) || self.ask_parents(cx, passed) {
                 passed += 1;
             } else {
                 let piece = self.waiting.remove(passed).expect("within the queue");
                 self.send(cx, channel, piece);
             }
         }
+    }
+
+    /// Zeros in a clone need a marker only over its parents' data, and a guest may trim terabytes.
+    /// Says whether the piece has begun to wait for their answer.
+    fn ask_parents(&mut self, cx: &mut Context, position: usize) -> bool {
+        let piece = &mut self.waiting[position];
+        if let (Work::Write { .. }, Some(beneath)) = (&piece.work, &piece.beneath)
+            && let Some(parents) = beneath.sources.clone()
+        {
+            let purpose = Purpose::Piece(piece.request);
+            cx.descents.push_back(Descent::new(piece.extent, false, purpose, parents));
+            piece.awaits_parents = true;
+        }
+        piece.awaits_parents
     }
 
     fn must_wait(&self, position: usize) -> bool {
@@ -129,7 +143,8 @@ impl Pipeline {
                     self.forget_patched(extent);
                 }
                 let payload = data.map(|data| Payload::seal(&cx.config.key, extent, data));
-                self.writes.send(cx, channel, extent, payload, (piece.request, ack));
+                let content = (payload, piece.covers_parents);
+                self.writes.send(cx, channel, extent, content, (piece.request, ack));
             }
             Work::Read { .. } | Work::Patch { .. } => {
                 self.last_read_id += 1;
@@ -208,7 +223,7 @@ impl Pipeline {
             }
             Some(parents) if !planted("patch-ignores-parent") => {
                 cx.rare.count(Rare::PatchFellThrough);
-                cx.descents.push_back(Descent::new(extent, true, Purpose::Patch(request), parents));
+                cx.descents.push_back(Descent::new(extent, true, Purpose::Piece(request), parents));
                 piece.awaits_parents = true;
                 self.waiting.push_front(piece);
             }
@@ -218,17 +233,25 @@ impl Pipeline {
         Ok(())
     }
 
-    pub fn finish_patch(
+    pub fn hear_parents(
         &mut self,
         cx: &mut Context,
         ledger: &mut Ledger,
-        patch: (RequestKey, Extent),
-        base: &Content,
+        asker: (RequestKey, Extent),
+        blocks: &[Block],
     ) {
-        let position = self.waiting.iter().position(|it| (it.request, it.extent) == patch);
-        let piece =
-            position.and_then(|it| self.waiting.remove(it)).expect("a patch keeps its place");
-        self.merge(cx, ledger, piece, base);
+        let is_asker = |it: &Piece| it.awaits_parents && (it.request, it.extent) == asker;
+        let position = self.waiting.iter().position(is_asker).expect("it keeps its place");
+        let piece = &mut self.waiting[position];
+        if let Work::Write { .. } = piece.work {
+            let is_hole = |it: &Block| matches!(it.content, Content::Absent | Content::Zero);
+            piece.covers_parents = planted("clone-marks-every-trim")
+                || !(blocks.iter().all(is_hole) || planted("trim-ignores-parent"));
+            (piece.beneath, piece.awaits_parents) = (None, false);
+        } else {
+            let patch = self.waiting.remove(position).expect("just found");
+            self.merge(cx, ledger, patch, &blocks[0].content);
+        }
     }
 
     fn merge(&mut self, cx: &mut Context, ledger: &mut Ledger, mut patch: Piece, base: &Content) {

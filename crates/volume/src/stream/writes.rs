@@ -17,9 +17,13 @@ use crate::context::{Context, Rare};
 use crate::retention::{Kept, Recovered};
 use crate::volume::{Ledger, RequestKey};
 
+/// A write's data, or for zeros, whether a clone's parents may have data in their place.
+type Contents = (Option<Payload>, bool);
+
 struct Unsaved {
     extent: Extent,
     payload: Option<Payload>,
+    covers_parents: bool,
     debt: Debt,
     /// These three are of its latest sending.
     number: u64,
@@ -53,12 +57,11 @@ pub struct Writes {
 pub struct OutOfStep;
 
 impl Unsaved {
-    /// A clone's own layers start at 1, so a guest writes to layer 0 only with nothing beneath it.
     fn footing(&self) -> Footing {
-        match (&self.debt, self.extent.object.layer) {
-            (Debt::Answer(_, Ack::Underlay), _) => Footing::Underlay,
-            (_, LayerId(0)) => Footing::Ground,
-            _ => Footing::Covering,
+        match self.debt {
+            Debt::Answer(_, Ack::Underlay) => Footing::Underlay,
+            _ if self.covers_parents => Footing::Covering,
+            _ => Footing::Ground,
         }
     }
 
@@ -68,12 +71,20 @@ impl Unsaved {
 }
 
 impl Writes {
-    pub fn inherit(&mut self, Recovered { extent, payload, kept }: Recovered) {
-        self.push(extent, payload, Debt::Durability(kept));
+    pub fn inherit(&mut self, Recovered { extent, payload, covers_parents, kept }: Recovered) {
+        self.push(extent, (payload, covers_parents), Debt::Durability(kept));
     }
 
-    fn push(&mut self, extent: Extent, payload: Option<Payload>, debt: Debt) {
-        let write = Unsaved { extent, payload, debt, number: 0, sent_at: Time(0), resent: false };
+    fn push(&mut self, extent: Extent, (payload, covers_parents): Contents, debt: Debt) {
+        let write = Unsaved {
+            extent,
+            payload,
+            covers_parents,
+            debt,
+            number: 0,
+            sent_at: Time(0),
+            resent: false,
+        };
         self.queue.push_back(write);
     }
 
@@ -124,11 +135,11 @@ impl Writes {
         cx: &mut Context,
         channel: &Channel,
         extent: Extent,
-        payload: Option<Payload>,
+        contents: Contents,
         (request, ack): (RequestKey, Ack),
     ) {
         assert!(self.all_sent(), "a new write must not overtake a resend");
-        self.push(extent, payload, Debt::Answer(request, ack));
+        self.push(extent, contents, Debt::Answer(request, ack));
         self.transmit(cx, channel, false);
     }
 
@@ -200,7 +211,13 @@ impl Writes {
 
     fn acknowledge(cx: &mut Context, ledger: &mut Ledger, write: &mut Unsaved) {
         let Debt::Answer(request, Ack::WhenHeld(guest)) = write.debt else { return };
-        match ledger.retention.keep(cx, guest, write.extent, write.payload.as_ref()) {
+        match ledger.retention.keep(
+            cx,
+            guest,
+            write.extent,
+            write.payload.as_ref(),
+            write.covers_parents,
+        ) {
             Some(kept) => {
                 write.debt = Debt::Durability(kept);
                 ledger.requests.finish(cx, request, Ok(()));

@@ -136,10 +136,10 @@ impl Volume {
             Purpose::Read(request) | Purpose::Changes(request, _) => {
                 self.ledger.requests.finish_read(cx, request, extent, &blocks);
             }
-            Purpose::Patch(request) => {
+            Purpose::Piece(request) => {
                 let stripe = self.spec().stripe_of(extent.object.index);
                 self.with_stream(cx, stripe, |stream, cx, ledger| {
-                    stream.finish_patch(cx, ledger, (request, extent), &blocks[0].content);
+                    stream.hear_parents(cx, ledger, (request, extent), &blocks);
                 });
             }
             Purpose::Flatten => self.underlay(cx, extent, &blocks),

@@ -318,6 +318,11 @@ impl Volume {
         let state = match (&self.failure, &self.outer_fault) {
             (None, _) if self.grant.releasing && self.is_saved() => VolumeState::Released,
             (Some(why), _) | (_, Some(why)) => VolumeState::Failed(why.clone()),
+            _ if self.streams.iter().any(|it| it.is_turned_away) => VolumeState::Failed(
+                "a drive lists as many volumes as it can, and has refused this one. Delete other \
+                 volumes; this one then starts by itself"
+                    .to_owned(),
+            ),
             _ if self.streams.iter().all(Stream::is_open) => VolumeState::Serving,
             _ => VolumeState::Waiting,
         };

@@ -82,7 +82,6 @@ fn a_snapshot_holds_up_nobody_and_waits_until_older_writes_are_durable() {
     rig.change_grant(snapshot);
     assert_eq!(rig.ask(write(1, 3)), DONE);
     assert_eq!(rig.ask(read(0)), filled(1));
-    assert_eq!(rig.groups[0].volatile.back().unwrap().footing, Footing::Covering);
 
     rig.groups[1].frozen = false;
     assert_eq!(rig.answer(straddling), DONE);
@@ -114,6 +113,27 @@ fn a_clone_hides_its_parent_only_where_it_has_written() {
     assert_eq!((rig.answer(first), rig.answer(reading)), (None, None));
     rig.groups[1].stop_holding_back();
     assert_eq!((rig.answer(first), rig.answer(reading)), (DONE, patched(1, 7)));
+}
+
+#[test]
+fn a_clone_asks_for_a_marker_only_over_its_parents_data() {
+    let mut rig = on_parent(snapshot);
+    let footings =
+        |rig: &Rig| rig.groups[0].volatile.iter().map(|it| it.footing).collect::<Vec<_>>();
+    assert_eq!((rig.ask(trim(1)), rig.ask(trim(2))), (DONE, DONE));
+    assert_eq!(footings(&rig), [Footing::Covering, Footing::Ground]);
+    // A new process replays them as they were, without the parent.
+    rig.groups[0].cut_power();
+    rig.restart();
+    assert_eq!(footings(&rig), [Footing::Covering, Footing::Ground]);
+
+    // Whatever overlaps a trim waits with it for the parent.
+    rig.groups[1].holds_back = true;
+    let (trimming, writing) = (rig.begin(trim(0)), rig.begin(write(0, 3)));
+    assert_eq!((rig.answer(trimming), rig.answer(writing)), (None, None));
+    rig.groups[1].stop_holding_back();
+    assert_eq!((rig.answer(trimming), rig.answer(writing)), (DONE, DONE));
+    assert_eq!(rig.ask(read(0)), filled(3));
 }
 
 #[test]

@@ -3,11 +3,10 @@
 //! Invariant: a chore is reported done only once it is durable on every counted copy. None is
 //! remembered beyond the epoch, since managers repeat them, and doing one again changes nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use holdfast_block::VolumeId;
-use holdfast_wire::control::{Chore, ToManager};
-use holdfast_wire::peer::Holder;
+use holdfast_wire::control::{Chore, Purge, ToManager};
 
 use super::fences::Fences;
 use super::sequencer::Sequencer;
@@ -18,7 +17,7 @@ use crate::copy::member::Damage;
 
 #[derive(Default)]
 pub struct Chores {
-    pub purges: BTreeSet<VolumeId>,
+    pub purges: BTreeMap<VolumeId, Purge>,
     /// Waiting for their fences.
     reshapes: BTreeMap<VolumeId, Chore>,
     /// One at a time. Others are taken up when the managers repeat them.
@@ -37,14 +36,16 @@ impl Chores {
         !self.purges.is_empty() || !self.reshapes.is_empty() || self.tidying.is_some()
     }
 
+    /// Returns the volumes whose purge has ended.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         sequencer: &mut Sequencer,
         fences: &mut Fences,
         damage: &Damage,
-    ) {
-        self.purges.retain(|&volume| !purge(cx, sequencer, fences, volume));
+    ) -> Vec<VolumeId> {
+        let purged = self.purges.extract_if(.., |_, order| purge(cx, sequencer, fences, *order));
+        let purged = purged.map(|(volume, _)| volume).collect();
         for (_, chore) in self
             .reshapes
             .extract_if(.., |_, it| reshape(cx, sequencer, fences, it))
@@ -59,6 +60,7 @@ impl Chores {
         if let Some(done) = self.tidying.take_if(|it| it.advance(cx, sequencer, fences, damage)) {
             report_done(cx, done.chore);
         }
+        purged
     }
 }
 
@@ -68,22 +70,17 @@ fn report_done(cx: &mut Context, chore: Chore) {
     cx.shared.post.has_news = true;
 }
 
-/// Says whether it is done. The delete is numbered afresh in each epoch, because this copy alone
-/// may have it from an earlier one.
-fn purge(
-    cx: &mut Context,
-    sequencer: &mut Sequencer,
-    fences: &mut Fences,
-    volume: VolumeId,
-) -> bool {
-    if fences.of_this_epoch(volume).is_none_or(|fence| fence.holder != Holder::Nobody) {
-        fences.change(cx, sequencer, volume, |fence| fence.holder = Holder::Nobody);
+/// Says whether it is done.
+fn purge(cx: &mut Context, sequencer: &mut Sequencer, fences: &mut Fences, order: Purge) -> bool {
+    let volume = order.volume;
+    if !fences.delete(cx, sequencer, order) {
         return false;
     }
     // Until then a deposed primary could tell a clone's gateway that the clone still exists.
     let leases_ended = cx.now() - sequencer.started >= LEASE_WAIT;
     let is_done = leases_ended && fences.is_durable(sequencer, volume);
     if is_done {
+        fences.forget_deleted(volume);
         cx.shared.post.for_manager.push(ToManager::Purged { group: cx.route.record.id, volume });
     }
     is_done
@@ -97,7 +94,7 @@ fn reshape(
     chore: &Chore,
 ) -> bool {
     let fence = fences.get(cx, chore.volume);
-    if fence.holder != Holder::Nobody
+    if !fence.holder.is_nobody()
         && (fence.shape < chore.shape || fence.sealed_below < chore.sealed_below)
     {
         fences.change(cx, sequencer, chore.volume, |fence| {

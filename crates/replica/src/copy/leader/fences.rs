@@ -3,36 +3,46 @@
 //! Invariant: what this says of a volume includes every operation numbered so far, even those that
 //! the primary's own store has not yet seen.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::VolumeId;
-use holdfast_wire::peer::{Fence, Operation};
+use holdfast_plant::planted;
+use holdfast_wire::control::Purge;
+use holdfast_wire::peer::{Fence, FenceRoom, Gap, Holder, Operation};
 
 use super::sequencer::{Origin, Sequencer};
 use crate::context::Context;
-use crate::copy::notes;
+use crate::copy::fence_notes;
 
-/// Kept for the notes that peering needs.
-const SPARE_NOTES: u64 = 32;
-
-/// Those numbered in this epoch.
 #[derive(Default)]
-pub struct Fences(BTreeMap<VolumeId, Fence>);
+pub struct Fences {
+    /// Those of live volumes that were numbered in this epoch.
+    live: BTreeMap<VolumeId, Fence>,
+    /// Those of purges that are numbered, and not yet done.
+    deleted: BTreeMap<VolumeId, Fence>,
+    /// The numbers of the latest operations that gave a volume its first fence.
+    newest: VecDeque<u64>,
+}
 
 impl Fences {
     pub fn get(&self, cx: &Context, volume: VolumeId) -> Fence {
-        self.of_this_epoch(volume).or_else(|| notes::fence(cx, volume)).unwrap_or_default()
-    }
-
-    pub fn of_this_epoch(&self, volume: VolumeId) -> Option<Fence> {
-        self.0.get(&volume).copied()
+        let covers = |it: &&Fence| it.holder.gap().is_some_and(|gap| gap.contains(volume));
+        let numbered = self.live.get(&volume).or_else(|| self.deleted.values().find(covers));
+        numbered.copied().or_else(|| fence_notes::get(cx, volume)).unwrap_or_default()
     }
 
     pub fn is_durable(&self, sequencer: &Sequencer, volume: VolumeId) -> bool {
-        self.of_this_epoch(volume).is_none_or(|fence| fence.version.sequence <= sequencer.durable)
+        let numbered = self.live.get(&volume).or(self.deleted.get(&volume));
+        numbered.is_none_or(|fence| fence.version.sequence <= sequencer.durable)
     }
 
-    /// Numbers a change to the fence, unless there is no room for one now.
+    /// Whether the volume has a fence, or every counted copy has room for one. A copy that could not
+    /// store it would end the epoch, and harm every other volume.
+    pub fn has_room_for(&self, cx: &Context, sequencer: &Sequencer, volume: VolumeId) -> bool {
+        room(cx, sequencer) == FenceRoom::Plenty || self.get(cx, volume) != Fence::default()
+    }
+
+    /// Numbers a change to a live volume's fence, unless there is no room for one now.
     pub fn change(
         &mut self,
         cx: &mut Context,
@@ -40,14 +50,77 @@ impl Fences {
         volume: VolumeId,
         change: impl FnOnce(&mut Fence),
     ) {
-        let old = self.get(cx, volume);
-        // A copy that cannot store a new fence would end the epoch, and harm every other volume.
-        let fits = old != Fence::default() || cx.local.store.notes_free() > SPARE_NOTES;
-        if fits && sequencer.make_room(cx, 0) {
-            let mut fence = Fence { version: sequencer.epoch.at(sequencer.last + 1), ..old };
-            change(&mut fence);
-            sequencer.append(cx, Operation::Fence { volume, fence }, Origin::Group);
-            self.0.insert(volume, fence);
+        if self.has_room_for(cx, sequencer, volume)
+            && let Some(fence) = self.number(cx, sequencer, volume, change)
+        {
+            self.live.insert(volume, fence);
         }
     }
+
+    /// Says whether the delete is numbered. That is done afresh in each epoch, because this copy
+    /// alone may have it from an earlier one.
+    pub fn delete(&mut self, cx: &mut Context, sequencer: &mut Sequencer, purge: Purge) -> bool {
+        let volume = purge.volume;
+        if !self.deleted.contains_key(&volume)
+            && (room(cx, sequencer) < FenceRoom::Full || self.get(cx, volume) != Fence::default())
+        {
+            let holder = Holder::Nobody(self.harmless_gap(cx, purge));
+            if let Some(fence) = self.number(cx, sequencer, volume, |it| it.holder = holder) {
+                self.live.remove(&volume);
+                self.deleted.insert(volume, fence);
+            }
+        }
+        self.deleted.contains_key(&volume)
+    }
+
+    /// Once the delete is durable, the store knows all about it.
+    pub fn forget_deleted(&mut self, volume: VolumeId) {
+        self.deleted.remove(&volume);
+    }
+
+    /// The gap, up to the nearest volumes that are live as far as this group knows. They go only
+    /// when each is named, so a manager that is wrong about a gap destroys nothing.
+    fn harmless_gap(&self, cx: &Context, Purge { volume, mut gap }: Purge) -> Gap {
+        if !gap.contains(volume) {
+            return Gap::of(volume);
+        }
+        let stored = fence_notes::within(&cx.local.store, cx.group(), gap);
+        let stored = stored.filter(|(_, it)| !it.holder.is_nobody()).map(|(id, _)| id);
+        let numbered = self.live.range(gap.first..=gap.last).map(|(&id, _)| id);
+        for other in stored.chain(numbered).filter(|id| !self.deleted.contains_key(id)) {
+            if other < volume {
+                gap.first = gap.first.max(VolumeId(other.0 + 1));
+            } else if other > volume {
+                gap.last = gap.last.min(VolumeId(other.0 - 1));
+            }
+        }
+        gap
+    }
+
+    fn number(
+        &mut self,
+        cx: &mut Context,
+        sequencer: &mut Sequencer,
+        volume: VolumeId,
+        change: impl FnOnce(&mut Fence),
+    ) -> Option<Fence> {
+        let held = sequencer.counted().map(|seat| seat.ack.held).min().unwrap_or(0);
+        self.newest.retain(|&sequence| sequence > held);
+        let old = self.get(cx, volume);
+        let is_new = old == Fence::default();
+        if (is_new && self.newest.len() >= FenceRoom::AT_ONCE) || !sequencer.make_room(cx, 0) {
+            return None;
+        }
+        let mut fence = Fence { version: sequencer.epoch.at(sequencer.last + 1), ..old };
+        change(&mut fence);
+        let sequence = sequencer.append(cx, Operation::Fence { volume, fence }, Origin::Group);
+        self.newest.extend(is_new.then_some(sequence));
+        Some(fence)
+    }
+}
+
+fn room(cx: &Context, sequencer: &Sequencer) -> FenceRoom {
+    let is_asked = |drive| drive == cx.me() || !planted("only-the-primary-counts-notes");
+    let seats = sequencer.counted().filter(|seat| is_asked(seat.drive));
+    seats.map(|seat| seat.ack.room_for_fences).max().unwrap_or_default()
 }

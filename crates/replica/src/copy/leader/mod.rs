@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{Block, BlockSet, DriveId, Epoch, ObjectKey, VolumeId};
 use holdfast_map::LaneId;
-use holdfast_wire::control::{Chore, CopyState, Stall};
+use holdfast_wire::control::{Chore, CopyState, Purge, Stall};
 use holdfast_wire::peer::Ack;
 use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
 
@@ -193,10 +193,10 @@ impl Leader {
     }
 
     /// Managers repeat the order, so it is not kept across peering.
-    pub fn purge(&mut self, cx: &mut Context, volume: VolumeId) {
+    pub fn purge(&mut self, cx: &mut Context, purge: Purge) {
         if let Phase::Serving(serving) = &mut self.phase {
-            serving.streams.close_deleted(cx, volume);
-            serving.chores.purges.insert(volume);
+            serving.streams.close_deleted(cx, purge.volume);
+            serving.chores.purges.insert(purge.volume, purge);
         }
     }
 
@@ -287,7 +287,9 @@ impl Serving {
         let Self { sequencer, streams, fences, reads, chores, .. } = self;
         streams.advance(cx, sequencer, fences);
         if chores.is_waiting() {
-            chores.advance(cx, sequencer, fences, damage);
+            for volume in chores.advance(cx, sequencer, fences, damage) {
+                streams.forget_deleted(cx, volume);
+            }
         }
         if reads.is_waiting() {
             reads.advance(cx, &mut Judges { sequencer, streams, fences }, damage);

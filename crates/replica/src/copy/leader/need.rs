@@ -3,7 +3,9 @@
 //! Invariant: all that makes a store grow is charged to the allowance. A copy that had to refuse a
 //! numbered operation would end the epoch, and the resend would end the next one too.
 
+use holdfast_block::LayerId;
 use holdfast_plant::planted;
+use holdfast_wire::peer::Room;
 use holdfast_wire::stream::{Footing, Write};
 
 use super::sequencer::Sequencer;
@@ -27,9 +29,15 @@ impl Need {
         if write.payload.is_some() {
             return Self::Data { blocks: write.extent.count };
         }
-        let is_new_object = !sequencer.may_hold(cx, write.extent.object);
-        let must_hide = write.footing == Footing::Covering && !planted("trim-uncovers-ancestor");
-        if is_new_object && !must_hide {
+        let object = write.extent.object;
+        let is_new_object = !sequencer.may_hold(cx, object, object.layer);
+        let must_hide = || {
+            let has_beneath = write.footing == Footing::Covering
+                || sequencer.may_hold(cx, object, LayerId(0))
+                || (object.layer > LayerId(0) && planted("markers-over-nothing"));
+            has_beneath && !planted("trim-uncovers-ancestor")
+        };
+        if is_new_object && !must_hide() {
             return Self::Nothing;
         } else if planted("markers-take-no-room") {
             return Self::Markers { room: 0, is_new_object: false };
@@ -46,8 +54,18 @@ impl Need {
         }
     }
 
-    /// Whether a full drive refuses it. A trim that may free something can use the reserve.
-    pub fn only_grows(self) -> bool {
-        matches!(self, Self::Data { .. } | Self::Markers { is_new_object: true, .. })
+    /// A trim that may free something can use the reserve. One that only adds an object is refused
+    /// before writes are, since one request can add thousands. It does not wait for the drive to
+    /// reclaim space, which never ends while others write.
+    pub fn room(self, sequencer: &Sequencer) -> Room {
+        let is_crowded = || {
+            sequencer.counted().any(|seat| seat.ack.is_crowded)
+                && !planted("markers-fill-the-directory")
+        };
+        match self {
+            Self::Markers { is_new_object: true, .. } if is_crowded() => Room::Full,
+            Self::Data { .. } | Self::Markers { is_new_object: true, .. } => sequencer.room(),
+            Self::Markers { .. } | Self::Nothing => Room::Plenty,
+        }
     }
 }

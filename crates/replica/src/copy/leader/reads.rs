@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use holdfast_block::{Block, BlockSet, Content, ObjectKey, Time};
 use holdfast_map::LaneId;
 use holdfast_plant::planted;
-use holdfast_wire::peer::Holder;
 use holdfast_wire::stream::{Closure, Read, Reply, StreamId, WINDOW_BLOCKS};
 
 use super::fences::Fences;
@@ -94,7 +93,7 @@ impl Reads {
         if let Right::SealedLayers { shape } = read.right {
             let fence = judges.fences.get(cx, volume);
             let top = read.read.below.highest().max(Some(read.read.extent.object.layer));
-            let refusal = if fence.holder == Holder::Nobody {
+            let refusal = if fence.holder.is_nobody() {
                 Some(Closure::Deleted)
             } else if shape < fence.shape && !planted("shape-ignored") {
                 Some(Closure::Reshaped { shape: fence.shape })

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use holdfast_block::{DriveId, Epoch, ObjectKey, Time, Version, VolumeId};
+use holdfast_block::{DriveId, Epoch, LayerId, ObjectKey, Time, Version, VolumeId};
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Ack, Lineage, Operation, Order, Pulse, Room};
 
@@ -106,12 +106,16 @@ impl Sequencer {
         self.counted().map(|seat| seat.ack.room).max().unwrap_or_default()
     }
 
-    /// Whether an object exists, or will once this copy has applied all that is numbered.
-    pub fn may_hold(&self, cx: &Context, object: ObjectKey) -> bool {
+    /// Whether an object exists in its layer or any down to `lowest`, or will once this copy has
+    /// applied all that is numbered.
+    pub fn may_hold(&self, cx: &Context, object: ObjectKey, lowest: LayerId) -> bool {
         let head = cx.local.store.head(cx.group());
         let applied = if head.epoch == self.epoch { head.sequence } else { 0 };
         let mut unapplied = self.in_flight.iter().rev().take((self.last - applied) as usize);
-        cx.local.store.may_hold(cx.group(), object) || unapplied.any(|it| it.writes == Some(object))
+        let keys = ObjectKey { layer: lowest, ..object }..=object;
+        let mut stored = cx.local.store.layers_at(cx.group(), object);
+        stored.any(|layer| (lowest..=object.layer).contains(&layer))
+            || unapplied.any(|it| it.writes.is_some_and(|key| keys.contains(&key)))
     }
 
     /// Whether an operation with this much data can be numbered now. If not, asks for the room.

@@ -2,11 +2,11 @@
 //!
 //! Invariant: each volume has one stream, which opens only once its claim is durably fenced in.
 //! Its writes are numbered by the group in the gateway's order, without a gap. A stream that has
-//! ended is remembered until the epoch does, so a delayed message cannot bring it back.
+//! ended is remembered until the epoch or its volume does, so a delayed message cannot bring it back.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use holdfast_block::{Epoch, Version, VolumeId};
+use holdfast_block::{Epoch, LayerId, Version, VolumeId};
 use holdfast_map::LaneId;
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Holder, Operation, Room};
@@ -77,7 +77,7 @@ impl Stream {
         let StreamId { volume, claim, .. } = self.id;
         match fences.get(cx, volume).holder {
             _ if self.state != State::Fencing => {}
-            Holder::Nobody => self.close(cx, Closure::Deleted),
+            Holder::Nobody(_) => self.close(cx, Closure::Deleted),
             Holder::Gateway(fenced) if fenced == claim => {
                 if fences.is_durable(sequencer, volume) || planted("fence-not-awaited") {
                     self.state = State::Open;
@@ -90,6 +90,10 @@ impl Stream {
                     && !planted("takeover-skips-lease") =>
             {
                 cx.count(Rare::TakeoverWaitedForLease);
+            }
+            _ if !fences.has_room_for(cx, sequencer, volume) => {
+                cx.count(Rare::VolumeRefused);
+                self.close(cx, Closure::TooManyVolumes);
             }
             _ => fences.change(cx, sequencer, volume, |it| it.holder = Holder::Gateway(claim)),
         }
@@ -135,7 +139,7 @@ impl Streams {
         let highest = fences.get(cx, id.volume).holder.max(asking);
         let is_forgiven = saved.epoch.config < cx.route.record.history_from;
         let refusal = match current {
-            _ if highest == Holder::Nobody => Closure::Deleted,
+            _ if highest.is_nobody() => Closure::Deleted,
             _ if highest > Holder::Gateway(id.claim) && !planted("old-claim-accepted") => {
                 cx.count(Rare::ClaimFenced);
                 Closure::Fenced
@@ -218,6 +222,14 @@ impl Streams {
         }
     }
 
+    /// Its fence refuses whatever may still come.
+    pub fn forget_deleted(&mut self, cx: &mut Context, volume: VolumeId) {
+        self.close_deleted(cx, volume);
+        self.streams.remove(&volume);
+        self.fencing.retain(|&other| other != volume);
+        self.turns.retain(|&other| other != volume);
+    }
+
     pub fn close_all(&mut self, cx: &mut Context, lane: Option<LaneId>, closure: &Closure) {
         let concerned =
             self.streams.values_mut().filter(|it| lane.is_none_or(|lane| it.lane == lane));
@@ -231,7 +243,7 @@ impl Streams {
     pub fn advance(&mut self, cx: &mut Context, sequencer: &mut Sequencer, fences: &mut Fences) {
         self.report_progress(cx, sequencer);
         self.fencing.retain(|volume| {
-            let stream = self.streams.get_mut(volume).expect("streams are never removed");
+            let stream = self.streams.get_mut(volume).expect("it has a stream");
             stream.fence_in(cx, sequencer, fences);
             stream.state == State::Fencing
         });
@@ -245,16 +257,18 @@ impl Streams {
         let mut waiting_for_room = None;
         while passed < self.turns.len() {
             let volume = self.turns.pop_front().expect("checked above");
-            let stream = self.streams.get_mut(&volume).expect("streams are never removed");
+            let stream = self.streams.get_mut(&volume).expect("it has a stream");
             let Some(write) = stream.queue.front() else { continue };
             let need = Need::of(cx, sequencer, write);
             let blocks = need.blocks();
-            let room =
-                if need.only_grows() && !write.resend { sequencer.room() } else { Room::Plenty };
+            let room = if write.resend { Room::Plenty } else { need.room(sequencer) };
             let may_go = room == Room::Plenty && (blocks == 0 || waiting_for_room.is_none());
             if is_sealed(cx, fences, write) {
                 stream.close(cx, Closure::Sealed);
             } else if room == Room::Full {
+                if sequencer.room() != Room::Full {
+                    cx.count(Rare::MarkerRefused);
+                }
                 refuse(cx, stream);
                 passed = 0;
             } else if may_go && sequencer.make_room(cx, blocks) {
@@ -353,6 +367,9 @@ fn number(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need
         (None, Need::Markers { room, .. }) => Operation::Zero { extent, room },
         (None, _) => Operation::Nothing,
     };
+    if matches!(need, Need::Nothing) && extent.object.layer > LayerId(0) {
+        cx.count(Rare::MarkerSpared);
+    }
     let (volume, stream) = (stream.id.volume, stream.serial);
     sequencer.append(cx, operation, Origin::Write { volume, stream, number, blocks, report_held });
 }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use holdfast_block::{Block, BlockSet, Content, LayerId, ObjectKey, Version, VolumeId};
 use holdfast_plant::planted;
 use holdfast_wire::control::{Chore, Tidy};
-use holdfast_wire::peer::{Holder, Operation};
+use holdfast_wire::peer::Operation;
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::fences::Fences;
@@ -80,7 +80,7 @@ impl Tidying {
         let volume = self.chore.volume;
         loop {
             let fence = fences.get(cx, volume);
-            if fence.holder == Holder::Nobody {
+            if fence.holder.is_nobody() {
                 return true;
             }
             self.step = match &mut self.step {

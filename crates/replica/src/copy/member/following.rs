@@ -10,7 +10,7 @@ use holdfast_block::{Block, BlockSet, Epoch, OBJECT_BLOCKS, ObjectKey, Time, Ver
 use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
 use holdfast_wire::peer::{
-    Ack, Body, Fence, Follow, Holder, Lineage, Operation, Order, Pulled, Pulse, Room,
+    Ack, Body, Fence, Follow, Gap, Holder, Lineage, Operation, Order, Pulled, Pulse, Room,
 };
 
 use super::allowance::Allowance;
@@ -18,6 +18,7 @@ use super::damage::Damage;
 use super::pull::{Goal, Position, Pull};
 use super::sync::Sync;
 use crate::context::{Context, Found, Rare};
+use crate::copy::fence_notes;
 use crate::copy::notes::{self, Ledger};
 
 /// After a restart, peering compares the objects written in about this long.
@@ -207,12 +208,16 @@ impl Following {
         }
         let version = self.position.epoch.at(sequence);
         let ticket = if let Operation::Fence { volume, fence } = operation {
-            let ticket = notes::set_fence(cx, volume, Some(fence), Some(version))?;
-            damage.retain_volumes(|volume| !notes::is_deleted(cx, volume));
+            let ticket = fence_notes::set(cx, volume, Some(fence), Some(version))?;
+            damage.retain_volumes(|volume| !fence_notes::is_deleted(cx, volume));
             ticket
         } else {
-            let change = change_for(operation, version);
+            let mut change = change_for(operation, version);
             if let Some((object, blocks)) = blocks_of(&change) {
+                // A sync can bring a delete ahead of the volume's last writes.
+                if fence_notes::is_deleted(cx, object.volume) {
+                    change = notes::nothing();
+                }
                 damage.overwritten(object, blocks);
                 self.pulls().for_each(|pull| pull.touch(object, blocks));
             }
@@ -279,7 +284,7 @@ impl Following {
         {
             let ticket = self.seal(cx, history)?;
             (self.stage, history.sealed) = (Stage::Sealing(ticket), Some(ticket));
-            damage.retain_volumes(|volume| !notes::is_deleted(cx, volume));
+            damage.retain_volumes(|volume| !fence_notes::is_deleted(cx, volume));
             damage.try_again();
         }
         if !self.ack.objects && self.pulls().any(|pull| pull.objects()) {
@@ -349,11 +354,17 @@ impl Following {
     /// delete would make. A delete is final, so the copy can go ahead with it alone.
     pub fn purge_early(&mut self, cx: &mut Context, volume: VolumeId) -> Result<(), Broken> {
         let holds_up_group = matches!(&self.stage, Stage::Syncing(sync) if !sync.is_background());
-        if holds_up_group && !notes::is_deleted(cx, volume) && !planted("sync-waits-for-a-delete") {
+        if holds_up_group
+            && !fence_notes::is_deleted(cx, volume)
+            && !planted("sync-waits-for-a-delete")
+        {
             cx.count(Rare::PurgedEarly);
-            let fence =
-                Fence { holder: Holder::Nobody, ..notes::fence(cx, volume).unwrap_or_default() };
-            notes::set_fence(cx, volume, Some(fence), None)?;
+            let fence = Fence { holder: Holder::Nobody(Gap::of(volume)), ..Fence::default() };
+            match fence_notes::set(cx, volume, Some(fence), None) {
+                // The volume has no fence here, so there is no room to be had from it.
+                Err(Refusal::Full) => {}
+                outcome => drop(outcome?),
+            }
         }
         Ok(())
     }
@@ -361,7 +372,8 @@ impl Following {
     /// Room can come and go without any message.
     pub fn tick(&mut self, cx: &mut Context) {
         let is_short = self.allowance.wanted > self.allowance.granted;
-        self.ack_due |= room(cx) != self.ack.room || (is_short && self.allowance.renew(cx));
+        self.ack_due |=
+            with_room(cx, self.ack) != self.ack || (is_short && self.allowance.renew(cx));
     }
 
     fn send_ack(&mut self, cx: &mut Context) {
@@ -371,8 +383,7 @@ impl Following {
             ready: self.is_ready(),
             held: self.position.held,
             allowance: self.allowance.granted,
-            room: room(cx),
-            ..self.ack
+            ..with_room(cx, self.ack)
         };
         self.ack_due = false;
         let ack = Body::Ack { pledge: self.pledge, ack: self.ack };
@@ -410,6 +421,12 @@ fn blocks_of(change: &Change) -> Option<(ObjectKey, BlockSet)> {
     }
 }
 
-fn room(cx: &Context) -> Room {
-    cx.local.reservations.room(cx.local.store.space())
+fn with_room(cx: &Context, ack: Ack) -> Ack {
+    let (space, reservations) = (cx.local.store.space(), &cx.local.reservations);
+    Ack {
+        room: reservations.room(space),
+        is_crowded: space.is_crowded,
+        room_for_fences: cx.local.room_for_fences(),
+        ..ack
+    }
 }

@@ -15,7 +15,7 @@ use holdfast_wire::peer::{Body, Pulled, Query};
 
 use super::damage::Damage;
 use crate::context::{Context, Purpose, Rare};
-use crate::copy::{notes, other_counted};
+use crate::copy::{fence_notes, other_counted};
 
 /// An object with no more data than this costs a drive less than the barrier after it.
 const LIGHT_BLOCKS: usize = 4;
@@ -238,7 +238,7 @@ impl Pull {
         cx: &mut Context,
         blocks: Vec<(u16, Block)>,
     ) -> Result<Option<Ticket>, Refusal> {
-        if blocks.is_empty() || notes::is_deleted(cx, self.object.volume) {
+        if blocks.is_empty() || fence_notes::is_deleted(cx, self.object.volume) {
             return Ok(None);
         }
         let has_data = |block: &Block| matches!(block.content, Content::Data { .. });

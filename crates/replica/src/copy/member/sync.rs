@@ -9,12 +9,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use holdfast_block::{BlockSet, DriveId, ObjectKey, Version, VolumeId};
 use holdfast_plant::planted;
 use holdfast_store::Refusal;
-use holdfast_wire::peer::{Fence, Follow, Holder, Pulled, Query, Room};
+use holdfast_wire::peer::{Fence, Follow, Pulled, Query, Room};
 
 use super::damage::Damage;
 use super::pull::{Asking, Goal, Position, Pull};
 use crate::context::{Context, Purpose, Rare, Slot, before_volume};
-use crate::copy::notes::{self, Ledger};
+use crate::copy::fence_notes;
+use crate::copy::notes::Ledger;
 
 /// Objects compared at once while guests wait.
 const URGENT_PULLS: usize = 16;
@@ -105,13 +106,17 @@ impl Sync {
             }
             (&mut Step::Fences { after, .. }, Some(Pulled::Fences { fences, more })) => {
                 let through = fences.last().map(|&(volume, _)| volume).filter(|_| more);
+                match adopt_fences(cx, position, after, through, &fences) {
+                    // The question is repeated. Deleting volumes makes room.
+                    Err(Refusal::Full) => return Ok(()),
+                    outcome => outcome?,
+                }
                 let tidied = fences.iter().filter(|(_, fence)| {
                     fence.tidied > self.floor
-                        && fence.holder != Holder::Nobody
+                        && !fence.holder.is_nobody()
                         && !planted("pruned-objects-return")
                 });
                 self.tidied.extend(tidied.map(|&(volume, _)| volume));
-                adopt_fences(cx, position, after, through, fences.into_iter().collect())?;
                 self.step = match through {
                     Some(_) => Step::Fences { after: through, asking: Asking::new(cx) },
                     None => Step::Paused { after: None },
@@ -232,18 +237,33 @@ impl Sync {
     }
 }
 
-/// Makes our fences for the volumes in `(after, through]` the same as `theirs`.
+/// Makes our fences for the volumes in `(after, through]` the same as `theirs`. Gaps are only
+/// ever added: deleted data cannot be brought back, and the managers will repeat the delete.
 fn adopt_fences(
     cx: &mut Context,
     position: Position,
     after: Option<VolumeId>,
     through: Option<VolumeId>,
-    theirs: BTreeMap<VolumeId, Fence>,
+    theirs: &[(VolumeId, Fence)],
 ) -> Result<(), Refusal> {
-    let own: BTreeMap<_, _> = notes::fences(&cx.local.store, cx.group(), after)
+    if planted("fences-not-pulled") {
+        return Ok(());
+    }
+    // These first, since they make room.
+    for &(volume, fence) in theirs {
+        let Some(gap) = fence.holder.gap() else { continue };
+        let known = fence_notes::get(cx, volume).and_then(|own| own.holder.gap());
+        if known.is_none_or(|known| known.join(gap) != Some(known)) && !planted("gaps-not-pulled") {
+            cx.count(Rare::GapPulled);
+            fence_notes::set(cx, volume, Some(fence), None)?;
+        }
+    }
+    let is_alive = |&(_, fence): &(VolumeId, Fence)| !fence.holder.is_nobody();
+    let theirs: BTreeMap<_, _> = theirs.iter().copied().filter(is_alive).collect();
+    let own: BTreeMap<_, _> = fence_notes::after(&cx.local.store, cx.group(), after)
         .take_while(|&(volume, _)| through.is_none_or(|last| volume <= last))
+        .filter(is_alive)
         .collect();
-    let is_deletion = |fence: Option<Fence>| fence.is_some_and(|it| it.holder == Holder::Nobody);
     for &volume in own.keys().chain(theirs.keys()).collect::<BTreeSet<_>>() {
         let (own, theirs) = (own.get(&volume).copied(), theirs.get(&volume).copied());
         // A fence of this epoch that is newer than the source's came by the live stream.
@@ -251,11 +271,9 @@ fn adopt_fences(
             own.version.epoch == position.epoch && Some(own.version) > theirs.map(|it| it.version)
         });
         let is_coming = theirs.is_some_and(|theirs| !position.has_passed(theirs.version));
-        // Deleted data cannot be brought back, and the managers will repeat the delete.
-        let is_final = is_deletion(own) && !is_deletion(theirs);
-        if own != theirs && !is_live && !is_coming && !is_final && !planted("fences-not-pulled") {
+        if own != theirs && !is_live && !is_coming && !fence_notes::is_deleted(cx, volume) {
             cx.count(Rare::FencePulled);
-            notes::set_fence(cx, volume, theirs, None)?;
+            fence_notes::set(cx, volume, theirs, None)?;
         }
     }
     Ok(())

@@ -1,0 +1,60 @@
+//! One shard on simulated drives, with no cluster around it.
+
+mod scrub;
+mod twins;
+
+use holdfast_block::{ChecksumKey, ClusterId, DriveId, Time};
+use holdfast_drive::sim::{SimConfig, SimDrive};
+use holdfast_drive::{Drive, blocking};
+use holdfast_map::{ManagerId, ServerId, ShardId};
+use holdfast_replica::{Bay, Config, Shard, Timing};
+use holdfast_store::{Format, Identity};
+use holdfast_wire::Node;
+
+const BLOCKS: u64 = 1024;
+const CLUSTER: ClusterId = ClusterId(1);
+
+fn key() -> ChecksumKey {
+    ChecksumKey::new([7; 32])
+}
+
+fn formatted(id: u64) -> SimDrive {
+    let mut drive = SimDrive::new(BLOCKS, SimConfig::default());
+    let identity = Identity { cluster: CLUSTER, drive: DriveId(id), key: key() };
+    blocking::run(&mut drive, &mut Time(0), Format::new(BLOCKS, identity).unwrap()).unwrap();
+    drive
+}
+
+fn run(shard: &mut Shard, drives: &mut [SimDrive], now: &mut Time) {
+    loop {
+        shard.advance(*now);
+        while let Some((bay, request)) = shard.poll_io() {
+            drives[bay.0].submit(*now, request);
+        }
+        let mut is_idle = true;
+        for (bay, drive) in drives.iter_mut().enumerate() {
+            if let Some(completion) = blocking::wait(drive, now) {
+                shard.handle_completion(*now, Bay(bay), completion);
+                is_idle = false;
+            }
+        }
+        if is_idle {
+            return;
+        }
+    }
+}
+
+fn new_shard() -> Shard {
+    let config = Config {
+        id: ShardId { server: ServerId::named("server"), index: 0 },
+        server: "server".into(),
+        rack: "rack".into(),
+        address: ([127, 0, 0, 1], 7400).into(),
+        cluster: CLUSTER,
+        key: key(),
+        managers: vec![ManagerId(0)],
+        timing: Timing::default(),
+        entropy: 1,
+    };
+    Shard::new(Time(0), config)
+}

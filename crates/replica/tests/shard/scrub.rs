@@ -1,0 +1,78 @@
+//! A scrub through trimmed blocks, which need no I/O.
+//!
+//! Invariant: it gives the thread back now and then, and still finishes.
+
+use holdfast_block::{DriveId, Epoch, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, VolumeId};
+use holdfast_drive::sim::SimDrive;
+use holdfast_drive::{Drive, blocking};
+use holdfast_map::{Endpoint, GroupRecord, ManagerId, Route, ServerId, ShardId, Site};
+use holdfast_replica::Shard;
+use holdfast_store::{Change, Entry, OpenOptions, Recovery};
+use holdfast_wire::control::{FromManager, Orders, ToManager};
+use holdfast_wire::{Message, Node};
+
+use crate::{BLOCKS, formatted, new_shard, run};
+
+const GROUP: GroupId = GroupId(0);
+const MANAGER: Endpoint = Endpoint::Manager(ManagerId(0));
+const OBJECTS: u32 = 200;
+
+fn trimmed_drive() -> SimDrive {
+    let (mut drive, mut now) = (formatted(1), Time(0));
+    let recovery = Recovery::new(BLOCKS, OpenOptions::default());
+    let mut store = blocking::run(&mut drive, &mut now, recovery).unwrap();
+    let tickets = (0..OBJECTS).map(|index| {
+        let object = ObjectKey { volume: VolumeId(1), index, ..ObjectKey::default() };
+        let extent = Extent { object, first: 0, count: OBJECT_BLOCKS };
+        let change = Change::Zero { extent, version: Epoch { config: 1, round: 1 }.at(1) };
+        store.submit(Entry { group: GROUP, change, head: None }).unwrap()
+    });
+    let last = tickets.max().unwrap();
+    while !store.durable().covers(last) {
+        while let Some(request) = store.poll_io(now) {
+            drive.submit(now, request);
+        }
+        let completion = blocking::wait(&mut drive, &mut now).unwrap();
+        store.handle_completion(now, completion);
+    }
+    drive.kill();
+    drive
+}
+
+/// Answers as a manager would, for a group that the drive follows in.
+fn enrol(shard: &mut Shard, now: Time) {
+    let drives = [2, 1, 3].map(DriveId);
+    let site = |drive| {
+        let server = ServerId::named(if drive == DriveId(1) { "server" } else { "other" });
+        Site { drive, shard: ShardId { server, index: 0 }, address: ([127, 0, 0, 1], 1).into() }
+    };
+    let record = GroupRecord::found(GROUP, &drives);
+    let route = Route { record, sites: drives.map(site).into(), sites_revision: 0 };
+    while let Some(outgoing) = shard.poll_message() {
+        if let Message::ToManager(ToManager::Enrol(it)) = outgoing.message {
+            let (nonce, drive, starts, routes) =
+                (it.nonce, it.drive, it.starts, vec![route.clone()]);
+            let answer = FromManager::Enrolled { nonce, drive, starts, routes };
+            shard.handle_message(now, MANAGER, Message::FromManager(answer));
+        }
+    }
+}
+
+#[test]
+fn a_scrub_of_trimmed_blocks_takes_many_turns() {
+    let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive()], Time(0));
+    shard.add_drive("trimmed".into(), BLOCKS);
+    for _ in 0..3 {
+        run(&mut shard, &mut drives, &mut now);
+        enrol(&mut shard, now);
+    }
+    let orders = FromManager::Orders(Orders { scrub_round: 1, ..Orders::default() });
+    shard.handle_message(now, MANAGER, Message::FromManager(orders));
+
+    let turns = (1..10_000).find(|_| {
+        now = now + std::time::Duration::from_millis(1);
+        shard.advance(now);
+        shard.report().drives[0].scrubbed_round == 1
+    });
+    assert!(turns.expect("the scrub finishes") >= OBJECTS / 50, "it took {turns:?} turns");
+}

@@ -20,6 +20,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [When the copy with the longest history is damaged](damaged-authority.md)
 - [Failure detection and failover](failure-detection.md)
 - [Room as allowances](room-as-allowances.md)
+- [Deleted volumes as gaps between ids](deleted-volumes-as-gaps.md)
 
 ## The gateway
 
@@ -38,6 +39,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 
 - [Layers as sets, and who may read a parent](layers-as-sets.md)
 - [Snapshots without a pause](snapshots-without-a-pause.md)
+- [Trims over nothing](trims-over-nothing.md)
 
 ## Speed
 

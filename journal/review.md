@@ -27,16 +27,22 @@ came from reading, and has a unit test only.
 took the identity, and the data stayed right. But the original showed as "starting" for ever, logged that its groups could
 not serve, and kept running its copies' roles. It now fails, with a message that says what happened.
 
+## Left by the review, and fixed since
+
+- **Markers over nothing** filled the directory, and took writes from every volume: [trims over nothing](trims-over-nothing.md).
+- **Deleted volumes' fences** were never collected, and only the primary's notes were counted: [gaps](deleted-volumes-as-gaps.md).
+- **Two drives with one identity on one thread** were not told apart. Now both fail, as soon as the second's superblock is read and
+  before it is written to. Keeping the one with more starts was rejected: an image from the present start has as many, and the two
+  may be one device by two paths.
+- **A cut in a first format** could leave garbage in a superblock's place, which looks like somebody else's data. A format now
+  begins with a mark, just beyond the blocks that a blank drive must have zero. Trusting "only one odd block" was rejected, since
+  that is what a RAID member or a partition table looks like. [The format](../docs/on-disk-format.md) has the order.
+
 ## Limits that remain
 
-- **Markers are left even where nothing lies beneath.** A 2 GiB drive lists about 14 times its size in objects, and a
-  15 TB drive little more than its size. Discarding more than that over a snapshot fills the directory, and all writes to
-  that drive get ENOSPC until the volume is deleted. Leaving them out
-  needs the gateway to say that it has no parents, and changes what dirty bitmaps show.
-- **Deleted volumes' fences are never collected.** A drive has room for 256 Ki notes, or 64 Ki at 2 GiB. Only the primary's
-  room is checked, so a follower that runs out first would end epochs as the trims did. That is about 8,000 volumes per
-  group in a cluster's life. Read, not reproduced.
-- Two drives with one identity *on the same thread of one server* are not told apart. Read, not reproduced.
+- A drive that is counted at once, to give a lone survivor its second copy, may use up its last notes while it catches up. Its
+  group then waits until the other copy returns or the drive has room. Read, not reproduced.
+- Two paths to one device, on *different* threads or servers, both write to it until the later displaces the earlier.
 - When a gateway shows that a group lacks saved writes, only that lane is refused. Other gateways' volumes are served.
 
 ## Suspicions that were unfounded

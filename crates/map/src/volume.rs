@@ -14,6 +14,7 @@ pub struct VolumeSpec {
     /// A multiple of 4 KiB. It can only grow.
     pub size_bytes: u64,
     /// Distinct. Objects are striped over them in turn. Only a snapshot's export has none.
+    /// None can be added later: any other group may have put this id in a gap of deleted ones.
     pub groups: Vec<GroupId>,
     /// The layer that takes writes. It only rises.
     pub layer: LayerId,

@@ -93,6 +93,7 @@ fn add_gap(cx: &mut Context, gap: Gap, head: Option<Version>) -> Result<Ticket, 
     }
     let fence = Fence { holder: Holder::Nobody(gap), ..Fence::default() };
     let mut ticket = put(cx, kept_under, fence, head)?;
+    // Only a store that has failed refuses a removal, and its next start finishes them.
     for change in remains(&cx.local.store, group, kept_under, gap) {
         ticket = cx.submit(change, None)?;
     }

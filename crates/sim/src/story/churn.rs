@@ -78,6 +78,9 @@ impl World<'_> {
         self.swap_image(slot, Image::blank(self.scenario.topology.drive_blocks / 2), millis(1));
         self.calm()?;
 
+        // Leaders may still be handing back, but a copy that was dropped would be counted anew.
+        let members = |world: &Self| world.groups().into_iter().flat_map(|it| it.members).collect();
+        let before: Vec<_> = members(self);
         let mut fillers = Vec::new();
         let refused = loop {
             let filler = self.add_filler(fillers.len())?;
@@ -88,10 +91,9 @@ impl World<'_> {
             }
             fillers.push(filler);
         };
-        let before = self.groups();
         self.rush(500)?;
         self.quiesce()?;
-        if self.groups().iter().any(|it| it.counted().count() < 3) || self.groups() != before {
+        if members(self) != before {
             return Err(self.explain("a refused volume harmed its groups", String::new()));
         }
         self.nemesis.guests_rest = false;

@@ -42,6 +42,9 @@ a later generation was let in.
 | `damaged-authority-spreads-loss` | 4 of 1,100 | 10 of 238 | an aimed ambush |
 | `understudy-needs-no-second` | 8 of 1,300 | 10 of 671 | an aimed ambush |
 
+The first of these also raises `settled` early, which the trial did not. So we put the trial's own reporting back for one run, and
+38 of 40 `mixed` seeds failed.
+
 The aimed ambushes try each candidate block on a private image, and rot one whose loss costs data but lets the drive start.
 The thinnest margins left are the last row, `pull-overwrites-live-write` (8 of 556) and `settled-before-sync` (8 of 522). At those
 rates about twenty of the suite's seeds catch each.
@@ -49,4 +52,5 @@ rates about twenty of the suite's seeds catch each.
 ## Not audited
 
 Drives that were ever harmed in the run, claims from a config that has since been replaced, writes of zeros on their own, "held", and
-the gateway's own flushes. Histories still judge all of those. No claim of the shipped code has been refuted so far.
+the gateway's own flushes. Histories still judge all of those. `holdfast simulate --seeds 500000..503682`
+checked 1.2 million images, and refuted no claim of the shipped code.

@@ -5,8 +5,10 @@
 
 mod endpoint;
 mod group;
+mod visits;
 mod volume;
 
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, ServerId, ShardId};
 pub use group::{GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Route, Site};
+pub use visits::{Asker, Handover, Move, Reason, Terms, Visitor, Visits};
 pub use volume::{Backing, CacheMode, Claim, Grant, RateLimits, Source, VolumeSpec};

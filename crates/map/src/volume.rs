@@ -7,6 +7,8 @@ use std::num::NonZeroU64;
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use crate::{LaneId, Visits};
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeSpec {
     pub id: VolumeId,
@@ -56,7 +58,7 @@ pub struct RateLimits {
     pub bytes_per_second: Option<NonZeroU64>,
 }
 
-/// A volume's attachment to a gateway.
+/// A volume's attachment to a gateway, or a gateway's visit to a volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub volume: VolumeSpec,
@@ -65,6 +67,16 @@ pub struct Grant {
     /// A detach is waiting for the gateway to make its writes durable and let go.
     pub releasing: bool,
     pub backing: Backing,
+    /// The owner, if this is a grant to visit.
+    pub visiting: Option<LaneId>,
+    pub visits: Visits,
+}
+
+impl Grant {
+    /// The owner is to finish what it has begun, and to begin no writes of its own.
+    pub fn is_letting_go(&self) -> bool {
+        self.releasing || self.visits.handover.is_some()
+    }
 }
 
 /// What a clone or an export reads of other volumes. Empty for any other volume.

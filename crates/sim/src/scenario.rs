@@ -40,10 +40,12 @@ pub enum Profile {
     Churn,
     /// Trims over snapshots and parents, in more places than a drive can list.
     Discards,
+    /// Guests migrate between three gateways, and faults, snapshots and mistakes fall in the middle.
+    Migrations,
 }
 
 impl Profile {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -57,8 +59,9 @@ impl Profile {
         Self::Rebuild,
         Self::Churn,
         Self::Discards,
+        Self::Migrations,
     ];
-    const WEIGHTS: [u32; 13] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2];
+    const WEIGHTS: [u32; 14] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15];
 }
 
 impl fmt::Display for Profile {
@@ -215,6 +218,7 @@ impl Topology {
                 groups_per_volume: dice.within(3..=4),
                 ..usual
             },
+            Profile::Migrations => Self { drive_blocks: 1 << 14, gateways: 3, ..usual },
             Profile::Flushes => Self { drive_blocks: 1 << 16, ..usual },
             _ => usual,
         }
@@ -262,6 +266,7 @@ impl Timers {
             silence: lane.silence / haste,
             give_up: lane.give_up / haste,
             report: lane.report / haste,
+            visit: lane.visit,
             idle: if measured { lane.idle } else { dice.span(millis(10), lane.idle) },
         };
         let rebuild_grace = match measured || dice.chance(0.5) {
@@ -291,7 +296,7 @@ impl Load {
         };
         let volumes = dice.within(match profile {
             Profile::Compaction | Profile::Churn | Profile::Discards => 1..=1,
-            Profile::Cuts | Profile::Snapshots => 1..=2,
+            Profile::Cuts | Profile::Snapshots | Profile::Migrations => 1..=2,
             Profile::Rebuild => 2..=3,
             Profile::Flushes => 24..=32,
             _ => 1..=4,
@@ -308,6 +313,11 @@ fn draw_faults(dice: &mut Dice, profile: Profile) -> Vec<(Fault, u32)> {
         if dice.chance(share) {
             faults.push((fault, dice.within(1..=10)));
         }
+    }
+    if profile == Profile::Migrations {
+        // A handover waits for the groups, and one that needs an operator would wait for ever.
+        faults.retain(|(fault, _)| !fault.harms_a_drive());
+        faults.push((dice.pick(&[Fault::KillGateway, Fault::CutServers, Fault::KillServer]), 5));
     }
     let others: u32 = faults.iter().map(|(_, weight)| weight).sum();
     if profile == Profile::Cuts {

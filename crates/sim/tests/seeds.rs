@@ -106,6 +106,14 @@ fn snapshots_under_faults() {
 }
 
 #[test]
+fn migrations_under_faults() {
+    let tally = run(Some(Profile::Migrations), 0..500);
+    for ending in "finished cancelled forced abandoned abandoned-too-late second-guest".split(' ') {
+        assert!(count(&tally, "migration", ending) > 0, "no migration was {ending}");
+    }
+}
+
+#[test]
 fn flush_storms() {
     let tally = run(Some(Profile::Flushes), 0..8);
     assert_eq!(count(&tally, "cut", "after-a-flush-with-4000-in-flight"), 3 * 8);

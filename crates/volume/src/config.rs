@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use holdfast_block::ChecksumKey;
+use holdfast_block::{ChecksumKey, VolumeId};
 use holdfast_map::{LaneId, ManagerId};
 use holdfast_wire::control::GatewayInfo;
 
@@ -19,6 +19,13 @@ pub struct Config {
     pub limits: Limits,
     /// Fresh randomness for each start.
     pub entropy: u64,
+}
+
+impl Config {
+    /// Whether the volume would be this lane's, rather than another's of the same gateway.
+    pub(crate) fn serves(&self, volume: VolumeId) -> bool {
+        volume.0 % u32::from(self.gateway.lanes) == u32::from(self.id.index)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +45,8 @@ pub struct Timing {
     pub report: Duration,
     /// A volume unused for this long gives back its memory.
     pub idle: Duration,
+    /// A visit ends when it has had no client for this long.
+    pub visit: Duration,
 }
 
 impl Default for Timing {
@@ -49,6 +58,7 @@ impl Default for Timing {
             give_up: Duration::from_secs(2),
             report: Duration::from_secs(1),
             idle: Duration::from_secs(10),
+            visit: Duration::from_secs(600),
         }
     }
 }

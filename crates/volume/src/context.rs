@@ -13,7 +13,7 @@ use holdfast_wire::{Message, Outgoing};
 
 use crate::routes::Routes;
 use crate::sealed::Descent;
-use crate::{Completion, Config, Host};
+use crate::{Answer, Completion, Config, Error, Host};
 
 pub struct Context {
     pub now: Time,
@@ -22,13 +22,22 @@ pub struct Context {
     pub routes: Routes,
     pub agenda: Agenda,
     pub completions: VecDeque<Completion>,
+    /// The outcomes of visitors' requests, by tag.
+    pub for_visitors: VecDeque<(u64, Result<Answer, Error>)>,
     /// Reads that have fallen through their volumes, for the lane to take further.
     pub descents: VecDeque<Descent>,
-    /// Also numbers the reads of sealed layers.
-    pub streams_opened: u64,
+    pub last_number: u64,
     /// Something has changed that a manager may be waiting to hear.
     pub has_news: bool,
     pub rare: RareCounts,
+}
+
+impl Context {
+    /// For a stream, a read of sealed layers or a visitor's question.
+    pub fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
 }
 
 /// One volume's stream to the group at one position in its record.
@@ -43,6 +52,7 @@ pub struct StreamKey {
 pub enum RouteUser {
     Stream(StreamKey),
     Sealed(GroupId),
+    Visit(VolumeId, GroupId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +61,7 @@ pub enum Sleeper {
     Stream(StreamKey),
     Link(ShardId),
     Throttle(VolumeId),
+    Visit(VolumeId),
 }
 
 /// When its owner will next be woken, if ever.
@@ -129,6 +140,11 @@ rare_paths! {
     SealedReadRepeated => "gateway: read of sealed layers repeated",
     SourceOutdated => "gateway: export's grant outdated",
     ParentReshaped => "gateway: parent reshaped under a clone",
+    VisitorServed => "gateway: visitor's request answered",
+    OwnerAskedAgain => "gateway: visitor's request repeated",
+    VolumeMovedHere => "gateway: volume moved to its visitor",
+    VolumeTakenBack => "gateway: volume taken back after a handover",
+    GuestSuperseded => "gateway: guest refused for another host's",
     FlatteningBegun => "gateway: flattening begun",
 }
 

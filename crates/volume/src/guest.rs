@@ -11,7 +11,7 @@ pub const SECTOR_BYTES: u64 = 512;
 /// The longest read or write, and the most that one status request describes.
 pub const MAX_DATA_BYTES: u32 = 32 << 20;
 
-/// One connection. The caller chooses it, and never uses it twice.
+/// One connection. The caller chooses it, from below `u64::MAX`, and never uses it twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
@@ -61,6 +61,12 @@ pub enum Request {
     },
 }
 
+impl Request {
+    pub(crate) fn is_write(&self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Zero { .. })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Completion {
     pub client: ClientId,
@@ -104,11 +110,14 @@ pub enum Error {
     Revoked,
     #[error("unflushed writes of this guest were lost in a forced detach; restart the guest")]
     WritesLost,
+    #[error("a guest on another host has the volume; stop this one")]
+    Superseded,
 }
 
 /// A change in what guests can do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
+    /// Guests can connect, whether the lane owns the volume or visits it. A handover is no event.
     Attached(VolumeSpec),
     Grown(VolumeSpec),
     /// Time alone has given a rate-limited volume room again.

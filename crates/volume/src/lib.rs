@@ -11,6 +11,7 @@ mod context;
 mod guest;
 mod host;
 mod lane;
+mod migration;
 mod retention;
 mod routes;
 mod sealed;
@@ -22,5 +23,5 @@ pub use guest::{
     Answer, ClientId, Completion, Error, Event, GuestId, MAX_DATA_BYTES, Origin, Request,
     SECTOR_BYTES, Span,
 };
-pub use host::{Host, Region, SimulatedHost};
+pub use host::{Host, Program, Region, Resident, SimulatedHost};
 pub use lane::Lane;

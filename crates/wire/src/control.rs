@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{Grant, Proposal, Route};
+use holdfast_map::{Grant, Move, Proposal, Route};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Gap;
@@ -258,6 +258,9 @@ pub struct VolumeReport {
     /// No request to a lower layer is left, every write to one is durable, and none will follow.
     pub vacated_below: LayerId,
     pub parents: Parents,
+    /// Of the visits in the lane's grant, and what it wants done to them.
+    pub visits_serial: u64,
+    pub step: Option<Move>,
 }
 
 /// How far a gateway has got in flattening a clone. Once true, each stays true whoever says it.

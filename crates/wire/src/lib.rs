@@ -8,6 +8,7 @@ pub mod frame;
 pub mod handshake;
 mod node;
 pub mod peer;
+pub mod relay;
 pub mod stream;
 
 use holdfast_block::Time;
@@ -32,6 +33,7 @@ pub enum Message {
     Peer(peer::Envelope),
     ToManager(control::ToManager),
     FromManager(control::FromManager),
+    Relay(relay::Relay),
 }
 
 impl Message {

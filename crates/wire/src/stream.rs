@@ -41,6 +41,8 @@ pub enum Request {
         /// The highest version that the lane was ever told is durable in this group. A group whose
         /// history is shorter has lost data, and refuses.
         saved: Version,
+        /// The generation before the claim's yielded the volume, and so has stopped reading.
+        handed_over: bool,
     },
     Write(Write),
     /// Sees every write of the stream that has been reported held.

@@ -54,6 +54,9 @@ pub struct GuestDisk {
     /// give QEMU `-object memory-backend-memfd,id=ram,size=SIZE,share=on -machine memory-backend=ram`.
     #[arg(long)]
     vhost_user: bool,
+    /// The gateway of the guest's host [default: this machine's]
+    #[arg(long)]
+    gateway: Option<String>,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -64,9 +67,9 @@ pub enum FormatName {
 
 impl Action {
     pub fn run(self, client: &Client, timeout: Duration, json: bool) -> Result<()> {
-        let disk = |GuestDisk { name, target, vhost_user }| -> Result<Disk> {
+        let disk = |GuestDisk { name, target, vhost_user, gateway }| -> Result<Disk> {
             let read_only = name.parse::<SnapshotName>().is_ok();
-            let uri = uri(client, &name, timeout)?;
+            let uri = uri(&client.clone().at_gateway(gateway), &name, timeout)?;
             let connection =
                 if vhost_user { Connection::vhost_user(&uri)? } else { Connection::Nbd(uri) };
             Ok(Disk { connection, target, read_only })

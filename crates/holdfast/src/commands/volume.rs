@@ -95,9 +95,15 @@ enum Action {
         #[arg(long)]
         force: bool,
     },
-    /// Print a volume's NBD URI, attaching it here if it is attached nowhere. Given
-    /// VOLUME@NAME, export that snapshot here, read-only.
-    Uri { name: String },
+    /// Print a volume's NBD URI, attaching it here if it is attached nowhere. One attached elsewhere
+    /// is offered here too, for a live migration. Given VOLUME@NAME, export that snapshot here,
+    /// read-only.
+    Uri {
+        name: String,
+        /// What "here" means [default: this machine's gateway]
+        #[arg(long)]
+        gateway: Option<String>,
+    },
     #[command(flatten)]
     Hypervisor(super::hypervisor::Action),
 }
@@ -180,7 +186,8 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             let volume = client.attach(&name, how, timeout)?;
             if json { print_json(&volume) } else { print_table([[volume.uri.unwrap_or_default()]]) }
         }
-        Action::Uri { name } => {
+        Action::Uri { name, gateway } => {
+            let client = client.at_gateway(gateway);
             let uri = match name.parse() {
                 Ok(snapshot) => client.export(&snapshot, timeout)?,
                 Err(_) => client.uri(&name, timeout)?,
@@ -211,6 +218,15 @@ fn list(volumes: &[VolumeInfo]) -> anyhow::Result<()> {
 
 fn show(volume: VolumeInfo) -> anyhow::Result<()> {
     let groups: Vec<_> = volume.groups.iter().map(ToString::to_string).collect();
+    let visitors = volume.visitors.iter().map(|it| {
+        let state = match (it.awaits_handover, it.was_refused) {
+            (true, _) => ", waiting for the volume",
+            (_, true) => ", refused",
+            _ => "",
+        };
+        format!("{} ({} clients{state})", it.gateway, it.clients)
+    });
+    let visitors = visitors.collect::<Vec<_>>().join(", ");
     let fields = [
         ("name", Some(volume.name)),
         ("id", Some(volume.id.to_string())),
@@ -223,6 +239,7 @@ fn show(volume: VolumeInfo) -> anyhow::Result<()> {
         ("gateway", volume.gateway),
         ("uri", volume.uri),
         ("clients", Some(volume.clients.to_string())),
+        ("also offered on", Some(visitors).filter(|visitors| !visitors.is_empty())),
         ("generation", Some(volume.generation.to_string())),
         ("snapshots", Some(volume.snapshots.to_string())),
         ("parents", Some(volume.parents.join(" ")).filter(|parents| !parents.is_empty())),

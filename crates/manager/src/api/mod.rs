@@ -45,6 +45,12 @@ pub enum Request {
         name: String,
         how: Attach,
     },
+    /// Has another gateway offer an attached volume too, so that its guest can migrate there. The
+    /// caller watches [`VisitorInfo::ready`]. It lapses after ten minutes without a client.
+    Invite {
+        name: String,
+        gateway: Option<String>,
+    },
     /// Asks the gateway to make its writes durable and let go. With `force` it is not asked.
     Detach {
         name: String,
@@ -154,12 +160,14 @@ pub struct VolumeInfo {
     pub cache: CacheMode,
     pub limits: RateLimits,
     pub groups: Vec<GroupId>,
-    /// Rises with every attach.
+    /// Rises with every attach and every handover.
     pub generation: u64,
     pub gateway: Option<String>,
     pub uri: Option<String>,
     pub state: VolumeState,
+    /// Its visitors' are included.
     pub clients: u32,
+    pub visitors: Vec<VisitorInfo>,
     /// Why the state is [`VolumeState::Failed`].
     pub failure: Option<String>,
     pub snapshots: usize,
@@ -168,6 +176,20 @@ pub struct VolumeInfo {
     pub flattening: bool,
     /// Space is still to come back from a deleted snapshot or a rollback.
     pub tidying: bool,
+}
+
+/// A gateway that offers a volume which is attached to another, as each end of a migration does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VisitorInfo {
+    pub gateway: String,
+    pub uri: String,
+    /// Guests can connect.
+    pub ready: bool,
+    pub clients: u32,
+    /// It is waiting for the volume's gateway to hand the volume over.
+    pub awaits_handover: bool,
+    /// One of its guests gets errors, because another host's guest has the volume.
+    pub was_refused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

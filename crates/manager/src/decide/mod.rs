@@ -11,6 +11,7 @@ pub mod placement;
 pub mod rebuild;
 pub mod snapshots;
 pub mod starts;
+pub mod visits;
 pub mod volumes;
 
 use crate::mirror::Edit;

@@ -4,10 +4,10 @@
 //! Only force takes a volume from a gateway that has not said its writes are durable.
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{GatewayId, RateLimits, VolumeSpec};
+use holdfast_map::{GatewayId, RateLimits, Visits, VolumeSpec};
 use holdfast_wire::control;
 
-use super::{Step, clones, layers};
+use super::{Step, clones, layers, visits};
 use crate::LONGEST_NAME;
 use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
 use crate::fleet::View;
@@ -72,7 +72,8 @@ pub fn blank(
         cache: new.cache,
         limits: new.limits,
     };
-    Ok(VolumeRecord { spec, token, generation: 0, attachment: None, history: History::default() })
+    let (history, visits) = (History::default(), Visits::default());
+    Ok(VolumeRecord { spec, token, generation: 0, attachment: None, history, visits })
 }
 
 pub fn next_id(map: &Mirror) -> Result<VolumeId, Error> {
@@ -128,25 +129,28 @@ pub fn attach<'a>(map: &'a Mirror, name: &str, how: &Attach) -> Outcome<'a> {
         )),
         _ => {
             let (generation, attachment) = (volume.generation + 1, Some(wanted));
-            Ok(change(map, volume, VolumeRecord { spec, generation, attachment, ..volume.clone() }))
+            let visits = visits::afresh(&volume.visits, generation);
+            let attached = VolumeRecord { spec, generation, attachment, visits, ..volume.clone() };
+            Ok(change(map, volume, attached))
         }
     }
 }
 
-/// `generation` remembers the attachment that this request found, so that it spares a later one.
+/// `began` remembers the attachment that this request found, so that it spares a later one.
 pub fn detach<'a>(
     map: &'a Mirror,
     name: &str,
     force: bool,
-    generation: &mut Option<u64>,
+    began: &mut Option<u64>,
 ) -> Outcome<'a> {
     let volume = find(map, name)?;
-    if *generation.get_or_insert(volume.generation) != volume.generation {
+    if *began.get_or_insert(volume.visits.terms.first) != volume.visits.terms.first {
         return Ok(Step::Done(volume));
     }
     let held = volume.attachment.filter(|_| !force);
     let attachment = held.map(|held| Attachment { releasing: true, ..held });
-    Ok(change(map, volume, VolumeRecord { attachment, ..volume.clone() }))
+    let visits = visits::ended(&volume.visits);
+    Ok(change(map, volume, VolumeRecord { attachment, visits, ..volume.clone() }))
 }
 
 /// Ends a detach, now that the gateway has let go of this generation.
@@ -191,6 +195,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
     let spec = &volume.spec;
     let gateway = view.map.gateway_of(volume).map(|gateway| &gateway.info);
     let (state, report) = state(view, volume);
+    let visitors = visits::describe(view, volume);
     VolumeInfo {
         id: spec.id,
         name: spec.name.clone(),
@@ -202,7 +207,9 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         gateway: gateway.map(|info| info.name.clone()),
         uri: gateway.map(|info| info.uri_template.replace("{name}", &spec.name)),
         state,
-        clients: report.map_or(0, |report| report.clients),
+        clients: report.map_or(0, |it| it.clients)
+            + visitors.iter().map(|it| it.clients).sum::<u32>(),
+        visitors,
         failure: match report.map(|report| &report.state) {
             Some(control::VolumeState::Failed(why)) => Some(why.clone()),
             _ => None,

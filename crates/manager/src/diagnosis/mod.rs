@@ -15,7 +15,7 @@ use holdfast_wire::control;
 
 use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
 use crate::decide::founding::Founder;
-use crate::decide::volumes;
+use crate::decide::{visits, volumes};
 use crate::fleet::View;
 use crate::mirror::Refusal;
 use crate::{COPIES, Config};
@@ -97,6 +97,20 @@ fn examine_volumes(view: View, status: &mut Status) {
             failed.entry(why).or_default().push(name);
         } else if view.map.lane_of(volume).is_some_and(|lane| view.lane(lane).is_none()) {
             unheard.entry(volumes::gateway_name(view.map, volume)).or_default().push(name);
+        }
+    }
+    for volume in view.map.volumes_by_name().filter(|it| !it.visits.visitors.is_empty()) {
+        let (name, owner) = (&volume.spec.name, volumes::gateway_name(view.map, volume));
+        for visitor in visits::describe(view, volume) {
+            if visitor.was_refused && visitor.clients > 0 {
+                status.warn(
+                    format!(
+                        "A guest on {} gets errors from volume {name}, which a guest on {owner} has.",
+                        visitor.gateway
+                    ),
+                    "Stop it. Two guests cannot use one volume.",
+                );
+            }
         }
     }
     for (why, names) in failed {

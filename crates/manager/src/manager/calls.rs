@@ -11,7 +11,7 @@ use holdfast_wire::Message;
 
 use super::{Job, Manager};
 use crate::api::{CallId, Error, ErrorKind, Request, Response, ScrubRound};
-use crate::decide::{Step, clones, loss, snapshots, volumes};
+use crate::decide::{Step, clones, loss, snapshots, visits, volumes};
 use crate::diagnosis;
 use crate::fleet::View;
 use crate::mirror::{Edit, Record, VolumeRecord, shuffle};
@@ -134,6 +134,9 @@ impl Manager {
             Request::Limit { name, limits } => volumes::limit(map, name, *limits)?.map(shown),
             Request::Delete { name, id } => volumes::delete(map, name, id)?.map(done),
             Request::Attach { name, how } => volumes::attach(map, name, how)?.map(shown),
+            Request::Invite { name, gateway } => {
+                visits::invite(map, name, gateway.as_deref(), &mut call.first_number)?.map(shown)
+            }
             Request::Detach { name, force } => {
                 volumes::detach(map, name, *force, &mut call.first_number)?.map(shown)
             }

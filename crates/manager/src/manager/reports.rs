@@ -91,6 +91,12 @@ impl Manager {
             self.grant(now, lane, report.lost_groups);
         }
         for volume in &report.volumes {
+            if let Some(step) = volume.step {
+                self.begin(
+                    now,
+                    Job::Move(volume.volume, (lane.gateway, volume.visits_serial, step)),
+                );
+            }
             if let Some(job) = self.job_for(lane, volume) {
                 self.begin(now, job);
             }

@@ -1,7 +1,7 @@
 //! Work that needs etcd.
 //!
 //! Invariant: nobody is answered, and the map is not accused of going backwards, until the mirror
-//! is known to be at least as new as the request. Proposals alone do not wait for that.
+//! is known to be at least as new as the request. Only proposals and moves do not wait for that.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use holdfast_wire::Message;
 use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo, Parents};
 
 use super::{Call, Manager};
-use crate::decide::{Step, clones, layers, starts, volumes};
+use crate::decide::{Step, clones, layers, starts, visits, volumes};
 use crate::etcd::{Priority, Revision};
 use crate::mirror::{Edit, Record, Refusal};
 
@@ -33,6 +33,7 @@ pub enum Job {
     StartLane(LaneId, u64, GatewayInfo),
     Grant(LaneId),
     Release(VolumeId, u64),
+    Move(VolumeId, visits::Proposal),
     Vacated(VolumeId, u64, LayerId),
     Flattened(VolumeId, Parents),
     ChoresDone(VolumeId),
@@ -65,6 +66,8 @@ impl Manager {
             Job::Propose(shard, proposal) if proposal.config <= self.map.config(proposal.group) => {
                 self.propose(*shard, proposal)
             }
+            // Guests are waiting, and the swap itself shows if the mirror is behind.
+            &mut Job::Move(id, step) if self.has_reached(id, step) => self.plan(now, &mut task.job),
             _ if !task.current => Some(Edit::default()),
             job => self.plan(now, job),
         };
@@ -73,6 +76,10 @@ impl Manager {
             Some(_) => self.abandon(now, task.job),
             None => {}
         }
+    }
+
+    fn has_reached(&self, volume: VolumeId, (_, serial, _): visits::Proposal) -> bool {
+        self.map.volumes.get(&volume).is_some_and(|volume| volume.visits.serial >= serial)
     }
 
     fn abandon(&mut self, now: Time, job: Job) {
@@ -109,6 +116,7 @@ impl Manager {
                 .answer(Endpoint::Lane(*lane), starts::start_lane(&self.map, *lane, *nonce, info)),
             Job::Grant(lane) => self.answer_with_grants(*lane),
             Job::Release(volume, generation) => volumes::release(&self.map, *volume, *generation),
+            Job::Move(volume, step) => visits::apply(&self.map, *volume, *step),
             Job::Vacated(volume, generation, layer) => {
                 layers::vacated(&self.map, *volume, *generation, *layer)
             }

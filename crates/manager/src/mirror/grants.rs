@@ -1,9 +1,9 @@
-//! What each lane is told to serve: its attached volumes, and its exports of snapshots.
+//! What each lane is told to serve: its attached and visited volumes, and its exports of snapshots.
 //!
 //! Invariant: an export names the present shape of every volume that it reads.
 
 use holdfast_block::{LayerId, Layers, VolumeId};
-use holdfast_map::{Backing, CacheMode, GatewayId, Grant, LaneId, Source, VolumeSpec};
+use holdfast_map::{Backing, CacheMode, GatewayId, Grant, LaneId, Source, Visits, VolumeSpec};
 
 use super::{History, Mirror, Snapshot, VolumeRecord};
 use crate::LONGEST_NAME;
@@ -15,7 +15,11 @@ impl Mirror {
             .filter(|&(&(gateway, id), _)| self.lane_at(gateway, id) == Some(lane))
             .filter_map(|(&(_, id), owner)| {
                 let volume = self.volumes.get(owner)?;
-                if id == *owner { Some(attachment(volume)) } else { self.export(volume, id) }
+                match self.lane_of(volume) {
+                    _ if id != *owner => self.export(volume, id),
+                    Some(owner) if owner != lane => Some(visit(volume, owner)),
+                    owner => owner.map(|_| attachment(volume)),
+                }
             })
             .collect()
     }
@@ -47,7 +51,8 @@ impl Mirror {
             limits: Default::default(),
         };
         let backing = Backing { sources, flatten: false, baselines: baselines.collect() };
-        Some(Grant { volume: spec, generation: 1, releasing: false, backing })
+        let (visiting, visits) = (None, Visits::default());
+        Some(Grant { volume: spec, generation: 1, releasing: false, backing, visiting, visits })
     }
 }
 
@@ -60,7 +65,13 @@ fn attachment(volume: &VolumeRecord) -> Grant {
         generation: volume.generation,
         releasing: volume.attachment.is_some_and(|attachment| attachment.releasing),
         backing: Backing { sources, flatten, baselines: Vec::new() },
+        visiting: None,
+        visits: volume.visits.clone(),
     }
+}
+
+fn visit(volume: &VolumeRecord, owner: LaneId) -> Grant {
+    Grant { visiting: Some(owner), backing: Backing::default(), ..attachment(volume) }
 }
 
 impl VolumeRecord {
@@ -84,8 +95,11 @@ impl VolumeRecord {
 
     /// The gateways that serve it or its snapshots, and the id that each knows it by.
     pub(super) fn served(&self) -> impl Iterator<Item = (GatewayId, VolumeId)> {
-        let attached = self.attachment.map(|attachment| (attachment.gateway, self.spec.id));
-        attached.into_iter().chain(self.history.exports().map(|(gateway, id, _)| (gateway, id)))
+        let owner = self.attachment.map(|attachment| attachment.gateway);
+        let gateways = owner.into_iter().chain(self.visits.visitors.iter().map(|it| it.gateway));
+        gateways
+            .map(|gateway| (gateway, self.spec.id))
+            .chain(self.history.exports().map(|(gateway, id, _)| (gateway, id)))
     }
 
     /// Groups report their chores one by one, and gateways need not hear of each.
@@ -94,7 +108,7 @@ impl VolumeRecord {
             let history = &it.history;
             let layers = (&history.snapshots, history.shape, history.sealed_below);
             let backing = (&history.parents, history.flattening, history.copied);
-            (&it.spec, it.generation, it.attachment, layers, backing)
+            (&it.spec, it.generation, it.attachment, it.visits.serial, layers, backing)
         }
         granted(self) == granted(other)
     }

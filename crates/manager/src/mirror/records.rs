@@ -7,7 +7,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, VolumeSpec};
+use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Visits, VolumeSpec};
 use holdfast_wire::control::GatewayInfo;
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,7 @@ pub struct VolumeRecord {
     pub generation: u64,
     pub attachment: Option<Attachment>,
     pub history: History,
+    pub visits: Visits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,6 +53,8 @@ fn state(world: &mut World, name: &str) -> SnapshotState {
 
 fn report(world: &mut World, of: &VolumeInfo, vacated_below: u32, parents: Parents) {
     let volumes = vec![VolumeReport {
+        visits_serial: 0,
+        step: None,
         volume: of.id,
         generation: of.generation,
         size_bytes: SIZE,

@@ -37,6 +37,8 @@ pub fn grants(world: &mut World, gateway: &str) -> Vec<Grant> {
 fn report(world: &mut World, gateway: &str, of: &VolumeInfo, state: VolumeState) -> VolumeInfo {
     let (volume, generation) = (of.id, of.generation);
     let volumes = vec![VolumeReport {
+        visits_serial: 0,
+        step: None,
         volume,
         generation,
         size_bytes: SIZE,

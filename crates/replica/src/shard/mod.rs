@@ -241,6 +241,10 @@ impl Node for Shard {
                 }
                 self.tick_soon();
             }
+            (Endpoint::Lane(lane), Message::Relay(mut relay)) => {
+                let to = Endpoint::Lane(std::mem::replace(&mut relay.peer, lane));
+                post.send(to, None, Message::Relay(relay));
+            }
             _ => {
                 tracing::debug!(?from, "ignoring a message that its sender has no business sending")
             }

@@ -6,7 +6,7 @@
 use std::fs;
 use std::os::fd::AsFd;
 
-use holdfast_volume::GuestId;
+use holdfast_volume::{GuestId, Program};
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
 
@@ -27,6 +27,27 @@ pub fn may_be_running(guest: GuestId) -> bool {
     with_pid(pid(guest)) == guest
 }
 
+pub fn program(guest: GuestId) -> Program {
+    let line = fs::read(format!("/proc/{}/cmdline", pid(guest))).unwrap_or_default();
+    program_started_by(&String::from_utf8_lossy(&line))
+}
+
+/// A QEMU that receives a migration always has `-incoming`, whoever starts it.
+fn program_started_by(command_line: &str) -> Program {
+    let mut words = command_line.split('\0');
+    let name = words.next().and_then(|path| path.rsplit('/').next()).unwrap_or_default();
+    let is_qemu = name.starts_with("qemu-system-") || ["qemu-kvm", "kvm"].contains(&name);
+    if name.is_empty() {
+        Program::Unseen
+    } else if words.any(|word| ["-incoming", "--incoming"].contains(&word)) {
+        Program::IncomingQemu
+    } else if is_qemu {
+        Program::BootedQemu
+    } else {
+        Program::Other
+    }
+}
+
 /// The time of its start tells a process from a later one with the same number.
 fn with_pid(pid: u64) -> GuestId {
     let stat = fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
@@ -41,6 +62,18 @@ mod tests {
     use std::os::unix::net::UnixStream;
 
     use super::*;
+
+    #[test]
+    fn a_command_line_shows_whether_a_guest_is_arriving() {
+        for (line, program) in [
+            ("/usr/bin/qemu-system-x86_64 -m 1G", Program::BootedQemu),
+            ("/usr/libexec/qemu-kvm -incoming defer", Program::IncomingQemu),
+            ("qemu-img convert", Program::Other),
+            ("", Program::Unseen),
+        ] {
+            assert_eq!(program_started_by(&line.replace(' ', "\0")), program);
+        }
+    }
 
     #[test]
     fn a_guest_is_its_process_and_not_merely_its_number() {

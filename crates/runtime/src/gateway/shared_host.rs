@@ -10,14 +10,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use holdfast_block::{ClusterId, VolumeId};
-use holdfast_volume::{GuestId, Host, Region};
+use holdfast_volume::{GuestId, Host, Program, Region, Resident};
 
 use super::mapped_region::MappedRegion;
 use super::{GatewayError, guest_process, lock, make_own_dir};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// The files are `VOLUME.retained` and, empty, `GUEST.NAME.barred`.
+/// The files are `VOLUME.retained` and, empty, `GUEST.NAME.barred` and
+/// `GUEST.VOLUME.TERM.resident`.
 #[derive(Clone)]
 pub struct SharedHost {
     dir: PathBuf,
@@ -69,10 +70,15 @@ impl SharedHost {
         self.dir.join(format!("{}.{name}.barred", guest.0))
     }
 
+    fn resident_path(&self, Resident { volume, guest, term }: Resident) -> PathBuf {
+        let term = term.map_or("new".to_owned(), |term| term.to_string());
+        self.dir.join(format!("{}.{}.{term}.resident", guest.0, volume.0))
+    }
+
     fn forget_dead_guests(&self) {
         for name in file_names(&self.dir).unwrap_or_default() {
-            let guest =
-                name.strip_suffix(".barred").and_then(|n| n.split('.').next()?.parse().ok());
+            let stem = name.strip_suffix(".barred").or(name.strip_suffix(".resident"));
+            let guest = stem.and_then(|stem| stem.split('.').next()?.parse().ok());
             if guest.is_some_and(|guest| !guest_process::may_be_running(GuestId(guest))) {
                 let _ = fs::remove_file(self.dir.join(name));
             }
@@ -114,6 +120,35 @@ impl Host for SharedHost {
     fn is_barred(&self, guest: GuestId, name: &str) -> bool {
         self.bar_path(guest, name).exists()
     }
+
+    fn residents(&self) -> Vec<Resident> {
+        let parse = |name: String| {
+            let mut parts = name.strip_suffix(".resident")?.split('.');
+            let guest = GuestId(parts.next()?.parse().ok()?);
+            let volume = VolumeId(parts.next()?.parse().ok()?);
+            Some(Resident { volume, guest, term: parts.next()?.parse().ok() })
+        };
+        let names = file_names(&self.dir).unwrap_or_default();
+        let mut all: Vec<_> = names.into_iter().filter_map(parse).collect();
+        all.sort();
+        all
+    }
+
+    fn add_resident(&mut self, resident: Resident) -> io::Result<()> {
+        File::create(self.resident_path(resident)).map(drop)
+    }
+
+    fn remove_resident(&mut self, resident: Resident) {
+        let _ = fs::remove_file(self.resident_path(resident));
+    }
+
+    fn is_running(&self, guest: GuestId) -> bool {
+        guest_process::may_be_running(guest)
+    }
+
+    fn program(&self, guest: GuestId) -> Program {
+        guest_process::program(guest)
+    }
 }
 
 #[cfg(test)]
@@ -134,10 +169,12 @@ mod tests {
         region.write(4096, b"kept");
         region.commit(8, 0x0102);
         host.bar(guest, "db.1").unwrap();
+        let resident = Resident { volume: VolumeId(3), guest, term: Some(9) };
+        host.add_resident(resident).unwrap();
         drop((region, host));
 
         let mut host = SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap();
-        assert_eq!(host.regions(), [VolumeId(3)]);
+        assert_eq!((host.regions(), host.residents()), (vec![VolumeId(3)], vec![resident]));
         assert!(host.is_barred(guest, "db.1") && !host.is_barred(guest, "db"));
         let mut bytes = [0; 8192];
         host.open(VolumeId(3)).unwrap().read(0, &mut bytes);

@@ -17,7 +17,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use ureq::Agent;
 use ureq::http::{Method, Request};
 
-use super::http::{Detach, Resize};
+use super::http::{Detach, Invite, Resize};
 use crate::{ClusterFile, entropy};
 
 /// How long to go on trying while no manager can help.
@@ -72,6 +72,11 @@ impl Client {
         }
     }
 
+    /// The same client, as if it ran on that gateway's machine.
+    pub fn at_gateway(self, gateway: Option<String>) -> Self {
+        Self { gateway: gateway.or(self.gateway), ..self }
+    }
+
     pub fn create(
         &self,
         name: &str,
@@ -124,6 +129,13 @@ impl Client {
 
     pub(super) fn ask_attach(&self, name: &str, how: &Attach) -> Result<VolumeInfo, Error> {
         self.call(&Call::post(volume_path(name, "/attach"), how))
+    }
+
+    pub(super) fn ask_invite(&self, name: &str, gateway: &str) -> Result<VolumeInfo, Error> {
+        self.call(&Call::post(
+            volume_path(name, "/invite"),
+            &Invite { gateway: Some(gateway.into()) },
+        ))
     }
 
     pub(super) fn ask_detach(&self, name: &str, force: bool) -> Result<VolumeInfo, Error> {

@@ -42,6 +42,12 @@ pub struct Resize {
     pub size_bytes: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Invite {
+    pub gateway: Option<String>,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Detach {
@@ -111,6 +117,8 @@ fn routes() -> Router<Sender> {
     let attach = |core, Path(name), Json(how): Json<Attach>| call(core, Call::Attach { name, how });
     let detach =
         |core, Path(name), Json(Detach { force })| call(core, Call::Detach { name, force });
+    let invite =
+        |core, Path(name), Json(Invite { gateway })| call(core, Call::Invite { name, gateway });
     let scrub = |core| call(core, Call::Scrub);
     let accept_loss = |core, Path(id)| call(core, Call::AcceptLoss { group: GroupId(id) });
     Router::new()
@@ -122,6 +130,7 @@ fn routes() -> Router<Sender> {
         .route("/v1/volumes/{name}/limits", post(limit))
         .route("/v1/volumes/{name}/attach", post(attach))
         .route("/v1/volumes/{name}/detach", post(detach))
+        .route("/v1/volumes/{name}/invite", post(invite))
         .route("/v1/scrub", post(scrub))
         .route("/v1/groups/{id}/accept-loss", post(accept_loss))
         .merge(snapshot_routes())

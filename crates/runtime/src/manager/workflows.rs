@@ -24,15 +24,32 @@ impl Client {
         self.await_guests(asked, timeout)
     }
 
-    /// Where guests connect, once they can. A volume attached nowhere is first attached here.
+    /// Where guests connect, once they can. A volume attached nowhere is first attached here, and
+    /// one attached elsewhere is offered here too, so that its guest can migrate.
     pub fn uri(&self, name: &str, timeout: Duration) -> Result<String, Error> {
         let settled = |volume: &VolumeInfo| volume.state != VolumeState::Detaching;
         let volume = self.watch(self.show(name)?, timeout, settled)?;
-        let volume = match volume.state {
-            VolumeState::Detached => self.attach(name, Attach::default(), timeout)?,
+        let volume = match (volume.state, &self.gateway) {
+            (VolumeState::Detached, _) => self.attach(name, Attach::default(), timeout)?,
+            (_, Some(here)) if volume.gateway != self.gateway && settled(&volume) => {
+                return self.visit(name, here, timeout);
+            }
             _ => self.await_guests(volume, timeout)?,
         };
         Ok(volume.uri.unwrap_or_default())
+    }
+
+    fn visit(&self, name: &str, here: &str, timeout: Duration) -> Result<String, Error> {
+        let uri = |volume: &VolumeInfo| match volume.visitors.iter().find(|it| it.gateway == here) {
+            Some(visitor) => visitor.ready.then(|| visitor.uri.clone()),
+            None => volume.uri.clone().filter(|_| volume.gateway.as_deref() == Some(here)),
+        };
+        let volume = self.watch(self.ask_invite(name, here)?, timeout, |now| uri(now).is_some())?;
+        uri(&volume).ok_or_else(|| {
+            ErrorKind::Unavailable.because(format!(
+                "gateway {here} does not answer, so it cannot offer {name}; start it"
+            ))
+        })
     }
 
     /// Grows the volume, and waits for its gateway if that is running.

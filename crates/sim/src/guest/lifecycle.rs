@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 use holdfast_checker::{Request, Scope};
 use holdfast_volume::GuestId;
 
-use super::Guest;
+use super::{Guest, Part};
+use crate::Profile;
 use crate::trace::trace;
 use crate::world::{Core, Event, MachineId, Pid, World};
 
@@ -17,17 +18,22 @@ impl World<'_> {
         self.processes.iter().flat_map(|process| &process.guests)
     }
 
-    /// It begins by reading everything.
     pub fn start_guest(&mut self, disk: usize, host: MachineId) {
-        let id = GuestId(self.fresh_number());
-        let own = &mut self.disks[disk];
-        own.host = Some(host);
-        let lanes = &self.machines[host].pids;
-        let pid = lanes.start + own.info.id.0 as usize % lanes.len();
+        self.disks[disk].host = Some(host);
+        self.add_guest(disk, host, Part::Running);
+    }
+
+    /// It begins by reading everything.
+    pub fn add_guest(&mut self, disk: usize, host: MachineId, part: Part) -> GuestId {
+        let (id, pid) = (GuestId(self.fresh_number()), self.lane_of(disk, host));
+        let own = &self.disks[disk];
         self.processes[pid].guests.push(Guest {
             disk,
             generation: own.info.generation,
             id,
+            part,
+            may_be_refused: false,
+            depends_on: None,
             deposed: false,
             connections: Vec::new(),
             unanswered: BTreeMap::new(),
@@ -36,6 +42,7 @@ impl World<'_> {
             refusals: 0,
         });
         self.prod(pid);
+        id
     }
 
     /// Disconnects without waiting for answers, and without a flush.
@@ -43,7 +50,11 @@ impl World<'_> {
         for pid in 0..self.processes.len() {
             let process = &mut self.processes[pid];
             for guest in process.guests.extract_if(.., |guest| which(guest)) {
-                for (client, _) in guest.connections {
+                self.machines[process.machine].memory.end_guest(guest.id);
+                for (client, connection) in guest.connections {
+                    if self.scenario.profile == Profile::Migrations {
+                        self.disks[guest.disk].history.connection_lost(connection);
+                    }
                     if let Some(Core::Lane(lane)) = &mut process.core {
                         lane.disconnect(client);
                     }
@@ -82,6 +93,7 @@ impl World<'_> {
 
     /// The hypervisor lost power. Its guests boot again with it, and remember nothing.
     pub(crate) fn bury_guests(&mut self, host: MachineId) {
+        self.bury_movers(host);
         for disk in self.disks.iter_mut().filter(|disk| disk.host == Some(host) && !disk.remote) {
             trace!(self, disk.info.name, "GUEST DIED");
             disk.history.guest_died();
@@ -100,7 +112,8 @@ impl World<'_> {
     /// Only what is read is judged, so this follows every fault that could have lost a write.
     pub fn read_back(&mut self, everything: bool) {
         for pid in 0..self.processes.len() {
-            for guest in self.processes[pid].guests.iter_mut().filter(|guest| !guest.deposed) {
+            let is_running = |guest: &&mut Guest| !guest.deposed && guest.part == Part::Running;
+            for guest in self.processes[pid].guests.iter_mut().filter(is_running) {
                 let disk = &mut self.disks[guest.disk];
                 let mut extents = std::mem::take(&mut disk.touched);
                 if everything {

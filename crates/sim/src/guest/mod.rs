@@ -5,6 +5,7 @@
 
 mod backup;
 mod lifecycle;
+mod moving;
 mod requests;
 mod workload;
 
@@ -16,8 +17,9 @@ use holdfast_checker::{ConnectionId, Extent, History, OpId, OutageId, Request};
 use holdfast_manager::api::VolumeInfo;
 use holdfast_volume::{ClientId, GuestId};
 
-use crate::world::MachineId;
+use crate::world::{MachineId, Pid};
 pub use backup::{Archive, Backup, Snapshot};
+pub use moving::Part;
 pub use workload::Workload;
 
 /// A volume, as its successive guests have known it.
@@ -29,6 +31,10 @@ pub struct Disk {
     pub remote: bool,
     /// The machine whose memory may hold its unflushed writes.
     pub host: Option<MachineId>,
+    /// Another that may, in the middle of a migration.
+    pub also_at: Option<MachineId>,
+    /// The processes whose writes have succeeded, in the order of their first.
+    pub writers: Vec<GuestId>,
     pub deleted: bool,
     /// The volume goes on as another disk, with a new history.
     pub rolled_back: bool,
@@ -54,7 +60,12 @@ pub struct Guest {
     pub disk: usize,
     /// The attachment that it was started on.
     generation: u64,
-    id: GuestId,
+    pub id: GuestId,
+    pub part: Part,
+    /// Another process may rightly get the volume instead.
+    pub may_be_refused: bool,
+    /// Likewise, once this lane is no longer in this life: it will not know that it took no write.
+    pub depends_on: Option<(Pid, u32)>,
     /// Its volume is being taken from it, so it may get errors, and cannot reconnect.
     pub deposed: bool,
     /// Empty while it is not connected.
@@ -65,13 +76,15 @@ pub struct Guest {
     /// How many new requests it may send.
     credit: u32,
     /// A deposed guest gives up after a few errors.
-    refusals: u32,
+    pub refusals: u32,
 }
 
 struct Sent {
     op: OpId,
     request: Request,
     at: Time,
+    /// Another process had written since this one.
+    must_fail: bool,
 }
 
 impl Guest {

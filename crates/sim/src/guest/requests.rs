@@ -7,7 +7,7 @@ use holdfast_block::Time;
 use holdfast_checker::{Extent, Request, Scope};
 use holdfast_volume::{self as volume, Answer, ClientId, Completion, Error, Lane, Origin};
 
-use super::{Disk, Guest, Sent};
+use super::{Disk, Guest, Part, Sent};
 use crate::trace::trace;
 use crate::world::{Pid, World};
 
@@ -36,7 +36,7 @@ impl World<'_> {
     fn connect(&mut self, guest: &mut Guest, lane: &mut Lane) -> bool {
         let (volume, remote) = (self.disks[guest.disk].info.id, self.disks[guest.disk].remote);
         let attached = |report: &holdfast_wire::control::VolumeReport| {
-            report.volume == volume && report.generation == guest.generation
+            report.volume == volume && report.generation >= guest.generation
         };
         if lane.volume(volume).is_none() || !lane.report().volumes.iter().any(attached) {
             return false;
@@ -61,6 +61,9 @@ impl World<'_> {
         let only_flushes = workload.data_depth.is_some_and(is_reached);
         // Flushes with nothing to save would return at once, and be sent again without end.
         let eager = eager && (*dirty || !only_flushes);
+        // A source that has left flushes now and then, with nothing to save.
+        let eager =
+            eager && guest.part != Part::Stopped && (guest.part != Part::Left || guest.credit > 0);
         let has_work = eager && guest.refusals < MAX_REFUSALS || !guest.backlog.is_empty();
         if !has_work || !lane.has_room(client) {
             return false;
@@ -69,10 +72,12 @@ impl World<'_> {
         let disk = &mut self.disks[guest.disk];
         let request = guest.backlog.pop_front().unwrap_or_else(|| {
             guest.credit = guest.credit.saturating_sub(1);
-            if only_flushes { Request::Flush } else { disk.workload.next(&mut self.dice) }
+            let usual =
+                if only_flushes { Request::Flush } else { disk.workload.next(&mut self.dice) };
+            guest.part.adapt(usual, disk, &mut self.dice)
         });
         let op = disk.history.send(elapsed, connection, request);
-        trace!(self, disk.info.name, "guest sends {op:?} {request}");
+        trace!(self, disk.info.name, "guest {} sends {op:?} {request}", guest.id.0);
         if let Some(extent) = request.extent().filter(|_| request.modifies()) {
             disk.touched.retain(|earlier| *earlier != extent);
             disk.touched.drain(..disk.touched.len().saturating_sub(MAX_TOUCHED - 1));
@@ -92,7 +97,9 @@ impl World<'_> {
             }
             Request::Flush => volume::Request::Flush,
         };
-        guest.unanswered.insert(tag, Sent { op, request, at: self.now });
+        let must_fail =
+            request != Request::Flush && !guest.deposed && disk.has_superseded(guest.id);
+        guest.unanswered.insert(tag, Sent { op, request, at: self.now, must_fail });
         lane.submit(now, client, tag, translated);
         true
     }
@@ -124,9 +131,16 @@ impl World<'_> {
         else {
             return self.answer_backup(Completion { client, tag, result });
         };
-        let Sent { op, request, at } = guest.unanswered.remove(&tag).expect("answered only once");
-        guest.refusals += u32::from(guest.deposed && result.is_err());
-        let (deposed, number) = (guest.deposed, guest.disk);
+        let Sent { op, request, at, must_fail } =
+            guest.unanswered.remove(&tag).expect("answered only once");
+        guest.refusals +=
+            u32::from((guest.deposed && result.is_err()) || result == Err(Error::Superseded));
+        let Guest { deposed, disk: number, id, may_be_refused, depends_on, .. } = *guest;
+        let is_rivalled = may_be_refused
+            || depends_on.is_some_and(|(pid, life)| self.processes[pid].life != life);
+        if must_fail && result.is_ok() {
+            self.fail("two guests shared a volume", format!("{op:?}, a {request} by {id:?}"));
+        }
         // A clone that was taken from its gateway no longer keeps its parents from being deleted.
         let exposed = result.is_err()
             && (self.may_be_damaged(number)
@@ -148,13 +162,18 @@ impl World<'_> {
             Ok(Answer::Data(data)) => disk.history.returned(elapsed, op, &data),
             Ok(_) => {
                 disk.dirty = request.modifies();
+                if request.modifies() && !deposed {
+                    disk.note_writer(id);
+                }
                 disk.history.succeeded(elapsed, op);
             }
             Err(error) => {
                 let (name, explained) = match error {
                     Error::NoSpace => ("no-space", is_full),
                     Error::Damaged => ("damaged", exposed),
-                    Error::Revoked | Error::WritesLost | Error::Releasing => ("revoked", deposed),
+                    Error::Revoked => ("revoked", deposed || may_be_refused),
+                    Error::WritesLost | Error::Releasing => ("revoked", deposed),
+                    Error::Superseded => ("superseded", is_rivalled),
                     Error::Malformed | Error::OutOfRange | Error::ReadOnly | Error::NoBaseline => {
                         ("malformed", false)
                     }
@@ -162,7 +181,10 @@ impl World<'_> {
                 if error == Error::Damaged {
                     disk.history.damaged(Scope::Extents(request.extent().into_iter().collect()));
                 }
-                disk.history.failed(elapsed, op);
+                // The checker expects the reads of a guest that it was not told is dead to succeed.
+                if deposed || request.modifies() || !(explained && is_rivalled) {
+                    disk.history.failed(elapsed, op);
+                }
                 let details = format!("{op:?}, a {request} on {}: {error}", disk.info.name);
                 self.tally.add("guest-error", name, 1);
                 if !explained {

@@ -118,6 +118,10 @@ impl Workload {
         (1..=regions).map(move |n| Extent { offset: n * OBJECT_BYTES as u64 - length / 2, length })
     }
 
+    pub fn write(&self, dice: &mut Dice) -> Request {
+        Self { mix: [(Kind::Write, 1); 4], ..self.clone() }.next(dice)
+    }
+
     pub fn next(&self, dice: &mut Dice) -> Request {
         let region = self.regions().nth(dice.below(self.regions as usize)).expect("in range");
         let unit = if dice.chance(self.unaligned) { SECTOR } else { BLOCK };

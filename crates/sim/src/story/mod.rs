@@ -11,6 +11,7 @@ mod dangers;
 mod disaster;
 mod discards;
 mod measures;
+mod migrations;
 mod operator;
 mod reckoning;
 mod snapshots;
@@ -58,6 +59,7 @@ impl World<'_> {
             Profile::Compaction => self.cut_under_load(Danger::Compaction),
             Profile::Churn => self.churn(),
             Profile::Discards => self.discard_vastly(),
+            Profile::Migrations => self.migration_storms(),
             Profile::Rebuild => self.cut_during_recovery(),
         }
     }

@@ -85,7 +85,12 @@ impl World<'_> {
                 }
                 Err(error) if error.kind == ErrorKind::Unavailable => Ok(None),
                 // The gateway has yet to introduce itself.
-                Err(_) if matches!(request, Request::Attach { .. } | Request::Export { .. }) => {
+                Err(_)
+                    if matches!(
+                        request,
+                        Request::Attach { .. } | Request::Export { .. } | Request::Invite { .. }
+                    ) =>
+                {
                     Ok(None)
                 }
                 response => Ok(Some(response)),
@@ -138,6 +143,8 @@ impl World<'_> {
             workload,
             remote,
             host: None,
+            also_at: None,
+            writers: Vec::new(),
             deleted: false,
             rolled_back: false,
             ancestors: Vec::new(),

@@ -25,6 +25,45 @@ pub trait Host {
     fn bar(&mut self, guest: GuestId, name: &str) -> io::Result<()>;
 
     fn is_barred(&self, guest: GuestId, name: &str) -> bool;
+
+    /// Of every lane, sorted.
+    fn residents(&self) -> Vec<Resident>;
+
+    fn add_resident(&mut self, resident: Resident) -> io::Result<()>;
+
+    fn remove_resident(&mut self, resident: Resident);
+
+    /// True when in doubt.
+    fn is_running(&self, guest: GuestId) -> bool;
+
+    fn program(&self, guest: GuestId) -> Program;
+}
+
+/// What a guest's process is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Program {
+    /// A QEMU that was started to receive a migration.
+    IncomingQemu,
+    /// Any other QEMU.
+    BootedQemu,
+    Other,
+    /// The gateway cannot see the process.
+    Unseen,
+}
+
+impl Program {
+    pub fn is_qemu(self) -> bool {
+        matches!(self, Self::IncomingQemu | Self::BootedQemu)
+    }
+}
+
+/// A guest that has opened a volume on this host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Resident {
+    pub volume: VolumeId,
+    pub guest: GuestId,
+    /// In which it has had the volume, if it has.
+    pub term: Option<u64>,
 }
 
 /// Bytes in memory. The process can be killed between any two calls, or part way through `write`.

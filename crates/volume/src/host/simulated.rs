@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use holdfast_block::VolumeId;
 
-use super::{Host, Region};
+use super::{Host, Program, Region, Resident};
 use crate::GuestId;
 
 /// Clones share their contents: give a restarted lane a clone, and a rebooted machine a new one.
@@ -20,6 +20,9 @@ pub struct SimulatedHost(Rc<RefCell<Machine>>);
 struct Machine {
     regions: BTreeMap<VolumeId, Vec<u8>>,
     barred: BTreeSet<(GuestId, String)>,
+    residents: BTreeSet<Resident>,
+    ended: BTreeSet<GuestId>,
+    programs: BTreeMap<GuestId, Program>,
     full: bool,
     stores_left: Option<u64>,
     /// The contents as they were at the kill. The doomed process goes on with the originals.
@@ -31,7 +34,8 @@ impl Machine {
     fn step(&mut self) {
         if self.stores_left == Some(0) {
             let (regions, barred) = (self.regions.clone(), self.barred.clone());
-            self.at_kill = Some(Box::new(Self { regions, barred, ..Self::default() }));
+            let residents = self.residents.clone();
+            self.at_kill = Some(Box::new(Self { regions, barred, residents, ..Self::default() }));
         }
         self.stores_left = self.stores_left.and_then(|left| left.checked_sub(1));
     }
@@ -54,6 +58,7 @@ impl SimulatedHost {
         let mut machine = self.0.borrow_mut();
         if let Some(at_kill) = machine.at_kill.take() {
             (machine.regions, machine.barred) = (at_kill.regions, at_kill.barred);
+            machine.residents = at_kill.residents;
         }
         machine.stores_left = None;
     }
@@ -61,6 +66,15 @@ impl SimulatedHost {
     /// While the memory is full, no region can grow.
     pub fn set_full(&self, full: bool) {
         self.0.borrow_mut().full = full;
+    }
+
+    pub fn end_guest(&self, guest: GuestId) {
+        self.0.borrow_mut().ended.insert(guest);
+    }
+
+    /// A guest is otherwise a QEMU that came by migration.
+    pub fn set_program(&self, guest: GuestId, program: Program) {
+        self.0.borrow_mut().programs.insert(guest, program);
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -93,6 +107,31 @@ impl Host for SimulatedHost {
 
     fn is_barred(&self, guest: GuestId, name: &str) -> bool {
         self.0.borrow().barred.contains(&(guest, name.to_owned()))
+    }
+
+    fn residents(&self) -> Vec<Resident> {
+        self.0.borrow().residents.iter().copied().collect()
+    }
+
+    fn add_resident(&mut self, resident: Resident) -> io::Result<()> {
+        let mut machine = self.0.borrow_mut();
+        machine.step();
+        machine.residents.insert(resident);
+        Ok(())
+    }
+
+    fn remove_resident(&mut self, resident: Resident) {
+        let mut machine = self.0.borrow_mut();
+        machine.step();
+        machine.residents.remove(&resident);
+    }
+
+    fn is_running(&self, guest: GuestId) -> bool {
+        !self.0.borrow().ended.contains(&guest)
+    }
+
+    fn program(&self, guest: GuestId) -> Program {
+        self.0.borrow().programs.get(&guest).copied().unwrap_or(Program::IncomingQemu)
     }
 }
 

@@ -1,42 +1,43 @@
 //! One thread's share of a gateway: its volumes, their clients, and the inputs that reach them.
 //!
-//! Invariant: a client belongs to one attachment of one volume, and gets only errors once that has
-//! ended. The work for one request or reply does not grow with the number of volumes.
+//! Invariant: a client belongs to one stay of one volume on this gateway, and gets only errors once
+//! that has ended. The work for one request or reply does not grow with the number of volumes.
 
+mod clients;
+mod moving;
 mod steering;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::{Time, VolumeId};
 use holdfast_map::{Endpoint, Route, ShardId, VolumeSpec};
+use holdfast_plant::planted;
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
 use rustc_hash::FxHashMap;
 
 use crate::context::{Context, Rare, RouteUser, Sleeper};
+use crate::migration::{Errands, Parked, Residents, Visit};
 use crate::sealed::{Sealed, is_sealed_read};
 use crate::stream::Revocation;
-use crate::volume::{Caller, Volume};
-use crate::{ClientId, Completion, Config, Error, Event, Host, Origin, Request};
+use crate::volume::Volume;
+use crate::{ClientId, Completion, Config, Event, Host};
+use clients::Client;
 use steering::Steering;
 
 pub struct Lane {
     cx: Context,
     steering: Steering,
     volumes: FxHashMap<VolumeId, Volume>,
+    visits: BTreeMap<VolumeId, Visit>,
+    parked: Parked,
+    errands: Errands,
+    residents: Residents,
     sealed: Sealed,
     clients: FxHashMap<ClientId, Client>,
     events: VecDeque<Event>,
     /// The sum over `volumes`.
     used_bytes: usize,
-}
-
-#[derive(Clone, Copy)]
-struct Client {
-    volume: VolumeId,
-    generation: u64,
-    origin: Origin,
-    barred: bool,
 }
 
 impl Lane {
@@ -50,13 +51,18 @@ impl Lane {
             agenda: Default::default(),
             completions: VecDeque::new(),
             descents: VecDeque::new(),
-            streams_opened: 0,
+            for_visitors: VecDeque::new(),
+            last_number: 0,
             has_news: false,
             rare: Default::default(),
         };
         Self {
             steering: Steering::new(&mut cx),
+            residents: Residents::recall(&cx),
             cx,
+            visits: BTreeMap::new(),
+            parked: Parked::default(),
+            errands: Errands::default(),
             volumes: FxHashMap::default(),
             sealed: Sealed::default(),
             clients: FxHashMap::default(),
@@ -66,61 +72,7 @@ impl Lane {
     }
 
     pub fn volume(&self, volume: VolumeId) -> Option<&VolumeSpec> {
-        self.volumes.get(&volume).map(Volume::spec)
-    }
-
-    /// Fails with `Revoked` unless the volume is attached here.
-    pub fn connect(&mut self, id: ClientId, volume: VolumeId, origin: Origin) -> Result<(), Error> {
-        let attached = self.volumes.get_mut(&volume).ok_or(Error::Revoked)?;
-        attached.clients += 1;
-        let barred = match origin {
-            Origin::Local(guest) => self.cx.host.is_barred(guest, &attached.spec().name),
-            Origin::Remote => false,
-        };
-        let client = Client { volume, generation: attached.grant.generation, origin, barred };
-        assert!(self.clients.insert(id, client).is_none(), "{id:?} is already connected");
-        self.cx.has_news = true;
-        Ok(())
-    }
-
-    /// Its writes still take effect in order; their completions are dropped.
-    pub fn disconnect(&mut self, id: ClientId) {
-        if let Some(client) = self.clients.remove(&id)
-            && let Some(volume) = self.volumes.get_mut(&client.volume)
-            && volume.grant.generation == client.generation
-        {
-            volume.clients -= 1;
-            self.cx.has_news = true;
-        }
-    }
-
-    /// Submit only while this holds, and memory stays bounded and rate limits are kept.
-    pub fn has_room(&self, id: ClientId) -> bool {
-        let volume = self.clients.get(&id).and_then(|client| self.volumes.get(&client.volume));
-        if volume.is_some_and(|volume| volume.must_wait(self.cx.now)) {
-            return false;
-        }
-        let (used_bytes, limits) = (volume.map_or(0, Volume::used_bytes), &self.cx.config.limits);
-        used_bytes < limits.guaranteed_bytes
-            || (used_bytes < limits.volume_bytes && self.used_bytes < limits.lane_bytes)
-    }
-
-    pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
-        self.cx.now = now;
-        let Some(&client) = self.clients.get(&id) else { return };
-        let caller = Caller { client: id, tag };
-        let refusal = self.with_volume(client.volume, |volume, cx| {
-            if client.barred {
-                return Some(Error::WritesLost);
-            } else if volume.grant.generation != client.generation {
-                return Some(Error::Revoked);
-            }
-            volume.submit(cx, caller, client.origin, request);
-            None
-        });
-        if let Some(error) = refusal.unwrap_or(Some(Error::Revoked)) {
-            caller.answer(&mut self.cx, Err(error));
-        }
+        self.grant_of(volume).map(|grant| &grant.volume)
     }
 
     /// Drain it after `advance`.
@@ -140,7 +92,10 @@ impl Lane {
 
     /// Tells the operator why guests cannot reach a volume.
     pub fn report_fault(&mut self, volume: VolumeId, why: String) {
-        self.with_volume(volume, |volume, _| volume.outer_fault = Some(why));
+        match self.visits.get_mut(&volume) {
+            Some(visit) => visit.outer_fault = Some(why),
+            None => drop(self.with_volume(volume, |volume, _| volume.outer_fault = Some(why))),
+        }
     }
 
     /// Removes the regions that hold nothing. The rest stay for the next process.
@@ -162,6 +117,7 @@ impl Lane {
         let volume = self.volumes.get_mut(&id)?;
         self.used_bytes -= volume.used_bytes();
         let outcome = act(volume, &mut self.cx);
+        volume.note_rest(&mut self.cx);
         self.used_bytes += volume.used_bytes();
         while let Some(descent) = self.cx.descents.pop_front() {
             self.sealed.descend(&mut self.cx, descent);
@@ -180,6 +136,9 @@ impl Lane {
         for user in users {
             match user {
                 RouteUser::Sealed(group) => self.sealed.ask_again(&mut self.cx, group),
+                RouteUser::Visit(id, group) => {
+                    self.visits.entry(id).and_modify(|visit| visit.reroute(&mut self.cx, group));
+                }
                 RouteUser::Stream(key) => {
                     self.with_volume(key.volume, |volume, cx| {
                         volume.with_stream(cx, key.stripe, |stream, cx, _| stream.reopen(cx));
@@ -214,7 +173,10 @@ impl Lane {
             let Revocation(why) = volume.with_stream(cx, stripe, |stream, cx, ledger| {
                 stream.handle_reply(cx, ledger, id, reply)
             })?;
-            volume.revoke(cx, why);
+            // The new owner's fence can outrun the news of the handover.
+            if !volume.is_at_rest || planted("yielded-owner-revoked") {
+                volume.revoke(cx, why);
+            }
             Some(())
         });
     }
@@ -242,6 +204,7 @@ impl Node for Lane {
         match (from, message) {
             (Endpoint::Shard(_), Message::ToLane(reply)) => self.handle_reply(reply),
             (Endpoint::Shard(shard), Message::Pong { sent }) => self.handle_pong(shard, Time(sent)),
+            (Endpoint::Shard(shard), Message::Relay(relay)) => self.handle_relay(shard, relay),
             (Endpoint::Manager(_), Message::FromManager(message)) => self.handle_manager(message),
             _ => {}
         }
@@ -271,6 +234,9 @@ impl Node for Lane {
                         self.events.push_back(Event::Unthrottled(id));
                     }
                 }
+                Sleeper::Visit(id) => {
+                    self.visits.entry(id).and_modify(|visit| visit.ring(&mut self.cx, at));
+                }
                 Sleeper::Link(shard) => {
                     let Context { routes, config, agenda, .. } = &mut self.cx;
                     if routes.ring((now, at), shard, &config.timing, agenda) {
@@ -282,6 +248,7 @@ impl Node for Lane {
         }
         self.steer();
         self.finish_descents();
+        self.errands.send_answers(&mut self.cx);
     }
 
     fn poll_message(&mut self) -> Option<Outgoing> {

@@ -9,21 +9,23 @@ use std::time::Duration;
 use holdfast_block::{BLOCK_BYTES, GroupId, OBJECT_BYTES, Time, VolumeId};
 use holdfast_map::{Backing, Endpoint, Grant, ManagerId};
 use holdfast_plant::planted;
-use holdfast_wire::control::{FromManager, LaneReport, ToManager};
+use holdfast_wire::control::{FromManager, LaneReport, ToManager, VolumeReport};
 use holdfast_wire::{Message, Outgoing};
 
 use super::Lane;
-use crate::Event;
 use crate::config::pause_after;
 use crate::context::Context;
 use crate::retention::Remains;
 use crate::volume::Volume;
+use crate::{Error, Event};
 
 /// The least time for which a manager is given the chance to answer `StartLane`.
 const START_PATIENCE: Duration = Duration::from_millis(100);
 /// News is reported at most this often, and less often by a lane with very many volumes.
 const NEWS_GAP: Duration = Duration::from_millis(5);
 const NEWS_GAP_PER_VOLUME: Duration = Duration::from_micros(10);
+/// Guests wait for a move, so a lost one is soon repeated.
+const MOVE_PATIENCE: Duration = Duration::from_millis(100);
 
 pub struct Steering {
     born_at: Time,
@@ -44,14 +46,14 @@ pub struct Steering {
 
 impl Steering {
     pub fn new(cx: &mut Context) -> Self {
-        let (lanes, index) = (u32::from(cx.config.gateway.lanes), u32::from(cx.config.id.index));
-        let mine = cx.host.regions().into_iter().filter(|volume| volume.0 % lanes == index);
+        let mut mine = cx.host.regions();
+        mine.retain(|&volume| cx.config.serves(volume));
         Self {
             born_at: cx.now,
             start: None,
             least_revision: 0,
             revision: None,
-            remains: mine.map(|volume| (volume, Remains::read(cx, volume))).collect(),
+            remains: mine.into_iter().map(|volume| (volume, Remains::read(cx, volume))).collect(),
             starts_asked: 0,
             spoke_at: None,
             speak_at: cx.now,
@@ -66,7 +68,7 @@ fn is_sound(grant: &Grant) -> bool {
     let volume = &grant.volume;
     let mut groups = volume.groups.iter().enumerate();
     let Backing { sources, flatten, baselines } = &grant.backing;
-    (!volume.is_export() || (!sources.is_empty() && !flatten))
+    (!volume.is_export() || (!sources.is_empty() && !flatten && grant.visiting.is_none()))
         && grant.generation > 0
         && sources.iter().all(|it| {
             !it.groups.is_empty() && !it.layers.is_empty() && it.size_bytes <= volume.size_bytes
@@ -88,7 +90,11 @@ impl Lane {
     }
 
     pub fn report(&self) -> LaneReport {
-        let mut volumes: Vec<_> = self.volumes.values().map(Volume::report).collect();
+        let owned = (self.volumes.values())
+            .map(|it| VolumeReport { step: self.owners_move(it), ..it.report() });
+        let visited = (self.visits.values())
+            .map(|it| VolumeReport { step: self.visitors_move(it), ..it.report() });
+        let mut volumes: Vec<_> = owned.chain(visited).collect();
         volumes.sort_unstable_by_key(|report| report.volume);
         let lost_groups = self.steering.lost_groups.clone();
         LaneReport { revision: self.steering.revision.unwrap_or(0), volumes, lost_groups }
@@ -119,6 +125,7 @@ impl Lane {
             self.steering.tidy_at = now + period;
             self.steering.lost_groups = self.cx.routes.take_lost();
             self.volumes.values_mut().for_each(|volume| volume.tidy(&self.cx));
+            self.tidy_residents();
             let behind = self.volumes.iter().filter(|(_, volume)| volume.has_set_aside());
             for id in behind.map(|(&id, _)| id).collect::<BTreeSet<_>>() {
                 self.with_volume(id, Volume::resume);
@@ -130,8 +137,11 @@ impl Lane {
             self.tell(manager, ToManager::LaneReport(report.clone()));
         }
         self.cx.has_news = false;
-        self.steering.speak_at =
-            if self.knows_its_volumes() { self.steering.tidy_at } else { now + pause };
+        self.steering.speak_at = match self.knows_its_volumes() {
+            true if report.volumes.iter().all(|it| it.step.is_none()) => self.steering.tidy_at,
+            true => self.steering.tidy_at.min(now + MOVE_PATIENCE),
+            false => now + pause,
+        };
     }
 
     fn ask_for_start(&mut self) {
@@ -183,14 +193,19 @@ impl Lane {
         self.cx.has_news = true;
         let grants: BTreeMap<_, _> =
             grants.into_iter().filter(is_sound).map(|grant| (grant.volume.id, grant)).collect();
-        let generation_of = |id: &VolumeId| grants.get(id).map(|grant| grant.generation);
+        let generation_of = |id: &VolumeId| {
+            grants.get(id).filter(|it| it.visiting.is_none()).map(|grant| grant.generation)
+        };
 
         // Endings come first: they bar guests, and may free a name that is about to be reused.
-        let attached = self.volumes.iter().map(|(&id, volume)| (id, volume.grant.generation));
-        let mut ended: Vec<_> =
-            attached.filter(|(id, old)| generation_of(id) != Some(*old)).collect();
-        ended.sort_unstable();
-        ended.into_iter().for_each(|(id, _)| self.detach(id));
+        let goes_on = |id: &VolumeId| {
+            self.grant_of(*id)
+                .zip(grants.get(id))
+                .is_some_and(|(old, new)| self.can_go_on(old, new))
+        };
+        let served = self.volumes.keys().chain(self.visits.keys());
+        let ended: BTreeSet<_> = served.filter(|id| !goes_on(id)).copied().collect();
+        ended.into_iter().for_each(|id| self.detach(id));
 
         let mut inherited = BTreeMap::new();
         for (id, remains) in std::mem::take(&mut self.steering.remains) {
@@ -200,7 +215,7 @@ impl Lane {
                 // It could belong to any attachment, so it must fail the present one.
                 None => remains.flaw.is_some(),
             };
-            if is_ours && grants.contains_key(&id) {
+            if is_ours && generation_of(&id).is_some() {
                 inherited.insert(id, remains);
             } else {
                 remains.discard(&mut self.cx, id);
@@ -215,25 +230,35 @@ impl Lane {
         drop(in_use);
 
         for (id, grant) in grants {
-            let old = self.volumes.get(&id).map(|volume| &volume.grant);
+            let old = self.grant_of(id);
             let names = baselines(&grant);
             let has_new_baselines = old.map(baselines).unwrap_or_default() != names;
+            let has_new_visits = old.is_some_and(|old| old.visits.serial != grant.visits.serial);
             match old {
                 Some(old) if old.volume.groups != grant.volume.groups => continue,
-                Some(old) => {
-                    if grant.volume.size_bytes > old.volume.size_bytes {
-                        self.events.push_back(Event::Grown(grant.volume.clone()));
-                    }
-                    self.with_volume(id, |volume, cx| volume.follow(cx, grant));
+                Some(old) if grant.volume.size_bytes > old.volume.size_bytes => {
+                    self.events.push_back(Event::Grown(grant.volume.clone()));
                 }
-                None => {
-                    self.events.push_back(Event::Attached(grant.volume.clone()));
-                    self.volumes.insert(id, Volume::attach(&mut self.cx, grant, start));
-                    if let Some(remains) = inherited.remove(&id) {
-                        self.with_volume(id, |volume, cx| volume.inherit(cx, remains));
-                    }
-                    self.with_volume(id, Volume::resume);
+                Some(_) => {}
+                None => self.events.push_back(Event::Attached(grant.volume.clone())),
+            }
+            if grant.visiting.is_some() {
+                self.visit(grant, start);
+            } else if self.volumes.contains_key(&id) {
+                self.with_volume(id, |volume, cx| volume.follow(cx, grant));
+            } else {
+                let mut volume = Volume::attach(&mut self.cx, grant, start);
+                volume.had_guest = self.residents.of(id).next().is_some();
+                self.volumes.insert(id, volume);
+                if let Some(remains) = inherited.remove(&id) {
+                    self.with_volume(id, |volume, cx| volume.inherit(cx, remains));
                 }
+                self.move_in(id);
+                self.with_volume(id, Volume::resume);
+            }
+            if has_new_visits {
+                self.review_clients(id, false);
+                self.unpark(id);
             }
             if has_new_baselines {
                 self.events.push_back(Event::Baselines { volume: id, names });
@@ -242,9 +267,19 @@ impl Lane {
     }
 
     fn detach(&mut self, id: VolumeId) {
-        self.with_volume(id, |volume, cx| volume.revoke(cx, "it has been detached"));
+        let name = self.grant_of(id).expect("only what is served is detached").volume.name.clone();
+        self.give_up(id, "it has been detached");
+        for waiting in self.visits.remove(&id).map(|it| it.end(&mut self.cx)).unwrap_or_default() {
+            waiting.caller.answer(&mut self.cx, Err(Error::Revoked));
+        }
+        self.end_clients(id);
+        self.events.push_back(Event::Detached { volume: id, name });
+    }
+
+    /// Ends the attachment, if the lane has one.
+    pub(super) fn give_up(&mut self, id: VolumeId, why: &str) -> Option<Volume> {
+        self.with_volume(id, |volume, cx| volume.revoke(cx, why))?;
         self.sealed.forget(id);
-        let volume = self.volumes.remove(&id).expect("only attached volumes are detached");
-        self.events.push_back(Event::Detached { volume: id, name: volume.grant.volume.name });
+        self.volumes.remove(&id)
     }
 }

@@ -143,8 +143,7 @@ impl Reader {
             && self.asked_blocks + next.window_blocks() <= WINDOW
         {
             let descent = self.waiting.pop_front().expect("just seen");
-            cx.streams_opened += 1;
-            let (number, volume) = (cx.streams_opened, descent.parties().1);
+            let (number, volume) = (cx.next_number(), descent.parties().1);
             let proven = self.proven_shapes.get(&descent.parties()).copied().unwrap_or(0);
             let id = StreamId { group: self.group, volume, claim: self.claim, number };
             cx.agenda.ask(&site, id, descent.question(number, proven));

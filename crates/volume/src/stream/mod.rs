@@ -29,6 +29,7 @@ pub struct Stream {
     key: StreamKey,
     /// Of the newest stream.
     id: StreamId,
+    handed_over: bool,
     state: State,
     pipeline: Pipeline,
     /// When the primary last answered, or began to owe an answer.
@@ -68,13 +69,20 @@ impl Channel {
 pub struct Revocation(pub &'static str);
 
 impl Stream {
-    pub fn new(cx: &mut Context, key: StreamKey, group: GroupId, claim: Claim) -> Self {
+    pub fn new(
+        cx: &mut Context,
+        key: StreamKey,
+        group: GroupId,
+        claim: Claim,
+        handed_over: bool,
+    ) -> Self {
         cx.routes.join(group, RouteUser::Stream(key), (key.volume, claim));
         let mut alarm = Alarm::default();
         cx.agenda.wake_by(cx.now, Sleeper::Stream(key), &mut alarm);
         Self {
             key,
             id: StreamId { group, volume: key.volume, claim, number: 0 },
+            handed_over,
             state: State::Closed,
             pipeline: Pipeline::default(),
             quiet_since: cx.now,
@@ -133,8 +141,7 @@ impl Stream {
     pub fn reopen(&mut self, cx: &mut Context) {
         self.close(cx);
         let Some(site) = cx.routes.reachable_primary(self.id.group) else { return };
-        cx.streams_opened += 1;
-        self.id.number = cx.streams_opened;
+        self.id.number = cx.next_number();
         self.ask_to_open(cx, site);
     }
 
@@ -146,7 +153,7 @@ impl Stream {
 
     fn ask_to_open(&mut self, cx: &mut Context, site: Site) {
         let saved = cx.routes.group(self.id.group).saved;
-        cx.agenda.ask(&site, self.id, Request::Open { saved });
+        cx.agenda.ask(&site, self.id, Request::Open { saved, handed_over: self.handed_over });
         self.state = State::Opening { site, asked_at: cx.now };
         self.wake_by(cx, cx.now + cx.config.timing.doubt);
     }

@@ -87,7 +87,7 @@ impl Volume {
             }
             if copying.is_finished() {
                 (self.flattening, self.has_copied, cx.has_news) = (None, true, true);
-            } else if !self.grant.releasing
+            } else if !self.grant.is_letting_go()
                 && let Some(bytes) = copying.start_next()
             {
                 let object = split::read(self.spec(), bytes).next().expect("it is not empty");
@@ -121,8 +121,8 @@ impl Volume {
                 "flattening waits for a damaged block of a parent; see `holdfast status`"
             );
         }
-        if is_damaged || self.grant.releasing || pieces.is_empty() {
-            return copying.finish(at.object.index, !is_damaged && !self.grant.releasing);
+        if is_damaged || self.grant.is_letting_go() || pieces.is_empty() {
+            return copying.finish(at.object.index, !is_damaged && !self.grant.is_letting_go());
         }
         let offset = at.object.volume_block(0) * BLOCK_BYTES as u64;
         let request = self.ledger.requests.begin_copy(offset);

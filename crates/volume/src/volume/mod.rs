@@ -40,6 +40,12 @@ pub struct Volume {
     pub clients: u32,
     /// Something outside the lane keeps guests away.
     pub outer_fault: Option<String>,
+    /// Until it has had one, a TCP client of the last process may yet come back.
+    pub had_guest: bool,
+    /// No guest has written in this generation.
+    pub is_unwritten: bool,
+    /// A handover is pending, and all that came before it is answered and durable.
+    pub is_at_rest: bool,
     /// In the order of the record's groups.
     streams: Vec<Stream>,
     /// Pieces that wait for the volume's share, in order of arrival.
@@ -71,8 +77,16 @@ impl Volume {
     pub fn attach(cx: &mut Context, grant: Grant, start: u64) -> Self {
         let claim = Claim { generation: grant.generation, start };
         let share = Share::new(cx.now, cx.config.limits.fairness);
+        let handed_over =
+            grant.visits.terms.previous.is_some() || planted("forced-attach-skips-lease");
         let streams = grant.volume.groups.iter().enumerate().map(|(stripe, &group)| {
-            Stream::new(cx, StreamKey { volume: grant.volume.id, stripe }, group, claim)
+            Stream::new(
+                cx,
+                StreamKey { volume: grant.volume.id, stripe },
+                group,
+                claim,
+                handed_over,
+            )
         });
         let retention = Retention::new(&grant);
         Self {
@@ -86,6 +100,9 @@ impl Volume {
             grant,
             clients: 0,
             outer_fault: None,
+            is_unwritten: planted("restarted-owner-gives-back"),
+            is_at_rest: false,
+            had_guest: false,
             held_back: VecDeque::new(),
             throttle: Throttle::default(),
             ledger: Ledger { requests: Requests::default(), retention, share },
@@ -124,6 +141,7 @@ impl Volume {
 
     pub fn submit(&mut self, cx: &mut Context, caller: Caller, origin: Origin, request: Request) {
         self.used_at = cx.now;
+        self.is_unwritten &= !request.is_write();
         self.charge(cx, &request);
         self.admit(cx);
         let accepted = match request {
@@ -170,23 +188,21 @@ impl Volume {
     }
 
     fn range(&self, offset: u64, length: usize, limit: u32) -> Result<Range<u64>, Error> {
-        let length = length as u64;
-        if length == 0 || length > limit.into() || !(offset | length).is_multiple_of(SECTOR_BYTES) {
-            return Err(Error::Malformed);
-        }
-        let end = offset.checked_add(length).filter(|&end| end <= self.spec().size_bytes);
-        Ok(offset..end.ok_or(Error::OutOfRange)?)
+        checked_range(self.spec(), offset, length, limit)
     }
 
     fn status_range(&self, offset: u64, length: u32) -> Result<Range<u64>, Error> {
-        let range = self.range(offset, length as usize, u32::MAX)?;
-        Ok(offset..range.end.min(offset + u64::from(MAX_DATA_BYTES)))
+        status_range(self.spec(), offset, length)
     }
 
     fn ack(&self, origin: Origin, fua: bool) -> Ack {
         let fua = fua && !planted("fua-ignored");
+        // A guest that is migrating is about to outlive this host's memory.
+        let is_leaving = self.grant.visits.visitors.iter().any(|visitor| visitor.is_present);
         match (origin, self.spec().cache) {
-            (Origin::Local(guest), CacheMode::WriteBack) if !fua => Ack::WhenHeld(guest),
+            (Origin::Local(guest), CacheMode::WriteBack) if !fua && !is_leaving => {
+                Ack::WhenHeld(guest)
+            }
             _ => Ack::WhenDurable,
         }
     }
@@ -302,6 +318,19 @@ impl Volume {
         self.ledger.requests.is_empty() && self.flushes.used_bytes() == 0 && self.is_saved()
     }
 
+    /// Notices when a pending handover may go ahead.
+    pub fn note_rest(&mut self, cx: &mut Context) {
+        if self.grant.visits.handover.is_none() {
+            self.is_at_rest = false;
+        } else if !self.is_at_rest
+            && self.failure.is_none()
+            && (self.is_drained()
+                || (planted("yielded-before-durable") && self.ledger.requests.is_empty()))
+        {
+            (self.is_at_rest, cx.has_news) = (true, true);
+        }
+    }
+
     /// Called about once a second.
     pub fn tidy(&mut self, cx: &Context) {
         let idle = cx.now - self.used_at >= cx.config.timing.idle;
@@ -329,6 +358,36 @@ impl Volume {
         let VolumeSpec { id: volume, size_bytes, .. } = *self.spec();
         let (generation, clients) = (self.grant.generation, self.clients);
         let (vacated_below, parents) = (self.vacated_below, self.parents());
-        VolumeReport { volume, generation, size_bytes, state, clients, vacated_below, parents }
+        let (visits_serial, step) = (self.grant.visits.serial, None);
+        VolumeReport {
+            volume,
+            generation,
+            size_bytes,
+            state,
+            clients,
+            vacated_below,
+            parents,
+            visits_serial,
+            step,
+        }
     }
+}
+
+pub fn checked_range(
+    spec: &VolumeSpec,
+    offset: u64,
+    length: usize,
+    limit: u32,
+) -> Result<Range<u64>, Error> {
+    let length = length as u64;
+    if length == 0 || length > limit.into() || !(offset | length).is_multiple_of(SECTOR_BYTES) {
+        return Err(Error::Malformed);
+    }
+    let end = offset.checked_add(length).filter(|&end| end <= spec.size_bytes);
+    Ok(offset..end.ok_or(Error::OutOfRange)?)
+}
+
+pub fn status_range(spec: &VolumeSpec, offset: u64, length: u32) -> Result<Range<u64>, Error> {
+    let range = checked_range(spec, offset, length as usize, u32::MAX)?;
+    Ok(offset..range.end.min(offset + u64::from(MAX_DATA_BYTES)))
 }

@@ -13,6 +13,7 @@ use slab::Slab;
 
 use super::Beneath;
 use crate::context::{Context, Rare};
+use crate::migration::VISITORS;
 use crate::sealed::Descent;
 use crate::stream::{Piece, Work};
 use crate::{Answer, ClientId, Completion, Error, Span};
@@ -32,6 +33,9 @@ pub struct Caller {
 
 impl Caller {
     pub fn answer(self, cx: &mut Context, result: Result<Answer, Error>) {
+        if self.client == VISITORS {
+            return cx.for_visitors.push_back((self.tag, result));
+        }
         cx.completions.push_back(Completion { client: self.client, tag: self.tag, result });
     }
 }

@@ -94,6 +94,8 @@ impl Rig {
                 generation: 1,
                 releasing: false,
                 backing: Default::default(),
+                visiting: None,
+                visits: Default::default(),
             }),
             revision: 10,
             managers_up: true,

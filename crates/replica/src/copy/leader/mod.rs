@@ -150,8 +150,8 @@ impl Leader {
     ) {
         match (&mut self.phase, request) {
             (Phase::Serving(serving), request) => serving.handle_request(cx, lane, id, request),
-            (Phase::Peering(_), Request::Open { saved }) => {
-                let opening = Opening { lane, id, saved };
+            (Phase::Peering(_), Request::Open { saved, handed_over }) => {
+                let opening = Opening { lane, id, saved, handed_over };
                 let highest = self.waiting.entry(id.volume).or_insert(opening);
                 if (id.claim, id.number) > (highest.id.claim, highest.id.number) {
                     *highest = opening;
@@ -266,8 +266,9 @@ impl Serving {
     ) {
         let Self { sequencer, streams, fences, reads, .. } = self;
         let (right, read) = match request {
-            Request::Open { saved } => {
-                return streams.open(cx, sequencer, fences, Opening { lane, id: stream, saved });
+            Request::Open { saved, handed_over } => {
+                let opening = Opening { lane, id: stream, saved, handed_over };
+                return streams.open(cx, sequencer, fences, opening);
             }
             Request::Write(write) => return streams.write(cx, lane, stream, write),
             Request::Locate { .. } => {

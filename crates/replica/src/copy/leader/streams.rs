@@ -26,6 +26,7 @@ pub struct Opening {
     pub lane: LaneId,
     pub id: StreamId,
     pub saved: Version,
+    pub handed_over: bool,
 }
 
 #[derive(Default)]
@@ -46,6 +47,7 @@ pub struct Stream {
     id: StreamId,
     /// Tells it from the volume's earlier streams.
     serial: u64,
+    handed_over: bool,
     state: State,
     queue: VecDeque<Write>,
     received: u64,
@@ -84,8 +86,9 @@ impl Stream {
                     self.reply(cx, Reply::Opened { epoch: sequencer.epoch });
                 }
             }
+            // Only the generation that yielded is known to have stopped reading.
             Holder::Gateway(fenced)
-                if fenced.generation < claim.generation
+                if fenced.generation < claim.generation.saturating_sub(self.handed_over.into())
                     && cx.now() - sequencer.started < LEASE_WAIT
                     && !planted("takeover-skips-lease") =>
             {
@@ -133,7 +136,7 @@ impl Streams {
         fences: &Fences,
         opening: Opening,
     ) {
-        let Opening { lane, id, saved } = opening;
+        let Opening { lane, id, saved, .. } = opening;
         let current = self.streams.get(&id.volume);
         let asking = current.map_or(Holder::Unclaimed, |stream| Holder::Gateway(stream.id.claim));
         let highest = fences.get(cx, id.volume).holder.max(asking);
@@ -157,16 +160,18 @@ impl Streams {
                 self.is_behind = true;
                 Closure::Behind
             }
-            _ => return self.replace(cx, sequencer.epoch, lane, id),
+            _ => return self.replace(cx, sequencer.epoch, opening),
         };
         cx.reply(lane, id, Reply::Closed(refusal));
     }
 
-    fn replace(&mut self, cx: &mut Context, epoch: Epoch, lane: LaneId, id: StreamId) {
+    fn replace(&mut self, cx: &mut Context, epoch: Epoch, opening: Opening) {
+        let Opening { lane, id, handed_over, .. } = opening;
         let stream = Stream {
             lane,
             id,
             serial: cx.shared.nonce(),
+            handed_over,
             state: State::Fencing,
             queue: VecDeque::new(),
             received: 0,

@@ -1,0 +1,138 @@
+//! Visitors and handovers. docs/migration.md explains them.
+//!
+//! Invariant: a move applies only to the state that its gateway saw, and only the owner's yielding
+//! gives the volume to a visitor.
+
+use holdfast_block::VolumeId;
+use holdfast_map::{GatewayId, Handover, Move, Reason, Terms, Visitor, Visits};
+use holdfast_plant::planted;
+
+use super::{Step, layers, volumes};
+use crate::api::{Error, ErrorKind, VisitorInfo};
+use crate::fleet::View;
+use crate::mirror::{Attachment, Edit, Mirror, VolumeRecord};
+
+/// A guest that moves on at once leaves a visitor behind at each stop.
+const MOST_VISITORS: usize = 4;
+
+/// What a gateway reported: the move, and the serial that it was meant for.
+pub type Proposal = (GatewayId, u64, Move);
+
+/// For an attachment that begins or ends in `generation` by an operator's word.
+pub fn afresh(old: &Visits, generation: u64) -> Visits {
+    let terms = Terms { first: generation, current: generation, previous: None };
+    Visits { serial: old.serial + 1, visitors: Vec::new(), handover: None, terms }
+}
+
+/// Sends the visitors away, if there are any.
+pub fn ended(old: &Visits) -> Visits {
+    match old.visitors.is_empty() {
+        true => old.clone(),
+        false => Visits { terms: old.terms, ..afresh(old, 0) },
+    }
+}
+
+/// `serial` remembers what this request found, since even an old visitor must be invited anew.
+pub fn invite<'a>(
+    map: &'a Mirror,
+    name: &str,
+    gateway: Option<&str>,
+    serial: &mut Option<u64>,
+) -> Result<Step<&'a VolumeRecord>, Error> {
+    let volume = volumes::find(map, name)?;
+    let gateway = volumes::find_gateway(map, gateway)?.id();
+    let Some(owner) = volume.attachment.filter(|it| !it.releasing) else {
+        let why = format!("{name} is not attached anywhere, so there is nothing to migrate from");
+        return Err(ErrorKind::Conflict.because(why + "; attach it instead"));
+    };
+    let is_renewed = *serial.get_or_insert(volume.visits.serial) < volume.visits.serial;
+    if owner.gateway == gateway || (is_renewed && volume.visits.visitor(gateway).is_some()) {
+        return Ok(Step::Done(volume));
+    }
+    let mut volume = volume.clone();
+    let Visits { serial, visitors, handover, .. } = &mut volume.visits;
+    *serial += 1;
+    if let Some(known) = visitors.iter_mut().find(|it| it.gateway == gateway) {
+        known.refused = None;
+        return Ok(Step::Edit(layers::save(map, volume)));
+    }
+    if visitors.len() >= MOST_VISITORS {
+        let is_spare = |it: &Visitor| !it.is_present && handover.is_none_or(|h| h.to != it.gateway);
+        visitors.remove(visitors.iter().position(is_spare).ok_or_else(|| {
+            ErrorKind::Conflict.because(format!(
+                "{name} is open on {MOST_VISITORS} other hosts already; see `holdfast volume show`, \
+                 and stop the guests that should not be there"
+            ))
+        })?);
+    }
+    visitors.push(newcomer(gateway));
+    Ok(Step::Edit(layers::save(map, volume)))
+}
+
+fn newcomer(gateway: GatewayId) -> Visitor {
+    Visitor { gateway, is_present: false, refused: None }
+}
+
+pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
+    Some(layers::save(map, after(map.volumes.get(&id)?, proposal)?))
+}
+
+/// `None` if the move is out of date, or not this gateway's to make.
+pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<VolumeRecord> {
+    let owner = volume.attachment?.gateway;
+    if serial != volume.visits.serial && !planted("stale-move-applied") {
+        return None;
+    }
+    let mut volume = volume.clone();
+    let Visits { serial, visitors, handover, .. } = &mut volume.visits;
+    *serial += 1;
+    let place = |gateway| visitors.iter().position(|it| it.gateway == gateway);
+    match (step, handover.take()) {
+        (Move::Present | Move::Absent, None) => {
+            let place = place(by)?;
+            visitors[place].is_present = step == Move::Present;
+        }
+        (Move::Leave, None) => drop(visitors.remove(place(by)?)),
+        (Move::Ask(asked), None) if by == asked.to || by == owner => {
+            *handover = Some(place(asked.to).map(|_| asked)?);
+        }
+        (Move::Withdraw, Some(pending)) if by == pending.to => {}
+        (Move::Keep, Some(pending)) if by == owner => {
+            let place = place(pending.to)?;
+            visitors[place].refused = pending.asker.or(visitors[place].refused);
+        }
+        (Move::Yield, Some(pending)) if by == owner => {
+            visitors.remove(place(pending.to)?);
+            visitors.push(newcomer(owner));
+            hand_over(&mut volume, pending)?;
+        }
+        _ => return None,
+    }
+    Some(volume)
+}
+
+fn hand_over(volume: &mut VolumeRecord, Handover { to, reason, .. }: Handover) -> Option<()> {
+    volume.generation += 1;
+    volume.attachment = Some(Attachment { gateway: to, releasing: false });
+    let terms = &mut volume.visits.terms;
+    let next = if reason == Reason::Return { terms.previous? } else { volume.generation };
+    terms.previous = Some(std::mem::replace(&mut terms.current, next));
+    Some(())
+}
+
+pub fn describe(view: View, volume: &VolumeRecord) -> Vec<VisitorInfo> {
+    let (spec, visits) = (&volume.spec, &volume.visits);
+    let describe = |visitor: &Visitor| {
+        let gateway = view.map.gateways.get(&visitor.gateway)?;
+        let report = view.lane(gateway.lane_of(spec.id)).and_then(|lane| lane.get(&spec.id));
+        Some(VisitorInfo {
+            gateway: gateway.info.name.clone(),
+            uri: gateway.info.uri_template.replace("{name}", &spec.name),
+            ready: report.is_some_and(|report| report.visits_serial == visits.serial),
+            clients: report.map_or(0, |report| report.clients),
+            awaits_handover: visits.handover.is_some_and(|it| it.to == visitor.gateway),
+            was_refused: visitor.refused.is_some(),
+        })
+    };
+    visits.visitors.iter().filter_map(describe).collect()
+}

@@ -1,0 +1,83 @@
+//! Who else has a volume open, for a live migration. docs/migration.md explains it.
+//!
+//! Invariant: `serial` rises with every change and never falls, not even across attachments, so it
+//! names one state for ever.
+
+use serde::{Deserialize, Serialize};
+
+use crate::GatewayId;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Visits {
+    pub serial: u64,
+    /// Never the owner.
+    pub visitors: Vec<Visitor>,
+    /// While there is one, the owner starts no request.
+    pub handover: Option<Handover>,
+    pub terms: Terms,
+}
+
+/// A gateway that offers the volume to its guests, and serves them through the owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Visitor {
+    pub gateway: GatewayId,
+    /// It has a guest that has yet to be given the volume.
+    pub is_present: bool,
+    /// Its last guest that the owner turned down.
+    pub refused: Option<Asker>,
+}
+
+/// Stands for a guest, to its own gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asker(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    pub to: GatewayId,
+    pub reason: Reason,
+    /// `None` if it was the owner's own idea.
+    pub asker: Option<Asker>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// What may be a migration's destination wants to write. The owner yields unless one of its own
+    /// guests does too.
+    Arrival,
+    /// Likewise, but it is no virtual machine, and so cannot take the place of one.
+    Stranger,
+    /// A guest of the previous term wants to go on. The owner yields if it has taken no write.
+    Return,
+    /// The owner yields if it has no guest.
+    Vacancy,
+}
+
+/// The periods in which one host's guests have had the volume, each known by the generation in
+/// which it began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// Begun by the operator's attach. Anything earlier is forgotten.
+    pub first: u64,
+    pub current: u64,
+    /// Ended by the handover that began this generation, if one did.
+    pub previous: Option<u64>,
+}
+
+/// What a gateway wants done to the [`Visits`] that it has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Move {
+    Present,
+    Absent,
+    Leave,
+    Ask(Handover),
+    Withdraw,
+    /// Every write is durable, no request is under way, and none will start.
+    Yield,
+    Keep,
+}
+
+impl Visits {
+    pub fn visitor(&self, gateway: GatewayId) -> Option<&Visitor> {
+        self.visitors.iter().find(|visitor| visitor.gateway == gateway)
+    }
+}

@@ -1,0 +1,248 @@
+//! A lane's clients: whose requests may go to a volume, whose must wait, and whose fail.
+//!
+//! Invariant: only a guest of the current term reaches a volume's streams. Once a guest on another
+//! host has written, no guest of an earlier term reads or writes again.
+
+use std::collections::BTreeSet;
+
+use holdfast_block::{Time, VolumeId};
+use holdfast_map::{Asker, Grant, Reason, Terms};
+use holdfast_plant::planted;
+
+use super::Lane;
+use crate::context::Rare;
+use crate::migration::{VISITORS, Visit, Waiting};
+use crate::volume::{Caller, Volume};
+use crate::{ClientId, Error, Origin, Program, Request, Resident};
+
+#[derive(Clone, Copy)]
+pub struct Client {
+    pub volume: VolumeId,
+    origin: Origin,
+    barred: bool,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// It has yet to have the volume, and would ask for it for this reason.
+    New(Reason),
+    /// It has had the volume, in this term.
+    Resident(u64),
+    /// The owner has turned it down.
+    Refused,
+    /// The volume has left this gateway since it connected.
+    Ended,
+}
+
+impl Standing {
+    /// A guest that boots must not read what another may yet change.
+    pub fn reads_through_owner(self) -> bool {
+        matches!(self, Self::New(Reason::Arrival | Reason::Stranger))
+    }
+
+    /// What it would ask a handover for, unless it never can have the volume.
+    pub fn reason(self, terms: Terms) -> Option<Reason> {
+        match self {
+            Self::New(reason) => Some(reason),
+            Self::Resident(_) if planted("superseded-guest-arrives-again") => Some(Reason::Arrival),
+            Self::Resident(term) => (terms.previous == Some(term)).then_some(Reason::Return),
+            Self::Refused | Self::Ended => None,
+        }
+    }
+}
+
+impl Lane {
+    pub(super) fn grant_of(&self, volume: VolumeId) -> Option<&Grant> {
+        let owned = self.volumes.get(&volume).map(|volume| &volume.grant);
+        owned.or_else(|| self.visits.get(&volume).map(|visit| &visit.grant))
+    }
+
+    /// Fails with `Revoked` unless the volume is attached here, or visited from here.
+    pub fn connect(&mut self, id: ClientId, volume: VolumeId, origin: Origin) -> Result<(), Error> {
+        let grant = self.grant_of(volume).ok_or(Error::Revoked)?;
+        let (barred, standing) = match origin {
+            Origin::Remote => (false, Standing::New(Reason::Stranger)),
+            Origin::Local(guest) => {
+                let barred = self.cx.host.is_barred(guest, &grant.volume.name);
+                let term = self.residents.term_of(volume, guest);
+                let standing = match (term, self.cx.host.program(guest)) {
+                    (Some(term), _) if term >= grant.visits.terms.first => Standing::Resident(term),
+                    // One that has had an earlier attachment is not arriving either.
+                    (Some(_), _) | (_, Program::BootedQemu) => Standing::New(Reason::Vacancy),
+                    (_, Program::Other) => Standing::New(Reason::Stranger),
+                    (_, Program::IncomingQemu | Program::Unseen) => Standing::New(Reason::Arrival),
+                };
+                self.residents.add(&mut self.cx, Resident { volume, guest, term });
+                (barred, standing)
+            }
+        };
+        let earlier = self.clients.insert(id, Client { volume, origin, barred, standing });
+        assert!(earlier.is_none() && id != VISITORS, "{id:?} is already in use");
+        self.count_clients(volume, 1);
+        self.review(id, false);
+        Ok(())
+    }
+
+    /// Its writes still take effect in order, unless they were parked; their completions are dropped.
+    pub fn disconnect(&mut self, id: ClientId) {
+        let Some(Client { volume, origin, standing, .. }) = self.clients.remove(&id) else {
+            return;
+        };
+        if let Origin::Local(guest) = origin
+            && !self.clients.values().any(|it| (it.volume, it.origin) == (volume, origin))
+        {
+            self.residents.hang_up(&mut self.cx, volume, guest);
+        }
+        if standing != Standing::Ended {
+            self.count_clients(volume, -1);
+            self.unpark(volume);
+        }
+    }
+
+    fn count_clients(&mut self, id: VolumeId, change: i32) {
+        if let Some(volume) = self.volumes.get_mut(&id) {
+            volume.clients = volume.clients.saturating_add_signed(change);
+            volume.had_guest = true;
+        } else if let Some(visit) = self.visits.get_mut(&id) {
+            (visit.clients, visit.used_at) =
+                (visit.clients.saturating_add_signed(change), self.cx.now);
+        }
+        self.cx.has_news = true;
+    }
+
+    /// Submit only while this holds, and memory stays bounded and rate limits are kept.
+    pub fn has_room(&self, id: ClientId) -> bool {
+        let Some(client) = self.clients.get(&id) else { return true };
+        let limits = &self.cx.config.limits;
+        let waiting_bytes = self.parked.used_bytes(client.volume)
+            + self.visits.get(&client.volume).map_or(0, Visit::used_bytes);
+        let volume = self.volumes.get(&client.volume);
+        if waiting_bytes >= limits.guaranteed_bytes
+            || volume.is_some_and(|volume| volume.must_wait(self.cx.now))
+        {
+            return false;
+        }
+        let used_bytes = volume.map_or(0, Volume::used_bytes);
+        used_bytes < limits.guaranteed_bytes
+            || (used_bytes < limits.volume_bytes && self.used_bytes < limits.lane_bytes)
+    }
+
+    pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
+        self.cx.now = now;
+        self.route(Waiting { caller: Caller { client: id, tag }, request });
+    }
+
+    pub(super) fn route(&mut self, waiting: Waiting) {
+        let Some(&client) = self.clients.get(&waiting.caller.client) else { return };
+        let is_flush = matches!(waiting.request, Request::Flush);
+        let refusal = match (self.volumes.get(&client.volume), client.standing) {
+            _ if client.barred => Error::WritesLost,
+            (_, Standing::Ended) => Error::Revoked,
+            (None, _) => return self.route_visiting(client, waiting),
+            (Some(volume), standing) => {
+                let visits = &volume.grant.visits;
+                if standing != Standing::Resident(visits.terms.current) && !is_flush {
+                    Error::Superseded
+                } else if visits.handover.is_some() && !planted("owner-works-on-after-yielding") {
+                    return self.park(client.volume, waiting);
+                } else {
+                    self.with_volume(client.volume, |volume, cx| {
+                        volume.submit(cx, waiting.caller, client.origin, waiting.request);
+                    });
+                    return;
+                }
+            }
+        };
+        waiting.caller.answer(&mut self.cx, Err(refusal));
+    }
+
+    fn route_visiting(&mut self, client: Client, waiting: Waiting) {
+        let visit = self.visits.get_mut(&client.volume).expect("or the client would have ended");
+        let needs_volume = match waiting.request {
+            Request::Flush => false,
+            _ => waiting.request.is_write() || !client.standing.reads_through_owner(),
+        };
+        if needs_volume && client.standing.reason(visit.grant.visits.terms).is_none() {
+            self.cx.rare.count(Rare::GuestSuperseded);
+            waiting.caller.answer(&mut self.cx, Err(Error::Superseded));
+        } else if needs_volume || self.parked.of(client.volume).next().is_some() {
+            self.park(client.volume, waiting);
+        } else {
+            visit.submit(&mut self.cx, waiting);
+        }
+    }
+
+    fn park(&mut self, volume: VolumeId, waiting: Waiting) {
+        self.parked.push(volume, waiting);
+        self.cx.has_news = true;
+    }
+
+    /// Looks again at each parked request. Those that must still wait are parked again.
+    pub(super) fn unpark(&mut self, volume: VolumeId) {
+        self.parked.take(volume).into_iter().for_each(|waiting| self.route(waiting));
+    }
+
+    pub(super) fn asker(&self, id: ClientId) -> Asker {
+        Asker(match self.clients[&id].origin {
+            Origin::Local(guest) => guest.0,
+            Origin::Remote => self.cx.config.entropy ^ id.0,
+        })
+    }
+
+    /// Brings a client's standing up to date with its volume's grant. An operator's forced attach
+    /// pardons everyone.
+    fn review(&mut self, id: ClientId, is_pardoned: bool) {
+        let Client { volume, origin, standing, .. } = self.clients[&id];
+        let Some(Grant { visits, visiting, volume: spec, .. }) = self.grant_of(volume) else {
+            return;
+        };
+        let refused = visits.visitor(self.cx.config.id.gateway).and_then(|it| it.refused);
+        let is_new = is_pardoned || matches!(standing, Standing::New(_));
+        let standing = if visiting.is_none() && is_new {
+            let term = visits.terms.current;
+            if let Origin::Local(guest) = origin {
+                self.residents.add(&mut self.cx, Resident { volume, guest, term: Some(term) });
+            }
+            Standing::Resident(term)
+        } else if refused == Some(self.asker(id)) && standing != Standing::Refused {
+            tracing::error!(
+                volume = spec.name,
+                "a guest here wants the volume, but one on another host is using it or has written \
+                 to it since; this one gets I/O errors. Stop it"
+            );
+            Standing::Refused
+        } else {
+            standing
+        };
+        self.clients.get_mut(&id).expect("just seen").standing = standing;
+    }
+
+    fn clients_of(&self, volume: VolumeId) -> Vec<ClientId> {
+        let is_own = |it: &Client| it.volume == volume && it.standing != Standing::Ended;
+        self.clients.iter().filter(|(_, client)| is_own(client)).map(|(&id, _)| id).collect()
+    }
+
+    pub(super) fn review_clients(&mut self, volume: VolumeId, is_pardoned: bool) {
+        self.clients_of(volume).into_iter().for_each(|id| self.review(id, is_pardoned));
+    }
+
+    pub(super) fn end_clients(&mut self, volume: VolumeId) {
+        let own = self.clients.values_mut().filter(|client| client.volume == volume);
+        own.for_each(|client| client.standing = Standing::Ended);
+        self.unpark(volume);
+    }
+
+    pub(super) fn has_client(&self, volume: VolumeId, which: impl Fn(Standing) -> bool) -> bool {
+        self.clients.values().any(|it| it.volume == volume && !it.barred && which(it.standing))
+    }
+
+    pub(super) fn tidy_residents(&mut self) {
+        let guest_of = |client: &Client| match client.origin {
+            Origin::Local(guest) => Some((client.volume, guest)),
+            Origin::Remote => None,
+        };
+        let connected: BTreeSet<_> = self.clients.values().filter_map(guest_of).collect();
+        self.residents.tidy(&mut self.cx, |volume, guest| connected.contains(&(volume, guest)));
+    }
+}

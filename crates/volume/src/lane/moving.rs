@@ -1,0 +1,131 @@
+//! A lane's part in live migrations: what it asks of the managers, and how it changes its role.
+//!
+//! Invariant: it yields a volume only when it retains nothing of it and will start nothing more,
+//! and a handover costs its clients neither their connections nor a request.
+
+use holdfast_block::VolumeId;
+use holdfast_map::{Grant, Handover, Move, Reason, ShardId};
+use holdfast_plant::planted;
+use holdfast_wire::relay::{Body, Relay};
+
+use super::Lane;
+use super::clients::Standing;
+use crate::Origin;
+use crate::context::Rare;
+use crate::migration::Visit;
+use crate::volume::Volume;
+
+impl Lane {
+    pub(super) fn handle_relay(&mut self, via: ShardId, Relay { peer, id, body }: Relay) {
+        match body {
+            Body::Answer(answer) => {
+                if let Some(visit) = self.visits.get_mut(&id.volume)
+                    && visit.grant.visiting == Some(peer)
+                {
+                    visit.handle_answer(&mut self.cx, id, answer);
+                }
+            }
+            Body::Question(question) => {
+                let Some(Volume { grant, .. }) = self.volumes.get(&id.volume) else { return };
+                if grant.visits.visitor(peer.gateway).is_some()
+                    && (grant.visits.handover.is_none() || planted("yielded-owner-answers"))
+                    && let Some((caller, request)) = self.errands.begin((peer, via), id, question)
+                {
+                    self.with_volume(id.volume, |volume, cx| {
+                        volume.submit(cx, caller, Origin::Remote, request);
+                    });
+                }
+            }
+        }
+    }
+
+    pub(super) fn owners_move(&self, volume: &Volume) -> Option<Move> {
+        let (id, visits) = (volume.spec().id, &volume.grant.visits);
+        let term = visits.terms.current;
+        let mut guests = self.residents.of(id).filter(|it| it.term == Some(term)).peekable();
+        let mut has_guest =
+            || guests.peek().is_some() || self.has_client(id, |it| it == Standing::Resident(term));
+        let Some(handover) = visits.handover else {
+            let to = visits.visitors.iter().find(|it| it.is_present)?.gateway;
+            let offer = Move::Ask(Handover { to, reason: Reason::Vacancy, asker: None });
+            return (volume.had_guest && !has_guest()).then_some(offer);
+        };
+        let is_wanted = match handover.reason {
+            Reason::Arrival => false,
+            Reason::Stranger => guests.any(|it| self.cx.host.program(it.guest).is_qemu()),
+            Reason::Return => !volume.is_unwritten && !planted("written-volume-given-back"),
+            Reason::Vacancy => has_guest(),
+        };
+        if is_wanted || self.parked.of(id).any(|it| it.request.is_write()) {
+            return Some(Move::Keep);
+        }
+        volume.is_at_rest.then_some(Move::Yield)
+    }
+
+    pub(super) fn visitors_move(&self, visit: &Visit) -> Option<Move> {
+        let (id, visits) = (visit.grant.volume.id, &visit.grant.visits);
+        let me = visits.visitor(self.cx.config.id.gateway)?;
+        // The first request to be parked is always one that needs the volume.
+        let wish = self.parked.of(id).next().and_then(|first| {
+            let client = first.caller.client;
+            let reason = self.clients[&client].standing.reason(visits.terms)?;
+            Some(Handover { to: me.gateway, reason, asker: Some(self.asker(client)) })
+        });
+        if let Some(pending) = visits.handover {
+            let is_mine = pending.to == me.gateway && pending.asker.is_some();
+            return (is_mine && wish != Some(pending)).then_some(Move::Withdraw);
+        }
+        let is_present = self.has_client(id, Standing::reads_through_owner);
+        let is_idle = visit.clients == 0
+            && self.residents.of(id).next().is_none()
+            && self.cx.now - visit.used_at >= self.cx.config.timing.visit;
+        match wish {
+            Some(wish) => Some(Move::Ask(wish)),
+            None if is_present && !me.is_present => Some(Move::Present),
+            None if !is_present && me.is_present => Some(Move::Absent),
+            None => is_idle.then_some(Move::Leave),
+        }
+    }
+
+    /// Whether the clients that the lane has under its present grant can go on under `new`.
+    pub(super) fn can_go_on(&self, old: &Grant, new: &Grant) -> bool {
+        let is_same_tenancy = old.visits.terms.first == new.visits.terms.first;
+        match (old.visiting, new.visiting) {
+            (None, None) => old.generation == new.generation,
+            (None, Some(_)) => is_same_tenancy && self.volumes[&old.volume.id].is_at_rest,
+            (Some(_), Some(_)) => is_same_tenancy,
+            // The operator may force a volume onto its visitor, when the owner's host is dead.
+            (Some(_), None) => is_same_tenancy || new.generation == old.generation + 1,
+        }
+    }
+
+    /// Obeys a grant to visit, whatever the lane has been doing with the volume.
+    pub(super) fn visit(&mut self, grant: Grant, start: u64) {
+        let id = grant.volume.id;
+        if let Some(visit) = self.visits.get_mut(&id) {
+            return visit.follow(&mut self.cx, grant);
+        }
+        let mut visit = Visit::begin(&mut self.cx, grant, start);
+        if let Some(volume) = self.give_up(id, "it has been handed over to another gateway") {
+            (visit.clients, visit.outer_fault) = (volume.clients, volume.outer_fault);
+        }
+        self.visits.insert(id, visit);
+    }
+
+    /// Ends the visit, if there was one, to a volume that has just been attached here.
+    pub(super) fn move_in(&mut self, id: VolumeId) {
+        let Some(mut visit) = self.visits.remove(&id) else { return };
+        let volume = self.volumes.get_mut(&id).expect("it has just been attached");
+        let is_forced = volume.grant.visits.terms.previous.is_none();
+        (volume.clients, volume.outer_fault) = (visit.clients, visit.outer_fault.take());
+        // This process saw the generation begin, so no earlier one has written in it.
+        volume.is_unwritten = true;
+        volume.had_guest = true;
+        tracing::info!(volume = volume.spec().name, is_forced, "moved here");
+        let terms = volume.grant.visits.terms;
+        let is_back = terms.current != volume.grant.generation;
+        self.cx.rare.count(if is_back { Rare::VolumeTakenBack } else { Rare::VolumeMovedHere });
+        self.review_clients(id, is_forced);
+        visit.end(&mut self.cx).into_iter().for_each(|waiting| self.route(waiting));
+    }
+}

@@ -1,0 +1,81 @@
+//! The reads and flushes that a lane is doing for its volumes' visitors.
+//!
+//! Invariant: few are under way for any volume. What does not fit, or fails for a reason that the
+//! next owner might not have, gets no answer, and its visitor asks again.
+
+use std::collections::BTreeMap;
+
+use holdfast_map::{Endpoint, LaneId, ShardId};
+use holdfast_wire::relay::{self, Body, MAX_READ_BYTES, Question, QuestionId, Relay};
+use holdfast_wire::{Message, Outgoing};
+
+use crate::context::{Context, Rare};
+use crate::volume::Caller;
+use crate::{Answer, ClientId, Error, Request};
+
+/// Stands for all visitors as a caller.
+pub const VISITORS: ClientId = ClientId(u64::MAX);
+const MOST_FOR_A_VOLUME: usize = 16;
+
+struct Errand {
+    visitor: LaneId,
+    id: QuestionId,
+    /// The shard through which it was last asked.
+    via: ShardId,
+}
+
+#[derive(Default)]
+pub struct Errands {
+    /// By tag.
+    under_way: BTreeMap<u64, Errand>,
+    last_tag: u64,
+}
+
+impl Errands {
+    /// Returns what to submit to the volume, if anything.
+    pub fn begin(
+        &mut self,
+        (visitor, via): (LaneId, ShardId),
+        id: QuestionId,
+        question: Question,
+    ) -> Option<(Caller, Request)> {
+        let mut errands = self.under_way.values_mut();
+        if let Some(same) = errands.find(|it| (it.visitor, it.id) == (visitor, id)) {
+            same.via = via;
+            return None;
+        }
+        let request = match question {
+            Question::Read { length, .. } if length > MAX_READ_BYTES => return None,
+            Question::Read { offset, length } => Request::Read { offset, length },
+            Question::Status { offset, length } => Request::Status { offset, length },
+            Question::Flush => Request::Flush,
+        };
+        let busy = self.under_way.values().filter(|it| it.id.volume == id.volume).count();
+        (busy < MOST_FOR_A_VOLUME).then(|| {
+            self.last_tag += 1;
+            self.under_way.insert(self.last_tag, Errand { visitor, id, via });
+            (Caller { client: VISITORS, tag: self.last_tag }, request)
+        })
+    }
+
+    pub fn send_answers(&mut self, cx: &mut Context) {
+        while let Some((tag, result)) = cx.for_visitors.pop_front() {
+            let errand = self.under_way.remove(&tag).expect("a request is answered once");
+            let answer = match result {
+                Ok(Answer::Done) => relay::Answer::Flushed,
+                Ok(Answer::Data(bytes)) => {
+                    relay::Answer::Data { checksum: cx.config.key.of_bytes(&bytes), bytes }
+                }
+                Ok(Answer::Status(spans)) => {
+                    relay::Answer::Spans(spans.iter().map(|it| (it.length, it.hole)).collect())
+                }
+                Err(Error::Damaged) => relay::Answer::Damaged,
+                Err(_) => continue,
+            };
+            cx.rare.count(Rare::VisitorServed);
+            let relay = Relay { peer: errand.visitor, id: errand.id, body: Body::Answer(answer) };
+            let (to, message) = (Endpoint::Shard(errand.via), Message::Relay(relay));
+            cx.agenda.messages.push_back(Outgoing { to, address: None, message });
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Guests' requests that wait for a handover to be decided.
+//!
+//! Invariant: none has had any effect, and each volume's keep their order.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use holdfast_block::VolumeId;
+
+use crate::Request;
+use crate::volume::Caller;
+
+/// What a request costs beyond its data, generously.
+const REQUEST_BYTES: usize = 1024;
+
+pub struct Waiting {
+    pub caller: Caller,
+    pub request: Request,
+}
+
+impl Waiting {
+    pub fn cost_bytes(&self) -> usize {
+        REQUEST_BYTES + if let Request::Write { data, .. } = &self.request { data.len() } else { 0 }
+    }
+}
+
+/// Each volume's, and what they cost together.
+#[derive(Default)]
+pub struct Parked(BTreeMap<VolumeId, (VecDeque<Waiting>, usize)>);
+
+impl Parked {
+    pub fn push(&mut self, volume: VolumeId, waiting: Waiting) {
+        let (queue, used_bytes) = self.0.entry(volume).or_default();
+        *used_bytes += waiting.cost_bytes();
+        queue.push_back(waiting);
+    }
+
+    pub fn take(&mut self, volume: VolumeId) -> VecDeque<Waiting> {
+        self.0.remove(&volume).unwrap_or_default().0
+    }
+
+    pub fn of(&self, volume: VolumeId) -> impl Iterator<Item = &Waiting> {
+        self.0.get(&volume).into_iter().flat_map(|(queue, _)| queue)
+    }
+
+    pub fn used_bytes(&self, volume: VolumeId) -> usize {
+        self.0.get(&volume).map_or(0, |&(_, used_bytes)| used_bytes)
+    }
+}

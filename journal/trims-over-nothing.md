@@ -40,7 +40,7 @@ list all the data that still fits, whichever is less.
 The first draft let such trims wait while the store was reclaiming space, as writes do. But a store that others keep writing to is
 always reclaiming, so they would have waited for ever. They are refused at once.
 
-**What remains:** a crowded drive refuses such trims for all its volumes, and `status` does not say that it is crowded. A tenant can
+**What remains:** a crowded drive refuses such trims for all its volumes, and `status` names the drive but not who filled it. A tenant can
 also still fill the directory by *writing* one block in each mebibyte. There are no quotas.
 
 ## Evidence

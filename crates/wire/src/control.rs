@@ -154,6 +154,8 @@ pub struct DriveReport {
     pub used_blocks: u64,
     /// New writes are being refused.
     pub full: bool,
+    /// Trims that would add objects are being refused.
+    pub crowded: bool,
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,

@@ -135,6 +135,9 @@ fn trims_that_fill_a_drive_stop_no_other_volume() -> Result<()> {
     assert_eq!((refusals[0], refusals[9]), (None, Some(Errno::NoSpace)));
     disk.flush()?;
     expect_at(&mut neighbour, 0, &data)?;
+    eventually("status to say why", || {
+        Ok(cluster.status()?.problems.iter().any(|it| it.what.contains("Trims over")).then_some(()))
+    })?;
     assert!(!is_full(&cluster)?);
     let more = noise(3, DRIVE / 2);
     save(&mut neighbour, &more)?;

@@ -143,6 +143,7 @@ impl Server {
             capacity_blocks: 1 << 20,
             used_blocks: 0,
             full: bay.full,
+            crowded: false,
             copies: (self.groups_on(bay.drive))
                 .map(|route| CopyReport {
                     group: route.record.id,

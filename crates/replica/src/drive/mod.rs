@@ -227,6 +227,7 @@ impl Drive {
             capacity_blocks: 0,
             used_blocks: 0,
             full: false,
+            crowded: false,
             copies: Vec::new(),
             scrubbed_round: 0,
             losses: Vec::new(),

@@ -18,7 +18,9 @@ use vhost::{VhostBackend, VhostUserDirtyLogRegion};
 use virtio_queue::desc::split::Descriptor;
 use vm_memory::ByteValued;
 
-use crate::client::driver::{AVAILABLE, DATA, HEADER, MEMORY_BYTES, STATUS, USED, slot_address};
+use crate::client::driver::{
+    AVAILABLE, DATA, ENTRIES, HEADER, KICK_AT, MEMORY_BYTES, SLOTS, STATUS, USED, slot_address,
+};
 use crate::{Client, Command, Device, Disk, Error, Outcome, Tag, Taken};
 
 const SIZE: u64 = 1 << 20;
@@ -176,37 +178,65 @@ fn kicks_and_interrupts_come_only_when_asked_for() {
     }
 }
 
+/// Long enough for the indices to wrap. A new gateway is given nothing but the guest's memory, just
+/// as on another host.
 #[test]
-fn a_new_gateway_takes_up_exactly_what_is_unanswered() {
-    let mut rig = Rig::new(true);
-    rig.offer((0..4).map(write));
-    let (tags, _) = rig.take_all();
-    rig.finish(tags[1]);
-    assert_eq!(rig.answers(), [(1, Outcome::Done)]);
-    // This one has the second's head, and so is out of the order of heads.
-    rig.offer([write(4)]);
-    rig.take_all();
-    rig.offer([write(5)]);
-    for _ in 0..2 {
-        rig.restart_gateway();
-        assert_eq!(rig.take_all().1, [0, 2, 3, 4, 5].map(write));
+fn after_a_kill_at_any_store_exactly_the_unanswered_are_taken_up() {
+    let (mut rig, mut rng) = (Rig::new(true), Xoshiro256PlusPlus::seed_from_u64(1));
+    let numbered = |number: u64| Command::Read { offset: 512 * number, length: 512 };
+    let mut free: Vec<u64> = (0..SLOTS.into()).collect();
+    let mut working: Vec<(Tag, Command)> = Vec::new();
+    for round in 0..70_000_u64 {
+        let depth = [1, 3, 20, SLOTS.into()][round as usize / 500 % 4];
+        while working.len() < depth {
+            let number = free.swap_remove(rng.random_range(0..free.len()));
+            rig.client.submit(number, numbered(number));
+            rig.client.send().unwrap();
+            let (tags, commands) = rig.take_all();
+            working.extend(tags.into_iter().zip(commands));
+        }
+        let (tag, command) = working.swap_remove(rng.random_range(0..working.len()));
+        let is_killed = rng.random_ratio(1, 20);
+        let before = is_killed.then(|| rig.memory(KICK_AT as usize + 2));
+        rig.finish(tag);
+        if let Some(before) = before {
+            // The stores are the intent, a marker, the entry, and the index. Undo the last few.
+            let used = u16::from_le_bytes([before[USED as usize + 2], before[USED as usize + 3]]);
+            let entry = USED + ENTRIES + 8 * u64::from(used % SLOTS);
+            let stores =
+                [USED..USED + ENTRIES, entry..entry + 8, USED..KICK_AT, KICK_AT..KICK_AT + 2];
+            let undone = rng.random_range(0..=stores.len());
+            for bytes in &stores[..undone] {
+                rig.client
+                    .driver
+                    .write(bytes.start, &before[bytes.start as usize..bytes.end as usize]);
+            }
+            let mut expected: Vec<_> = working.drain(..).map(|(_, command)| command).collect();
+            expected.extend((undone > 0).then_some(command));
+            (0..rng.random_range(1..3)).for_each(|_| rig.restart_gateway());
+            let (tags, commands) = rig.take_all();
+            assert!(
+                commands.len() == expected.len() && expected.iter().all(|it| commands.contains(it))
+            );
+            working.extend(tags.into_iter().zip(commands));
+        }
+        free.extend(rig.answers().into_iter().map(|(number, _)| number));
     }
 }
 
 #[test]
-fn a_kill_in_the_middle_of_an_answer_does_not_repeat_it() {
+fn a_deferred_request_is_taken_again_by_this_gateway_or_the_next() {
     let mut rig = Rig::new(true);
-    rig.offer((0..3).map(write));
+    rig.offer((0..2).map(write));
     let (tags, _) = rig.take_all();
-    let (record, mut before) =
-        (rig.client.inflight.as_ref().unwrap().1.try_clone().unwrap(), [0; 64]);
-    record.read_exact_at(&mut before, 14).unwrap();
-    rig.finish(tags[2]);
-    // All is undone that comes after the used ring's index: everything from byte 14 on.
-    record.write_all_at(&before, 14).unwrap();
+    rig.device.defer(tags[0]).unwrap();
+    rig.finish(tags[1]);
+    assert!(!rig.device.has_requests());
+    rig.device.retry_deferred();
+    assert_eq!(rig.take_all(), (vec![tags[0]], vec![write(0)]));
+    rig.device.defer(tags[0]).unwrap();
     rig.restart_gateway();
-    assert_eq!(rig.take_all().1, [0, 1].map(write));
-    assert_eq!(rig.answers(), [(2, Outcome::Done)]);
+    assert_eq!(rig.take_all().1, [write(0)]);
 }
 
 #[test]
@@ -252,22 +282,6 @@ fn a_migration_is_told_of_every_page_that_changes() {
 }
 
 #[test]
-fn a_migration_that_outlives_its_gateway_needs_no_inflight_record() {
-    let mut rig = Rig::new(true);
-    rig.begin_migration();
-    rig.offer((0..3).map(write));
-    let (tags, _) = rig.take_all();
-    rig.finish(tags[2]);
-    rig.finish(tags[0]);
-    rig.client.inflight = None;
-    rig.restart_gateway();
-    let (tags, commands) = rig.take_all();
-    assert_eq!(commands, [1, 2].map(write));
-    tags.into_iter().for_each(|tag| rig.finish(tag));
-    assert_eq!(rig.answers(), [0, 1, 2].map(|cookie| (cookie, Outcome::Done)));
-}
-
-#[test]
 fn memory_that_is_cut_short_ends_the_connection_and_writes_nothing() {
     let mut rig = Rig::new(true);
     rig.offer([write(1)]);
@@ -303,7 +317,8 @@ fn scribbled_rings_never_yield_a_command_outside_the_disk() {
             let places = [
                 (0, 64),
                 (AVAILABLE, 12),
-                (USED, 12),
+                (USED, 32),
+                (KICK_AT, 2),
                 (slot, 48),
                 (slot, 48),
                 (slot + HEADER, 16),
@@ -318,6 +333,9 @@ fn scribbled_rings_never_yield_a_command_outside_the_disk() {
         };
         for _ in 0..8 {
             scribble(&rig, &mut rng);
+            if rng.random_ratio(1, 8) {
+                rig.restart_gateway();
+            }
             let Some(Taken::Command(tag, command)) = rig.device.take().unwrap() else {
                 refusals += 1;
                 continue;

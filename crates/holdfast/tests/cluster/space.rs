@@ -9,10 +9,10 @@ use holdfast_nbd::{Command, Errno};
 
 use crate::support::{MIB, connect, expect_at, json, noise, save, spec};
 
-const DRIVE: usize = 256 * MIB;
+pub const DRIVE: usize = 256 * MIB;
 
 /// Writes until the drives are full, and says how many mebibytes were taken.
-fn fill(cluster: &Cluster, mut disk: Client) -> Result<usize> {
+pub fn fill(cluster: &Cluster, mut disk: Client) -> Result<usize> {
     for index in 0..DRIVE / MIB {
         let data = noise(index as u64, MIB).into();
         disk.submit(0, Command::Write { offset: (index * MIB) as u64, data, fua: true });

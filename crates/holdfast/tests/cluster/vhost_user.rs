@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use holdfast_campaign::guests::{Frontend, Image, Machine};
-use holdfast_campaign::{Cluster, PATIENCE, Role, eventually};
+use holdfast_campaign::{Cluster, PATIENCE, Role, Spec, eventually, shell};
 use holdfast_drive::sim::{Faults, set_faults};
 use holdfast_nbd::client::{Address, Uri};
 use holdfast_vhost::{Client, Command, Outcome, SOCKET_EXTENSION};
 
-use crate::support::{BLOCK, MIB, connect, expect_at, json, noise, spec, used_bytes};
+use crate::space::{DRIVE, fill};
+use crate::support::{BLOCK, MIB, connect, expect_at, json, noise, save, spec, used_bytes};
 
 const GATEWAY: [&str; 1] = ["gateway1"];
 
@@ -94,9 +95,7 @@ fn linux_gets_queues_trims_growth_and_a_read_only_snapshot() -> Result<()> {
     await_size(96)?;
     cluster.kill(&GATEWAY)?;
     // It may give up waiting for the gateway, but the record has changed.
-    holdfast_campaign::shell::attempt(
-        &mut cluster.command("volume resize disk --size 128M --timeout 1s"),
-    )?;
+    shell::attempt(&mut cluster.command("volume resize disk --size 128M --timeout 1s"))?;
     cluster.start(&GATEWAY)?;
     await_size(128)?;
     guest.run("dd if=/tmp/data of=/dev/vda bs=1M seek=112 conv=fsync")?;
@@ -131,7 +130,7 @@ fn survives_the_host(act: impl FnOnce(PathBuf, &[u8]) -> Result<()>) -> Result<(
         Ok(cluster.drive_paths()?.iter().try_for_each(|drive| set_faults(drive, faults))?)
     };
     // This opens the streams, which takes barriers of its own.
-    crate::support::save(&mut connect(&uri)?, &noise(2, data.len()))?;
+    save(&mut connect(&uri)?, &noise(2, data.len()))?;
     set_drives(&cluster, Faults::slow(Duration::from_millis(400)))?;
     act(socket(&uri), &data)?;
     cluster.cut_everything(1)?;
@@ -153,6 +152,24 @@ fn a_guest_that_has_been_stopped_leaves_nothing_in_its_host() -> Result<()> {
         write(&mut disk, data)?;
         Ok(disk.stop()?)
     })
+}
+
+#[test]
+fn writes_wait_for_space() -> Result<()> {
+    let cluster = Cluster::up(Spec { drives_per_server: 1, drive_bytes: DRIVE as u64, ..spec() })?;
+    let (uri, data) = (cluster.volume("disk", "--size 64M")?, noise(1, 32 * MIB));
+    fill(&cluster, connect(&cluster.volume("hog", "--size 1G")?)?)?;
+    let mut disk = Client::connect(&socket(&uri))?;
+    let mut left = offer(&mut disk, &data)?;
+    while let Some((_, outcome)) = disk.wait(Duration::from_secs(3))? {
+        assert_eq!(outcome, Outcome::Done);
+        left -= 1;
+    }
+    assert!(left > 0, "the drives should be full");
+    cluster.run("volume delete hog --force")?;
+    await_answers(&mut disk, left)?;
+    expect_at(&mut connect(&uri)?, 0, &data)?;
+    cluster.finish()
 }
 
 /// All are on one volume, and so on one thread.

@@ -55,7 +55,8 @@ pub struct Directory {
 
 struct State {
     volumes: BTreeMap<String, (VolumeId, Export)>,
-    /// The last process's sockets, listening again so that its guests wait instead of failing.
+    /// The last process's NBD sockets, listening again so that its guests wait instead of failing.
+    /// Not its vhost-user ones: QEMU redials those by itself, and freezes while it awaits a reply.
     unclaimed: BTreeMap<PathBuf, UnixListener>,
     lanes_starting: u16,
 }
@@ -123,6 +124,7 @@ impl Directory {
         state.lanes_starting -= 1;
         if state.lanes_starting == 0 {
             for path in std::mem::take(&mut state.unclaimed).into_keys() {
+                let _ = fs::remove_file(path.with_extension(Frontend::VhostUser.extension()));
                 let _ = fs::remove_file(path);
             }
         }
@@ -158,7 +160,7 @@ fn listen_again(dir: &Path) -> io::Result<BTreeMap<PathBuf, UnixListener>> {
     let mut listeners = BTreeMap::new();
     for entry in fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()? {
         let path = entry.path();
-        if Frontend::ALL.iter().any(|it| path.extension() == Some(it.extension().as_ref()))
+        if path.extension() == Some(Frontend::Nbd.extension().as_ref())
             // One that answers is some other program's.
             && std::os::unix::net::UnixStream::connect(&path).is_err()
             && let Ok(listener) = bind(&path)

@@ -21,9 +21,9 @@ pub const AVAILABLE: u64 = 4096;
 pub const USED: u64 = 2 * 4096;
 /// In both rings: flags, an index, the entries, and the other ring's index at which to notify.
 const INDEX: u64 = 2;
-const ENTRIES: u64 = 4;
+pub const ENTRIES: u64 = 4;
 const INTERRUPT_AT: u64 = AVAILABLE + ENTRIES + 2 * SLOTS as u64;
-const KICK_AT: u64 = USED + ENTRIES + 8 * SLOTS as u64;
+pub const KICK_AT: u64 = USED + ENTRIES + 8 * SLOTS as u64;
 
 /// A slot begins with its table. These are offsets within it.
 pub const HEADER: u64 = 64;

@@ -8,14 +8,14 @@ pub(crate) mod driver;
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::RecvFlags;
-use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserInflight, VhostUserVirtioFeatures};
+use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserVirtioFeatures};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
@@ -38,10 +38,9 @@ pub struct Client {
     pub(crate) frontend: Frontend,
     pub(crate) driver: Driver,
     pub(crate) features: u64,
-    pub(crate) inflight: Option<(VhostUserInflight, File)>,
     socket: UnixStream,
     kick: EventFd,
-    interrupt: OwnedFd,
+    interrupt: EventFd,
     /// What the ring has no room for.
     backlog: VecDeque<(u64, Command)>,
 }
@@ -63,10 +62,9 @@ impl Client {
             driver: Driver::new()?,
             features: !(u64::from(!can_flush) << VIRTIO_BLK_F_FLUSH
                 | VhostUserVirtioFeatures::LOG_ALL.bits()),
-            inflight: None,
             socket,
             kick: EventFd::new(libc::EFD_NONBLOCK | libc::EFD_CLOEXEC)?,
-            interrupt: rustix::event::eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?,
+            interrupt: EventFd::new(libc::EFD_NONBLOCK | libc::EFD_CLOEXEC)?,
             backlog: VecDeque::new(),
         };
         client.start().map(|()| client)
@@ -86,13 +84,6 @@ impl Client {
         frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
         frontend.set_owner()?;
         frontend.set_features(self.features)?;
-        let (layout, file) = match self.inflight.take() {
-            Some(kept) => self.inflight.insert(kept),
-            None => self
-                .inflight
-                .insert(frontend.get_inflight_fd(&VhostUserInflight::new(0, 0, 1, SLOTS))?),
-        };
-        frontend.set_inflight_fd(layout, file.as_raw_fd())?;
         frontend.set_mem_table(&[VhostUserMemoryRegionInfo {
             guest_phys_addr: 0,
             memory_size: MEMORY_BYTES,
@@ -109,7 +100,7 @@ impl Client {
         };
         frontend.set_vring_addr(0, &ring)?;
         frontend.set_vring_kick(0, &self.kick)?;
-        frontend.set_vring_call(0, &as_event(&self.interrupt)?)?;
+        frontend.set_vring_call(0, &self.interrupt)?;
         Ok(frontend.set_vring_enable(0, true)?)
     }
 
@@ -136,12 +127,15 @@ impl Client {
     }
 
     /// When either is readable, call [`receive`](Self::receive) and then drain the completions.
+    #[allow(unsafe_code)]
     pub fn descriptors(&self) -> [BorrowedFd<'_>; 2] {
-        [self.interrupt.as_fd(), self.socket.as_fd()]
+        // SAFETY: the descriptor is open for as long as `self` is borrowed.
+        let interrupt = unsafe { BorrowedFd::borrow_raw(self.interrupt.as_raw_fd()) };
+        [interrupt, self.socket.as_fd()]
     }
 
     pub fn receive(&mut self) -> Result<(), Error> {
-        if rustix::io::read(&self.interrupt, &mut [0; 8]).is_ok() {
+        if self.interrupt.read().is_ok() {
             return Ok(());
         }
         match rustix::net::recv(&self.socket, &mut [0], RecvFlags::DONTWAIT) {
@@ -172,13 +166,4 @@ impl Client {
             }
         }
     }
-}
-
-/// The `vhost` crate takes only its own kind of event, which cannot be lent to a poller.
-#[allow(unsafe_code)]
-fn as_event(file: &OwnedFd) -> io::Result<EventFd> {
-    use std::os::fd::{FromRawFd, IntoRawFd};
-    let copy = file.try_clone()?.into_raw_fd();
-    // SAFETY: the descriptor is open, and nothing else owns it.
-    Ok(unsafe { EventFd::from_raw_fd(copy) })
 }

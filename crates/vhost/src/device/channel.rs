@@ -6,12 +6,12 @@
 
 use std::io::{IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 
 use rustix::io::Errno;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+    SendFlags, recvmsg, sendmsg,
 };
 use vhost::vhost_user::message::{FrontendReq, MAX_MSG_SIZE, VhostUserHeaderFlag as Flag};
 use vm_memory::ByteValued;
@@ -99,27 +99,14 @@ impl Inbox {
     }
 }
 
-pub fn reply(
-    socket: impl AsFd,
-    request: FrontendReq,
-    body: &[u8],
-    files: &[BorrowedFd],
-) -> Result<(), Error> {
-    send(socket, request.into(), Flag::REPLY, body, files)
+pub fn reply(socket: impl AsFd, request: FrontendReq, body: &[u8]) -> Result<(), Error> {
+    send(socket, request.into(), Flag::REPLY, body)
 }
 
 /// QEMU waits for each reply before it asks again, so there is always room for a whole one.
-pub fn send(
-    socket: impl AsFd,
-    request: u32,
-    flags: Flag,
-    body: &[u8],
-    files: &[BorrowedFd],
-) -> Result<(), Error> {
+pub fn send(socket: impl AsFd, request: u32, flags: Flag, body: &[u8]) -> Result<(), Error> {
     let header = [request, flags.bits() | VERSION, body.len() as u32].map(u32::to_ne_bytes);
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut extras = SendAncillaryBuffer::new(&mut space);
-    assert!(files.is_empty() || extras.push(SendAncillaryMessage::ScmRights(files)));
+    let mut extras = SendAncillaryBuffer::default();
     let parts = [IoSlice::new(header.as_flattened()), IoSlice::new(body)];
     match sendmsg(socket, &parts, &mut extras, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
         Ok(sent) if sent == HEADER_BYTES + body.len() => Ok(()),

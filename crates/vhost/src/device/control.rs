@@ -3,8 +3,6 @@
 //! Invariant: messages are obeyed in order, and none while a stop is unanswered. So a ring is never
 //! replaced under a request.
 
-use std::os::fd::AsFd;
-
 use holdfast_plant::planted;
 use vhost::vhost_user::message::{
     BackendReq, FrontendReq as Ask, VhostUserConfig, VhostUserHeaderFlag, VhostUserLog,
@@ -19,19 +17,16 @@ use super::channel::{self, Message};
 use super::{Device, LastFlush, Queue, Running, Stop};
 use crate::Error;
 use crate::block::MAX_RINGS;
-use crate::ring::{Addresses, InflightRegion, Ring};
+use crate::ring::{Addresses, Ring};
 
 const MESSAGES_PER_TURN: usize = 16;
 /// Adding and removing single regions is left out: between the two, a running ring may be nowhere.
+/// So is the in-flight region, which QEMU does not migrate. The rings keep that record themselves.
 const PROTOCOL: Protocol = Protocol::MQ
     .union(Protocol::LOG_SHMFD)
     .union(Protocol::REPLY_ACK)
     .union(Protocol::BACKEND_REQ)
-    .union(Protocol::CONFIG)
-    .union(Protocol::INFLIGHT_SHMFD);
-/// The in-flight messages begin with the region's length and offset, and then the number of rings.
-const INFLIGHT_OFFSET: usize = 8;
-const INFLIGHT_RINGS: usize = 16;
+    .union(Protocol::CONFIG);
 
 impl Device {
     /// Obeys a few messages. Returns whether more may be waiting.
@@ -48,7 +43,7 @@ impl Device {
 
     fn obey(&mut self, mut message: Message) -> Result<(), Error> {
         let request = message.request;
-        let reply = |socket, body: &[u8]| channel::reply(socket, request, body, &[]);
+        let reply = |socket, body: &[u8]| channel::reply(socket, request, body);
         match request {
             Ask::GET_FEATURES => {
                 reply(&self.socket, (self.disk.features() | Transport::all().bits()).as_slice())
@@ -63,11 +58,6 @@ impl Device {
                 let part = part.ok_or(Error::Protocol("it reads past the configuration space"))?;
                 self.size_told = Some(self.disk.size_bytes);
                 reply(&self.socket, &[asked.as_slice(), part].concat())
-            }
-            Ask::GET_INFLIGHT_FD => {
-                let (file, length) = InflightRegion::create(inflight_rings(&message)?)?;
-                let body = [length.as_slice(), 0_u64.as_slice(), &message.body[INFLIGHT_RINGS..]];
-                channel::reply(&self.socket, request, &body.concat(), &[file.as_fd()])
             }
             Ask::SET_LOG_BASE => {
                 let VhostUserLog { mmap_size, mmap_offset } = message.read(0)?;
@@ -100,11 +90,6 @@ impl Device {
                 let regions = (0..message.files.len()).map(|nth| message.read(place(nth)));
                 let regions = regions.collect::<Result<Vec<_>, _>>()?;
                 self.memory.set_table(regions.into_iter().zip(message.files.drain(..)))?;
-            }
-            Ask::SET_INFLIGHT_FD => {
-                let (offset, rings) = (message.read(INFLIGHT_OFFSET)?, inflight_rings(message)?);
-                let (file, fuse) = (message.take_file()?, &self.memory.fuse);
-                self.inflight = Some(InflightRegion::open(&file, offset, rings, fuse)?);
             }
             Ask::SET_VRING_NUM | Ask::SET_VRING_BASE | Ask::SET_VRING_ENABLE => {
                 let VhostUserVringState { index, num } = message.read(0)?;
@@ -164,8 +149,7 @@ impl Device {
             queue.addresses.ok_or(Error::Protocol("a ring starts before it is placed"))?;
         let (size, has_event_index) =
             (queue.size, self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0);
-        let inflight = self.inflight.as_ref().and_then(|region| region.of_ring(index as usize));
-        let ring = Ring::start(&self.memory, size, addresses, has_event_index, inflight)?;
+        let ring = Ring::start(&self.memory, size, addresses, has_event_index)?;
         let is_first = self.running_count() == 0;
         let queue = &mut self.queues[index as usize];
         queue.running = Some(Running { ring, _kick: kick, is_broken: false });
@@ -195,10 +179,10 @@ impl Device {
         self.stop = None;
         let queue = &mut self.queues[index];
         if let Some(running) = queue.running.take() {
-            queue.base = running.ring.next_index();
+            queue.base = running.ring.used_index();
         }
         let state = VhostUserVringState::new(index as u32, queue.base.into());
-        channel::reply(&self.socket, Ask::GET_VRING_BASE, state.as_slice(), &[]).map(|()| true)
+        channel::reply(&self.socket, Ask::GET_VRING_BASE, state.as_slice()).map(|()| true)
     }
 
     /// QEMU ignores this while the disk is stopped, so it is tried again at each start.
@@ -209,7 +193,7 @@ impl Device {
         {
             // If the socket is full, the news is in it already.
             let news = BackendReq::CONFIG_CHANGE_MSG.into();
-            let _ = channel::send(socket, news, VhostUserHeaderFlag::empty(), &[], &[]);
+            let _ = channel::send(socket, news, VhostUserHeaderFlag::empty(), &[]);
         }
     }
 }
@@ -224,9 +208,4 @@ impl Queue {
 
 fn ring_number(message: &Message) -> Result<u32, Error> {
     Ok((message.read::<u64>(0)? as u8).into())
-}
-
-fn inflight_rings(message: &Message) -> Result<u16, Error> {
-    let rings = Some(message.read(INFLIGHT_RINGS)?).filter(|rings| (1..=MAX_RINGS).contains(rings));
-    rings.ok_or(Error::Protocol("the in-flight region is for too many rings, or none"))
 }

@@ -1,6 +1,6 @@
 //! One QEMU's connection: its control socket, its guest's memory, and its rings.
 //!
-//! Invariant: QEMU hears that a ring has stopped only when all that was taken from it is answered,
+//! Invariant: QEMU hears that a ring has stopped only when no command of that ring is under way,
 //! and that the last has stopped only when every write is durable too. So a guest that leaves this
 //! host leaves nothing behind in it.
 
@@ -18,7 +18,7 @@ use mio::{Interest, Registry, Token};
 use self::bells::{Interrupt, Kick};
 use self::channel::Inbox;
 use crate::memory::Memory;
-use crate::ring::{Addresses, InflightRegion, Misuse, Ring};
+use crate::ring::{Addresses, Misuse, Ring};
 use crate::{Command, Disk, Error, Outcome};
 
 /// Names a command until it is finished.
@@ -39,7 +39,7 @@ impl Tag {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Taken {
-    /// Carry it out, and call [`Device::finish`] once.
+    /// Carry it out, and call [`Device::finish`] or [`Device::defer`] once.
     Command(Tag, Command),
     /// The request needed no command.
     Settled,
@@ -87,7 +87,6 @@ pub struct Device {
     disk: Disk,
     features: u64,
     memory: Memory,
-    inflight: Option<InflightRegion>,
     queues: Vec<Queue>,
     /// The queue to take from next, so that none starves another.
     turn: usize,
@@ -115,7 +114,6 @@ impl Device {
             disk,
             features: 0,
             memory: Memory::default(),
-            inflight: None,
             queues: Vec::new(),
             turn: 0,
             stop: None,
@@ -132,20 +130,16 @@ impl Device {
     fn has_request(&self, index: usize) -> bool {
         let queue = &self.queues[index];
         let Some(Running { ring, is_broken: false, .. }) = &queue.running else { return false };
-        if !self.memory.may_be_changed() {
-            false
-        } else if self.stop.is_some_and(|stop| stop.queue == index) {
-            ring.has_inherited_request()
-        } else {
-            queue.is_enabled && (ring.has_inherited_request() || ring.has_new_request(&self.memory))
-        }
+        let is_stopping = self.stop.is_some_and(|stop| stop.queue == index);
+        queue.is_enabled
+            && !is_stopping
+            && self.memory.may_be_changed()
+            && ring.has_request(&self.memory)
     }
 
     fn is_drained(&self, queue: usize) -> bool {
-        self.queues[queue].running.as_ref().is_none_or(|Running { ring, is_broken, .. }| {
-            planted("vhost-stops-undrained")
-                || (ring.is_idle() && (*is_broken || !ring.has_inherited_request()))
-        })
+        let running = self.queues[queue].running.as_ref();
+        running.is_none_or(|it| it.ring.is_idle()) || planted("vhost-stops-undrained")
     }
 
     fn owes_last_flush(&self) -> bool {
@@ -187,7 +181,7 @@ impl Device {
         Ok(Some(Taken::Settled))
     }
 
-    /// A guest that is polling sees the outcome at once.
+    /// A guest that is polling sees the outcome at once. This also turns its kicks off.
     pub fn finish(&mut self, tag: Tag, outcome: &Outcome) -> Result<(), Error> {
         if tag == Tag::LAST_FLUSH {
             // It fails only if the volume has been taken away, and QEMU has no way to hear that.
@@ -196,7 +190,22 @@ impl Device {
         }
         let ((queue, head), memory) = (tag.parts(), &self.memory);
         let running = self.queues[queue].running.as_mut().expect("it stops only when drained");
-        running.ring.finish(memory, head, |reply| reply.write(memory, outcome))
+        running.ring.finish(memory, head, outcome)
+    }
+
+    /// Leaves the request unanswered, until [`retry_deferred`](Self::retry_deferred) offers it again.
+    pub fn defer(&mut self, tag: Tag) -> Result<(), Error> {
+        if tag == Tag::LAST_FLUSH || planted("vhost-no-space-is-an-error") {
+            return self.finish(tag, &Outcome::Failed);
+        }
+        let (queue, head) = tag.parts();
+        self.queues[queue].running.as_mut().expect("it stops only when drained").ring.defer(head);
+        Ok(())
+    }
+
+    pub fn retry_deferred(&mut self) {
+        let running = self.queues.iter_mut().filter_map(|queue| queue.running.as_mut());
+        running.for_each(|it| it.ring.retry_deferred());
     }
 
     /// Interrupts the guest where it wants that, and tells QEMU of a stop that has ended.

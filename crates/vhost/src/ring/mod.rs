@@ -1,25 +1,23 @@
 //! One running virtqueue. It makes no system call: all that it does is to memory.
 //!
-//! Invariant: whenever this process dies, the next can tell which requests are unanswered. Either
-//! the in-flight record lists them, or answers are given in order, so that the used index does.
+//! Invariant: all that a successor needs is in the guest's memory, so a ring may be dropped at any
+//! moment. An answer is shown to the guest only after its data and status.
 
 mod chain;
-mod inflight;
+mod unanswered;
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 
-use holdfast_plant::planted;
 use virtio_bindings::virtio_ring::VRING_AVAIL_F_NO_INTERRUPT;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::{Bytes, GuestAddress};
 
 pub use self::chain::{Buffers, Chain, Misuse};
-use self::inflight::Inflight;
-pub use self::inflight::InflightRegion;
-use crate::Error;
+use self::unanswered::Unanswered;
 use crate::block::Reply;
 use crate::memory::Memory;
+use crate::{Error, Outcome};
 
 /// QEMU's own limit.
 pub const MAX_RING_SIZE: u16 = 1024;
@@ -31,25 +29,15 @@ pub struct Addresses {
     pub used: GuestAddress,
 }
 
-/// What has become of the request that begins at one descriptor.
-#[derive(Default)]
-enum Slot {
-    #[default]
-    Free,
-    Working(Reply),
-    /// With this many bytes written to its buffers. It waits for earlier ones.
-    Finished(u32),
-}
-
 pub struct Ring {
     queue: Queue,
-    inflight: Option<Inflight>,
+    /// Each is being worked on, or owed, or deferred.
+    unanswered: Unanswered,
     /// By head.
-    slots: Vec<Slot>,
-    /// The heads whose slots are not free, oldest first.
-    unanswered: VecDeque<u16>,
-    /// Heads that a predecessor took, to be taken again before any new one.
-    inherited: VecDeque<u16>,
+    working: Vec<Option<Reply>>,
+    /// To be taken before any new one: those that a predecessor left, or that are due another try.
+    owed: VecDeque<u16>,
+    deferred: Vec<u16>,
     has_news: bool,
 }
 
@@ -60,14 +48,13 @@ impl From<virtio_queue::Error> for Error {
 }
 
 impl Ring {
-    /// It goes by the used index and not by the base that QEMU names. After an orderly stop the two
-    /// are equal, and after any other QEMU can only guess.
+    /// It goes by the ring and not by the base that QEMU names, which after a gateway's death is
+    /// only a guess.
     pub fn start(
         memory: &Memory,
         size: u16,
         addresses: Addresses,
         has_event_index: bool,
-        mut inflight: Option<Inflight>,
     ) -> Result<Self, Error> {
         let mut queue = Queue::new(MAX_RING_SIZE)?;
         queue.try_set_size(size)?;
@@ -79,36 +66,23 @@ impl Ring {
         if !queue.is_valid(&memory.ram) {
             return Err(virtio_queue::Error::FindMemoryRegion.into());
         }
-        let used = queue.used_idx(&memory.ram, Ordering::Acquire)?.0;
-        let inherited = inflight.as_mut().map_or(Vec::new(), |it| it.recover(size, used));
-        queue.set_next_used(used);
-        queue.set_next_avail(used.wrapping_add(inherited.len() as u16));
-        Ok(Self {
-            queue,
-            inflight,
-            slots: (0..size).map(|_| Slot::Free).collect(),
-            unanswered: VecDeque::new(),
-            inherited: inherited.into(),
-            has_news: false,
-        })
+        let unanswered = Unanswered::recover(&mut queue, memory)?;
+        let (owed, working) = (unanswered.heads().clone(), (0..size).map(|_| None).collect());
+        Ok(Self { queue, unanswered, working, owed, deferred: Vec::new(), has_news: false })
     }
 
     /// A ring that has gone from the guest's memory seems to have one, so that `take` is called.
-    pub fn has_new_request(&self, memory: &Memory) -> bool {
+    pub fn has_request(&self, memory: &Memory) -> bool {
         let offered = self.queue.avail_idx(&memory.ram, Ordering::Relaxed);
-        !offered.is_ok_and(|index| index.0 == self.queue.next_avail())
-    }
-
-    pub fn has_inherited_request(&self) -> bool {
-        !self.inherited.is_empty()
+        !self.owed.is_empty() || !offered.is_ok_and(|index| index.0 == self.queue.next_avail())
     }
 
     pub fn is_idle(&self) -> bool {
-        self.unanswered.is_empty()
+        self.working.iter().all(Option::is_none)
     }
 
-    pub fn next_index(&self) -> u16 {
-        self.queue.next_avail()
+    pub fn used_index(&self) -> u16 {
+        self.queue.next_used()
     }
 
     /// `parse` says what the request is, and how to answer it.
@@ -117,64 +91,48 @@ impl Ring {
         memory: &Memory,
         parse: impl FnOnce(Chain) -> (T, Reply),
     ) -> Result<Option<(u16, T)>, Misuse> {
-        let inherited = self.inherited.pop_front();
-        let mut offered = || match self.queue.iter(&memory.ram) {
-            Ok(mut chains) => Ok(chains.next().map(|chain| chain.head_index())),
-            Err(_) => Err(Misuse("the available index has jumped")),
-        };
-        let Some(head) = inherited.map_or_else(&mut offered, |head| Ok(Some(head)))? else {
-            return Ok(None);
-        };
-        let Some(slot @ Slot::Free) = self.slots.get_mut(usize::from(head)) else {
+        let Some(head) = self.next_head(memory)? else { return Ok(None) };
+        let Some(slot @ None) = self.working.get_mut(usize::from(head)) else {
             return Err(Misuse("a request begins outside the table, or is offered twice"));
         };
         let chain = Chain::walk(memory, self.queue.desc_table(), self.queue.size().into(), head)?;
-        if let Some(inflight) = self.inflight.as_mut().filter(|_| inherited.is_none()) {
-            inflight.mark_taken(head);
-        }
         let (request, reply) = parse(chain);
-        *slot = Slot::Working(reply);
-        self.unanswered.push_back(head);
+        *slot = Some(reply);
         Ok(Some((head, request)))
     }
 
-    /// `write` fills the request's buffers, and says how many bytes that took.
-    pub fn finish(
-        &mut self,
-        memory: &Memory,
-        head: u16,
-        write: impl FnOnce(&Reply) -> Result<u32, Error>,
-    ) -> Result<(), Error> {
-        let slot = &mut self.slots[usize::from(head)];
-        let Slot::Working(reply) = slot else { unreachable!("each request is finished once") };
-        *slot = Slot::Finished(write(reply)?);
-        // An answer must not be shown if its data went nowhere.
-        memory.fuse.check()?;
-        // The in-flight record does not migrate, so it would be no help if this gateway died and
-        // the migration went on.
-        let is_migrating = memory.is_logging && !planted("vhost-migrates-out-of-order");
-        if self.inflight.is_some() && !is_migrating {
-            let position = self.unanswered.iter().position(|&it| it == head);
-            self.publish(memory, position.expect("its slot was in use"))?;
+    fn next_head(&mut self, memory: &Memory) -> Result<Option<u16>, Misuse> {
+        if let Some(head) = self.owed.pop_front() {
+            return Ok(Some(head));
         }
-        while !self.unanswered.is_empty() && self.publish(memory, 0)? {}
-        Ok(())
+        let too_many = Misuse("more requests are offered than the ring holds");
+        let is_full = self.unanswered.heads().len() == self.working.len();
+        let mut chains = self.queue.iter(&memory.ram).map_err(|_| too_many)?;
+        match chains.next().map(|chain| chain.head_index()) {
+            Some(_) if is_full => Err(too_many),
+            head => Ok(head.inspect(|&head| self.unanswered.push(head))),
+        }
     }
 
-    /// Returns `false` if that one of the unanswered requests is not finished.
-    fn publish(&mut self, memory: &Memory, position: usize) -> Result<bool, Error> {
-        let head = self.unanswered[position];
-        let Slot::Finished(length) = self.slots[usize::from(head)] else { return Ok(false) };
-        self.slots[usize::from(head)] = Slot::Free;
-        self.unanswered.remove(position);
-        self.inflight.iter().for_each(|it| it.before_answer(head));
+    pub fn finish(&mut self, memory: &Memory, head: u16, outcome: &Outcome) -> Result<(), Error> {
+        let reply = self.working[usize::from(head)].take().expect("each is finished once");
+        let length = reply.write(memory, outcome)?;
+        // An answer must not be shown if its data went nowhere.
+        memory.fuse.check()?;
         // Before as well as after, in case this process dies in between.
         self.mark_used_ring(memory)?;
-        self.queue.add_used(&memory.ram, head, length)?;
-        self.mark_used_ring(memory)?;
-        self.inflight.iter().for_each(|it| it.after_answer(head, self.queue.next_used()));
+        self.unanswered.answer(&mut self.queue, memory, head, length)?;
         self.has_news = true;
-        Ok(true)
+        self.mark_used_ring(memory)
+    }
+
+    pub fn defer(&mut self, head: u16) {
+        self.working[usize::from(head)].take().expect("each is finished once");
+        self.deferred.push(head);
+    }
+
+    pub fn retry_deferred(&mut self) {
+        self.owed.extend(self.deferred.drain(..));
     }
 
     /// Whether there are new answers, and the guest has asked to be interrupted for one of them.

@@ -28,6 +28,8 @@ const REQUESTS_PER_TURN: usize = 128;
 const BYTES_PER_TURN: usize = 1 << 20;
 /// So that a lane which never sleeps looks only at the rings that are in use.
 const WATCH_IDLE_FOR: Duration = Duration::from_millis(2);
+/// How long writes that found no space wait for their next try.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 struct Served {
     device: Device,
@@ -51,12 +53,24 @@ pub struct Devices {
     to_converse: BTreeSet<Token>,
     to_notify: Vec<Token>,
     failed: Vec<(Token, Error)>,
+    to_retry: BTreeSet<Token>,
+    pub retry_at: Option<Time>,
 }
 
 impl Devices {
     pub fn new(registry: Registry) -> Self {
         let (all, watched, to_converse, to_notify, failed) = Default::default();
-        Self { registry: Rc::new(registry), all, watched, to_converse, to_notify, failed }
+        let (to_retry, retry_at) = Default::default();
+        Self {
+            registry: Rc::new(registry),
+            all,
+            watched,
+            to_converse,
+            to_notify,
+            failed,
+            to_retry,
+            retry_at,
+        }
     }
 
     pub fn contains(&self, token: Token) -> bool {
@@ -89,13 +103,25 @@ impl Devices {
     }
 
     pub fn answer(&mut self, token: Token, Completion { tag, result, .. }: Completion) {
-        let outcome = match result {
-            Ok(Answer::Data(data)) => Outcome::Data(data),
-            Ok(_) => Outcome::Done,
-            Err(_) => Outcome::Failed,
-        };
-        self.with(token, |served| served.device.finish(Tag(tag), &outcome));
+        // QEMU cannot pause a guest on an error here, as it does over NBD. So the write waits instead.
+        if result == Err(holdfast_volume::Error::NoSpace) {
+            self.to_retry.insert(token);
+            self.retry_at.get_or_insert(now() + RETRY_PAUSE);
+        }
+        self.with(token, |Served { device, .. }| match result {
+            Ok(Answer::Data(data)) => device.finish(Tag(tag), &Outcome::Data(data)),
+            Ok(_) => device.finish(Tag(tag), &Outcome::Done),
+            Err(holdfast_volume::Error::NoSpace) => device.defer(Tag(tag)),
+            Err(_) => device.finish(Tag(tag), &Outcome::Failed),
+        });
         self.list_to_notify(token);
+    }
+
+    fn retry(&mut self, now: Time) {
+        for token in mem::take(&mut self.to_retry) {
+            self.all.get_mut(&token).into_iter().for_each(|served| served.device.retry_deferred());
+            self.watch(token, now);
+        }
     }
 
     /// A device that has failed is never touched again.
@@ -201,6 +227,9 @@ impl LaneThread {
     /// Obeys control messages, and lists for a turn the devices that have requests.
     pub(super) fn attend_devices(&mut self, now: Time) {
         let Self { devices, to_read, .. } = self;
+        if devices.retry_at.take_if(|at| *at <= now).is_some() {
+            devices.retry(now);
+        }
         for token in mem::take(&mut devices.to_converse) {
             if devices.with(token, |served| served.device.converse()) == Some(true) {
                 devices.to_converse.insert(token);
@@ -262,6 +291,7 @@ impl LaneThread {
                 served.device.notify()
             });
             self.devices.to_converse.extend((has_stopped == Some(true)).then_some(token));
+            // An answer turns kicks off.
             self.devices.watch(token, now());
         }
         while let Some((token, error)) = self.devices.failed.pop() {

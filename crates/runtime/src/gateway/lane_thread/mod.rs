@@ -114,6 +114,7 @@ impl LaneThread {
     /// Waits, hears the servers, and answers the guests at once, so that they can be working while
     /// the lane reads their requests.
     fn listen(&mut self, wake_at: Option<Time>) -> io::Result<()> {
+        let wake_at = wake_at.into_iter().chain(self.devices.retry_at).min();
         let now = self.reactor.wait_watching(wake_at, &mut self.devices)?;
         self.reactor.deliver(now, &mut self.lane);
         let mut signals = mem::take(&mut self.signals);

@@ -1,0 +1,133 @@
+//! Which of a ring's requests are unanswered, recorded in the ring itself. So the record goes
+//! wherever the guest's memory does: to the next gateway, and to the next host.
+//!
+//! Each position from the used index up to the available one stands for one unanswered request.
+//! That is the one offered there, unless the used ring's entry at that position, which the guest
+//! does not look at yet, holds a **marker** naming another. Answering out of turn swaps two.
+//! Running guests carry these marks from one version of the gateway to the next: never change them.
+//!
+//! Invariant: after a kill between any two stores, [`Unanswered::recover`] finds exactly the
+//! requests that were offered and have not been answered.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
+
+use holdfast_plant::planted;
+use virtio_queue::{Queue, QueueT};
+use vm_memory::{AtomicAccess, Bytes, GuestAddress};
+
+use super::MAX_RING_SIZE;
+use crate::Error;
+use crate::memory::Memory;
+
+/// In both rings, after the flags and the index.
+const ENTRIES: u64 = 4;
+/// A marker is this, its position and a head. A real entry is a head alone.
+const MARKER: u32 = 0b101101 << 26;
+const HEAD_BITS: u32 = MAX_RING_SIZE.ilog2();
+/// The index at which to kick, when this far ahead of the used index, is an **intent**: it names the
+/// head that is being answered, doubled, so that it lapses as soon as the used index moves.
+const INTENT: u16 = 0x4000;
+
+/// By position, from the used index on.
+pub struct Unanswered(VecDeque<u16>);
+
+impl Unanswered {
+    /// Also puts `queue` where a predecessor left off, with all that is unanswered counted as taken.
+    pub fn recover(queue: &mut Queue, memory: &Memory) -> Result<Self, Error> {
+        let used = queue.used_idx(&memory.ram, Ordering::Acquire)?.0;
+        let count = queue.avail_idx(&memory.ram, Ordering::Acquire)?.0.wrapping_sub(used);
+        // A count that cannot be is refused when the ring is first read.
+        let count = if count > queue.size() { 0 } else { count };
+        queue.set_next_used(used);
+        queue.set_next_avail(used.wrapping_add(count));
+
+        let places = Places { queue, memory };
+        let heads = (0..count).map(|nth| places.head_at(used.wrapping_add(nth)));
+        let mut heads = heads.collect::<Result<VecDeque<_>, _>>()?;
+        // Halfway through an answer, its head may be at no position. Then it belongs at the first.
+        if let Some(head) = places.intent(used)?.filter(|_| !planted("vhost-intent-ignored"))
+            && !heads.contains(&head)
+            && let Some(first) = heads.front_mut()
+        {
+            *first = head;
+            places.mark(used, head)?;
+        }
+        Ok(Self(heads))
+    }
+
+    pub fn heads(&self) -> &VecDeque<u16> {
+        &self.0
+    }
+
+    pub fn push(&mut self, head: u16) {
+        self.0.push_back(head);
+    }
+
+    /// Shows the guest the answer. From now on it will not kick, until it is asked to again.
+    pub fn answer(
+        &mut self,
+        queue: &mut Queue,
+        memory: &Memory,
+        head: u16,
+        length: u32,
+    ) -> Result<(), Error> {
+        let nth = self.0.iter().position(|&it| it == head).expect("it was taken");
+        let (used, places) = (queue.next_used(), Places { queue, memory });
+        places.store(places.kick_index(), used.wrapping_add(INTENT + 2 * head).to_le())?;
+        if nth > 0 && !planted("vhost-out-of-turn-unmarked") {
+            places.mark(used.wrapping_add(nth as u16), self.0[0])?;
+        }
+        self.0.swap_remove_front(nth);
+        Ok(queue.add_used(&memory.ram, head, length)?)
+    }
+}
+
+/// The parts of a ring that was found to be within the guest's memory.
+struct Places<'a> {
+    queue: &'a Queue,
+    memory: &'a Memory,
+}
+
+impl Places<'_> {
+    fn used_entry(&self, position: u16) -> u64 {
+        self.queue.used_ring() + ENTRIES + 8 * u64::from(position % self.queue.size())
+    }
+
+    fn kick_index(&self) -> u64 {
+        self.queue.used_ring() + ENTRIES + 8 * u64::from(self.queue.size())
+    }
+
+    fn mark(&self, position: u16, head: u16) -> Result<(), Error> {
+        let marker = MARKER | u32::from(position) << HEAD_BITS | u32::from(head % MAX_RING_SIZE);
+        self.store(self.used_entry(position), marker.to_le())
+    }
+
+    fn head_at(&self, position: u16) -> Result<u16, Error> {
+        let entry = u32::from_le(self.load(self.used_entry(position))?);
+        if entry >> HEAD_BITS == MARKER >> HEAD_BITS | u32::from(position) {
+            return Ok(entry as u16 % MAX_RING_SIZE);
+        }
+        let offered =
+            self.queue.avail_ring() + ENTRIES + 2 * u64::from(position % self.queue.size());
+        self.load(offered).map(u16::from_le)
+    }
+
+    fn intent(&self, used: u16) -> Result<Option<u16>, Error> {
+        let doubled =
+            u16::from_le(self.load(self.kick_index())?).wrapping_sub(used).wrapping_sub(INTENT);
+        Ok((doubled.is_multiple_of(2) && doubled / 2 < self.queue.size()).then_some(doubled / 2))
+    }
+
+    fn load<T: AtomicAccess>(&self, at: u64) -> Result<T, Error> {
+        let loaded = self.memory.ram.load(GuestAddress(at), Ordering::Acquire);
+        Ok(loaded.map_err(virtio_queue::Error::GuestMemory)?)
+    }
+
+    /// Later stores stay behind it, as well as earlier ones ahead.
+    fn store<T: AtomicAccess>(&self, at: u64, value: T) -> Result<(), Error> {
+        let stored = self.memory.ram.store(value, GuestAddress(at), Ordering::Release);
+        std::sync::atomic::fence(Ordering::Release);
+        Ok(stored.map_err(virtio_queue::Error::GuestMemory)?)
+    }
+}

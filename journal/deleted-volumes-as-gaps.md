@@ -43,5 +43,6 @@ failed, and its gateway keeps asking. Revoking it would have been simpler, but w
 
 `holdfast simulate --profile churn` makes and deletes 15 to 40 volumes under faults, some beneath a gateway that is cut off, and
 counts the notes. In three seeds of ten it then halves one drive, and attaches volumes until one is refused. The old behaviour is kept
-as the planted bugs `fences-never-collected` and `only-the-primary-counts-notes`. Running out of notes has not been tried on real
-processes.
+as the planted bugs `fences-never-collected` and `only-the-primary-counts-notes`. Seeds 1000..4000 pass. One of them failed at
+first, because the story took a leader's ordinary hand-back for harm; it now requires that no copy is dropped from the first filler on.
+Running out of notes has not been tried on real processes.

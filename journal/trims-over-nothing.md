@@ -49,9 +49,10 @@ On three drives of 256 MiB and a busy machine (`cargo nextest run --release -p h
 
 | 64 GiB trimmed, with 8 MiB of data beneath | Before | Now |
 |---|---|---|
-| Over a snapshot | ENOSPC, and a full drive | 0.5 s |
+| Over a snapshot | ENOSPC and a full drive, even with no data | 0.5 s |
 | In a clone | not tried | 2.4 s |
 
 With 512 objects trimmed after each of ten snapshots, the later trims get ENOSPC, and a neighbour then writes half a drive.
-`holdfast simulate --profile discards` does both under faults. The old behaviour is kept as the planted bugs `markers-over-nothing`,
+`holdfast simulate --profile discards` does the first under faults, and then the second; seeds 1000..1500 pass.
+The old behaviour is kept as the planted bugs `markers-over-nothing`,
 `clone-marks-every-trim` and `markers-fill-the-directory`.

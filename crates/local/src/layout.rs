@@ -1,6 +1,6 @@
 //! Which processes a local cluster has, and where each listens.
 //!
-//! Invariant: it is decided once, so that names and ports stay the same across restarts.
+//! Invariant: a process's place is decided once, so that names and ports stay the same across restarts.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -48,15 +48,7 @@ impl Shape {
         ensure!(self.servers_per_rack > 0, "--servers-per-rack must be at least 1");
         ensure!(self.gateways > 0, "--gateways must be at least 1");
         ensure!(self.shards_per_server != Some(0), "--shards-per-server must be at least 1");
-        ensure!(
-            (1..=BLOCK_PORTS).contains(&self.drives_per_server),
-            "--drives-per-server must be between 1 and {BLOCK_PORTS}"
-        );
-        ensure!(
-            self.drive_bytes >= MIN_DRIVE_BYTES,
-            "--drive-size must be at least {}M",
-            MIN_DRIVE_BYTES >> 20
-        );
+        check_drives(self.drives_per_server.into(), self.drive_bytes)?;
         if let Some(latency) = &self.sim_latency {
             ensure!(self.drive_kind == DriveKind::Sim, "--sim-latency needs --drive-kind sim");
             latency.parse::<Latency>().map_err(anyhow::Error::msg)?;
@@ -72,10 +64,24 @@ impl Shape {
         bail!("there is no rack `{rack}`; they are rack1 to rack{}", self.racks)
     }
 
+    pub(crate) fn shards_for(&self, drives: u16) -> Result<u16> {
+        let cores = std::thread::available_parallelism()?.get().try_into().unwrap_or(u16::MAX);
+        Ok(self.shards_per_server.unwrap_or(cores).min(drives))
+    }
+
     /// Processes of each role are dealt out to the racks in turn.
     fn rack_of(&self, number: usize) -> String {
         format!("rack{}", (number - 1) % self.racks + 1)
     }
+}
+
+pub(crate) fn check_drives(count: usize, bytes: u64) -> Result<()> {
+    ensure!(
+        (1..=BLOCK_PORTS.into()).contains(&count),
+        "--drives-per-server must be between 1 and {BLOCK_PORTS}"
+    );
+    ensure!(bytes >= MIN_DRIVE_BYTES, "--drive-size must be at least {}M", MIN_DRIVE_BYTES >> 20);
+    Ok(())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +113,8 @@ pub(crate) struct Member {
     pub rack: Option<String>,
     /// For etcd: clients, then peers. For a manager: wire, then HTTP. For a server: its shards'.
     pub addresses: Vec<SocketAddr>,
+    /// The size of each of a server's drives, if they are not as the shape says.
+    pub drive_bytes: Option<Vec<u64>>,
 }
 
 impl Member {
@@ -123,8 +131,7 @@ pub(crate) struct Layout {
 
 impl Layout {
     pub fn plan(shape: Shape, ports: &mut Ports) -> Result<Self> {
-        let cores = std::thread::available_parallelism()?.get().try_into().unwrap_or(u16::MAX);
-        let shards = shape.shards_per_server.unwrap_or(cores).min(shape.drives_per_server);
+        let shards = shape.shards_for(shape.drives_per_server)?;
         let mut members = Vec::new();
         for (role, count, port_count) in [
             (Role::Etcd, THREE, 2),
@@ -137,7 +144,7 @@ impl Layout {
                 let host = rack.as_ref().and_then(|rack| shape.rack_addresses.get(rack));
                 let host = host.copied().unwrap_or(Ipv4Addr::LOCALHOST.into());
                 let addresses = ports.take(port_count)?.map(|port| (host, port).into()).collect();
-                members.push(Member { role, number, rack, addresses });
+                members.push(Member { role, number, rack, addresses, drive_bytes: None });
             }
         }
         Ok(Self { shape, members })
@@ -145,6 +152,19 @@ impl Layout {
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(move |member| member.role == role)
+    }
+
+    pub fn drive_sizes(&self, member: &Member) -> Vec<u64> {
+        let count = if member.role == Role::Server { self.shape.drives_per_server } else { 0 };
+        member.drive_bytes.clone().unwrap_or_else(|| vec![self.shape.drive_bytes; count.into()])
+    }
+
+    /// Its position among the members.
+    pub fn server_named(&self, name: &str) -> Result<usize> {
+        let position =
+            self.members.iter().position(|it| it.role == Role::Server && it.name() == name);
+        position
+            .with_context(|| format!("there is no server `{name}`; `holdfast local ps` lists them"))
     }
 
     /// Each named member once, or all of them if there are no names.

@@ -4,6 +4,7 @@
 //! later command can pick it up, and nothing restarts by itself.
 
 mod etcd;
+mod growth;
 mod layout;
 mod ports;
 mod process;
@@ -135,7 +136,7 @@ impl LocalCluster {
     }
 
     fn drives(&self, member: &Member) -> Vec<PathBuf> {
-        let count = if member.role == Role::Server { self.shape().drives_per_server } else { 0 };
+        let count = self.layout.drive_sizes(member).len();
         let folder = self.shape().drive_dir.clone().unwrap_or_else(|| self.dir.join("drives"));
         (1..=count).map(|n| folder.join(format!("{}-drive{n}.img", member.name()))).collect()
     }

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use holdfast_manager::api::Status;
+use holdfast_manager::api::{DriveCondition, DriveStatus, Status};
 use holdfast_runtime::manager::Client;
 
 use crate::LocalCluster;
@@ -49,7 +49,11 @@ impl LocalCluster {
 
     fn is_whole(&self, status: &Status) -> bool {
         let drives = self.layout.members.iter().flat_map(|member| self.drives(member)).count();
-        status.healthy && status.drives.iter().filter(|drive| drive.groups > 0).count() >= drives
+        // In a cluster that holds data, a new drive gets its groups at leisure.
+        let is_ready = |drive: &&DriveStatus| {
+            drive.groups > 0 || (status.volumes > 0 && drive.condition == DriveCondition::Up)
+        };
+        status.healthy && status.drives.iter().filter(is_ready).count() >= drives
     }
 }
 

@@ -53,10 +53,11 @@ impl LocalCluster {
             DriveKind::Sim => Kind::Sim(Latency::default()),
         };
         let make_missing = |member: &Member| {
-            for path in self.drives(member).iter().filter(|path| path.symlink_metadata().is_err()) {
+            let drives = self.drives(member).into_iter().zip(self.layout.drive_sizes(member));
+            for (path, bytes) in drives.filter(|(path, _)| path.symlink_metadata().is_err()) {
                 fs::create_dir_all(path.with_file_name(""))
                     .with_context(|| format!("cannot make the directory of {}", path.display()))?;
-                holdfast_drive::create(path, self.shape().drive_bytes, kind)?;
+                holdfast_drive::create(&path, bytes, kind)?;
             }
             Ok(())
         };

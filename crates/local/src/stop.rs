@@ -67,8 +67,12 @@ impl LocalCluster {
         let members = match victims {
             Victims::Named(names) => self.layout.select(names)?,
             Victims::Rack(rack) => {
-                self.shape().check_rack(rack)?;
-                self.layout.members.iter().filter(|m| m.rack.as_ref() == Some(rack)).collect()
+                let members = self.layout.members.iter().filter(|m| m.rack.as_ref() == Some(rack));
+                let members: Vec<_> = members.collect();
+                if members.is_empty() {
+                    self.shape().check_rack(rack)?;
+                }
+                members
             }
             Victims::Servers => self.layout.with_role(Role::Server).collect(),
             Victims::All => self.layout.members.iter().collect(),

@@ -10,13 +10,17 @@ pub struct Config {
     pub urgent_grace: Duration,
     /// How long no new drive must have appeared before groups are founded.
     pub settle: Duration,
+    /// How long the cluster must have been uneven before anything is moved to even it out.
+    pub balance_after: Duration,
+    /// The most copies that a drive pulls, or supplies, before it is given no more moves.
+    pub moves_per_drive: usize,
     /// The most groups to aim for on a drive. A cluster of fewer drives than this aims for as
     /// many groups on each as it has drives.
     pub groups_per_drive: usize,
     pub groups_per_volume: usize,
     /// How often an idle manager checks that etcd answers.
     pub probe_period: Duration,
-    /// At most etcd's `--max-txn-ops`, less a few for the operations inside each swap.
+    /// At most etcd's `--max-txn-ops`, less eight for the operations inside a swap.
     pub swaps_per_transaction: usize,
 }
 
@@ -26,6 +30,8 @@ impl Default for Config {
             rebuild_grace: Duration::from_secs(600),
             urgent_grace: Duration::from_secs(10),
             settle: Duration::from_secs(1),
+            balance_after: Duration::from_secs(10),
+            moves_per_drive: 2,
             groups_per_drive: 32,
             groups_per_volume: 16,
             probe_period: Duration::from_millis(200),

@@ -12,7 +12,7 @@ use holdfast_plant::planted;
 use holdfast_wire::control::{CopyState, DriveReport, DriveState, Report, Stall, VolumeReport};
 
 use crate::api::DriveCondition;
-use crate::mirror::Mirror;
+use crate::mirror::{Mirror, Window};
 
 /// Reports come each second.
 const REPORT_LIFE: Duration = Duration::from_secs(3);
@@ -24,6 +24,8 @@ pub struct Fleet {
     last_up: BTreeMap<DriveId, Time>,
     /// The first and last of an unbroken run of reports.
     listening: Option<(Time, Time)>,
+    /// When each maintenance was first seen, by its token.
+    windows: BTreeMap<u64, Time>,
 }
 
 struct HeardShard {
@@ -70,6 +72,11 @@ impl Fleet {
     pub fn hear_lane(&mut self, now: Time, lane: LaneId, volumes: Vec<VolumeReport>) {
         let volumes = volumes.into_iter().map(|report| (report.volume, report)).collect();
         self.lanes.insert(lane, HeardLane { at: now, volumes });
+    }
+
+    pub fn notice_windows(&mut self, now: Time, map: &Mirror) {
+        let seen = |it: &Window| (it.token, self.windows.get(&it.token).copied().unwrap_or(now));
+        self.windows = map.notices.maintenance.values().map(seen).collect();
     }
 
     pub fn forget(&mut self, peer: Endpoint) {
@@ -156,6 +163,11 @@ impl<'a> View<'a> {
     pub fn absent_for(self, drive: DriveId) -> Duration {
         let since_up = self.fleet.last_up.get(&drive).map_or(Duration::MAX, |&at| self.now - at);
         since_up.min(self.listened_for())
+    }
+
+    pub fn time_left(self, window: &Window) -> Duration {
+        let seen = self.fleet.windows.get(&window.token).copied().unwrap_or(self.now);
+        window.length.saturating_sub(self.now - seen)
     }
 
     /// What a copy says of itself, if its drive is up and it is speaking of this very config.

@@ -1,4 +1,4 @@
-//! The manager's decisions: where copies go, who may write a volume, and what is wrong.
+//! The manager's decisions: where copies go and move, who may write a volume, and what is wrong.
 //!
 //! Invariant: every change is a compare-and-swap in etcd, planned from a mirror of it. Managers
 //! hold no lock and have no leader, so any number may run and any may stop at any moment.

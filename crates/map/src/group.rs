@@ -1,11 +1,12 @@
 //! Which drives hold a group, and which of them count.
 //!
 //! Invariant: every change to a [`GroupRecord`] raises `config` by one and is a compare-and-swap
-//! in etcd. At least [`MIN_COUNTED`] members are counted, and the primary is one of them.
+//! in etcd. The counted members always [suffice](GroupRecord::suffices), and include the primary.
 
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId};
+use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 
 use crate::ShardId;
@@ -25,6 +26,22 @@ pub struct GroupRecord {
     /// Set together with `history_from`: the best copy that answers is taken as the truth. The
     /// group serves only after its primary has had this cleared.
     pub open_vote: bool,
+    pub moving: Option<Relocation>,
+    /// Members that are about to be stopped. They are not counted while two others can be.
+    pub excused: Vec<DriveId>,
+}
+
+/// One member takes another's place. `from` stays counted until the group serves with `to`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relocation {
+    pub from: DriveId,
+    pub to: DriveId,
+}
+
+impl Relocation {
+    pub fn involves(self, drive: DriveId) -> bool {
+        drive == self.from || drive == self.to
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +78,23 @@ impl GroupRecord {
         assert!(drives.len() >= MIN_COUNTED);
         let members =
             drives.iter().map(|&drive| Member { drive, counted_since: Some(1) }).collect();
-        Self { id, config: 1, primary: drives[0], members, history_from: 1, open_vote: true }
+        Self {
+            id,
+            config: 1,
+            primary: drives[0],
+            members,
+            history_from: 1,
+            open_vote: true,
+            moving: None,
+            excused: Vec::new(),
+        }
+    }
+
+    /// Whether the group may serve from these copies alone. The two ends of a move are not
+    /// enough, because they may share a rack, or even a server.
+    pub fn suffices(&self, drives: &[DriveId]) -> bool {
+        let is_one_copy = self.moving.is_some_and(|it| drives.iter().all(|&d| it.involves(d)));
+        drives.len() >= MIN_COUNTED && (!is_one_copy || planted("both-ends-of-a-move-suffice"))
     }
 
     pub fn member(&self, drive: DriveId) -> Option<&Member> {
@@ -88,7 +121,7 @@ impl GroupRecord {
     /// The record that follows an operator's decision to go on with the best of `survivors`.
     pub fn after_accepting_loss(&self, survivors: &[DriveId]) -> Result<Self, Rejection> {
         let primary = *survivors.first().ok_or(Rejection::Malformed)?;
-        let mut next = self.recounted(primary, survivors)?;
+        let mut next = Self { moving: None, ..self.clone() }.recounted(primary, survivors)?;
         for member in &mut next.members {
             member.counted_since = member.counted_since.and(Some(next.config));
         }
@@ -101,8 +134,9 @@ impl GroupRecord {
             let since = member.counted_since.unwrap_or(next.config);
             member.counted_since = counted.contains(&member.drive).then_some(since);
         }
-        let count = next.counted().count();
-        let sound = count == counted.len() && count >= MIN_COUNTED && next.counts(primary);
+        let sound = next.counted().count() == counted.len()
+            && next.suffices(counted)
+            && next.counts(primary);
         sound.then_some(next).ok_or(Rejection::Malformed)
     }
 }
@@ -163,6 +197,14 @@ mod tests {
         let record = record.after(&proposal(2, A, &[A, B, C])).unwrap();
         let since: Vec<_> = record.members.iter().map(|member| member.counted_since).collect();
         assert_eq!(since, [Some(1), Some(1), Some(3)]);
+    }
+
+    #[test]
+    fn the_two_ends_of_a_move_are_one_copy() {
+        let moving = Some(Relocation { from: A, to: B });
+        let record = GroupRecord { moving, ..GroupRecord::found(GroupId(0), &[A, B, C]) };
+        assert_eq!(record.after(&proposal(1, A, &[A, B])), Err(Rejection::Malformed));
+        assert!(record.after(&proposal(1, B, &[B, C])).is_ok());
     }
 
     #[test]

@@ -9,6 +9,6 @@ mod visits;
 mod volume;
 
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, ServerId, ShardId};
-pub use group::{GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Route, Site};
+pub use group::{GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Relocation, Route, Site};
 pub use visits::{Asker, Handover, Move, Reason, Terms, Visitor, Visits};
 pub use volume::{Backing, CacheMode, Claim, Grant, RateLimits, Source, VolumeSpec};

@@ -42,10 +42,14 @@ pub enum Profile {
     Discards,
     /// Guests migrate between three gateways, and faults, snapshots and mistakes fall in the middle.
     Migrations,
+    /// As `Mixed`, while the operator adds, drains, removes and services drives, servers and racks.
+    Reshape,
+    /// Growth, a drain and a rolling restart with the shipped timers, which guests must not notice.
+    Rolling,
 }
 
 impl Profile {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 16] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -60,8 +64,10 @@ impl Profile {
         Self::Churn,
         Self::Discards,
         Self::Migrations,
+        Self::Reshape,
+        Self::Rolling,
     ];
-    const WEIGHTS: [u32; 14] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15];
+    const WEIGHTS: [u32; 16] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1];
 }
 
 impl fmt::Display for Profile {
@@ -130,6 +136,7 @@ pub struct Timers {
     pub shard: holdfast_replica::Timing,
     pub lane: holdfast_volume::Timing,
     pub rebuild_grace: Duration,
+    pub balance_after: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -145,9 +152,13 @@ impl Scenario {
         let dice = &mut Dice::new(seed);
         let weighted: Vec<_> = Profile::ALL.into_iter().zip(Profile::WEIGHTS).collect();
         let profile = profile.unwrap_or(dice.weighted(&weighted));
-        let measured = matches!(profile, Profile::Stall | Profile::Busy | Profile::Flushes);
+        let measured =
+            matches!(profile, Profile::Stall | Profile::Busy | Profile::Flushes | Profile::Rolling);
         let haste = if measured { 1 } else { dice.pick(&[1, 4, 10, 10, 10]) };
-        let timers = Timers::draw(dice, haste, measured);
+        let mut timers = Timers::draw(dice, haste, measured);
+        if profile == Profile::Rolling {
+            timers.rebuild_grace = millis(500);
+        }
         Self {
             seed,
             profile,
@@ -157,7 +168,7 @@ impl Scenario {
             timers,
             faults: draw_faults(dice, profile),
             storms: match profile {
-                Profile::Mixed => dice.within(1..=3),
+                Profile::Mixed | Profile::Reshape => dice.within(1..=3),
                 Profile::Snapshots => dice.within(1..=2),
                 _ => 1,
             },
@@ -219,6 +230,15 @@ impl Topology {
                 ..usual
             },
             Profile::Migrations => Self { drive_blocks: 1 << 14, gateways: 3, ..usual },
+            Profile::Reshape | Profile::Rolling => Self {
+                racks: dice.within(3..=4),
+                servers_per_rack: 2,
+                shards_per_server: 1,
+                drive_blocks: 4096,
+                groups_per_drive: dice.within(2..=4),
+                managers: if profile == Profile::Rolling { 3 } else { usual.managers },
+                ..usual
+            },
             Profile::Flushes => Self { drive_blocks: 1 << 16, ..usual },
             _ => usual,
         }
@@ -230,7 +250,7 @@ impl Physics {
         let solid = [Latency::DATACENTER_NVME, Latency::CONSUMER_NVME, Latency::SATA_SSD];
         let drive = match profile {
             Profile::Busy => dice.pick(&[Latency::HDD, Latency::CONSUMER_NVME]),
-            Profile::Stall => dice.pick(&solid),
+            Profile::Stall | Profile::Rolling => dice.pick(&solid),
             // Flushes pile up behind slow barriers, which still overtake each other.
             Profile::Flushes => Latency { barrier: Span::micros(1000, 10_000), ..Latency::ERRATIC },
             _ if haste == 1 && dice.chance(0.2) => Latency::HDD,
@@ -273,7 +293,7 @@ impl Timers {
             true => holdfast_manager::Config::default().rebuild_grace,
             false => dice.span(millis(100), millis(5000)),
         };
-        Self { shard, lane, rebuild_grace }
+        Self { balance_after: shard.silence * 2, shard, lane, rebuild_grace }
     }
 }
 
@@ -292,6 +312,7 @@ impl Load {
         }
         let pace = match profile {
             Profile::Stall => millis(4),
+            Profile::Rolling => millis(40),
             _ => dice.span(timers.shard.silence / 16, timers.shard.silence),
         };
         let volumes = dice.within(match profile {

@@ -148,3 +148,21 @@ fn vast_discards() {
     let tally = run(Some(Profile::Discards), 0..20);
     assert!(count(&tally, "judged", "others-wrote-beside-refused-trims") >= 5);
 }
+
+#[test]
+fn reshaping_under_faults() {
+    let tally = run(Some(Profile::Reshape), 0..300);
+    let deeds = "add-server drain-drive drain-server drain-rack undrain remove-server maintenance";
+    for deed in deeds.split_whitespace() {
+        assert!(count(&tally, "operator", deed) > 0, "{deed} never happened");
+    }
+    assert!(count(&tally, "judged", "moves-in-a-storm") >= 300);
+    assert!(count(&tally, "judged", "two-cuts-late-in-a-move") >= 30);
+}
+
+#[test]
+fn reshaping_and_rolling_restarts_stall_nobody() {
+    let tally = run(Some(Profile::Rolling), 0..60);
+    println!("{:?}", tally.stalls);
+    assert_eq!(count(&tally, "judged", "rolling-restarts"), 30);
+}

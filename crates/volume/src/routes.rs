@@ -41,6 +41,11 @@ pub struct Group {
 }
 
 impl Group {
+    /// Whether its members may have changed by this config, unknown to the lane.
+    pub fn is_older_than(&self, config: u32) -> bool {
+        self.route.as_ref().is_some_and(|route| route.record.config < config)
+    }
+
     fn primary(&self) -> Option<Site> {
         let route = self.route.as_ref()?;
         route.site(route.record.primary).copied()

@@ -193,6 +193,8 @@ pub struct CopyReport {
     /// [`Route::freshness`] of the route that the copy acts on; zeros if it has none.
     pub route: (u32, u64),
     pub state: CopyState,
+    /// Roughly how much it holds, for the balancer.
+    pub blocks: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! `holdfast local`. Invariant: every subcommand can be repeated.
+//! `holdfast local`. Invariant: every subcommand but `add` can be repeated.
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -38,6 +38,10 @@ enum Action {
         #[arg(required = true)]
         names: Vec<String>,
     },
+    /// Add a server and start it, or give a server more drives. Prints the server's name.
+    Add(Add),
+    /// Stop a server that `holdfast remove` has emptied, and delete its drives.
+    Remove { name: String },
     /// Kill processes in one instant, and take the volatile caches of their simulated drives.
     PowerCut(PowerCut),
     /// Stop everything. The data stays.
@@ -87,6 +91,23 @@ struct Up {
     rack_exec: Vec<(String, String)>,
 }
 
+#[derive(Args)]
+#[command(group = clap::ArgGroup::new("where").required(true))]
+struct Add {
+    /// Put a new server in this rack, which may be new too.
+    #[arg(long, group = "where", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    rack: Option<String>,
+    /// Put the drives in this server. It finds them when it next starts.
+    #[arg(long, group = "where", value_name = "NAME")]
+    server: Option<String>,
+    /// [default: as many as the first servers have]
+    #[arg(long, value_name = "N")]
+    drives: Option<u16>,
+    /// [default: that of the first drives]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    drive_size: Option<u64>,
+}
+
 #[derive(Clone, Copy, ValueEnum)]
 enum DriveKind {
     /// The production path, on ordinary files.
@@ -133,6 +154,8 @@ impl Local {
             Action::Ps { json } => list(&open()?, json),
             Action::Start { names } => open()?.start(&names),
             Action::Stop { names } => open()?.stop(&names),
+            Action::Add(add) => add.run(open()?),
+            Action::Remove { name } => open()?.remove_server(&name),
             Action::PowerCut(cut) => cut.run(&open()?),
             Action::Down { discard_retained } => down(&open()?, discard_retained),
         }
@@ -188,6 +211,22 @@ impl Up {
             rack_addresses: self.rack_address.into_iter().collect(),
             rack_prefixes: self.rack_exec.into_iter().collect(),
         })
+    }
+}
+
+impl Add {
+    fn run(self, mut cluster: LocalCluster) -> Result<()> {
+        let drives = self.drives.unwrap_or(cluster.shape().drives_per_server);
+        let bytes = self.drive_size.unwrap_or(cluster.shape().drive_bytes);
+        if let Some(server) = self.server {
+            cluster.add_drives(&server, drives, bytes)?;
+            println!("{server}");
+        } else if let Some(rack) = self.rack {
+            let server = [cluster.add_server(&rack, drives, bytes)?];
+            println!("{}", server[0]);
+            cluster.start(&server)?;
+        }
+        Ok(())
     }
 }
 

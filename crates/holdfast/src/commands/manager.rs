@@ -1,5 +1,6 @@
 //! `holdfast manager`. Invariant: it keeps nothing, so it may be stopped at any moment.
 
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::Duration;
 
@@ -20,6 +21,12 @@ pub struct Args {
     /// The same, for a group that takes no writes until it has another copy. [default: 10s]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     urgent_grace: Option<Duration>,
+    /// How long the drives must have been uneven before copies are moved. [default: 10s]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    balance_after: Option<Duration>,
+    /// The most copies that one drive pulls, or supplies, for drains and balancing. [default: 2]
+    #[arg(long, value_name = "N")]
+    moves_per_drive: Option<NonZeroUsize>,
 }
 
 pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
@@ -27,6 +34,8 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
     let mut config = Config::default();
     config.rebuild_grace = args.rebuild_grace.unwrap_or(config.rebuild_grace);
     config.urgent_grace = args.urgent_grace.unwrap_or(config.urgent_grace);
+    config.balance_after = args.balance_after.unwrap_or(config.balance_after);
+    config.moves_per_drive = args.moves_per_drive.map_or(config.moves_per_drive, usize::from);
     let mut termination = become_daemon()?;
     let mut process = Process::start(&cluster, ManagerId(args.index), config)?;
     while !termination.requested() {

@@ -10,6 +10,7 @@ mod hypervisor;
 mod init;
 mod local;
 mod manager;
+mod places;
 mod repair;
 mod server;
 mod simulate;
@@ -35,6 +36,16 @@ pub enum Command {
     /// Wait for the cluster to reach a state.
     #[command(subcommand)]
     Wait(status::Wait),
+    /// Move every copy off a drive, server or rack, while guests carry on.
+    Drain(places::Drain),
+    /// Drain a drive, server or rack, and then retire it for good. It may be dead already.
+    Remove(places::Remove),
+    /// Take a drive, server or rack out for a reboot or a repair, with no stall and no rebuild.
+    #[command(subcommand)]
+    Maintenance(places::Maintenance),
+    /// Pause or resume the evening out of data and primaries.
+    #[command(subcommand)]
+    Balancer(places::Balancer),
     /// Check every block on every drive now, and repair what is damaged.
     Scrub(repair::Scrub),
     /// Restart groups whose missing copies will never return, even if saved writes are undone.
@@ -73,6 +84,10 @@ impl Command {
             Self::Snapshot(args) => snapshot::run(args, cluster),
             Self::Status(args) => status::run(args, cluster),
             Self::Wait(wait) => status::wait(wait, cluster),
+            Self::Drain(drain) => drain.run(cluster),
+            Self::Remove(remove) => remove.run(cluster),
+            Self::Maintenance(maintenance) => maintenance.run(cluster),
+            Self::Balancer(balancer) => balancer.run(cluster),
             Self::Scrub(args) => repair::scrub(args, cluster),
             Self::AcceptLoss(args) => repair::accept_loss(args, cluster),
             Self::Manager(args) => manager::run(args, cluster),

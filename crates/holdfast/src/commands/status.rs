@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use holdfast_manager::api::{DriveCondition, DriveStatus, Severity, Status};
+use holdfast_manager::api::{DriveCondition, DriveStatus, Duty, Severity, Status};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::manager::Client;
 use humantime::parse_duration;
@@ -33,6 +33,11 @@ pub enum Wait {
         #[arg(long, default_value = "120s", value_parser = parse_duration)]
         timeout: Duration,
     },
+    /// Until it is healthy, drains have finished, and the balancer has nothing more to do.
+    Balanced {
+        #[arg(long, default_value = "120s", value_parser = parse_duration)]
+        timeout: Duration,
+    },
 }
 
 pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
@@ -42,7 +47,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
     }
     print_table(summary(&status).into_iter().map(|line| [line]))?;
     let all = args.drives || status.drives.len() <= FEW_DRIVES;
-    let troubled = |drive: &DriveStatus| drive.full || drive.condition != DriveCondition::Up;
+    let troubled = |drive: &DriveStatus| state(drive) != word(&DriveCondition::Up);
     let rows: Vec<_> = status.drives.iter().filter(|d| all || troubled(d)).map(row).collect();
     if rows.is_empty() {
         return Ok(());
@@ -52,18 +57,32 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
     print_table([Default::default(), heading.map(String::from)].into_iter().chain(rows))
 }
 
-pub fn wait(Wait::Healthy { timeout }: Wait, cluster: Option<&Path>) -> anyhow::Result<()> {
+pub fn wait(wait: Wait, cluster: Option<&Path>) -> anyhow::Result<()> {
+    let client = Client::new(&ClusterFile::find(cluster)?);
     let mut said = None;
-    let progress = |status: &Status| {
-        let problem = status.problems.first().filter(|_| !status.healthy).map(|p| p.what.clone());
-        if problem != said {
-            problem.iter().for_each(|what| eprintln!("Waiting: {what}"));
-            said = problem;
+    let mut say = |reason: Option<&String>| {
+        if reason != said.as_ref() {
+            reason.iter().for_each(|reason| eprintln!("Waiting: {reason}"));
+            said = reason.cloned();
         }
     };
-    let status = Client::new(&ClusterFile::find(cluster)?).wait_healthy(timeout, progress)?;
-    eprintln!("Healthy: all {} groups have three copies.", status.groups.total);
+    match wait {
+        Wait::Healthy { timeout } => {
+            let status = client.wait_healthy(timeout, |status| say(ailment(status)))?;
+            eprintln!("Healthy: all {} groups have three copies.", status.groups.total);
+        }
+        Wait::Balanced { timeout } => {
+            let status = client.wait_balanced(timeout, |status| {
+                say(status.notes.last().filter(|_| !status.balanced).or(ailment(status)));
+            })?;
+            eprintln!("Balanced: all {} groups are where they should be.", status.groups.total);
+        }
+    }
     Ok(())
+}
+
+fn ailment(status: &Status) -> Option<&String> {
+    status.problems.first().filter(|_| !status.healthy).map(|problem| &problem.what)
 }
 
 fn summary(status: &Status) -> Vec<String> {
@@ -80,6 +99,7 @@ fn summary(status: &Status) -> Vec<String> {
         let mark = if problem.severity == Severity::Critical { "!!" } else { " !" };
         lines.extend([format!("{mark} {}", problem.what), format!("   {}", problem.remedy)]);
     }
+    lines.extend(status.notes.iter().map(|note| format!(" - {note}")));
     lines.extend([
         String::new(),
         format!(
@@ -109,11 +129,19 @@ fn summary(status: &Status) -> Vec<String> {
     lines
 }
 
+fn state(drive: &DriveStatus) -> String {
+    let condition = if drive.full { "full".to_owned() } else { word(&drive.condition) };
+    match drive.duty {
+        Duty::InService => condition,
+        duty => format!("{condition}, {}", word(&duty)),
+    }
+}
+
 fn row(drive: &DriveStatus) -> [String; 9] {
     [
         drive.rack.clone(),
         drive.server.clone(),
-        if drive.full { "full".to_owned() } else { word(&drive.condition) },
+        state(drive),
         format_size(drive.used_bytes),
         format_size(drive.capacity_bytes),
         drive.groups.to_string(),

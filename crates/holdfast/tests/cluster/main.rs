@@ -16,6 +16,7 @@ mod images;
 mod local;
 mod lost_disks;
 mod power;
+mod reshaping;
 mod snapshots;
 mod space;
 mod support;

@@ -196,6 +196,7 @@ impl StandIn {
         let copy = |drive, route: &Route| CopyReport {
             group: route.record.id,
             route: route.freshness(),
+            blocks: 0,
             state: match route.record.primary == drive {
                 _ if self.proposal(&route.record).is_some() => CopyState::Peering,
                 true => CopyState::Serving,

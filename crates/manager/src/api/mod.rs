@@ -3,6 +3,7 @@
 //! Invariant: every request can be repeated, to any manager, and is judged against a map at least
 //! as new as the request. None waits for a gateway: the caller watches [`VolumeInfo::state`].
 
+mod places;
 mod snapshots;
 mod status;
 
@@ -10,6 +11,7 @@ use holdfast_block::{GroupId, VolumeId};
 use holdfast_map::{CacheMode, RateLimits};
 use serde::{Deserialize, Serialize};
 
+pub use places::{DrainStatus, Duty, Maintenance, MaintenanceStatus, Place, PlaceKind};
 pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
 pub use status::{
     DriveCondition, DriveStatus, GatewayStatus, GroupCounts, LostBlock, Problem, Severity, Status,
@@ -104,6 +106,32 @@ pub enum Request {
     },
     /// Starts a round of scrubbing on every drive.
     Scrub,
+    /// Moves every copy away from it, and puts no more there. The caller watches
+    /// [`Status::drains`]. Refused if the rest of the cluster could not hold them.
+    Drain {
+        place: Place,
+    },
+    /// Puts it back in service after a drain or a removal.
+    Undrain {
+        place: Place,
+    },
+    /// Retires its drives for good. Refused while any holds a copy.
+    Remove {
+        place: Place,
+    },
+    /// Has its groups serve without it, and rebuilds none of them while it is away. The caller
+    /// watches [`Status::maintenance`]. Refused while another rack has anything in maintenance.
+    StartMaintenance {
+        place: Place,
+        maintenance: Maintenance,
+    },
+    EndMaintenance {
+        place: Place,
+    },
+    /// Stops or resumes evening out. Moves that have begun, drains and rebuilds go on.
+    PauseBalancer {
+        paused: bool,
+    },
     /// Lets a group that has lost its vote go on with the best copy that is left.
     AcceptLoss {
         group: GroupId,
@@ -144,6 +172,7 @@ pub enum Response {
     Snapshots(Vec<SnapshotInfo>),
     Status(Box<Status>),
     Scrub(ScrubRound),
+    Place(Place),
     Done {},
 }
 

@@ -6,13 +6,23 @@ use holdfast_block::GroupId;
 use holdfast_wire::control::DriveCounters;
 use serde::{Deserialize, Serialize};
 
+use super::{DrainStatus, Duty, MaintenanceStatus};
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// Every group serves with exactly three copies, all counted and all on drives that are up.
+    /// Every group serves with three counted copies in three racks, on drives that are up. It has
+    /// no other copy, unless the balancer or a drain is making one.
     /// There may still be problems: a full drive, a lost block, a gateway that is down.
     pub healthy: bool,
+    /// It is healthy, and nothing is being moved, founded or handed over, nor is about to be.
+    pub balanced: bool,
     /// The worst first.
     pub problems: Vec<Problem>,
+    /// What is going on that is no problem, in plain words.
+    pub notes: Vec<String>,
+    pub drains: Vec<DrainStatus>,
+    pub maintenance: Vec<MaintenanceStatus>,
+    pub balancer_paused: bool,
     /// The revision of the map that this was judged from.
     pub revision: u64,
     /// Whether that map is known to be the current one.
@@ -53,6 +63,8 @@ pub struct GroupCounts {
     /// Serving, but a copy is missing, catching up or surplus.
     pub degraded: usize,
     pub not_serving: usize,
+    /// Those of any of the three that have a copy on the move.
+    pub moving: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +97,7 @@ pub struct DriveStatus {
     pub server: String,
     pub slot: String,
     pub condition: DriveCondition,
+    pub duty: Duty,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
     pub full: bool,

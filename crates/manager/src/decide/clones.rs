@@ -34,11 +34,9 @@ pub fn create<'a>(
         )));
     }
     let (name, size_bytes) = (new.name.clone(), snapshot.size_bytes);
-    let mut clone = volumes::blank(
-        map,
+    let mut clone = volumes::Creation::new(map, 1, stripes).blank(
         &NewVolume { name, size_bytes, cache: new.cache, limits: Default::default(), token: None },
         token,
-        stripes,
     )?;
     // Layer 0 is kept for flattening.
     (clone.spec.layer, clone.spec.below) = (LayerId(1), Layers::default().with(LayerId(0)));

@@ -1,7 +1,8 @@
 //! Founds groups, at first and as drives are added.
 //!
-//! Invariant: a new group spans three racks, and takes the next unused number, so of two managers
-//! that found it at once only one succeeds.
+//! Invariant: how many groups there are to be depends only on which drives are up, and never falls
+//! as more come up. So the order and timing of their arrival leave no trace in the count. A new group
+//! spans three racks, and takes the next unused number, so of two managers only one founds it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +11,7 @@ use holdfast_map::GroupRecord;
 
 use super::placement::{Candidate, Placer};
 use crate::COPIES;
+use crate::api::Duty;
 use crate::fleet::View;
 
 /// No drive is taken past this many times its share just to partner the drives of a larger rack.
@@ -18,7 +20,7 @@ const MOST_SHARES: usize = 3;
 pub struct Founder<'a> {
     view: View<'a>,
     placer: Placer<'a>,
-    share: usize,
+    wanted: usize,
     next: GroupId,
     /// How many groups prefer each drive as their primary.
     preferred: BTreeMap<DriveId, usize>,
@@ -31,27 +33,31 @@ impl<'a> Founder<'a> {
             .filter(|&&drive| view.map.load(drive) > 0)
             .filter_map(|&drive| view.bay(drive)?.drive.filter(|&heir| heir != drive))
             .collect();
-        let placer = Placer::new(view, |drive| !heirs.contains(&drive));
-        let share = groups_per_drive.min(placer.drive_count());
-        let next = view.map.groups.last_key_value().map_or(0, |(id, _)| id.0 + 1);
-        Self { view, placer, share, next: GroupId(next), preferred: BTreeMap::new() }
+        let in_service = |drive| view.map.duty(drive) == Duty::InService;
+        Self {
+            view,
+            placer: Placer::new(view, |drive| in_service(drive) && !heirs.contains(&drive)),
+            wanted: wanted(view, groups_per_drive),
+            next: view.map.next_group(),
+            preferred: BTreeMap::new(),
+        }
     }
 
-    /// Whether a drive has less than half its share, and can be given more. Rebuilds move loads
-    /// by a few groups all the time, and that is no reason to begin.
     pub fn is_due(&self) -> bool {
-        self.choose().is_some_and(|drives| drives[0].load * 2 < self.share)
+        self.choose().is_some()
     }
 
     fn choose(&self) -> Option<Vec<Candidate<'a>>> {
+        if self.next.0 as usize >= self.wanted {
+            return None;
+        }
         let (mut racks, mut drives) = (BTreeSet::new(), Vec::new());
         for _ in 0..COPIES {
             let best = self.placer.best_outside(&racks)?;
             racks.insert(best.rack);
             drives.push(best);
         }
-        let wanted = drives[0].load < self.share;
-        (wanted && drives[COPIES - 1].load < self.share * MOST_SHARES).then_some(drives)
+        Some(drives)
     }
 
     fn preferred(&mut self, drive: DriveId) -> &mut usize {
@@ -63,7 +69,25 @@ impl<'a> Founder<'a> {
     }
 }
 
-/// The groups that bring every drive up to its share.
+fn wanted(view: View, groups_per_drive: usize) -> usize {
+    let mut racks = BTreeMap::<&str, usize>::new();
+    for (&drive, record) in &view.map.drives {
+        if view.is_up(drive) && !view.map.is_leaving(drive) {
+            *racks.entry(&record.rack).or_default() += 1;
+        }
+    }
+    let mut sizes: Vec<_> = racks.into_values().collect();
+    sizes.sort_unstable_by(|a, b| b.cmp(a));
+    let drives: usize = sizes.iter().sum();
+    let share = groups_per_drive.min(drives);
+    // Every group has two copies outside the largest rack, and one outside the largest two.
+    let bound = |largest: usize| {
+        sizes.iter().skip(largest).sum::<usize>() * share * MOST_SHARES / (COPIES - largest)
+    };
+    (drives * share).div_ceil(COPIES).min(bound(1)).min(bound(2))
+}
+
+/// The groups that are still wanted, on the drives that have fewest for their size.
 impl Iterator for Founder<'_> {
     type Item = GroupRecord;
 
@@ -71,7 +95,11 @@ impl Iterator for Founder<'_> {
         let chosen = self.choose()?;
         chosen.iter().for_each(|&candidate| self.placer.take(candidate));
         let mut drives: Vec<_> = chosen.iter().map(|candidate| candidate.drive).collect();
-        drives.sort_by_cached_key(|&drive| *self.preferred(drive));
+        // By the share of its groups that each leads.
+        drives.sort_by_cached_key(|&drive| {
+            let load = self.placer.candidate(drive).map_or(0, |candidate| candidate.load);
+            (*self.preferred(drive) * COPIES).cast_signed() - load.cast_signed()
+        });
         *self.preferred(drives[0]) += 1;
         let group = GroupRecord::found(self.next, &drives);
         self.next.0 += 1;

@@ -3,10 +3,12 @@
 //! Invariant: each looks only at the state, never at how its last edit fared, so it can be asked
 //! again after any outcome. It is finished when the map shows what it wanted.
 
+pub mod balance;
 pub mod clones;
 pub mod founding;
 pub mod layers;
 pub mod loss;
+pub mod notices;
 pub mod placement;
 pub mod rebuild;
 pub mod snapshots;

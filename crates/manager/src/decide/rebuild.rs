@@ -1,26 +1,37 @@
-//! Adds a member in place of one that is gone, and removes the surplus afterwards.
+//! Adds a member in place of one that is gone, ends moves, and removes the surplus afterwards.
 //!
-//! Invariant: a new member is uncounted. A counted one is removed only from a group that says it
-//! serves in this very config with three others counted, in three racks. The primary never is.
+//! Invariant: a new member is uncounted. A member is removed only from a group that says it serves
+//! in this very config, and a counted one only with three others counted, in three racks. The
+//! primary never is.
 
 use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
-use holdfast_map::{GroupRecord, Member};
+use holdfast_map::{GroupRecord, Member, Relocation};
 use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
 
 use super::placement::Placer;
-use crate::api::DriveCondition;
+use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::{COPIES, Config};
 
 /// Beyond this, a replacement that is gone in its turn makes way for the next.
 const MOST_MEMBERS: usize = 2 * COPIES;
 
-/// Whether the record is as it should be when nothing is wrong.
+/// Whether the record is as it should be when nothing is wrong and nothing is going on.
 pub fn is_regular(view: View, group: &GroupRecord) -> bool {
-    group.members.len() == COPIES && racks(view, group.counted()).len() == COPIES
+    let [a, b, c] = group.members[..] else { return false };
+    let [x, y, z] = [a, b, c].map(|member| view.map.rack(member.drive));
+    group.counted().count() == COPIES && group.excused.is_empty() && x != y && y != z && x != z
+}
+
+/// Whether it is regular, but for a new copy that a move is making.
+pub fn is_whole(view: View, group: &GroupRecord) -> bool {
+    let Some(Relocation { to, .. }) = group.moving else { return is_regular(view, group) };
+    group.members.len() == COPIES + 1
+        && group.excused.is_empty()
+        && racks(view, group.counted().filter(|&drive| drive != to)).len() == COPIES
 }
 
 /// The group's next record, if a manager should change it. `placer` is built on first need.
@@ -31,46 +42,86 @@ pub fn review<'a>(
     placer: &mut Option<Placer<'a>>,
 ) -> Option<GroupRecord> {
     let mut next = GroupRecord { config: group.config + 1, ..group.clone() };
-    if let Some(position) = surplus(view, group) {
-        // The newest member takes its place, and with it the turn to lead.
-        let Member { drive, .. } = next.members.swap_remove(position);
-        tracing::info!(group = %group.id, %drive, "removing a surplus member");
-        return Some(next);
-    }
-
     let (gone, kept): (Vec<Member>, Vec<Member>) =
         group.members.iter().partition(|member| is_written_off(view, config, group, member));
+    if let Some(position) = surplus(view, group, &gone) {
+        // The newest member takes its place, and with it the turn to lead.
+        let Member { drive, .. } = next.members.swap_remove(position);
+        next.moving.take_if(|moving| moving.involves(drive) || next.members.len() == COPIES);
+        tracing::info!(group = %group.id, %drive, "removing a surplus member");
+    } else if next.moving.take_if(|&mut moving| has_become_a_rebuild(view, moving, &gone)).is_none()
+    {
+        add_member(view, &mut next, (&gone, &kept), placer);
+    }
+    let drives = next.members.iter().map(|member| member.drive);
+    next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
+    next.excused.sort_unstable();
+    let parts = |it: &GroupRecord| (it.members.clone(), it.moving, it.excused.clone());
+    (parts(&next) != parts(group)).then_some(next)
+}
+
+fn add_member<'a>(
+    view: View<'a>,
+    group: &mut GroupRecord,
+    (gone, kept): (&[Member], &[Member]),
+    placer: &mut Option<Placer<'a>>,
+) -> Option<()> {
     let taken = racks(view, kept.iter().map(|member| member.drive));
     if taken.len() >= COPIES || !group.counted().any(|drive| view.is_up(drive)) {
         return None;
     }
-    if next.members.len() >= MOST_MEMBERS {
-        let evicted = gone.iter().rfind(|member| member.counted_since.is_none())?;
-        next.members.retain(|member| member != evicted);
-    }
+    let evicted = match group.members.len() {
+        ..MOST_MEMBERS => None,
+        _ => Some(gone.iter().rfind(|member| member.counted_since.is_none())?),
+    };
     let placer = placer.get_or_insert_with(|| Placer::new(view, |_| true));
     let heir = (gone.iter())
         .filter_map(|member| placer.candidate(view.bay(member.drive)?.drive?))
-        .find(|heir| !taken.contains(heir.rack));
+        .find(|heir| !taken.contains(heir.rack) && !view.map.is_leaving(heir.drive));
     let chosen = heir.or_else(|| placer.best_outside(&taken))?;
     placer.take(chosen);
     tracing::info!(group = %group.id, drive = %chosen.drive, "adding a member to rebuild onto");
-    next.members.push(Member { drive: chosen.drive, counted_since: None });
-    Some(next)
+    group.members.retain(|member| Some(member) != evicted);
+    group.members.push(Member { drive: chosen.drive, counted_since: None });
+    Some(())
+}
+
+/// Once a member is gone, both ends of a move may be needed. Two in one rack stay tied, though.
+fn has_become_a_rebuild(view: View, moving: Relocation, gone: &[Member]) -> bool {
+    let is_apart = view.map.rack(moving.from) != view.map.rack(moving.to);
+    gone.iter().any(|member| is_apart || moving.involves(member.drive))
 }
 
 /// The position of the member that the group can best do without.
-fn surplus(view: View, group: &GroupRecord) -> Option<usize> {
+fn surplus(view: View, group: &GroupRecord, gone: &[Member]) -> Option<usize> {
     if !view.is_serving(group) && !planted("surplus-removed-before-serving") {
         return None;
     }
-    let is_spare = |spare: &Member| {
+    let leaves_enough = |spare: &Member| {
         let others = group.counted().filter(|&drive| drive != spare.drive && view.is_up(drive));
-        spare.drive != group.primary && racks(view, others).len() >= COPIES
+        racks(view, others).len() >= COPIES
+    };
+    let is_spare = |spare: &Member| match group.moving {
+        _ if spare.drive == group.primary => false,
+        Some(Relocation { from, .. }) if spare.drive == from => {
+            leaves_enough(spare) || planted("old-copy-dropped-before-new-is-counted")
+        }
+        Some(Relocation { to, .. }) if spare.drive == to => {
+            spare.counted_since.is_none() && !is_welcome(view, to) && leaves_enough(spare)
+        }
+        Some(_) => gone.contains(spare) && leaves_enough(spare),
+        None => leaves_enough(spare),
     };
     let spares = group.members.iter().enumerate().filter(|(_, member)| is_spare(member));
-    let worst = spares.max_by_key(|(_, m)| (!view.is_up(m.drive), m.counted_since.is_none()));
+    let worst = spares.max_by_key(|(_, member)| {
+        let drive = member.drive;
+        (!view.is_up(drive), member.counted_since.is_none(), view.map.is_leaving(drive))
+    });
     worst.map(|(position, _)| position)
+}
+
+fn is_welcome(view: View, drive: DriveId) -> bool {
+    view.map.duty(drive) == Duty::InService && !view.bay(drive).is_some_and(|bay| bay.full)
 }
 
 fn is_written_off(view: View, config: &Config, group: &GroupRecord, member: &Member) -> bool {
@@ -80,11 +131,15 @@ fn is_written_off(view: View, config: &Config, group: &GroupRecord, member: &Mem
         // This manager may be the one that is cut off, so the group must miss the drive too.
         DriveCondition::Silent | DriveCondition::Starting | DriveCondition::Hung => {
             let absent = view.absent_for(member.drive);
-            match view.stall(group.id) {
-                Some(Stall::NoSecondCopy { missing }) if missing.contains(&member.drive) => {
-                    absent >= config.urgent_grace.min(config.rebuild_grace)
+            let soon = absent >= config.urgent_grace.min(config.rebuild_grace);
+            match (view.stall(group.id), view.map.duty(member.drive)) {
+                (Some(Stall::NoSecondCopy { missing }), _) if missing.contains(&member.drive) => {
+                    soon
                 }
-                _ => member.counted_since.is_none() && absent >= config.rebuild_grace,
+                _ if member.counted_since.is_some() => false,
+                (_, Duty::Maintenance) if !planted("maintenance-starts-a-rebuild") => false,
+                (_, Duty::Draining | Duty::Removed) => soon,
+                _ => absent >= config.rebuild_grace,
             }
         }
     }

@@ -138,7 +138,7 @@ pub fn export<'a>(
     if snapshot.exports.iter().any(|&(at, _)| at == gateway) {
         return Ok(Step::Done((volume, snapshot)));
     }
-    let id = volumes::next_id(map)?;
+    let id = volumes::id_after(map.last_volume)?;
     let exporting = with(volume, snapshot, |it| it.exports.push((gateway, id)));
     Ok(Step::Edit(map.put(Record::LastVolume(id)).and(layers::save(map, exporting))))
 }

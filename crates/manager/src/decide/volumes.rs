@@ -3,6 +3,8 @@
 //! Invariant: an id is never reused, and every attachment has a higher generation than the last.
 //! Only force takes a volume from a gateway that has not said its writes are durable.
 
+use std::collections::BTreeSet;
+
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{GatewayId, RateLimits, Visits, VolumeSpec};
 use holdfast_wire::control;
@@ -11,7 +13,9 @@ use super::{Step, clones, layers, visits};
 use crate::LONGEST_NAME;
 use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
 use crate::fleet::View;
-use crate::mirror::{Attachment, Edit, GatewayRecord, History, Key, Mirror, Record, VolumeRecord};
+use crate::mirror::{
+    Attachment, Edit, GatewayRecord, History, Key, Mirror, Provision, Record, VolumeRecord,
+};
 
 const LARGEST_BYTES: u64 = 256 << 40;
 /// At this rate the largest request already takes half a minute.
@@ -26,14 +30,63 @@ pub fn find<'a>(map: &'a Mirror, name: &str) -> Result<&'a VolumeRecord, Error> 
     })
 }
 
-pub fn create<'a>(map: &'a Mirror, new: &NewVolume, token: u64, stripes: usize) -> Outcome<'a> {
-    check_size(new.size_bytes)?;
-    check_limits(new.limits)?;
-    if let Some(made) = made_before(map, &new.name, token)? {
-        return Ok(Step::Done(made));
+/// New volumes that are to be saved together. Each is placed as if the earlier ones were there.
+pub struct Creation<'a> {
+    map: &'a Mirror,
+    stripes: usize,
+    emptiest: BTreeSet<Provision>,
+    volumes: Vec<VolumeRecord>,
+}
+
+impl<'a> Creation<'a> {
+    pub fn new(map: &'a Mirror, most_volumes: usize, stripes: usize) -> Self {
+        let stripes = stripes.max(1);
+        let emptiest = map.emptiest_groups().take(most_volumes * stripes).collect();
+        Self { map, stripes, emptiest, volumes: Vec::new() }
     }
-    let volume = blank(map, new, token, stripes)?;
-    Ok(Step::Edit(map.put(Record::LastVolume(volume.spec.id)).and(layers::save(map, volume))))
+
+    /// Gives the volume if an earlier try has made it.
+    pub fn add(&mut self, new: &NewVolume, token: u64) -> Result<Option<&'a VolumeRecord>, Error> {
+        check_size(new.size_bytes)?;
+        check_limits(new.limits)?;
+        let made = made_before(self.map, &new.name, token)?;
+        if made.is_none() && self.volumes.iter().all(|other| other.spec.name != new.name) {
+            let volume = self.blank(new, token)?;
+            self.volumes.push(volume);
+        }
+        Ok(made)
+    }
+
+    /// It must be saved together with [`Record::LastVolume`].
+    pub fn blank(&mut self, new: &NewVolume, token: u64) -> Result<VolumeRecord, Error> {
+        let id = id_after(self.volumes.last().map_or(self.map.last_volume, |last| last.spec.id))?;
+        let chosen: Vec<_> = (0..self.stripes).map_while(|_| self.emptiest.pop_first()).collect();
+        if chosen.is_empty() {
+            return Err(ErrorKind::Unavailable
+                .because("the cluster has no groups yet; start servers in at least three racks"));
+        }
+        let share = new.size_bytes / chosen.len() as u64;
+        self.emptiest.extend(chosen.iter().map(|it| Provision::new(it.group, it.bytes + share)));
+        let spec = VolumeSpec {
+            id,
+            name: new.name.clone(),
+            size_bytes: new.size_bytes,
+            groups: chosen.iter().map(|provision| provision.group).collect(),
+            layer: LayerId(0),
+            below: Layers::default(),
+            cache: new.cache,
+            limits: new.limits,
+        };
+        let (history, visits) = (History::default(), Visits::default());
+        Ok(VolumeRecord { spec, token, generation: 0, attachment: None, history, visits })
+    }
+
+    pub fn into_edit(self) -> Edit {
+        let Self { map, volumes, .. } = self;
+        let counter = volumes.last().map(|last| map.put(Record::LastVolume(last.spec.id)));
+        let saves = volumes.into_iter().map(|volume| layers::save(map, volume));
+        saves.fold(counter.unwrap_or_default(), Edit::and)
+    }
 }
 
 /// The volume that an earlier try of the same request made. An error if the name cannot be had.
@@ -50,34 +103,8 @@ pub fn made_before<'a>(
     }
 }
 
-/// It must be saved together with [`Record::LastVolume`].
-pub fn blank(
-    map: &Mirror,
-    new: &NewVolume,
-    token: u64,
-    stripes: usize,
-) -> Result<VolumeRecord, Error> {
-    let groups: Vec<_> = map.emptiest_groups().take(stripes.max(1)).collect();
-    if groups.is_empty() {
-        return Err(ErrorKind::Unavailable
-            .because("the cluster has no groups yet; start servers in at least three racks"));
-    }
-    let spec = VolumeSpec {
-        id: next_id(map)?,
-        name: new.name.clone(),
-        size_bytes: new.size_bytes,
-        groups,
-        layer: LayerId(0),
-        below: Layers::default(),
-        cache: new.cache,
-        limits: new.limits,
-    };
-    let (history, visits) = (History::default(), Visits::default());
-    Ok(VolumeRecord { spec, token, generation: 0, attachment: None, history, visits })
-}
-
-pub fn next_id(map: &Mirror) -> Result<VolumeId, Error> {
-    let id = map.last_volume.0.checked_add(1).map(VolumeId);
+pub fn id_after(last: VolumeId) -> Result<VolumeId, Error> {
+    let id = last.0.checked_add(1).map(VolumeId);
     id.ok_or(ErrorKind::Conflict.because("this cluster has used every volume id"))
 }
 

@@ -9,7 +9,7 @@ use holdfast_wire::control::{DriveReport, DriveState};
 
 use super::some;
 use crate::Config;
-use crate::api::{DriveCondition, DriveStatus, Status};
+use crate::api::{DriveCondition, DriveStatus, Duty, Status};
 use crate::fleet::View;
 
 pub fn examine(view: View, config: &Config, status: &mut Status) {
@@ -24,6 +24,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
         status.drives.push(DriveStatus {
             rack: record.rack.clone(),
             capacity_bytes: bytes(record.capacity_blocks),
+            duty: view.map.duty(id),
             groups: view.map.load(id),
             leading: view.map.groups_on(id).filter(leads).count(),
             ..row(Some(id), &record.server, &record.slot, view.condition(id), bay)
@@ -68,7 +69,8 @@ fn explain(config: &Config, status: &mut Status) {
     };
     let full = those(&|drive| drive.full);
     let hung = those(&|drive| drive.condition == DriveCondition::Hung);
-    let silent = those(&|drive| drive.condition == DriveCondition::Silent);
+    let silent =
+        those(&|it| it.condition == DriveCondition::Silent && it.duty != Duty::Maintenance);
     let later = format!("After {} s away, a rebuild begins.", config.rebuild_grace.as_secs());
     if let Some(drives) = full {
         status.critical(
@@ -103,6 +105,7 @@ fn row(
         server: server.to_owned(),
         slot: slot.to_owned(),
         condition,
+        duty: Duty::InService,
         capacity_bytes: bay.map_or(0, |bay| bytes(bay.capacity_blocks)),
         used_bytes: bay.map_or(0, |bay| bytes(bay.used_blocks)),
         full: bay.is_some_and(|bay| bay.full),

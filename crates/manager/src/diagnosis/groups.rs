@@ -25,6 +25,7 @@ enum Verdict {
     Peering,
     CopyMissing,
     CatchingUp,
+    Excused,
     Unsettled,
     Healthy,
 }
@@ -34,6 +35,7 @@ pub fn examine(view: View, status: &mut Status) -> bool {
     let mut ailing = BTreeMap::<_, Vec<_>>::new();
     status.groups.total = view.map.groups.len();
     for group in view.map.groups.values() {
+        status.groups.moving += usize::from(group.moving.is_some());
         let verdict = judge(view, group);
         if verdict == Verdict::Healthy {
             status.groups.healthy += 1;
@@ -68,14 +70,17 @@ fn judge(view: View, group: &GroupRecord) -> Verdict {
     }
     let mut followers = group.counted().filter(|&drive| drive != group.primary);
     let following = followers.all(|drive| view.copy(group, drive) == Some(&CopyState::Following));
-    if following && rebuild::is_regular(view, group) && !group.open_vote {
+    if following && rebuild::is_whole(view, group) && !group.open_vote {
         return Verdict::Healthy;
     }
     let up = || group.members.iter().map(|member| member.drive).filter(|&drive| view.is_up(drive));
-    if rebuild::racks(view, up()).len() < COPIES {
+    let is_excused = |drive: &DriveId| group.excused.contains(drive);
+    if rebuild::racks(view, up().chain(group.excused.iter().copied())).len() < COPIES {
         Verdict::CopyMissing
-    } else if up().any(|drive| !group.counts(drive)) {
+    } else if up().any(|drive| !group.counts(drive) && !is_excused(&drive)) {
         Verdict::CatchingUp
+    } else if !group.excused.is_empty() {
+        Verdict::Excused
     } else {
         Verdict::Unsettled
     }
@@ -131,6 +136,10 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::CatchingUp => status.warn(
             format!("A copy is catching up in {named}. Guests are served."),
             "Wait. If it makes no progress, check that its drive has room and can be reached.",
+        ),
+        Verdict::Excused => status.warn(
+            format!("A copy is in maintenance in {named}. Guests are served."),
+            "Run `holdfast maintenance end` when the work is done, and it catches up.",
         ),
         Verdict::Unsettled => {
             status.warn(format!("A change of members is finishing in {named}."), "Wait.");

@@ -5,6 +5,7 @@
 
 mod drives;
 mod groups;
+mod notices;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -14,7 +15,7 @@ use holdfast_map::LaneId;
 use holdfast_wire::control;
 
 use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
-use crate::decide::founding::Founder;
+use crate::decide::balance::{self, Need};
 use crate::decide::{visits, volumes};
 use crate::fleet::View;
 use crate::mirror::Refusal;
@@ -44,23 +45,44 @@ pub fn status(view: View, config: &Config, current: bool, refusal: Option<&Refus
     }
     let groups_well = groups::examine(view, &mut status);
     drives::examine(view, config, &mut status);
-    let settled = current && examine_growth(view, config, &mut status);
+    let need = balance::need(view, config);
+    let settled = current && examine_growth(view, &need, &mut status);
     list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
     examine_losses(view, &mut status);
     status.healthy = settled && groups_well;
+    examine_balance(view, &need, &mut status);
     status.problems.sort_by_key(|problem| problem.severity);
     status
 }
 
-/// Whether the cluster has all the groups that it is going to have.
-fn examine_growth(view: View, config: &Config, status: &mut Status) -> bool {
+fn examine_balance(view: View, need: &Need, status: &mut Status) {
+    let is_uneven = matches!(need, Need::Even(_));
+    notices::examine(view, is_uneven || matches!(need, Need::Nothing), status);
+    status.balancer_paused = view.map.notices.balancer_paused;
+    let note = match status.groups.moving {
+        0 if status.balancer_paused && is_uneven => {
+            Some("The drives are uneven, but the balancer is paused.".to_owned())
+        }
+        0 if status.balancer_paused => Some("The balancer is paused.".to_owned()),
+        0 => is_uneven.then(|| "The drives are uneven, and will be evened out.".to_owned()),
+        groups => Some(format!("Groups that are moving a copy to another drive: {groups}.")),
+    };
+    status.notes.extend(note);
+    status.balanced = status.healthy
+        && matches!(need, Need::Nothing)
+        && status.drains.iter().all(|drain| drain.copies_left == 0)
+        && view.map.groups.values().all(|group| group.primary == group.members[0].drive);
+}
+
+/// Whether the cluster has all the groups that it is going to have for now.
+fn examine_growth(view: View, need: &Need, status: &mut Status) -> bool {
     let starting =
         view.starting_bays().map(|(report, bay)| format!("{}:{}", report.server, bay.slot));
     let starting: Vec<_> = starting.collect();
     if !starting.is_empty() {
         status.warn(format!("Starting: {}.", some("drive", &starting)), "Wait.");
-    } else if Founder::new(view, config.groups_per_drive).is_due() {
+    } else if matches!(need, Need::Found) {
         status.warn("New drives are about to be given groups.", "Wait.");
     } else if view.map.groups.is_empty() {
         let up = view.map.drives.iter().filter(|(id, _)| view.is_up(**id));

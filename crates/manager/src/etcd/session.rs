@@ -15,6 +15,8 @@ use crate::Config;
 use crate::mirror::{Edit, Key, Mirror, Record, Refusal};
 
 const MAX_FLIGHTS: usize = 8;
+/// The operations in one swap that `swaps_per_transaction` leaves room for.
+const USUAL_WIDEST: usize = 8;
 /// Doubles while answers come too late, so that a slow etcd is still of use.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 const LAST_TIMEOUT: Duration = Duration::from_secs(6);
@@ -262,6 +264,15 @@ impl<T> Session<T> {
         self.urgent.pop_front().or_else(|| self.background.pop_front())
     }
 
+    /// The next edit, if it fits beside `swaps` others. etcd adds the widest one's operations to
+    /// their number.
+    fn next_queued_if(&mut self, swaps: usize, widest: &mut usize) -> Option<(T, Edit)> {
+        let (_, next) = self.urgent.front().or(self.background.front())?;
+        *widest = next.0.len().max(*widest);
+        let taken = swaps + widest.saturating_sub(USUAL_WIDEST);
+        if swaps == 0 || taken < self.swaps_per_transaction { self.next_queued() } else { None }
+    }
+
     /// Sends what has been submitted, in as few transactions as will hold it.
     pub fn flush(&mut self, now: Time) {
         if self.load_at.is_some_and(|at| at <= now) {
@@ -273,9 +284,8 @@ impl<T> Session<T> {
         }
         while self.next_send().is_some_and(|at| at <= now) {
             let (mut tasks, mut keys, mut swaps) = (Vec::new(), Vec::new(), Vec::new());
-            while swaps.len() < self.swaps_per_transaction
-                && let Some((task, edit)) = self.next_queued()
-            {
+            let mut widest = 0;
+            while let Some((task, edit)) = self.next_queued_if(swaps.len(), &mut widest) {
                 tasks.push(task);
                 keys.extend(edit.keys());
                 swaps.extend(swap_for(&edit));

@@ -11,10 +11,10 @@ use holdfast_wire::Message;
 
 use super::{Job, Manager};
 use crate::api::{CallId, Error, ErrorKind, Request, Response, ScrubRound};
-use crate::decide::{Step, clones, loss, snapshots, visits, volumes};
+use crate::decide::{Step, clones, loss, notices, snapshots, visits, volumes};
 use crate::diagnosis;
 use crate::fleet::View;
-use crate::mirror::{Edit, Record, VolumeRecord, shuffle};
+use crate::mirror::{Edit, Record, VolumeRecord, Window, shuffle};
 
 const MOST_PARKED: usize = 256;
 const PARKED_CHECK_PERIOD: Duration = Duration::from_millis(20);
@@ -22,8 +22,8 @@ const PARKED_CHECK_PERIOD: Duration = Duration::from_millis(20);
 const LONGEST_PARKED: Duration = Duration::from_millis(2500);
 
 pub struct Call {
-    id: CallId,
-    request: Request,
+    pub id: CallId,
+    pub request: Request,
     arrived: Time,
     /// What the request found on its first look, to tell its own effect from an earlier one's.
     first_number: Option<u64>,
@@ -32,8 +32,10 @@ pub struct Call {
 
 impl Call {
     fn reports_since(&self) -> Option<Time> {
-        let judges =
-            matches!(self.request, Request::Status { fresh: true } | Request::AcceptLoss { .. });
+        let judges = matches!(
+            self.request,
+            Request::Status { fresh: true } | Request::AcceptLoss { .. } | Request::Drain { .. }
+        );
         judges.then_some(self.arrived)
     }
 }
@@ -42,6 +44,9 @@ impl Manager {
     /// Each call gets exactly one response, within a few seconds.
     pub fn handle_call(&mut self, now: Time, id: CallId, request: Request) {
         let call = Call { id, request, arrived: now, first_number: None, first_config: None };
+        if matches!(call.request, Request::Create(_)) {
+            return self.queue_creation(now, call);
+        }
         if call.reports_since().is_none() {
             return self.begin(now, Job::Call(Box::new(call)));
         }
@@ -113,16 +118,19 @@ impl Manager {
         None
     }
 
+    /// For a caller that brought none.
+    pub(super) fn token_for(&self, call: &Call) -> u64 {
+        shuffle(call.id, self.entropy)
+    }
+
     fn decide_call(&self, now: Time, call: &mut Call) -> Result<Step<Response>, Error> {
         let (map, view) = (&self.map, View { since: call.reports_since(), ..self.view(now) });
         let shown = |volume: &VolumeRecord| Response::Volume(volumes::describe(view, volume));
         let snapshot_shown = |found| Response::Snapshot(snapshots::describe(view, found));
         let done = |()| Response::Done {};
-        let (drawn, stripes) = (shuffle(call.id, self.entropy), self.config.groups_per_volume);
+        let (drawn, stripes) = (self.token_for(call), self.config.groups_per_volume);
         Ok(match &mut call.request {
-            Request::Create(new) => {
-                volumes::create(map, new, new.token.unwrap_or(drawn), stripes)?.map(shown)
-            }
+            Request::Create(_) => unreachable!("these are planned in batches"),
             Request::List => {
                 let all = map.volumes_by_name().map(|volume| volumes::describe(view, volume));
                 Step::Done(Response::Volumes(all.collect()))
@@ -178,6 +186,18 @@ impl Manager {
                     Step::Edit(map.put(Record::ScrubRound(round)))
                 }
             }
+            Request::Drain { place } => notices::drain(view, place)?.map(Response::Place),
+            Request::Undrain { place } => notices::undrain(view, place)?.map(Response::Place),
+            Request::Remove { place } => notices::remove(view, place)?.map(Response::Place),
+            Request::StartMaintenance { place, maintenance } => {
+                let length = Duration::from_secs(maintenance.seconds);
+                let window = Window { token: maintenance.token.unwrap_or(drawn), length };
+                notices::start_maintenance(view, place, window)?.map(Response::Place)
+            }
+            Request::EndMaintenance { place } => {
+                notices::end_maintenance(view, place)?.map(Response::Place)
+            }
+            Request::PauseBalancer { paused } => notices::pause_balancer(map, *paused).map(done),
             Request::AcceptLoss { group } => {
                 loss::accept(view, *group, &mut call.first_config)?.map(done)
             }

@@ -5,6 +5,7 @@
 
 mod calls;
 mod chores;
+mod creations;
 mod reports;
 mod tasks;
 mod upkeep;
@@ -17,6 +18,7 @@ use holdfast_wire::control::{Chore, FromManager, Orders, ToManager};
 use holdfast_wire::{Message, Node, Outgoing};
 
 use self::calls::Call;
+use self::creations::Creations;
 use self::tasks::{Job, Task};
 use self::upkeep::Upkeep;
 use crate::etcd::Session;
@@ -31,6 +33,7 @@ pub struct Manager {
     fleet: Fleet,
     session: Session<Task>,
     upkeep: Upkeep,
+    creations: Creations,
     /// Calls that wait for fresh reports.
     parked: Vec<Call>,
     parked_check_at: Time,
@@ -60,6 +63,7 @@ impl Manager {
             fleet: Fleet::default(),
             session: Session::new(now, &config, entropy),
             upkeep: Upkeep::new(now),
+            creations: Creations::default(),
             parked: Vec::new(),
             parked_check_at: now,
             orders: BTreeMap::new(),
@@ -155,6 +159,10 @@ impl Manager {
         if news.drive_added {
             self.upkeep.drive_added(now);
         }
+        if news.notices {
+            self.upkeep.notices_changed(now);
+        }
+        self.fleet.notice_windows(now, &self.map);
     }
 
     fn send_orders(&mut self) {
@@ -198,6 +206,7 @@ impl Node for Manager {
             task.current |= current;
             self.step(now, task);
         }
+        self.begin_creations(now);
         self.check_parked(now);
         if self.session.has_map() {
             self.spread_news(now);

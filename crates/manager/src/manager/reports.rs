@@ -51,6 +51,7 @@ impl Manager {
         orders: &mut PendingOrders,
     ) {
         let mut unreported: BTreeSet<_> = self.map.groups_on(drive).collect();
+        let is_excused = self.map.is_in_maintenance(drive);
         for copy in &report.copies {
             unreported.remove(&copy.group);
             // Such a copy has been in a later config than its route's, and any copy in a first.
@@ -76,7 +77,7 @@ impl Manager {
                 orders.chores.extend(self.chores_for(copy.group));
             }
             let stalled = matches!(copy.state, CopyState::Stalled(_));
-            if stalled || !rebuild::is_regular(self.view(now), group) {
+            if stalled || is_excused || !rebuild::is_regular(self.view(now), group) {
                 self.upkeep.review(copy.group);
             }
         }

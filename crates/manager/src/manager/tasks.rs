@@ -1,7 +1,8 @@
 //! Work that needs etcd.
 //!
 //! Invariant: nobody is answered, and the map is not accused of going backwards, until the mirror
-//! is known to be at least as new as the request. Only proposals and moves do not wait for that.
+//! is known to be at least as new as the request. Only proposals, volumes' moves and creations do
+//! not wait for that to edit.
 
 use std::time::Duration;
 
@@ -43,6 +44,7 @@ pub enum Job {
     /// Likewise, a lane has been granted volumes at this revision.
     DoubtRevision(Revision),
     Call(Box<Call>),
+    Create(Vec<Call>),
     /// Planned once. If it is lost, reports will show the need again.
     Upkeep,
 }
@@ -68,6 +70,7 @@ impl Manager {
             }
             // Guests are waiting, and the swap itself shows if the mirror is behind.
             &mut Job::Move(id, step) if self.has_reached(id, step) => self.plan(now, &mut task.job),
+            Job::Create(batch) => self.plan_creations(now, batch, task.current),
             _ if !task.current => Some(Edit::default()),
             job => self.plan(now, job),
         };
@@ -85,6 +88,7 @@ impl Manager {
     fn abandon(&mut self, now: Time, job: Job) {
         match job {
             Job::Call(call) => self.give_up(now, &call),
+            Job::Create(batch) => self.abandon_creations(now, batch),
             Job::Grant(lane) => drop(self.granting.remove(&lane)),
             Job::ChoresDone(volume) => drop(self.chores_done.remove(&volume)),
             Job::Upkeep => self.upkeep.edit_ended(),
@@ -124,7 +128,7 @@ impl Manager {
             Job::ChoresDone(volume) => self.record_chores(*volume),
             Job::Purged(volume, group) => volumes::purged(&self.map, *volume, *group),
             Job::Call(call) => self.plan_call(now, call),
-            Job::Upkeep => None,
+            Job::Create(_) | Job::Upkeep => None,
         }
     }
 

@@ -1,7 +1,7 @@
-//! The changes that nobody asks for: founding groups and rebuilding them.
+//! The changes that nobody waits for: founding groups, rebuilding them and moving them.
 //!
 //! Invariant: one batch is under way at a time, so each is planned from a map that shows the last,
-//! and it is small enough that a proposal never waits long behind it.
+//! and it is small enough that a proposal never waits long behind it. Rebuilds go first.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,26 +10,31 @@ use holdfast_block::{GroupId, Time};
 use holdfast_map::GroupRecord;
 
 use super::{Job, Manager, Task};
-use crate::api::DriveCondition;
+use crate::api::{DriveCondition, Duty};
+use crate::decide::balance::{self, Need};
 use crate::decide::founding::Founder;
-use crate::decide::rebuild;
+use crate::decide::{notices, rebuild};
 use crate::etcd::Priority;
 use crate::fleet::View;
-use crate::mirror::Record;
+use crate::mirror::{Edit, Mirror, Record};
 
 const BATCH: usize = 480;
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 /// How many times `settle` to wait for a drive that is still starting.
 const PATIENCE: u32 = 10;
+/// A survey looks at every group, so a large cluster that needs nothing has one less often.
+const SURVEY_PERIOD_PER_GROUP: Duration = Duration::from_micros(200);
 
 pub struct Upkeep {
     /// Groups that a report has shown to be stalled or irregular.
     to_review: BTreeSet<GroupId>,
     review_at: Time,
-    found_at: Time,
+    survey_at: Time,
     drive_added_at: Time,
-    /// Once begun, founding goes on until every drive has its full share.
+    /// Once begun, founding goes on until there are enough groups.
     founding: bool,
+    /// Since when every survey has found the cluster uneven.
+    uneven_since: Option<Time>,
     under_way: usize,
 }
 
@@ -38,9 +43,10 @@ impl Upkeep {
         Self {
             to_review: BTreeSet::new(),
             review_at: now,
-            found_at: now,
+            survey_at: now,
             drive_added_at: now,
             founding: false,
+            uneven_since: None,
             under_way: 0,
         }
     }
@@ -50,7 +56,11 @@ impl Upkeep {
     }
 
     pub fn drive_added(&mut self, now: Time) {
-        self.drive_added_at = now;
+        (self.drive_added_at, self.survey_at) = (now, now);
+    }
+
+    pub fn notices_changed(&mut self, now: Time) {
+        self.survey_at = now;
     }
 
     pub fn edit_ended(&mut self) {
@@ -64,17 +74,21 @@ impl Manager {
             return;
         }
         let mut batch = self.plan_rebuilds(now);
-        if batch.is_empty() {
+        batch.extend(notices::expire(self.view(now)));
+        if batch.is_empty() && !self.upkeep.founding {
+            batch.extend(self.survey(now));
+        }
+        if batch.is_empty() && self.upkeep.founding {
             batch = self.plan_founding(now);
         }
         self.upkeep.under_way = batch.len();
-        for group in batch {
+        for edit in batch {
             let task = Task { job: Job::Upkeep, deadline: now, current: false };
-            self.session.submit(task, self.map.put(Record::Group(group)), Priority::Background);
+            self.session.submit(task, edit, Priority::Background);
         }
     }
 
-    fn plan_rebuilds(&mut self, now: Time) -> Vec<GroupRecord> {
+    fn plan_rebuilds(&mut self, now: Time) -> Vec<Edit> {
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
         let (mut batch, mut placer) = (Vec::new(), None);
         if now >= self.upkeep.review_at {
@@ -82,9 +96,8 @@ impl Manager {
                 && let Some(id) = self.upkeep.to_review.pop_first()
             {
                 let group = self.map.groups.get(&id);
-                batch.extend(
-                    group.and_then(|g| rebuild::review(view, &self.config, g, &mut placer)),
-                );
+                let next = group.and_then(|g| rebuild::review(view, &self.config, g, &mut placer));
+                batch.extend(next.map(|next| self.map.put(Record::Group(next))));
             }
             if self.upkeep.to_review.is_empty() {
                 self.upkeep.review_at = now + REVIEW_PERIOD;
@@ -93,33 +106,66 @@ impl Manager {
         batch
     }
 
-    /// Looks at every drive, though at no group, about once a second.
-    fn plan_founding(&mut self, now: Time) -> Vec<GroupRecord> {
+    /// Begins moves, or decides that it is time to found groups.
+    fn survey(&mut self, now: Time) -> Option<Edit> {
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
         let (upkeep, settle) = (&mut self.upkeep, self.config.settle);
         let quiet = (now - upkeep.drive_added_at).min(view.listened_for());
-        if now < upkeep.found_at || quiet < settle {
-            return Vec::new();
+        if now < upkeep.survey_at || quiet < settle {
+            return None;
         }
-        // A drive that has just enrolled may not have reported yet.
-        let awaited = |&drive: &_| {
-            self.map.load(drive) == 0
-                && matches!(
-                    view.condition(drive),
-                    DriveCondition::Starting | DriveCondition::Silent
-                )
-        };
-        let unsettled =
-            view.starting_bays().next().is_some() || self.map.drives.keys().any(awaited);
-        let founder = Founder::new(view, self.config.groups_per_drive);
-        upkeep.founding |= (!unsettled || quiet >= settle * PATIENCE) && founder.is_due();
-        let batch: Vec<_> = founder.take(if upkeep.founding { BATCH } else { 0 }).collect();
-        if batch.is_empty() {
-            upkeep.founding = false;
-            upkeep.found_at = now + settle;
-        } else {
-            tracing::info!("founding {} groups from {}", batch.len(), batch[0].id);
+        upkeep.survey_at = now + settle;
+        let is_paused = self.map.notices.balancer_paused;
+        let rest = settle.max(SURVEY_PERIOD_PER_GROUP * self.map.groups.len() as u32);
+        match balance::need(view, &self.config) {
+            Need::Drain(groups) => return Some(begin_moves(&self.map, groups)),
+            Need::Even(_) if is_paused => upkeep.survey_at = now + rest,
+            Need::Even(groups) => {
+                let since = *upkeep.uneven_since.get_or_insert(now);
+                let is_due = now - since >= self.config.balance_after;
+                return is_due.then(|| begin_moves(&self.map, groups));
+            }
+            Need::Found => upkeep.founding = quiet >= settle * PATIENCE || !awaits_a_drive(view),
+            Need::Patience => {}
+            Need::Nothing => (upkeep.uneven_since, upkeep.survey_at) = (None, now + rest),
         }
-        batch
+        None
     }
+
+    fn plan_founding(&mut self, now: Time) -> Vec<Edit> {
+        let founder = Founder::new(self.view(now), self.config.groups_per_drive);
+        let batch: Vec<_> = founder.take(BATCH).collect();
+        match batch.first() {
+            Some(first) => tracing::info!("founding {} groups from {}", batch.len(), first.id),
+            None => self.upkeep.founding = false,
+        }
+        batch.into_iter().map(|group| self.map.put(Record::Group(group))).collect()
+    }
+}
+
+/// A drive that has just enrolled may not have reported yet.
+fn awaits_a_drive(view: View) -> bool {
+    let is_awaited = |&drive: &_| {
+        view.map.load(drive) == 0
+            && view.map.duty(drive) == Duty::InService
+            && matches!(view.condition(drive), DriveCondition::Starting | DriveCondition::Silent)
+    };
+    view.starting_bays().next().is_some() || view.map.drives.keys().any(is_awaited)
+}
+
+/// All in one swap with a counter. Managers hear different sizes and so plan different moves, and
+/// only one of their plans may take effect.
+fn begin_moves(map: &Mirror, groups: Vec<GroupRecord>) -> Edit {
+    let round = map.put(Record::BalanceRound(map.balance_round + 1));
+    groups.into_iter().fold(round, |edit, group| {
+        match group.moving {
+            Some(it) => {
+                tracing::info!(group = %group.id, from = %it.from, to = %it.to, "moving a copy")
+            }
+            None => {
+                tracing::info!(group = %group.id, to = %group.members[0].drive, "moving a lead")
+            }
+        }
+        edit.and(map.put(Record::Group(group)))
+    })
 }

@@ -9,7 +9,7 @@ use holdfast_map::{GroupRecord, LaneId};
 use holdfast_wire::control::Chore;
 
 use super::records::FORMAT;
-use super::{DriveRecord, GatewayRecord, Key, Mirror, Record, VolumeRecord, shuffle};
+use super::{DriveRecord, GatewayRecord, Key, Mirror, Provision, Record, VolumeRecord};
 use crate::etcd::{Change, Entry, Revision};
 
 /// Who must be told of what has changed.
@@ -21,6 +21,7 @@ pub struct News {
     pub chores: Vec<(GroupId, Chore)>,
     pub scrub: bool,
     pub drive_added: bool,
+    pub notices: bool,
 }
 
 /// Why a manager will not act on what etcd holds.
@@ -139,6 +140,8 @@ impl Mirror {
                 self.scrub_round = round;
                 self.news.scrub = true;
             }
+            Record::Notices(notices) => (self.notices, self.news.notices) = (notices, true),
+            Record::BalanceRound(round) => self.balance_round = round,
         }
     }
 
@@ -224,7 +227,7 @@ impl Mirror {
     }
 
     fn provision(&mut self, group: GroupId, change: impl FnOnce(u64) -> u64) {
-        let rank = |bytes| (bytes, shuffle(group.0.into(), bytes), group);
+        let rank = |bytes| Provision::new(group, bytes);
         let bytes = self.provisioned.entry(group).or_default();
         self.groups_by_provisioned.remove(&rank(*bytes));
         *bytes = change(*bytes);

@@ -6,6 +6,7 @@
 mod follow;
 mod grants;
 mod history;
+mod notices;
 mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use holdfast_wire::peer::Gap;
 
 pub use follow::{News, Refusal};
 pub use history::{Errand, History, Snapshot};
+pub use notices::{Notices, Scope, Window};
 pub use records::{Attachment, DriveRecord, GatewayRecord, Key, LaneStart, Record, VolumeRecord};
 
 use crate::etcd::Revision;
@@ -32,6 +34,8 @@ pub struct Mirror {
     pub purges: BTreeMap<VolumeId, Vec<GroupId>>,
     pub last_volume: VolumeId,
     pub scrub_round: u64,
+    pub notices: Notices,
+    pub balance_round: u64,
 
     modified: BTreeMap<Key, Revision>,
     groups_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
@@ -43,7 +47,7 @@ pub struct Mirror {
     purges_by_group: BTreeSet<(GroupId, VolumeId)>,
     /// The bytes of volumes that each group would hold if they were written in full.
     provisioned: BTreeMap<GroupId, u64>,
-    groups_by_provisioned: BTreeSet<(u64, u64, GroupId)>,
+    groups_by_provisioned: BTreeSet<Provision>,
     grants_changed: BTreeMap<LaneId, Revision>,
     news: News,
 }
@@ -88,6 +92,11 @@ impl Mirror {
     /// 0 for a group that is not in the map.
     pub fn config(&self, group: GroupId) -> u32 {
         self.groups.get(&group).map_or(0, |record| record.config)
+    }
+
+    /// Groups are never deleted, so this is also about how many there are.
+    pub fn next_group(&self) -> GroupId {
+        GroupId(self.groups.last_key_value().map_or(0, |(id, _)| id.0 + 1))
     }
 
     pub fn groups_on(&self, drive: DriveId) -> impl Iterator<Item = GroupId> + '_ {
@@ -170,8 +179,22 @@ impl Mirror {
         errands.filter(move |errand| errand.groups.contains(&group)).map(|errand| &errand.chore)
     }
 
-    pub fn emptiest_groups(&self) -> impl Iterator<Item = GroupId> + '_ {
-        self.groups_by_provisioned.iter().map(|&(_, _, group)| group)
+    pub fn emptiest_groups(&self) -> impl Iterator<Item = Provision> + '_ {
+        self.groups_by_provisioned.iter().copied()
+    }
+}
+
+/// A group and its provisioned bytes, ordered by those.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Provision {
+    pub bytes: u64,
+    lot: u64,
+    pub group: GroupId,
+}
+
+impl Provision {
+    pub fn new(group: GroupId, bytes: u64) -> Self {
+        Self { bytes, lot: shuffle(group.0.into(), bytes), group }
     }
 }
 

@@ -11,7 +11,7 @@ use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Visits, VolumeSpec};
 use holdfast_wire::control::GatewayInfo;
 use serde::{Deserialize, Serialize};
 
-use super::History;
+use super::{History, Notices};
 
 const PREFIX: &str = "holdfast/";
 pub(super) const FORMAT: u8 = 2;
@@ -26,6 +26,8 @@ pub enum Key {
     Purge(VolumeId),
     LastVolume,
     ScrubRound,
+    Notices,
+    BalanceRound,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +41,9 @@ pub enum Record {
     /// Every creation swaps this, which keeps names unique and ids from being reused.
     LastVolume(VolumeId),
     ScrubRound(u64),
+    Notices(Notices),
+    /// Every batch of moves swaps this, so that managers do not each make their own.
+    BalanceRound(u64),
 }
 
 /// Never deleted: `starts` must outlive any old image of the drive.
@@ -108,6 +113,8 @@ impl Key {
             ("purges", id) => Self::Purge(VolumeId(id.parse().ok()?)),
             ("last-volume", "") => Self::LastVolume,
             ("scrub-round", "") => Self::ScrubRound,
+            ("notices", "") => Self::Notices,
+            ("balance-round", "") => Self::BalanceRound,
             _ => return None,
         })
     }
@@ -123,6 +130,8 @@ impl fmt::Display for Key {
             Self::Purge(id) => write!(f, "{PREFIX}purges/{}", id.0),
             Self::LastVolume => write!(f, "{PREFIX}last-volume"),
             Self::ScrubRound => write!(f, "{PREFIX}scrub-round"),
+            Self::Notices => write!(f, "{PREFIX}notices"),
+            Self::BalanceRound => write!(f, "{PREFIX}balance-round"),
         }
     }
 }
@@ -137,6 +146,8 @@ impl Record {
             Self::Purge(id, _) => Key::Purge(*id),
             Self::LastVolume(_) => Key::LastVolume,
             Self::ScrubRound(_) => Key::ScrubRound,
+            Self::Notices(_) => Key::Notices,
+            Self::BalanceRound(_) => Key::BalanceRound,
         }
     }
 

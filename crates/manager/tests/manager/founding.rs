@@ -41,7 +41,8 @@ fn drives_added_later_are_used() {
     world.servers.push(Server::new(3, 0, 2));
     world.run(1);
     world.run_until_healthy(20);
-    assert!(world.servers[3].working().all(|drive| world.load(drive) == 8));
+    assert!(world.servers[3].working().all(|drive| world.load(drive) == 5));
+    assert_eq!(world.groups().len(), 22);
     assert!(world.groups().iter().all(|group| world.racks_of(group) == 3));
 }
 

@@ -6,6 +6,8 @@ use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GroupRecord, Proposal, Route, ServerId, ShardId};
 use holdfast_wire::control::*;
 
+pub const DRIVE_BLOCKS: u64 = 1 << 20;
+
 pub struct Server {
     pub id: ShardId,
     pub name: String,
@@ -31,6 +33,7 @@ pub struct Bay {
     pub state: DriveState,
     pub losses: Vec<Loss>,
     pub full: bool,
+    pub blocks: u64,
 }
 
 /// How the groups behave.
@@ -40,12 +43,28 @@ pub struct Script {
     pub slow_catch_up: bool,
     /// Primaries say this instead of `Serving`.
     pub primaries_say: Option<CopyState>,
+    /// In blocks.
+    pub sizes: BTreeMap<GroupId, u64>,
+}
+
+impl Script {
+    pub fn size(&self, group: GroupId) -> u64 {
+        self.sizes.get(&group).copied().unwrap_or(0)
+    }
 }
 
 impl Bay {
     pub fn blank(drive: DriveId) -> Self {
         let state = DriveState::Up;
-        Self { drive, starts: 1, known_starts: None, state, losses: Vec::new(), full: false }
+        Self {
+            drive,
+            starts: 1,
+            known_starts: None,
+            state,
+            losses: Vec::new(),
+            full: false,
+            blocks: DRIVE_BLOCKS,
+        }
     }
 }
 
@@ -124,7 +143,7 @@ impl Server {
                 address: ([127, 0, 0, 1], self.port).into(),
                 drive: bay.drive,
                 slot: format!("slot{index}"),
-                capacity_blocks: 1 << 20,
+                capacity_blocks: bay.blocks,
                 starts: bay.starts,
                 groups: self.groups_on(bay.drive).map(|route| route.record.id).collect(),
             }));
@@ -140,14 +159,15 @@ impl Server {
             slot: format!("slot{index}"),
             drive: Some(bay.drive),
             state: bay.known_starts.map_or(DriveState::Starting, |_| bay.state.clone()),
-            capacity_blocks: 1 << 20,
-            used_blocks: 0,
+            capacity_blocks: bay.blocks,
+            used_blocks: self.groups_on(bay.drive).map(|it| script.size(it.record.id)).sum(),
             full: bay.full,
             crowded: false,
             copies: (self.groups_on(bay.drive))
                 .map(|route| CopyReport {
                     group: route.record.id,
                     route: route.freshness(),
+                    blocks: script.size(route.record.id),
                     state: state(&route.record, bay.drive, working, script),
                 })
                 .collect(),
@@ -164,9 +184,15 @@ fn proposal(group: &GroupRecord, working: &BTreeSet<DriveId>, script: &Script) -
     let able = |drive: &DriveId| {
         working.contains(drive) && (group.counts(*drive) || !script.slow_catch_up)
     };
-    let counted: Vec<_> = group.members.iter().map(|member| member.drive).filter(able).collect();
-    let primary = [group.primary].into_iter().chain(group.counted()).find(able)?;
-    let differs = group.open_vote || !group.counted().eq(counted.iter().copied());
+    let mut counted: Vec<_> = group.members.iter().map(|it| it.drive).filter(able).collect();
+    let staying: Vec<_> =
+        counted.iter().copied().filter(|it| !group.excused.contains(it)).collect();
+    if group.suffices(&staying) {
+        counted = staying;
+    }
+    let primary = group.counted().find(|drive| counted.contains(drive))?;
+    let differs =
+        group.open_vote || primary != group.primary || !group.counted().eq(counted.iter().copied());
     let stalled = matches!(script.primaries_say, Some(CopyState::Stalled(_)));
     (differs && counted.len() >= 2 && !stalled).then_some(Proposal {
         group: group.id,

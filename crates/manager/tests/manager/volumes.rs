@@ -1,6 +1,6 @@
 use std::num::NonZeroU64;
 
-use holdfast_manager::api::{self, Attach, ErrorKind, Request, VolumeInfo};
+use holdfast_manager::api::{self, Attach, ErrorKind, Request, Response, VolumeInfo};
 use holdfast_map::{Endpoint, GatewayId, Grant, LaneId, RateLimits};
 use holdfast_wire::control::{
     FromManager, GatewayInfo, LaneReport, ToManager, VolumeReport, VolumeState,
@@ -153,4 +153,23 @@ fn a_volume_moves_only_when_released_or_forced() {
     world.volume(2, detach);
     let late = report(&mut world, "a", &first, VolumeState::Released);
     assert_eq!(late.state, api::VolumeState::Detaching);
+}
+
+#[test]
+fn creations_share_transactions_and_still_get_distinct_names_and_ids() {
+    let mut world = World::healthy(3, 6, 2);
+    let before = world.etcd.revision();
+    // Each name is asked for twice, at different managers and with different tokens.
+    let ask = |n: u64| world.ask(n as usize % 3, create(&format!("v{}", n / 2), 1 << 30, n));
+    let calls: Vec<_> = (0..900).map(ask).collect();
+    world.run(1);
+    let answers: Vec<_> = calls.into_iter().map(|call| world.answer(call)).collect();
+    assert!(world.etcd.revision() - before < 20);
+    assert!(answers.chunks(2).all(|pair| pair[0].is_ok() != pair[1].is_ok()));
+
+    let Ok(Response::Volumes(volumes)) = world.call(0, Request::List) else { panic!("no list") };
+    let mut shares = [0; 48];
+    volumes.iter().flat_map(|it| &it.groups).for_each(|group| shares[group.0 as usize] += 1);
+    assert_eq!(shares, [450 * 16 / 48; 48]);
+    assert_eq!(volumes.iter().map(|volume| volume.id.0).max(), Some(450));
 }

@@ -22,6 +22,7 @@ rare_paths! {
     AbsentCopyDropped "absent copy dropped",
     LateCopyDropped "late copy dropped in peering",
     SlowCopyDropped "slow copy dropped",
+    ExcusedCopyDropped "excused copy dropped",
     SecondCopyRecruited "second copy recruited",
     StalledForVotes "stalled for votes",
     JoinerDismissed "joiner dismissed",

@@ -55,11 +55,12 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &Standing)]) -> Verdict 
     if able_counted.len() == record.counted().count() {
         return Verdict::Proceed { authority };
     }
-    if voters.len() >= MIN_COUNTED {
+    if record.suffices(&voters) {
         return Verdict::Recount { counted: drives(&is_able) };
     }
     // Nobody is dropped until two others vote: one more restart would leave too few for ever.
-    let others = answers.iter().filter(|(drive, _)| *drive != authority);
+    let others =
+        answers.iter().filter(|&&(it, _)| it != authority && record.suffices(&[authority, it]));
     match others
         .max_by_key(|&&(drive, said)| (is_able(drive, said), said.settled, record.counts(drive)))
     {

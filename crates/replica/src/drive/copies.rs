@@ -134,7 +134,8 @@ impl Copies {
     fn adopt(&mut self, shared: &mut Shared, route: &Route) {
         let (group, me) = (route.record.id, self.local.id);
         let old = self.copies.remove(&group);
-        if old.as_ref().is_some_and(|(old, _)| old.record.counts(me)) && !route.record.counts(me) {
+        let is_dropped = !route.record.counts(me) && !route.record.excused.contains(&me);
+        if is_dropped && old.as_ref().is_some_and(|(old, _)| old.record.counts(me)) {
             self.local.resting_until = self.stability.handle_drop(shared.now, &shared.timing);
         }
         let cx = &mut Context { shared, local: &mut self.local, route };

@@ -267,12 +267,14 @@ impl OpenDrive {
                 group: cx.group(),
                 route: cx.route.freshness(),
                 state: roles.state(cx),
+                blocks: cx.local.store.blocks_of(cx.group()),
             });
         });
         copies.extend(self.copies.gone_backwards.iter().map(|(&group, &route)| CopyReport {
             group,
             route,
             state: CopyState::Stalled(Stall::MapWentBackwards),
+            blocks: 0,
         }));
         let losses = self.copies.iter().flat_map(|(route, roles)| roles.losses(route));
         let (local, space) = (&self.copies.local, self.store().space());

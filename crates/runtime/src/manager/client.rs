@@ -26,6 +26,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const READY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than a manager lets any call wait.
 const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// Threads may share a client, and each then keeps a connection.
+const MOST_IDLE: usize = 256;
 const LARGEST_RESPONSE_BYTES: u64 = 256 << 20;
 
 #[derive(Clone)]
@@ -63,6 +65,8 @@ impl Client {
     pub fn new(cluster: &ClusterFile) -> Self {
         let config =
             Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
+        let config =
+            config.max_idle_connections(MOST_IDLE).max_idle_connections_per_host(MOST_IDLE);
         Self {
             agent: config.max_idle_age(READY_TIMEOUT).build().new_agent(),
             managers: cluster.managers.iter().map(|manager| manager.http).collect(),

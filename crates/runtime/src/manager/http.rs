@@ -17,7 +17,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use holdfast_block::GroupId;
 use holdfast_manager::api::{
-    self, Attach, ErrorKind, NewClone, NewVolume, Request as Call, SnapshotName,
+    self, Attach, ErrorKind, NewClone, NewVolume, Place, PlaceKind, Request as Call, SnapshotName,
 };
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -73,6 +73,12 @@ pub struct Export {
     pub gateway: Option<String>,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Balancer {
+    pub paused: bool,
+}
+
 #[derive(Deserialize)]
 struct StatusQuery {
     #[serde(default)]
@@ -121,6 +127,7 @@ fn routes() -> Router<Sender> {
         |core, Path(name), Json(Invite { gateway })| call(core, Call::Invite { name, gateway });
     let scrub = |core| call(core, Call::Scrub);
     let accept_loss = |core, Path(id)| call(core, Call::AcceptLoss { group: GroupId(id) });
+    let balancer = |core, Json(Balancer { paused })| call(core, Call::PauseBalancer { paused });
     Router::new()
         .route("/v1/ready", get(ready))
         .route("/v1/status", get(status))
@@ -133,7 +140,27 @@ fn routes() -> Router<Sender> {
         .route("/v1/volumes/{name}/invite", post(invite))
         .route("/v1/scrub", post(scrub))
         .route("/v1/groups/{id}/accept-loss", post(accept_loss))
+        .route("/v1/balancer", post(balancer))
+        .merge(place_routes(PlaceKind::Drive))
+        .merge(place_routes(PlaceKind::Server))
+        .merge(place_routes(PlaceKind::Rack))
         .merge(snapshot_routes())
+}
+
+fn place_routes(kind: PlaceKind) -> Router<Sender> {
+    let drain = move |core, Path(name)| call(core, Call::Drain { place: Place { kind, name } });
+    let undrain = move |core, Path(name)| call(core, Call::Undrain { place: Place { kind, name } });
+    let remove = move |core, Path(name)| call(core, Call::Remove { place: Place { kind, name } });
+    let start = move |core, Path(name), Json(maintenance)| {
+        call(core, Call::StartMaintenance { place: Place { kind, name }, maintenance })
+    };
+    let end =
+        move |core, Path(name)| call(core, Call::EndMaintenance { place: Place { kind, name } });
+    let path = |action| format!("/v1/{kind}s/{{name}}/{action}");
+    Router::new()
+        .route(&path("drain"), post(drain).delete(undrain))
+        .route(&path("remove"), post(remove))
+        .route(&path("maintenance"), post(start).delete(end))
 }
 
 fn snapshot_routes() -> Router<Sender> {

@@ -7,6 +7,7 @@ mod client;
 mod etcd;
 mod http;
 mod inbox;
+mod places;
 mod snapshots;
 mod workflows;
 

@@ -122,9 +122,8 @@ impl Client {
         if status.healthy {
             return Ok(status);
         }
-        let problems = status.problems.iter().map(|p| format!("\n  {} {}", p.what, p.remedy));
-        let problems: String = problems.collect();
-        Err(ErrorKind::Unavailable.because(format!("not healthy after {timeout:?}:{problems}")))
+        let why = format!("not healthy after {timeout:?}:{}", complaints(&status));
+        Err(ErrorKind::Unavailable.because(why))
     }
 
     /// Waits until every drive that is running has finished the round, or for `timeout`.
@@ -188,7 +187,7 @@ impl Client {
         Ok(thing)
     }
 
-    fn watch_status(
+    pub(super) fn watch_status(
         &self,
         timeout: Duration,
         mut observe: impl FnMut(&Status),
@@ -205,4 +204,10 @@ impl Client {
             self.forget_manager();
         }
     }
+}
+
+/// One indented line for each problem and note.
+pub(super) fn complaints(status: &Status) -> String {
+    let problems = status.problems.iter().map(|it| format!("\n  {} {}", it.what, it.remedy));
+    problems.chain(status.notes.iter().map(|note| format!("\n  {note}"))).collect()
 }

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use holdfast_block::DriveId;
+use holdfast_drive::Drive;
 use holdfast_drive::sim::{Faults, Image};
 use holdfast_replica::{Bay, Shard};
 use holdfast_store::Store;
@@ -86,7 +87,7 @@ impl World<'_> {
             }
             Fault::RotDrive => self.rot(slot, chance, span),
             Fault::WipeDrive => {
-                let blank = Image::blank(self.scenario.topology.drive_blocks);
+                let blank = Image::blank(self.slots[slot].drive.blocks());
                 self.swap_image(slot, blank, span);
                 // It is another drive now, and one that is not on the list.
                 self.slots[slot].drive.set_faults(none);

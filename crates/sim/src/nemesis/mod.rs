@@ -41,8 +41,14 @@ pub struct Nemesis {
     pub exposed_lately: BTreeSet<GroupId>,
     /// The highest config in which each group was seen to serve. A copy counted since has no vote.
     served: BTreeMap<GroupId, u32>,
-    /// Whether any manager has seen a group with a member that is not counted.
+    /// Whether any manager has seen a group with an uncounted member, other than a move's new one.
     pub saw_eviction: bool,
+    /// Or with fewer than three counted, leaving aside those in maintenance.
+    pub saw_unexcused_shortage: bool,
+    /// The drives that have ever been in maintenance.
+    excused: BTreeSet<DriveId>,
+    /// The other two members of a group that was last seen to count both ends of a move.
+    pub ripe_move: Option<Vec<DriveId>>,
     /// Only then may a guest be told that there is no space.
     pub has_filled_drives: bool,
     /// The disk whose trims may be refused.
@@ -95,7 +101,10 @@ impl Nemesis {
 
     pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>) {
         for record in groups {
-            self.saw_eviction |= record.counted().count() < record.members.len();
+            let is_arriving = |drive| record.moving.is_some_and(|it| it.to == drive);
+            let mut settled = record.members.iter().filter(|member| !is_arriving(member.drive));
+            self.saw_eviction |= settled.any(|member| member.counted_since.is_none());
+            self.watch_moves(record);
             let is_harmed = |member: &Member| self.harmed.contains(&member.drive);
             let served = self.served.get(&record.id).copied().unwrap_or(0);
             let votes = |member: &&Member| {
@@ -107,6 +116,18 @@ impl Nemesis {
                 self.exposed.insert(record.id);
                 self.exposed_lately.insert(record.id);
             }
+        }
+    }
+
+    fn watch_moves(&mut self, record: &GroupRecord) {
+        // One that was excused a moment ago is still catching up.
+        let was_excused = |drive| self.excused.contains(&drive);
+        let present =
+            record.members.iter().filter(|it| it.counted_since.is_some() || was_excused(it.drive));
+        self.saw_unexcused_shortage |= record.excused.is_empty() && present.count() < 3;
+        self.excused.extend(&record.excused);
+        if let Some(moving) = record.moving.filter(|it| record.counts(it.to)) {
+            self.ripe_move = Some(record.counted().filter(|&it| !moving.involves(it)).collect());
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::fmt::Write;
 
+use holdfast_drive::Drive;
 use holdfast_drive::sim::Image;
 use holdfast_manager::api::{Request, Response, Severity, Status};
 use holdfast_map::GroupRecord;
@@ -87,6 +88,13 @@ impl World<'_> {
         })
     }
 
+    pub(super) fn await_balance(&mut self) -> Result<(), Failure> {
+        self.insist("the cluster does not become balanced", |world| {
+            world.replace_failed_drives()?;
+            Ok(world.status()?.balanced.then_some(()))
+        })
+    }
+
     pub(super) fn replace_failed_drives(&mut self) -> Result<bool, Failure> {
         let mut failed = Vec::new();
         for (slot, drive) in self.drive_reports() {
@@ -99,7 +107,7 @@ impl World<'_> {
                 return Err(self.failure("a sound drive failed", format!("slot{slot}: {reason}")));
             }
             self.tally.add("operator", "replace-drive", 1);
-            self.swap_image(*slot, Image::blank(self.scenario.topology.drive_blocks), millis(1));
+            self.swap_image(*slot, Image::blank(self.slots[*slot].drive.blocks()), millis(1));
         }
         Ok(!failed.is_empty())
     }

@@ -15,6 +15,7 @@ impl World<'_> {
     /// Guests are at rest. Only erasing a surplus copy, or a repair, may still be under way.
     pub(super) fn await_identical_copies(&mut self) -> Result<(), Failure> {
         for _ in 0..5 {
+            self.await_balance()?;
             if self.compare_copies().is_ok() {
                 return Ok(());
             }
@@ -26,6 +27,9 @@ impl World<'_> {
     fn compare_copies(&mut self) -> Result<(), Failure> {
         let mut copies = BTreeMap::<(GroupId, DriveId), Contents>::new();
         for (number, slot) in self.slots.iter().enumerate() {
+            if self.shelved.contains(&self.machine_of_slot(number)) {
+                continue;
+            }
             let mut opened = match Opened::new(&slot.drive) {
                 Ok(opened) => opened,
                 Err(error) => {

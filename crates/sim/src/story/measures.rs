@@ -11,7 +11,7 @@ use crate::dice::millis;
 use crate::trace::trace;
 use crate::world::{Role, World};
 
-const AFTER_A_KILL: Duration = millis(250);
+pub(super) const AFTER_A_KILL: Duration = millis(250);
 const AFTER_SILENCE: Duration = millis(1000);
 
 impl World<'_> {
@@ -60,6 +60,15 @@ impl World<'_> {
         };
         trace!(self, "nemesis", "{fault}");
         self.calm()?;
+        self.check_stall(fault, budget)
+    }
+
+    /// Judges the longest wait since that was last reset.
+    pub(super) fn check_stall(
+        &mut self,
+        fault: &'static str,
+        budget: Duration,
+    ) -> Result<(), Failure> {
         let stall = self.disks.iter().map(|disk| disk.longest_wait).max().unwrap_or_default();
         self.tally.note_stall(fault, stall);
         if stall > budget {

@@ -14,6 +14,7 @@ mod measures;
 mod migrations;
 mod operator;
 mod reckoning;
+mod reshaping;
 mod snapshots;
 
 use std::time::Duration;
@@ -61,6 +62,9 @@ impl World<'_> {
             Profile::Discards => self.discard_vastly(),
             Profile::Migrations => self.migration_storms(),
             Profile::Rebuild => self.cut_during_recovery(),
+            Profile::Reshape => self.reshape_in_storms(),
+            Profile::Rolling if self.scenario.seed.is_multiple_of(2) => self.reshape_in_peace(),
+            Profile::Rolling => self.kill_after_moves(),
         }
     }
 
@@ -68,6 +72,9 @@ impl World<'_> {
         for id in 0..self.machines.len() {
             let delay = self.dice.span(micros(10), millis(20));
             self.undo_after(delay, crate::nemesis::Undo::Power(id));
+        }
+        if matches!(self.scenario.profile, Profile::Reshape | Profile::Rolling) {
+            self.shelve_servers();
         }
         if self.scenario.profile == Profile::Mixed && self.dice.chance(0.15) {
             self.start_storm();
@@ -79,6 +86,9 @@ impl World<'_> {
                 Profile::Compaction => Workload::scattered(&mut self.dice, 768),
                 Profile::Rebuild => Workload::scattered(&mut self.dice, 192),
                 Profile::Churn | Profile::Discards => Workload::tiny(&mut self.dice),
+                Profile::Reshape | Profile::Rolling if self.disks.is_empty() => {
+                    Workload::scattered(&mut self.dice, 256)
+                }
                 _ => Workload::draw(&mut self.dice),
             };
             self.create_volume(workload)?;

@@ -11,6 +11,7 @@ use holdfast_volume::SimulatedHost;
 
 use super::clock::Clock;
 use super::{Pid, Process, World};
+use crate::Profile;
 use crate::trace::trace;
 
 pub type MachineId = usize;
@@ -118,7 +119,9 @@ impl World<'_> {
                 latency: self.scenario.physics.drive,
                 power_loss_protection: self.dice.chance(0.05),
             };
-            let drive = SimDrive::new(self.scenario.topology.drive_blocks, config);
+            let is_large = self.scenario.profile == Profile::Reshape && self.dice.chance(0.3);
+            let drive =
+                SimDrive::new(self.scenario.topology.drive_blocks << u8::from(is_large), config);
             self.slots.push(Slot { pid, drive, snapshot: None, ever_harmed: false });
         }
         self.processes[pid].slots = first..self.slots.len();

@@ -49,6 +49,8 @@ pub struct World<'a> {
     pub machines: Vec<Machine>,
     pub processes: Vec<Process>,
     pub slots: Vec<Slot>,
+    /// Servers that are off because they are not in the cluster, yet or any more.
+    pub shelved: Vec<MachineId>,
     pub network: network::Network,
     pub etcd: etcd::Etcd,
     pub disks: Vec<Disk>,
@@ -79,6 +81,7 @@ impl<'a> World<'a> {
             machines: Vec::new(),
             processes: Vec::new(),
             slots: Vec::new(),
+            shelved: Vec::new(),
             network: Default::default(),
             etcd: Default::default(),
             disks: Vec::new(),

@@ -134,6 +134,7 @@ impl World<'_> {
                     rebuild_grace: scenario.timers.rebuild_grace,
                     urgent_grace: usual.urgent_grace.min(scenario.timers.rebuild_grace),
                     settle: millis(200),
+                    balance_after: scenario.timers.balance_after,
                     groups_per_drive: topology.groups_per_drive,
                     groups_per_volume: topology.groups_per_volume,
                     swaps_per_transaction: self.dice.pick(&[2, usual.swaps_per_transaction]),

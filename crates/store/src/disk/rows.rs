@@ -24,6 +24,11 @@ pub trait Row: Copy + FromBytes + IntoBytes + Immutable + KnownLayout + Unaligne
     /// What a search for recent rows compares.
     fn newest(&self) -> Version;
 
+    /// The blocks that the row stands for, and whose they are.
+    fn blocks(&self) -> Option<(GroupId, u64)> {
+        None
+    }
+
     /// Enough for any history, since any two neighbouring pages hold more than one page's rows.
     fn pages_for(rows: u64) -> u64 {
         2 * rows / Self::PER_PAGE as u64 + 3
@@ -203,6 +208,12 @@ impl ObjectRow {
 
 impl Row for ObjectRow {
     type Key = Name;
+
+    fn blocks(&self) -> Option<(GroupId, u64)> {
+        let stored = self.maps.iter().filter(|map| Marker::from_code(map.place()).is_none());
+        let present = stored.map(|map| u64::from(map.detail.get().count_ones()));
+        Some((GroupId(self.group.get()), present.sum()))
+    }
 
     fn key(&self) -> Name {
         let object = ObjectKey {

@@ -4,9 +4,10 @@
 //! always fits the region that [`Row::pages_for`] gave it.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
-use holdfast_block::{BLOCK_BYTES, Version};
+use holdfast_block::{BLOCK_BYTES, GroupId, Version};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::PageSet;
@@ -29,6 +30,7 @@ pub struct Table<R: Row> {
     /// Includes every page without rows.
     unused: PageSet,
     len: u64,
+    blocks: GroupSizes,
     pub dirty: PageSet,
 }
 
@@ -37,7 +39,13 @@ impl<R: Row> Table<R> {
         let mut unused = PageSet::default();
         (0..pages as u32).rev().for_each(|page| unused.insert(page));
         let pages = vec![Page { rows: Vec::new(), newest: Version::ZERO }; pages];
-        Self { pages, order: BTreeMap::new(), unused, len: 0, dirty: PageSet::default() }
+        let (order, blocks, dirty) = Default::default();
+        Self { pages, order, unused, len: 0, blocks, dirty }
+    }
+
+    /// The sum of [`Row::blocks`] over the group's rows.
+    pub fn blocks_of(&self, group: GroupId) -> u64 {
+        self.blocks.0.get(&group).copied().unwrap_or(0)
     }
 
     pub fn len(&self) -> u64 {
@@ -82,6 +90,7 @@ impl<R: Row> Table<R> {
         let key = row.key();
         let Some(number) = self.page_for(key) else {
             self.len += 1;
+            self.blocks.add(row.blocks());
             return self.add_page(vec![row]);
         };
         let page = &mut self.pages[number as usize];
@@ -91,8 +100,9 @@ impl<R: Row> Table<R> {
         }
         self.dirty.insert(number);
         page.newest = page.newest.max(row.newest());
+        self.blocks.add(row.blocks());
         let at = match place {
-            Ok(at) => return page.rows[at] = row,
+            Ok(at) => return self.blocks.subtract(mem::replace(&mut page.rows[at], row).blocks()),
             Err(at) => at,
         };
         if at == 0 {
@@ -117,7 +127,7 @@ impl<R: Row> Table<R> {
         let Some(number) = self.page_for(key) else { return };
         let rows = &mut self.pages[number as usize].rows;
         let Ok(at) = rows.binary_search_by_key(&key, R::key) else { return };
-        rows.remove(at);
+        self.blocks.subtract(rows.remove(at).blocks());
         if rows.capacity() - rows.len() > 2 * GROWTH_ROWS || rows.is_empty() {
             rows.shrink_to_fit();
         }
@@ -153,6 +163,7 @@ impl<R: Row> Table<R> {
             return None;
         }
         self.len += rows.len() as u64;
+        self.blocks.add_all(rows);
         self.pages[page as usize] = Page::of(rows.to_vec());
         Some(&self.pages[page as usize].rows)
     }
@@ -203,13 +214,44 @@ impl<R: Row> Table<R> {
             else {
                 return;
             };
-            let moved = std::mem::take(&mut self.pages[emptied as usize].rows);
+            let moved = mem::take(&mut self.pages[emptied as usize].rows);
             self.order.remove(&moved[0].key());
             let kept_page = &mut self.pages[kept as usize];
             *kept_page = Page::of([kept_page.rows.as_slice(), &moved].concat());
             self.unused.insert(emptied);
             self.dirty.insert(emptied);
             self.dirty.insert(kept);
+        }
+    }
+}
+
+#[derive(Default)]
+struct GroupSizes(BTreeMap<GroupId, u64>);
+
+impl GroupSizes {
+    fn add(&mut self, row: Option<(GroupId, u64)>) {
+        if let Some((group, blocks @ 1..)) = row {
+            *self.0.entry(group).or_default() += blocks;
+        }
+    }
+
+    /// Looks each group up once, because a start loads millions of rows.
+    fn add_all(&mut self, rows: &[impl Row]) {
+        let mut sizes = rows.iter().filter_map(Row::blocks).peekable();
+        while let Some((group, mut sum)) = sizes.next() {
+            while let Some((_, blocks)) = sizes.next_if(|next| next.0 == group) {
+                sum += blocks;
+            }
+            self.add(Some((group, sum)));
+        }
+    }
+
+    fn subtract(&mut self, row: Option<(GroupId, u64)>) {
+        let Some((group, blocks @ 1..)) = row else { return };
+        let total = self.0.get_mut(&group).expect("every row was added");
+        *total -= blocks;
+        if *total == 0 {
+            self.0.remove(&group);
         }
     }
 }
@@ -232,7 +274,6 @@ fn before<R: Row>(row: &R, start: Bound<R::Key>) -> bool {
 mod tests {
     use std::collections::BTreeSet;
 
-    use holdfast_block::GroupId;
     use rand::{Rng, SeedableRng};
 
     use super::*;

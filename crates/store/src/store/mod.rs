@@ -168,6 +168,12 @@ impl Store {
         }
     }
 
+    /// How many of a group's blocks were present at the last checkpoint. Trimmed blocks count
+    /// unless half an object was trimmed whole.
+    pub fn blocks_of(&self, group: GroupId) -> u64 {
+        self.state.index.directory.blocks_of(group)
+    }
+
     /// Every group with a head, a note or an object, ascending.
     pub fn groups(&self) -> Vec<GroupId> {
         self.state.index.groups()

@@ -7,6 +7,8 @@ mod piece;
 mod pipeline;
 mod writes;
 
+use std::time::Duration;
+
 use holdfast_block::{Block, Epoch, Extent, GroupId, LayerId, Time};
 use holdfast_map::{Claim, Site};
 use holdfast_plant::planted;
@@ -214,6 +216,14 @@ impl Stream {
         let group = cx.routes.group(self.id.group);
         if channel.epoch < group.epoch && !planted("accept-older-epoch") {
             return self.retry(cx);
+        }
+        // If the primary fails, only the present followers can say who has taken over.
+        if channel.epoch > group.epoch
+            && group.is_older_than(channel.epoch.config)
+            && !planted("gateway-keeps-old-followers")
+        {
+            let locate = Request::Locate { known_config: 0, unheard_for: Duration::ZERO };
+            cx.agenda.ask(&channel.site, self.id, locate);
         }
         group.epoch = channel.epoch;
         (self.state, self.is_turned_away) = (State::Open(channel), false);

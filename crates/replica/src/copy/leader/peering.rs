@@ -5,7 +5,6 @@
 //! closed vote to have durably activated this epoch.
 
 use holdfast_block::{DriveId, Epoch, Time};
-use holdfast_map::MIN_COUNTED;
 use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
 use holdfast_wire::peer::{Ack, Follow, Lineage, Order};
@@ -130,7 +129,7 @@ impl Peering {
                 lineage: follow.lineage,
                 seats,
             });
-        } else if ready.len() >= MIN_COUNTED {
+        } else if cx.route.record.suffices(&ready) {
             // A copy is late only by comparison, so a cluster that is slow all over drops nobody.
             let since = *syncing.enough_ready_since.get_or_insert(cx.now());
             let others_took = (since - self.canvass.started).min(cx.timing().patience());

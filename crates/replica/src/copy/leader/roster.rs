@@ -1,5 +1,5 @@
 //! Who should be counted, judged while the group serves: bring absent members back, drop a copy
-//! that holds the others up, and hand the group back to its first member.
+//! that holds the others up or is excused, and hand the group back to its first member.
 //!
 //! Invariant: this only proposes. A counted copy is waited for until the record says otherwise,
 //! and a copy is slow only by comparison with two others, so a busy cluster drops nobody.
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, Time};
-use holdfast_map::MIN_COUNTED;
+use holdfast_plant::planted;
 use holdfast_wire::peer::Follow;
 
 use super::seat::Seat;
@@ -40,8 +40,10 @@ struct Joiner {
 
 impl Roster {
     pub fn new(cx: &Context) -> Self {
-        let uncounted = cx.route.record.members.iter().filter(|it| it.counted_since.is_none());
-        let joiners = uncounted.map(|member| (member.drive, Joiner::default())).collect();
+        let record = &cx.route.record;
+        let uncounted = record.members.iter().filter(|it| it.counted_since.is_none());
+        let wanted = uncounted.filter(|member| !record.excused.contains(&member.drive));
+        let joiners = wanted.map(|member| (member.drive, Joiner::default())).collect();
         Self { joiners, petition: Petition::default(), last_tick: cx.now() }
     }
 
@@ -95,14 +97,18 @@ impl Roster {
         let keeping: Vec<_> =
             sequencer.counted().filter(|seat| !is_slow(seat)).map(|seat| seat.drive).collect();
         let joining = self.joiners.iter().filter(|(_, it)| it.has_passed).map(|(&drive, _)| drive);
-        let first = cx.route.record.members[0].drive;
+        let record = &cx.route.record;
+        let first = record.members[0].drive;
 
-        if keeping.len() < sequencer.counted().count() && keeping.len() >= MIN_COUNTED {
+        if keeping.len() < sequencer.counted().count() && record.suffices(&keeping) {
             self.petition.recount(cx, keeping, Rare::SlowCopyDropped);
         } else if joining.clone().next().is_some() {
             let counted = cx.route.record.counted().chain(joining).collect();
             self.petition.recount(cx, counted, Rare::JoinerCounted);
+        } else if let Some(staying) = without_excused(cx, sequencer) {
+            self.petition.recount(cx, staying, Rare::ExcusedCopyDropped);
         } else if first != cx.me()
+            && !record.excused.contains(&first)
             && cx.now() >= cx.local.keeps_office_until
             && sequencer.counted().any(|seat| seat.drive == first && seat.debt.is_zero())
             && cx.now() - sequencer.started > cx.timing().silence
@@ -137,6 +143,17 @@ impl Roster {
             }
         }
     }
+}
+
+/// The copies to count instead, if some are excused and the others are all keeping up.
+fn without_excused(cx: &Context, sequencer: &Sequencer) -> Option<Vec<DriveId>> {
+    let record = &cx.route.record;
+    if !record.excused.iter().any(|&drive| record.counts(drive)) || planted("excuse-ignored") {
+        return None;
+    }
+    let staying = || sequencer.counted().filter(|seat| !record.excused.contains(&seat.drive));
+    let drives: Vec<_> = staying().map(|seat| seat.drive).collect();
+    (record.suffices(&drives) && staying().all(|seat| seat.debt.is_zero())).then_some(drives)
 }
 
 /// How much later than the others a copy may be without counting as slow.

@@ -1,0 +1,155 @@
+//! `holdfast drain`, `remove`, `maintenance` and `balancer`.
+//!
+//! Invariant: each can be interrupted and run again. The work goes on in the managers.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use holdfast_manager::api::{Place, PlaceKind};
+use holdfast_runtime::ClusterFile;
+use holdfast_runtime::manager::Client;
+use humantime::{format_duration, parse_duration};
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Target {
+    /// One drive, by its id or as SERVER:SLOT.
+    #[arg(long, value_name = "DRIVE")]
+    drive: Option<String>,
+    /// Every drive of this server.
+    #[arg(long, value_name = "NAME")]
+    server: Option<String>,
+    /// Every drive in this rack.
+    #[arg(long, value_name = "NAME")]
+    rack: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Drain {
+    #[command(flatten)]
+    target: Target,
+    /// Wait until no copy is left there.
+    #[arg(long)]
+    wait: bool,
+    /// Stop waiting after this long. The drain goes on.
+    #[arg(long, requires = "wait", value_parser = parse_duration)]
+    timeout: Option<Duration>,
+    /// Put it back in service instead, after a drain or a removal.
+    #[arg(long, conflicts_with = "wait")]
+    cancel: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Remove {
+    #[command(flatten)]
+    target: Target,
+    /// Stop waiting for the drain after this long. It goes on.
+    #[arg(long, value_parser = parse_duration)]
+    timeout: Option<Duration>,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Maintenance {
+    /// Hand its work to the other copies, and return once it can be stopped. Nothing is rebuilt
+    /// while it is away. Run it again to allow more time.
+    Start {
+        #[command(flatten)]
+        target: Target,
+        /// After this long it ends by itself.
+        #[arg(long = "for", value_name = "DURATION", default_value = "30m")]
+        #[arg(value_parser = parse_duration)]
+        length: Duration,
+        /// How long to wait for the handover.
+        #[arg(long, default_value = "120s", value_parser = parse_duration)]
+        timeout: Duration,
+    },
+    /// Have it catch up and take its work back. `holdfast wait healthy` waits for that.
+    End {
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Balancer {
+    /// Begin no more moves to even the drives out. Drains and rebuilds go on.
+    Pause,
+    /// Even the drives out again whenever they need it.
+    Resume,
+}
+
+impl Target {
+    fn place(self) -> Place {
+        let Self { drive, server, rack } = self;
+        let named =
+            [(PlaceKind::Drive, drive), (PlaceKind::Server, server), (PlaceKind::Rack, rack)];
+        let place = named.into_iter().find_map(|(kind, name)| Some(Place { kind, name: name? }));
+        place.expect("one of them is required")
+    }
+}
+
+impl Drain {
+    pub fn run(self, cluster: Option<&Path>) -> Result<()> {
+        let (client, place) = (Client::new(&ClusterFile::find(cluster)?), self.target.place());
+        if self.cancel {
+            eprintln!("Back in service: {}.", client.undrain(&place)?);
+            return Ok(());
+        }
+        let place = client.drain(&place)?;
+        eprintln!("Draining {place}. `holdfast status` shows how far it has got.");
+        if self.wait {
+            await_drain(&client, &place, self.timeout)?;
+        }
+        Ok(())
+    }
+}
+
+impl Remove {
+    pub fn run(self, cluster: Option<&Path>) -> Result<()> {
+        let client = Client::new(&ClusterFile::find(cluster)?);
+        let place = client.drain(&self.target.place())?;
+        await_drain(&client, &place, self.timeout)?;
+        eprintln!("Removed {}. It can be switched off and taken away.", client.remove(&place)?);
+        Ok(())
+    }
+}
+
+impl Maintenance {
+    pub fn run(self, cluster: Option<&Path>) -> Result<()> {
+        let client = Client::new(&ClusterFile::find(cluster)?);
+        match self {
+            Self::Start { target, length, timeout } => {
+                let place = client.start_maintenance(&target.place(), length)?;
+                client.wait_unneeded(&place, timeout, countdown("groups that rely on it"))?;
+                eprintln!("No group relies on {place} for the next {}.", format_duration(length));
+            }
+            Self::End { target } => {
+                eprintln!("Back in service: {}.", client.end_maintenance(&target.place())?);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Balancer {
+    pub fn run(self, cluster: Option<&Path>) -> Result<()> {
+        let client = Client::new(&ClusterFile::find(cluster)?);
+        Ok(client.pause_balancer(matches!(self, Self::Pause))?)
+    }
+}
+
+fn await_drain(client: &Client, place: &Place, timeout: Option<Duration>) -> Result<()> {
+    client.wait_drained(place, timeout.unwrap_or(Duration::MAX), countdown("copies left"))?;
+    eprintln!("Nothing is left on {place}.");
+    Ok(())
+}
+
+fn countdown(things: &str) -> impl FnMut(usize) {
+    let mut said = 0;
+    move |left| {
+        if std::mem::replace(&mut said, left) != left && left > 0 {
+            eprintln!("Waiting: {things}: {left}.");
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Empties draining drives, and evens out data, groups and primaries among the rest.
+//!
+//! Invariant: this only begins moves, each by adding a member. `rebuild` ends them, once the group
+//! serves with the new copy counted. So no plan, however stale or foolish, lowers redundancy.
+
+mod leads;
+mod moves;
+mod scales;
+
+use holdfast_map::GroupRecord;
+
+pub use self::scales::{FULLEST, group_sizes, levels};
+use self::scales::{Measure, Scales};
+use super::founding::Founder;
+use crate::Config;
+use crate::fleet::View;
+
+/// They go in one swap, which etcd limits.
+const MOST_AT_ONCE: usize = 100;
+
+/// The most pressing thing to do. The records are the groups' next.
+pub enum Need {
+    Drain(Vec<GroupRecord>),
+    Found,
+    Even(Vec<GroupRecord>),
+    /// Moves are under way, and no more can begin yet.
+    Patience,
+    Nothing,
+}
+
+/// Looks at every group, in a few milliseconds for each ten thousand.
+pub fn need(view: View, config: &Config) -> Need {
+    let mut scales = Scales::new(view, config.moves_per_drive);
+    let is_moving = view.map.groups.values().any(|group| group.moving.is_some());
+    let drains = moves::drain(&mut scales);
+    if !drains.is_empty() {
+        return Need::Drain(drains);
+    }
+    // New groups are empty. Founded after the data has moved, they fill the gaps that it left;
+    // founded before, they would all be on the new drives.
+    let by_data = moves::even_out(&mut scales, Measure::Blocks);
+    let may_found = view.map.notices.balancer_paused || (by_data.is_empty() && !is_moving);
+    if Founder::new(view, config.groups_per_drive).is_due() {
+        if may_found {
+            return Need::Found;
+        } else if by_data.is_empty() {
+            return Need::Patience;
+        }
+    }
+    let mut groups = by_data;
+    if groups.is_empty() {
+        groups = moves::even_out(&mut scales, Measure::Groups);
+    }
+    if groups.is_empty() && !is_moving {
+        groups = leads::even_out(view);
+    }
+    match (groups.is_empty(), is_moving) {
+        (false, _) => Need::Even(groups),
+        (true, true) => Need::Patience,
+        (true, false) => Need::Nothing,
+    }
+}
+
+/// Whether a group is calm enough to be given work that can wait.
+fn is_calm(view: View, group: &GroupRecord) -> bool {
+    group.moving.is_none()
+        && group.members.len() == crate::COPIES
+        && group.excused.is_empty()
+        && group.members.iter().all(|member| view.is_up(member.drive))
+        && view.is_serving(group)
+}

@@ -1,0 +1,188 @@
+//! Chooses which copies move, and where to.
+//!
+//! Invariant: unless its drive is draining, a copy goes only from a drive above its target to one
+//! below, one of the two being out of tolerance, and leaves them closer than they were.
+
+use std::collections::BTreeSet;
+
+use holdfast_block::DriveId;
+use holdfast_map::{GroupRecord, Member, Relocation};
+use holdfast_plant::planted;
+
+use super::scales::{Measure, Pan, Scales};
+use super::{MOST_AT_ONCE, is_calm};
+use crate::mirror::shuffle;
+
+/// A group is light if it has less than this share of the mean group's data.
+const LIGHT: f64 = 1.0 / 8.0;
+/// Or, for evening out groups, less than this share of a drive.
+const SLIGHT: f64 = 1.0 / 400.0;
+/// A move must close this many times the gap that would just break even, so that growing groups do
+/// not move to and fro.
+const MARGIN: f64 = 1.25;
+
+/// One round's moves. A drive takes one copy at most, so the order of the takers holds throughout.
+struct Round<'a, 'b> {
+    scales: &'b mut Scales<'a>,
+    /// By [`Measure`], the emptiest first.
+    takers: [Vec<Pan<'a>>; 2],
+    taken: BTreeSet<DriveId>,
+    groups: Vec<GroupRecord>,
+}
+
+pub fn drain(scales: &mut Scales) -> Vec<GroupRecord> {
+    let map = scales.view.map;
+    let leaving = map.drives.keys().filter(|&&drive| map.is_leaving(drive) && map.load(drive) > 0);
+    let mut leaving = leaving.peekable();
+    if leaving.peek().is_none() {
+        return Vec::new();
+    }
+    let mut round = Round::new(scales);
+    for (&from, id) in leaving.flat_map(|from| map.groups_on(*from).map(move |id| (from, id))) {
+        let group = &map.groups[&id];
+        let measure = if round.is_light(group) { Measure::Groups } else { Measure::Blocks };
+        if round.may_move(group, from)
+            && let Some(to) = round.taker(group, from, measure, |pan| pan.excess(measure) < 0.0)
+        {
+            round.begin(group, Relocation { from, to: to.drive });
+        }
+    }
+    round.groups
+}
+
+pub fn even_out(scales: &mut Scales, measure: Measure) -> Vec<GroupRecord> {
+    if scales.pans.values().all(|pan| pan.excess(measure).abs() <= pan.tolerance(measure)) {
+        return Vec::new();
+    }
+    let mut round = Round::new(scales);
+    let mut givers = round.takers[measure as usize].clone();
+    givers.retain(|pan| pan.excess(measure) > 0.0);
+    round.takers[measure as usize].retain(|pan| pan.excess(measure) < 0.0);
+    for giver in givers.iter().rev() {
+        if let Some((group, to)) = round.best_move(giver, measure) {
+            round.begin(group, Relocation { from: giver.drive, to });
+        }
+    }
+    round.groups
+}
+
+impl<'a, 'b> Round<'a, 'b> {
+    fn new(scales: &'b mut Scales<'a>) -> Self {
+        let takers = [Measure::Blocks, Measure::Groups].map(|measure| {
+            let mut pans: Vec<_> = scales.pans.values().copied().collect();
+            // Ties are drawn afresh in each round, so that drives keep meeting new partners.
+            pans.sort_by_cached_key(|pan| shuffle(pan.drive.0, scales.view.map.balance_round));
+            pans.sort_by(|a, b| a.fill(measure).total_cmp(&b.fill(measure)));
+            pans
+        });
+        Self { scales, takers, taken: BTreeSet::new(), groups: Vec::new() }
+    }
+
+    fn is_light(&self, group: &GroupRecord) -> bool {
+        self.scales.size(group.id) <= self.scales.mean_size * LIGHT
+    }
+
+    /// The copy itself need not be counted: its drive may be too burdened to catch up.
+    fn may_move(&self, group: &GroupRecord, from: DriveId) -> bool {
+        self.groups.len() < MOST_AT_ONCE
+            && group.members.iter().all(|it| it.drive == from || it.counted_since.is_some())
+            && self.scales.can_supply_more(group.primary)
+            && self.groups.iter().all(|begun| begun.id != group.id)
+            && is_calm(self.scales.view, group)
+    }
+
+    /// The emptiest drive that can take the copy now. If a needy one could but is busy, only another
+    /// needy one will do: data that went elsewhere would have to move again.
+    fn taker(
+        &self,
+        group: &GroupRecord,
+        from: DriveId,
+        measure: Measure,
+        is_needy: impl Fn(&Pan) -> bool,
+    ) -> Option<&Pan<'a>> {
+        let (map, size) = (self.scales.view.map, self.scales.size(group.id));
+        let others = group.members.iter().filter(|member| member.drive != from);
+        let racks: Vec<_> = others.map(|member| map.rack(member.drive)).collect();
+        let fits = |pan: &&Pan| {
+            pan.drive != from
+                && (!racks.contains(&pan.rack) || planted("moves-ignore-racks"))
+                && pan.has_room_for(size)
+        };
+        let mut is_awaited = false;
+        for pan in self.takers[measure as usize].iter().filter(fits) {
+            if self.taken.contains(&pan.drive) || !self.scales.can_take_more(pan) {
+                is_awaited |= is_needy(pan);
+            } else if is_needy(pan) || !is_awaited {
+                return Some(pan);
+            }
+        }
+        None
+    }
+
+    /// For data, the move that does most good. For groups, the one that copies least.
+    fn best_move(&self, giver: &Pan, measure: Measure) -> Option<(&'a GroupRecord, DriveId)> {
+        let is_short = |pan: &Pan| pan.excess(measure) < -pan.tolerance(measure);
+        let is_over = giver.excess(measure) > giver.tolerance(measure);
+        let is_free =
+            |pan: &Pan| !self.taken.contains(&pan.drive) && self.scales.can_take_more(pan);
+        let mut takers = self.takers[measure as usize].iter();
+        if self.groups.len() >= MOST_AT_ONCE
+            || !takers.any(|pan| (is_over || is_short(pan)) && is_free(pan))
+        {
+            return None;
+        }
+        let map = self.scales.view.map;
+        let judge = |group: &'a GroupRecord| {
+            let taker = self.taker(group, giver.drive, measure, is_short)?;
+            let merit = self.merit(group, giver, taker, measure)?;
+            ((is_over || is_short(taker)) && self.may_move(group, giver.drive)).then_some((
+                merit,
+                shuffle(group.id.0.into(), giver.drive.0),
+                group,
+                taker.drive,
+            ))
+        };
+        let moves = map.groups_on(giver.drive).filter_map(|id| judge(&map.groups[&id]));
+        let best = moves.max_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)))?;
+        Some((best.2, best.3))
+    }
+
+    /// `None` if the move is not worth making.
+    fn merit(
+        &self,
+        group: &GroupRecord,
+        giver: &Pan,
+        taker: &Pan,
+        measure: Measure,
+    ) -> Option<f64> {
+        let size = self.scales.size(group.id);
+        let weight = if measure == Measure::Blocks { size } else { 1.0 };
+        let gap = giver.fill(measure) - taker.fill(measure);
+        let break_even = weight * (1.0 / giver.capacity + 1.0 / taker.capacity) / 2.0;
+        if gap <= break_even * MARGIN && !planted("moves-overshoot") {
+            return None;
+        }
+        if measure == Measure::Blocks {
+            return (!self.is_light(group)).then_some(size * (gap - break_even));
+        }
+        // It must not undo what moving data has done.
+        let slack = |pan: &Pan, sign: f64| {
+            pan.tolerance(Measure::Blocks) + sign * pan.excess(Measure::Blocks)
+        };
+        let is_harmless = size <= slack(giver, 1.0).min(slack(taker, -1.0)).max(0.0);
+        let is_cheap = self.is_light(group) || size <= taker.capacity * SLIGHT;
+        (is_harmless && is_cheap).then_some(-size)
+    }
+
+    fn begin(&mut self, group: &GroupRecord, moving: Relocation) {
+        let mut next =
+            GroupRecord { config: group.config + 1, moving: Some(moving), ..group.clone() };
+        // The newcomer takes the other's place, and with it any turn to lead.
+        let place = group.members.iter().position(|member| member.drive == moving.from);
+        next.members.push(Member { drive: moving.to, counted_since: None });
+        next.members.swap(place.expect("the copy is a member"), group.members.len());
+        self.scales.count(group, moving);
+        self.taken.insert(moving.to);
+        self.groups.push(next);
+    }
+}

@@ -1,0 +1,195 @@
+//! How much each drive holds, and how much it should.
+//!
+//! Invariant: a move counts as finished from the moment it begins, and a drive's load is the sum of
+//! its groups' sizes. So a copy that is half made, or not yet erased, provokes no second move.
+
+use std::collections::BTreeMap;
+
+use holdfast_block::{DriveId, GroupId};
+use holdfast_map::{GroupRecord, Relocation};
+
+use crate::api::Duty;
+use crate::fleet::View;
+
+/// No move takes a drive beyond this share of its capacity.
+pub const FULLEST: f64 = 0.9;
+/// A drive's data may differ from its target by the larger of these shares: of that target, and of
+/// its capacity.
+const DATA_TOLERANCE: (f64, f64) = (0.05, 0.01);
+/// Its groups may differ by this share of the target, and always by less than one.
+const GROUP_TOLERANCE: f64 = 0.1;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Measure {
+    Blocks,
+    /// They stand for the data to come, since new volumes fill groups evenly.
+    Groups,
+}
+
+/// One drive that is up and in service.
+#[derive(Clone, Copy)]
+pub struct Pan<'a> {
+    pub drive: DriveId,
+    pub rack: &'a str,
+    pub capacity: f64,
+    /// Both by [`Measure`].
+    held: [f64; 2],
+    target: [f64; 2],
+    /// What moves may still bring.
+    room: f64,
+    /// The copies that it is pulling, for any reason.
+    arriving: usize,
+}
+
+pub struct Scales<'a> {
+    pub view: View<'a>,
+    pub pans: BTreeMap<DriveId, Pan<'a>>,
+    pub mean_size: f64,
+    sizes: Vec<f64>,
+    /// The copies that are being pulled from each primary.
+    supplying: BTreeMap<DriveId, usize>,
+    moves_per_drive: usize,
+}
+
+impl Pan<'_> {
+    pub fn fill(&self, measure: Measure) -> f64 {
+        self.held[measure as usize] / self.capacity
+    }
+
+    /// Negative if it holds less than its target.
+    pub fn excess(&self, measure: Measure) -> f64 {
+        self.held[measure as usize] - self.target[measure as usize]
+    }
+
+    pub fn tolerance(&self, measure: Measure) -> f64 {
+        let target = self.target[measure as usize];
+        match measure {
+            Measure::Blocks => (target * DATA_TOLERANCE.0).max(self.capacity * DATA_TOLERANCE.1),
+            Measure::Groups => (target * GROUP_TOLERANCE).max(0.99),
+        }
+    }
+
+    pub fn has_room_for(&self, blocks: f64) -> bool {
+        blocks <= self.room
+    }
+
+    fn add(&mut self, blocks: f64, groups: f64) {
+        self.held = [self.held[0] + blocks, self.held[1] + groups];
+    }
+}
+
+impl<'a> Scales<'a> {
+    pub fn new(view: View<'a>, moves_per_drive: usize) -> Self {
+        let sizes = group_sizes(view);
+        let one_copy = [sizes.iter().sum(), view.map.groups.len() as f64];
+        let mut scales = Self {
+            view,
+            pans: view.map.drives.keys().filter_map(|&id| Some((id, pan(view, id)?))).collect(),
+            mean_size: one_copy[0] / one_copy[1].max(1.0),
+            sizes,
+            supplying: BTreeMap::new(),
+            moves_per_drive,
+        };
+        let mut total = [0.0; 2];
+        for group in view.map.groups.values() {
+            let (size, copies) = (scales.size(group.id), scales.weigh(group) as f64);
+            total = [total[0] + size * copies, total[1] + copies];
+        }
+        let mut capacities = BTreeMap::new();
+        for pan in scales.pans.values() {
+            *capacities.entry(pan.rack).or_default() += pan.capacity;
+        }
+        let levels = [0, 1].map(|measure| levels(&capacities, total[measure], one_copy[measure]));
+        for pan in scales.pans.values_mut() {
+            pan.target = levels.each_ref().map(|levels| levels[pan.rack] * pan.capacity);
+        }
+        scales
+    }
+
+    /// Puts the group on its drives' pans, and says how many of its copies the pans must share.
+    fn weigh(&mut self, group: &GroupRecord) -> usize {
+        let (size, mut copies) = (self.size(group.id), 0);
+        for member in &group.members {
+            if group.moving.is_some_and(|moving| moving.from == member.drive) {
+                continue;
+            }
+            let Some(pan) = self.pans.get_mut(&member.drive) else {
+                copies += usize::from(self.view.map.is_leaving(member.drive));
+                continue;
+            };
+            pan.add(size, 1.0);
+            copies += 1;
+            if member.counted_since.is_none() {
+                (pan.arriving, pan.room) = (pan.arriving + 1, pan.room - size);
+                *self.supplying.entry(group.primary).or_default() += 1;
+            }
+        }
+        copies
+    }
+
+    pub fn size(&self, group: GroupId) -> f64 {
+        self.sizes[group.0 as usize]
+    }
+
+    pub fn can_take_more(&self, pan: &Pan) -> bool {
+        pan.arriving < self.moves_per_drive
+    }
+
+    pub fn can_supply_more(&self, primary: DriveId) -> bool {
+        self.supplying.get(&primary).is_none_or(|&copies| copies < self.moves_per_drive)
+    }
+
+    pub fn count(&mut self, group: &GroupRecord, Relocation { from, to }: Relocation) {
+        let size = self.size(group.id);
+        self.pans.entry(from).and_modify(|pan| pan.add(-size, -1.0));
+        self.pans.entry(to).and_modify(|pan| {
+            pan.add(size, 1.0);
+            (pan.arriving, pan.room) = (pan.arriving + 1, pan.room - size);
+        });
+        *self.supplying.entry(group.primary).or_default() += 1;
+    }
+}
+
+fn pan(view: View<'_>, drive: DriveId) -> Option<Pan<'_>> {
+    let bay = view.bay(drive).filter(|_| view.is_up(drive))?;
+    let record = &view.map.drives[&drive];
+    let capacity = record.capacity_blocks.max(1) as f64;
+    (view.map.duty(drive) == Duty::InService).then_some(Pan {
+        drive,
+        rack: &record.rack,
+        capacity,
+        held: [0.0; 2],
+        target: [0.0; 2],
+        room: if bay.full { -1.0 } else { capacity * FULLEST - bay.used_blocks as f64 },
+        arriving: 0,
+    })
+}
+
+/// In blocks, by group number: the most that any copy reports.
+pub fn group_sizes(view: View) -> Vec<f64> {
+    let mut sizes = vec![0.0f64; view.map.next_group().0 as usize];
+    let bays = view.reports().flat_map(|(_, report)| &report.drives);
+    for copy in bays.flat_map(|bay| &bay.copies) {
+        if let Some(size) = sizes.get_mut(copy.group.0 as usize) {
+            *size = size.max(copy.blocks as f64);
+        }
+    }
+    sizes
+}
+
+/// How full each rack is if `total` is shared by capacity, except that none gets over `one_copy`.
+pub fn levels<'a>(
+    capacities: &BTreeMap<&'a str, f64>,
+    mut total: f64,
+    one_copy: f64,
+) -> BTreeMap<&'a str, f64> {
+    let mut racks: Vec<_> = capacities.iter().map(|(&rack, &capacity)| (rack, capacity)).collect();
+    racks.sort_by(|a, b| b.1.total_cmp(&a.1));
+    let mut unfilled: f64 = capacities.values().sum();
+    let fill = |(rack, capacity): (&'a str, f64)| {
+        let share = (total * capacity / unfilled).min(one_copy);
+        (total, unfilled) = (total - share, unfilled - capacity);
+        (rack, share / capacity)
+    };
+    racks.into_iter().map(fill).collect()
+}

@@ -1,0 +1,159 @@
+//! Draining, removing and servicing drives, servers and racks.
+//!
+//! Invariant: a drain is refused unless what stays can hold three copies of everything, nothing is
+//! removed while a group names it, and only one rack at a time has anything in maintenance.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::DriveId;
+
+use super::Step;
+use super::balance::{self, FULLEST};
+use super::rebuild::racks;
+use crate::COPIES;
+use crate::api::{Error, ErrorKind, Place, PlaceKind};
+use crate::fleet::View;
+use crate::mirror::{Edit, Mirror, Notices, Record, Scope, Window};
+
+const LONGEST_MAINTENANCE: Duration = Duration::from_secs(7 * 24 * 3600);
+
+type Outcome = Result<Step<Place>, Error>;
+
+pub fn drain(view: View, place: &Place) -> Outcome {
+    let scope = find(view, place)?;
+    if !view.map.notices.draining.contains(&scope) {
+        check_room_elsewhere(view, &scope)?;
+    }
+    Ok(change(view.map, &scope, |notices| _ = notices.draining.insert(scope.clone())))
+}
+
+/// Also undoes a removal.
+pub fn undrain(view: View, place: &Place) -> Outcome {
+    let (map, scope) = (view.map, find(view, place)?);
+    Ok(change(map, &scope, |notices| {
+        notices.draining.retain(|other| !includes(map, &scope, other));
+        notices.removed.retain(|&drive| !map.covers(&scope, drive));
+    }))
+}
+
+pub fn remove(view: View, place: &Place) -> Outcome {
+    let (map, scope) = (view.map, find(view, place)?);
+    let copies: usize = map.drives_in(&scope).map(|drive| map.load(drive)).sum();
+    if copies > 0 {
+        let why = format!("{place} still holds {copies} copies; drain it first");
+        return Err(ErrorKind::Conflict.because(why));
+    }
+    Ok(change(map, &scope, |notices| {
+        notices.removed.extend(map.drives_in(&scope));
+        notices.draining.retain(|other| !includes(map, &scope, other));
+        notices.maintenance.retain(|other, _| !includes(map, &scope, other));
+    }))
+}
+
+pub fn start_maintenance(view: View, place: &Place, window: Window) -> Outcome {
+    let (map, scope) = (view.map, find(view, place)?);
+    if window.length.is_zero() || window.length > LONGEST_MAINTENANCE {
+        let why = "maintenance lasts from a second to a week; for longer, drain it instead";
+        return Err(ErrorKind::Invalid.because(why));
+    }
+    let holding = |scope| racks(view, map.drives_in(scope).filter(|&drive| map.load(drive) > 0));
+    let mut others = map.notices.maintenance.keys().filter(|&other| *other != scope);
+    if let Some(other) = others.find(|other| holding(other).union(&holding(&scope)).count() > 1) {
+        return Err(ErrorKind::Conflict.because(format!(
+            "{} is in maintenance in another rack, and a group can spare only one copy; end that \
+             first",
+            other.place()
+        )));
+    }
+    Ok(change(map, &scope, |notices| _ = notices.maintenance.insert(scope.clone(), window)))
+}
+
+pub fn end_maintenance(view: View, place: &Place) -> Outcome {
+    let (map, scope) = (view.map, find(view, place)?);
+    Ok(change(map, &scope, |notices| {
+        notices.maintenance.retain(|other, _| !includes(map, &scope, other));
+    }))
+}
+
+pub fn pause_balancer(map: &Mirror, balancer_paused: bool) -> Step<()> {
+    save(map, Notices { balancer_paused, ..map.notices.clone() }).map_or(Step::Done(()), Step::Edit)
+}
+
+/// Ends any maintenance whose time is up.
+pub fn expire(view: View) -> Option<Edit> {
+    let is_over = |window: &Window| view.time_left(window).is_zero();
+    let (scope, _) = view.map.notices.maintenance.iter().find(|(_, window)| is_over(window))?;
+    tracing::warn!("the maintenance of {} has run out", scope.place());
+    let mut notices = view.map.notices.clone();
+    notices.maintenance.remove(scope);
+    save(view.map, notices)
+}
+
+fn change(map: &Mirror, scope: &Scope, change: impl FnOnce(&mut Notices)) -> Step<Place> {
+    let mut notices = map.notices.clone();
+    change(&mut notices);
+    save(map, notices).map_or(Step::Done(scope.place()), Step::Edit)
+}
+
+fn save(map: &Mirror, notices: Notices) -> Option<Edit> {
+    (notices != map.notices).then(|| map.put(Record::Notices(notices)))
+}
+
+fn includes(map: &Mirror, outer: &Scope, inner: &Scope) -> bool {
+    map.drives_in(inner).all(|drive| map.covers(outer, drive))
+}
+
+fn find(view: View, place: &Place) -> Result<Scope, Error> {
+    let name = &place.name;
+    let scope = match place.kind {
+        PlaceKind::Drive => find_drive(view, name).map(Scope::Drive),
+        PlaceKind::Server => Some(Scope::Server(name.clone())),
+        PlaceKind::Rack => Some(Scope::Rack(name.clone())),
+    };
+    // Its drives may all have been taken to another server or rack since the notice was given.
+    let Notices { draining, maintenance, .. } = &view.map.notices;
+    let is_noted = |scope: &Scope| draining.contains(scope) || maintenance.contains_key(scope);
+    scope.filter(|it| is_noted(it) || view.map.drives_in(it).next().is_some()).ok_or_else(|| {
+        ErrorKind::NotFound.because(format!("there is no {place}; see `holdfast status --drives`"))
+    })
+}
+
+/// Of the drives that have been in a slot, the one that is there now, or else the one in use.
+fn find_drive(view: View, name: &str) -> Option<DriveId> {
+    let slot = name.split_once(':');
+    let named = (view.map.drives.iter())
+        .filter(|(id, it)| slot == Some((&it.server, &it.slot)) || id.to_string() == name);
+    let is_there = |id| view.bay(id).is_some_and(|bay| bay.drive == Some(id));
+    named.map(|(&id, _)| id).max_by_key(|&id| (is_there(id), view.map.load(id)))
+}
+
+fn check_room_elsewhere(view: View, scope: &Scope) -> Result<(), Error> {
+    let (map, mut capacities) = (view.map, BTreeMap::<&str, f64>::new());
+    let leaves = |drive| map.is_leaving(drive) || map.covers(scope, drive);
+    if map.drives.keys().all(|&drive| !leaves(drive) || map.load(drive) == 0) {
+        return Ok(());
+    }
+    for (&drive, record) in &map.drives {
+        // One that is away may turn out to have been replaced by another that is draining.
+        if view.is_up(drive) && !leaves(drive) {
+            *capacities.entry(&record.rack).or_default() += record.capacity_blocks as f64;
+        }
+    }
+    let refuse = |why: String| {
+        let place = scope.place();
+        Err(ErrorKind::Conflict.because(format!("without {place} {why}; add drives first")))
+    };
+    if capacities.len() < COPIES {
+        let left = capacities.len();
+        return refuse(format!("only {left} racks would have working drives, for {COPIES} copies"));
+    }
+    let one_copy = balance::group_sizes(view).iter().sum::<f64>();
+    let levels = balance::levels(&capacities, one_copy * COPIES as f64, one_copy);
+    match levels.into_iter().find(|&(_, level)| level > FULLEST) {
+        Some((rack, level)) => {
+            refuse(format!("the drives of rack {rack} would be {:.0}% full", level * 100.0))
+        }
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,47 @@
+//! How far drains and maintenance have got.
+//!
+//! Invariant: nothing is called safe to stop until every one of its groups says that it serves
+//! without it.
+
+use std::collections::BTreeSet;
+
+use holdfast_map::GroupRecord;
+use holdfast_plant::planted;
+
+use crate::api::{DrainStatus, MaintenanceStatus, Status};
+use crate::fleet::View;
+
+/// `is_stuck` is whether no move is under way, and none could begin.
+pub fn examine(view: View, is_stuck: bool, status: &mut Status) {
+    let map = view.map;
+    for scope in &map.notices.draining {
+        let place = scope.place();
+        let copies_left = map.drives_in(scope).map(|drive| map.load(drive)).sum();
+        if copies_left == 0 {
+            status.notes.push(format!("Nothing is left on {place}. `holdfast remove` retires it."));
+        } else if is_stuck && status.healthy {
+            status.warn(
+                format!("The last {copies_left} copies on {place} have nowhere to go."),
+                "Add drives in a rack that can take them, or end it with `holdfast drain --cancel`.",
+            );
+        } else {
+            status.notes.push(format!("Draining {place}: {copies_left} copies are left."));
+        }
+        status.drains.push(DrainStatus { place, copies_left });
+    }
+    for (scope, window) in &map.notices.maintenance {
+        let groups: BTreeSet<_> = map.drives_in(scope).flat_map(|it| map.groups_on(it)).collect();
+        let relies = |group: &&GroupRecord| {
+            let counts_it = group.counted().any(|drive| map.covers(scope, drive));
+            (counts_it && !planted("safe-to-stop-while-counted")) || !view.is_serving(group)
+        };
+        let groups_relying = groups.iter().map(|id| &map.groups[id]).filter(relies).count();
+        let (place, seconds_left) = (scope.place(), view.time_left(window).as_secs());
+        let state = match groups_relying {
+            0 => "It can be stopped".to_owned(),
+            groups => format!("Do not stop it yet: {groups} groups do not serve without it"),
+        };
+        status.notes.push(format!("The maintenance of {place} ends in {seconds_left} s. {state}."));
+        status.maintenance.push(MaintenanceStatus { place, seconds_left, groups_relying });
+    }
+}

@@ -1,0 +1,69 @@
+//! Creating volumes, many in one swap.
+//!
+//! Invariant: one batch is under way at a time, because each swaps the counter of ids. It may be
+//! planned from an old mirror, which that swap then exposes, but is answered only from a current one.
+
+use holdfast_block::Time;
+
+use super::{Call, Job, Manager};
+use crate::api::{Request, Response};
+use crate::decide::volumes::{self, Creation};
+use crate::mirror::Edit;
+
+/// etcd limits the operations of a swap.
+const BATCH: usize = 100;
+const MOST_WAITING: usize = 4096;
+
+#[derive(Default)]
+pub struct Creations {
+    waiting: Vec<Call>,
+    under_way: bool,
+}
+
+impl Manager {
+    pub(super) fn queue_creation(&mut self, now: Time, call: Call) {
+        if self.creations.waiting.len() < MOST_WAITING {
+            self.creations.waiting.push(call);
+        } else {
+            self.give_up(now, &call);
+        }
+    }
+
+    pub(super) fn begin_creations(&mut self, now: Time) {
+        while !self.creations.under_way && !self.creations.waiting.is_empty() {
+            let count = self.creations.waiting.len().min(BATCH);
+            let batch = self.creations.waiting.drain(..count).collect();
+            self.creations.under_way = true;
+            self.begin(now, Job::Create(batch));
+        }
+    }
+
+    /// Those that wait behind it would fare no better.
+    pub(super) fn abandon_creations(&mut self, now: Time, batch: Vec<Call>) {
+        for call in batch.into_iter().chain(std::mem::take(&mut self.creations).waiting) {
+            self.give_up(now, &call);
+        }
+    }
+
+    pub(super) fn plan_creations(
+        &mut self,
+        now: Time,
+        batch: &mut Vec<Call>,
+        current: bool,
+    ) -> Option<Edit> {
+        let mut creation = Creation::new(&self.map, batch.len(), self.config.groups_per_volume);
+        let mut answers = Vec::new();
+        batch.retain(|call| {
+            let Request::Create(new) = &call.request else { unreachable!("only these are queued") };
+            let outcome = creation.add(new, new.token.unwrap_or(self.token_for(call))).transpose();
+            let Some(outcome) = outcome.filter(|_| current) else { return true };
+            let shown = outcome.map(|volume| volumes::describe(self.view(now), volume));
+            answers.push((call.id, shown.map(Response::Volume)));
+            false
+        });
+        let edit = creation.into_edit();
+        self.responses.extend(answers);
+        self.creations.under_way = !batch.is_empty();
+        self.creations.under_way.then_some(edit)
+    }
+}

@@ -1,0 +1,81 @@
+//! What operators have said about drives, servers and racks.
+//!
+//! Invariant: it is all one record, so each notice is judged against all the others in one swap.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use holdfast_block::DriveId;
+use serde::{Deserialize, Serialize};
+
+use super::Mirror;
+use crate::api::{Duty, Place, PlaceKind};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notices {
+    pub draining: BTreeSet<Scope>,
+    pub maintenance: BTreeMap<Scope, Window>,
+    /// By id, so that a server's or a rack's name can be used again.
+    pub removed: BTreeSet<DriveId>,
+    pub balancer_paused: bool,
+}
+
+/// A server or rack includes drives that join it later.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Scope {
+    Drive(DriveId),
+    Server(String),
+    Rack(String),
+}
+
+/// Each manager counts the time from when it first sees the token, so no clocks need agree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    pub token: u64,
+    pub length: Duration,
+}
+
+impl Scope {
+    pub fn place(&self) -> Place {
+        match self {
+            Self::Drive(id) => Place { kind: PlaceKind::Drive, name: id.to_string() },
+            Self::Server(name) => Place { kind: PlaceKind::Server, name: name.clone() },
+            Self::Rack(name) => Place { kind: PlaceKind::Rack, name: name.clone() },
+        }
+    }
+}
+
+impl Mirror {
+    pub fn covers(&self, scope: &Scope, drive: DriveId) -> bool {
+        match scope {
+            Scope::Drive(id) => *id == drive,
+            Scope::Server(name) => self.drives.get(&drive).is_some_and(|it| it.server == *name),
+            Scope::Rack(name) => self.rack(drive) == name,
+        }
+    }
+
+    pub fn drives_in<'a>(&'a self, scope: &'a Scope) -> impl Iterator<Item = DriveId> + 'a {
+        self.drives.keys().copied().filter(|&drive| self.covers(scope, drive))
+    }
+
+    pub fn is_in_maintenance(&self, drive: DriveId) -> bool {
+        self.notices.maintenance.keys().any(|scope| self.covers(scope, drive))
+    }
+
+    pub fn is_leaving(&self, drive: DriveId) -> bool {
+        self.notices.removed.contains(&drive)
+            || self.notices.draining.iter().any(|scope| self.covers(scope, drive))
+    }
+
+    pub fn duty(&self, drive: DriveId) -> Duty {
+        if self.notices.removed.contains(&drive) {
+            Duty::Removed
+        } else if self.is_in_maintenance(drive) {
+            Duty::Maintenance
+        } else if self.is_leaving(drive) {
+            Duty::Draining
+        } else {
+            Duty::InService
+        }
+    }
+}

@@ -1,0 +1,263 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{DriveId, GroupId};
+use holdfast_manager::api::{Duty, ErrorKind, Maintenance, Place, PlaceKind, Request};
+use holdfast_wire::control::DriveState;
+
+use crate::server::{DRIVE_BLOCKS, Server};
+use crate::world::{GRACE_S, World, assert_says};
+
+fn place(kind: PlaceKind, name: &str) -> Place {
+    Place { kind, name: name.to_owned() }
+}
+
+fn server(name: &str) -> Place {
+    place(PlaceKind::Server, name)
+}
+
+fn maintenance(place: Place, seconds: u64, token: u64) -> Request {
+    Request::StartMaintenance { place, maintenance: Maintenance { seconds, token: Some(token) } }
+}
+
+fn copies(world: &World) -> BTreeSet<(GroupId, DriveId)> {
+    let groups = world.groups().into_iter();
+    groups.flat_map(|it| it.members.into_iter().map(move |member| (it.id, member.drive))).collect()
+}
+
+impl World {
+    /// Groups differ by a factor of three, and the mean drive is this full.
+    fn fill(&mut self, share: f64) {
+        let groups = self.groups();
+        let capacity: u64 = self.servers.iter().flat_map(|it| &it.bays).map(|it| it.blocks).sum();
+        let mean = capacity as f64 * share / 3.0 / groups.len() as f64;
+        let size = |id: GroupId| (mean * (0.5 + f64::from(id.0 * 7919 % 101) / 100.0)) as u64;
+        self.script.sizes = groups.iter().map(|group| (group.id, size(group.id))).collect();
+    }
+
+    fn fills(&self) -> BTreeMap<DriveId, f64> {
+        let bays = self.servers.iter().filter(|it| it.up).flat_map(|it| &it.bays);
+        let mut held: BTreeMap<_, _> = bays.map(|bay| (bay.drive, (0, bay.blocks))).collect();
+        for (group, drive) in copies(self) {
+            held.entry(drive).and_modify(|it| it.0 += self.script.size(group));
+        }
+        held.into_iter().map(|(drive, (held, of))| (drive, held as f64 / of as f64)).collect()
+    }
+
+    /// The emptiest and the fullest drive, against the mean.
+    fn spread(&self) -> (f64, f64) {
+        let fills: Vec<_> = self.fills().into_values().collect();
+        let mean = fills.iter().sum::<f64>() / fills.len() as f64;
+        let ratios = || fills.iter().map(|fill| fill / mean);
+        (ratios().fold(f64::MAX, f64::min), ratios().fold(0.0, f64::max))
+    }
+
+    /// Gives the blocks that were copied. No group may be short of a copy at any moment.
+    fn run_until_balanced(&mut self, seconds: u64) -> u64 {
+        let (mut seen, mut copied) = (copies(self), 0);
+        for step in 0..seconds * 10 {
+            (0..10).for_each(|_| self.tick());
+            for group in self.groups() {
+                let counted = group.members.iter().filter(|it| it.counted_since.is_some());
+                let group =
+                    holdfast_map::GroupRecord { members: counted.copied().collect(), ..group };
+                assert!(self.racks_of(&group) >= 3, "{group:?}");
+            }
+            let now = copies(self);
+            copied += now.difference(&seen).map(|&(id, _)| self.script.size(id)).sum::<u64>();
+            seen = now;
+            if step > 20 && step % 10 == 0 && self.managers[0].core.status(self.now).balanced {
+                return copied;
+            }
+        }
+        panic!("{:#?}", self.status(0));
+    }
+
+    fn add_server(&mut self, rack: usize, drives: u64, blocks: u64) {
+        let mut server = Server::new(self.servers.len(), rack, drives);
+        server.bays.iter_mut().for_each(|bay| bay.blocks = blocks);
+        self.servers.push(server);
+    }
+}
+
+#[test]
+fn the_order_in_which_drives_arrive_leaves_no_trace() {
+    for first in 3..=6 {
+        let mut world = World::healthy(3, first, 2);
+        for number in first..6 {
+            world.add_server(number % 3, 2, DRIVE_BLOCKS);
+            world.run(3);
+        }
+        world.run_until_balanced(120);
+        assert_eq!(world.groups().len(), 48);
+        for drive in world.status(0).drives {
+            assert!((11..=13).contains(&drive.groups) && (3..=5).contains(&drive.leading));
+        }
+    }
+}
+
+#[test]
+fn growth_evens_out_data_with_little_movement() {
+    for (racks, servers, added) in [(3, 12, 3), (5, 20, 1), (5, 20, 10), (4, 8, 8)] {
+        let mut world = World::healthy(racks, servers, 4);
+        world.fill(0.6);
+        world.run_until_balanced(300);
+        let (groups, data) = (world.groups().len(), world.script.sizes.values().sum::<u64>());
+        (0..added).for_each(|number| world.add_server(number % racks, 4, DRIVE_BLOCKS));
+        let copied = world.run_until_balanced(600) as f64;
+        let least = 3.0 * data as f64 * added as f64 / (servers + added) as f64;
+        let (emptiest, fullest) = world.spread();
+        println!(
+            "{servers} + {added} servers: copied {:.2} of the least; {emptiest:.3} to {fullest:.3}",
+            copied / least
+        );
+        assert!(copied < least * 1.15 && emptiest > 0.92 && fullest < 1.08);
+        assert!(world.groups().len() > groups);
+
+        let settled = world.groups();
+        world.run(30);
+        assert_eq!(world.groups(), settled);
+    }
+}
+
+#[test]
+fn large_drives_take_more() {
+    let mut world = World::healthy(4, 8, 4);
+    world.fill(0.7);
+    for rack in 0..4 {
+        world.add_server(rack, 2, DRIVE_BLOCKS * if rack < 2 { 3 } else { 2 });
+    }
+    world.run_until_balanced(600);
+    let (emptiest, fullest) = world.spread();
+    println!("drives of three sizes: {emptiest:.3} to {fullest:.3}");
+    assert!(emptiest > 0.92 && fullest < 1.08);
+    for drive in world.status(0).drives {
+        assert!(drive.leading.abs_diff(drive.groups / 3) <= 1 + drive.groups / 15, "{drive:?}");
+    }
+}
+
+/// No move can help, so none is made.
+#[test]
+fn one_huge_group_is_left_in_peace() {
+    let mut world = World::healthy(4, 4, 2);
+    world.script.sizes.insert(GroupId(0), DRIVE_BLOCKS / 2);
+    assert_eq!(world.run_until_balanced(60), 0);
+}
+
+#[test]
+fn a_drive_that_returns_after_its_rebuild_gets_its_share_back() {
+    let mut world = World::healthy(3, 3, 2);
+    world.fill(0.3);
+    world.servers[1].bays[0].state = DriveState::Failed("an error".into());
+    world.run_until_healthy(10);
+    world.servers[1].bays[0].state = DriveState::Up;
+    world.run_until_balanced(60);
+    assert_eq!(world.groups().len(), 12);
+    assert!(world.spread().0 > 0.85);
+}
+
+#[test]
+fn a_paused_balancer_only_drains() {
+    let mut world = World::healthy(4, 4, 2);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    world.fill(0.5);
+    let before = copies(&world);
+    world.add_server(0, 2, DRIVE_BLOCKS);
+    world.run(60);
+    assert!(copies(&world).is_superset(&before) && !world.status(0).balanced);
+    world.call(1, Request::Drain { place: server("server1") }).unwrap();
+    world.run(120);
+    assert_eq!(world.status(2).drains[0].copies_left, 0);
+}
+
+#[test]
+fn a_rack_is_drained_and_removed_and_its_name_is_used_again() {
+    let mut world = World::healthy(5, 10, 2);
+    world.fill(0.5);
+    let rack = place(PlaceKind::Rack, "rack0");
+    let remove = Request::Remove { place: rack.clone() };
+    assert_eq!(world.call(0, remove.clone()).unwrap_err().kind, ErrorKind::Conflict);
+    for manager in 0..2 {
+        world.call(manager, Request::Drain { place: rack.clone() }).unwrap();
+    }
+    world.run_until_balanced(300);
+    for manager in 0..2 {
+        world.call(manager, remove.clone()).unwrap();
+    }
+    world.add_server(0, 2, DRIVE_BLOCKS);
+    world.run_until_balanced(300);
+    for drive in world.status(0).drives {
+        let is_old = drive.rack == "rack0" && drive.server != "server10";
+        assert_eq!((drive.duty == Duty::Removed, drive.groups == 0), (is_old, is_old));
+    }
+}
+
+#[test]
+fn a_drain_that_cannot_finish_is_refused() {
+    let mut world = World::healthy(3, 3, 2);
+    let mut refusal = |place| world.call(0, Request::Drain { place }).unwrap_err().message;
+    assert!(refusal(server("server9")).contains("there is no server"));
+    assert!(refusal(server("server0")).contains("only 2 racks"));
+    world.fill(0.6);
+    world.run(2);
+    let drain = Request::Drain { place: place(PlaceKind::Drive, "server0:slot1") };
+    assert!(world.call(0, drain).unwrap_err().message.contains("% full"));
+}
+
+#[test]
+fn draining_a_dead_server_rebuilds_it_without_the_grace_period() {
+    let mut world = World::healthy(4, 4, 2);
+    world.servers[0].up = false;
+    world.call(0, Request::Drain { place: server("server0") }).unwrap();
+    world.run_until_healthy(GRACE_S / 2);
+    world.call(0, Request::Remove { place: server("server0") }).unwrap();
+    assert!(world.status(0).problems.is_empty());
+}
+
+#[test]
+fn a_move_is_called_off_if_its_new_drive_fills() {
+    let mut world = World::healthy(3, 3, 2);
+    world.script.slow_catch_up = true;
+    let before = world.groups();
+    world.call(0, Request::Drain { place: place(PlaceKind::Drive, "server0:slot0") }).unwrap();
+    world.run(10);
+    let status = world.status(0);
+    assert!(status.healthy && !status.balanced && status.groups.moving == 2);
+    world.servers[0].bays[1].full = true;
+    world.run(5);
+    assert!(world.groups().iter().map(|it| &it.members).eq(before.iter().map(|it| &it.members)));
+    assert_says(&world.status(0), "nowhere to go");
+}
+
+#[test]
+fn maintenance_holds_off_a_rebuild_until_it_runs_out() {
+    let mut world = World::healthy(4, 8, 1);
+    let before = copies(&world);
+    world.call(0, maintenance(server("server0"), 3 * GRACE_S, 1)).unwrap();
+    world.call(1, maintenance(server("server4"), 5, 2)).unwrap();
+    let refused = world.call(2, maintenance(server("server1"), 5, 3)).unwrap_err();
+    assert!(refused.message.contains("another rack"));
+    world.run(3);
+    assert!(world.status(0).maintenance.iter().all(|it| it.groups_relying == 0));
+    world.servers[0].up = false;
+    world.run(2 * GRACE_S);
+    assert_eq!(copies(&world), before);
+    assert_says(&world.status(0), "in maintenance");
+
+    // A repeat does not start the time again.
+    world.call(1, maintenance(server("server0"), 3 * GRACE_S, 1)).unwrap();
+    world.run_until_healthy(GRACE_S + 10);
+    assert_eq!(world.load(world.servers[0].bays[0].drive), 0);
+}
+
+#[test]
+fn a_server_is_not_safe_to_stop_while_a_group_has_only_one_other_copy() {
+    let mut world = World::healthy(3, 3, 1);
+    world.servers[1].up = false;
+    world.run(3);
+    world.call(0, maintenance(server("server0"), 600, 1)).unwrap();
+    world.run(10);
+    assert_eq!(world.status(0).maintenance[0].groups_relying, 3);
+    world.servers[1].up = true;
+    world.run(10);
+    assert_eq!(world.status(0).maintenance[0].groups_relying, 0);
+}

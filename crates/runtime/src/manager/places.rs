@@ -1,0 +1,107 @@
+//! The client's side of drains, removals, maintenance and the balancer.
+//!
+//! Invariant: a wait ends well only on reports written after it began.
+
+use std::time::Duration;
+
+use holdfast_manager::api::{Error, ErrorKind, Maintenance, Place, Status};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::IgnoredAny;
+
+use super::Client;
+use super::client::Call;
+use super::http::Balancer;
+use super::workflows::complaints;
+use crate::entropy;
+
+impl Client {
+    /// Each of these five gives the place as the cluster names it, which the waits need.
+    pub fn drain(&self, place: &Place) -> Result<Place, Error> {
+        self.call(&Call::post(path(place, "drain"), &()))
+    }
+
+    pub fn undrain(&self, place: &Place) -> Result<Place, Error> {
+        self.call(&Call::delete(path(place, "drain")))
+    }
+
+    pub fn remove(&self, place: &Place) -> Result<Place, Error> {
+        self.call(&Call::post(path(place, "remove"), &()))
+    }
+
+    pub fn start_maintenance(&self, place: &Place, length: Duration) -> Result<Place, Error> {
+        let maintenance = Maintenance { seconds: length.as_secs(), token: Some(entropy()) };
+        self.call(&Call::post(path(place, "maintenance"), &maintenance))
+    }
+
+    pub fn end_maintenance(&self, place: &Place) -> Result<Place, Error> {
+        self.call(&Call::delete(path(place, "maintenance")))
+    }
+
+    pub fn pause_balancer(&self, paused: bool) -> Result<(), Error> {
+        self.call(&Call::post("balancer", &Balancer { paused })).map(|IgnoredAny| ())
+    }
+
+    /// `observe` sees how many copies are left, again and again.
+    pub fn wait_drained(
+        &self,
+        place: &Place,
+        timeout: Duration,
+        observe: impl FnMut(usize),
+    ) -> Result<(), Error> {
+        let left = |status: &Status| {
+            status.drains.iter().find(|it| it.place == *place).map(|it| it.copies_left)
+        };
+        self.count_down(&format!("the drain of {place}"), timeout, left, observe)
+    }
+
+    /// Until it can be stopped unnoticed. `observe` sees how many groups still rely on it.
+    pub fn wait_unneeded(
+        &self,
+        place: &Place,
+        timeout: Duration,
+        observe: impl FnMut(usize),
+    ) -> Result<(), Error> {
+        let left = |status: &Status| {
+            status.maintenance.iter().find(|it| it.place == *place).map(|it| it.groups_relying)
+        };
+        self.count_down(&format!("the handover from {place}"), timeout, left, observe)
+    }
+
+    pub fn wait_balanced(
+        &self,
+        timeout: Duration,
+        observe: impl FnMut(&Status),
+    ) -> Result<Status, Error> {
+        let status = self.watch_status(timeout, observe, |status| status.balanced)?;
+        if status.balanced {
+            return Ok(status);
+        }
+        let why = format!("not balanced after {timeout:?}:{}", complaints(&status));
+        Err(ErrorKind::Unavailable.because(why))
+    }
+
+    fn count_down(
+        &self,
+        what: &str,
+        timeout: Duration,
+        left: impl Fn(&Status) -> Option<usize>,
+        mut observe: impl FnMut(usize),
+    ) -> Result<(), Error> {
+        let is_over = |status: &Status| status.map_current && left(status).unwrap_or(0) == 0;
+        let observe = |status: &Status| left(status).into_iter().for_each(&mut observe);
+        let status = self.watch_status(timeout, observe, is_over)?;
+        match (is_over(&status), left(&status)) {
+            (true, Some(_)) => Ok(()),
+            (true, None) => Err(ErrorKind::Conflict
+                .because(format!("{what} has been called off; see `holdfast status`"))),
+            (false, _) => Err(ErrorKind::Unavailable.because(format!(
+                "{what} has not finished after {timeout:?}, and goes on:{}",
+                complaints(&status)
+            ))),
+        }
+    }
+}
+
+fn path(Place { kind, name }: &Place, action: &str) -> String {
+    format!("{kind}s/{}/{action}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+}

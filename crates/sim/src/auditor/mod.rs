@@ -15,7 +15,7 @@ use holdfast_map::GroupRecord;
 use holdfast_wire::Message;
 use holdfast_wire::peer::{Body, Envelope, Holder, Operation, Order};
 use holdfast_wire::stream::{Reply, Request, StreamId, ToLane, ToPrimary};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::fencing::{Breach, Fencing};
 use crate::opened::Opened;
@@ -31,6 +31,8 @@ pub struct Auditor {
     slots: BTreeMap<DriveId, usize>,
     /// Writes of data that are not yet reported durable, with their numbers.
     sent: FxHashMap<StreamId, VecDeque<(u64, Data)>>,
+    /// Saying so again vouches for no change that has been made to the fence since.
+    opened: FxHashSet<(StreamId, Epoch)>,
     /// Of each group's newest epoch.
     numbered: BTreeMap<GroupId, Numbered>,
     claims: Vec<Claim>,
@@ -129,7 +131,7 @@ impl Auditor {
         let group = stream.group;
         let numbered = |epoch| self.numbered.get(&group).filter(|it| it.epoch == epoch);
         match *reply {
-            Reply::Opened { epoch } => {
+            Reply::Opened { epoch } if self.opened.insert((stream, epoch)) => {
                 let key = (stream.volume, Holder::Gateway(stream.claim));
                 if let Some(&sequence) = numbered(epoch).and_then(|it| it.fences.get(&key)) {
                     self.claim("fence", group, epoch, Fact::Holds(epoch.at(sequence), None));

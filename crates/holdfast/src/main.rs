@@ -11,7 +11,7 @@ mod units;
 use std::io::IsTerminal;
 use std::process::ExitCode;
 
-use clap::{CommandFactory, FromArgMatches, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser, ValueEnum};
 use tracing_subscriber::EnvFilter;
 
 /// A clustered block store that serves replicated virtual disks.
@@ -23,17 +23,23 @@ struct Cli {
     #[arg(long, global = true, env = "HOLDFAST_CLUSTER", value_name = "FILE")]
     cluster: Option<std::path::PathBuf>,
 
+    /// How logs are written to stderr. HOLDFAST_LOG chooses how much, such as `debug`.
+    #[arg(long, global = true, env = "HOLDFAST_LOG_FORMAT", value_name = "FORMAT")]
+    #[arg(value_enum, default_value_t = LogFormat::Text)]
+    log_format: LogFormat,
+
     #[command(subcommand)]
     command: commands::Command,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object on each line.
+    Json,
+}
+
 fn main() -> ExitCode {
-    let filter = EnvFilter::try_from_env("HOLDFAST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
-        .init();
     match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -46,5 +52,15 @@ fn main() -> ExitCode {
 fn run() -> anyhow::Result<()> {
     let matches = config::parse(Cli::command(), std::env::args_os().collect())?;
     let cli = Cli::from_arg_matches(&matches)?;
+    start_logging(cli.log_format);
     cli.command.run(cli.cluster.as_deref())
+}
+
+fn start_logging(format: LogFormat) {
+    let filter = EnvFilter::try_from_env("HOLDFAST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
 }

@@ -22,12 +22,14 @@ impl LocalCluster {
             let last = layout.with_role(Role::Server).map(|server| server.number).max();
             let host = layout.shape.rack_addresses.get(rack).copied();
             let host = host.unwrap_or(Ipv4Addr::LOCALHOST.into());
-            let ports = Ports::for_cluster(&dir)?.take(layout.shape.shards_for(drives)?)?;
+            let mut ports = Ports::for_cluster(&dir)?;
+            let shards = ports.take(layout.shape.shards_for(drives)?)?;
             let server = Member {
                 role: Role::Server,
                 number: last.unwrap_or(0) + 1,
                 rack: Some(rack.to_owned()),
-                addresses: ports.map(|port| (host, port).into()).collect(),
+                addresses: shards.map(|port| (host, port).into()).collect(),
+                metrics: Some((host, ports.take(1)?.start).into()),
                 drive_bytes: Some(vec![drive_bytes; drives.into()]),
             };
             let name = server.name();

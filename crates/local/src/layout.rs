@@ -115,6 +115,7 @@ pub(crate) struct Member {
     pub addresses: Vec<SocketAddr>,
     /// The size of each of a server's drives, if they are not as the shape says.
     pub drive_bytes: Option<Vec<u64>>,
+    pub metrics: Option<SocketAddr>,
 }
 
 impl Member {
@@ -144,7 +145,9 @@ impl Layout {
                 let host = rack.as_ref().and_then(|rack| shape.rack_addresses.get(rack));
                 let host = host.copied().unwrap_or(Ipv4Addr::LOCALHOST.into());
                 let addresses = ports.take(port_count)?.map(|port| (host, port).into()).collect();
-                members.push(Member { role, number, rack, addresses, drive_bytes: None });
+                let metrics =
+                    ports.take((role != Role::Etcd).into())?.next().map(|port| (host, port).into());
+                members.push(Member { role, number, rack, addresses, metrics, drive_bytes: None });
             }
         }
         Ok(Self { shape, members })

@@ -46,6 +46,8 @@ pub struct Listing {
     pub pid: Option<i32>,
     pub drives: Vec<PathBuf>,
     pub addresses: Vec<SocketAddr>,
+    /// Where it serves `/metrics`.
+    pub metrics: Option<SocketAddr>,
     pub log: PathBuf,
     pub config: Option<PathBuf>,
     pub data_dir: Option<PathBuf>,
@@ -103,6 +105,7 @@ impl LocalCluster {
             pid: self.running(member).map(|process| process.pid()),
             drives: self.drives(member),
             addresses: member.addresses.clone(),
+            metrics: member.metrics,
             log: self.log(member),
             config: (member.role != Role::Etcd).then(|| self.config(member)),
             data_dir: (member.role == Role::Etcd).then(|| self.data_dir(member)),

@@ -89,6 +89,9 @@ impl LocalCluster {
             };
         }
         set!("cluster", self.file_path());
+        if let Some(address) = member.metrics {
+            set!("metrics-listen", address);
+        }
         match member.role {
             Role::Manager => {
                 set!("index", member.number - 1);

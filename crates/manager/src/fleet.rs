@@ -10,6 +10,7 @@ use holdfast_block::{DriveId, GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GroupRecord, LaneId, ServerId, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::control::{CopyState, DriveReport, DriveState, Report, Stall, VolumeReport};
+use holdfast_wire::traffic::Traffic;
 
 use crate::api::DriveCondition;
 use crate::mirror::{Mirror, Window};
@@ -40,6 +41,7 @@ struct HeardShard {
 struct HeardLane {
     at: Time,
     volumes: BTreeMap<VolumeId, VolumeReport>,
+    traffic: Traffic,
 }
 
 impl Fleet {
@@ -69,9 +71,15 @@ impl Fleet {
         }
     }
 
-    pub fn hear_lane(&mut self, now: Time, lane: LaneId, volumes: Vec<VolumeReport>) {
+    pub fn hear_lane(
+        &mut self,
+        now: Time,
+        lane: LaneId,
+        volumes: Vec<VolumeReport>,
+        traffic: Traffic,
+    ) {
         let volumes = volumes.into_iter().map(|report| (report.volume, report)).collect();
-        self.lanes.insert(lane, HeardLane { at: now, volumes });
+        self.lanes.insert(lane, HeardLane { at: now, volumes, traffic });
     }
 
     pub fn notice_windows(&mut self, now: Time, map: &Mirror) {
@@ -195,6 +203,12 @@ impl<'a> View<'a> {
             _ => None,
         });
         stalls.min_by_key(|&stall| *stall != Stall::MapWentBackwards)
+    }
+
+    /// Of the lanes that are reporting.
+    pub fn traffic(self) -> impl Iterator<Item = &'a Traffic> {
+        let lanes = self.fleet.lanes.values().filter(move |heard| self.is_recent(heard.at));
+        lanes.map(|heard| &heard.traffic)
     }
 
     /// `None` if the lane is not reporting.

@@ -9,10 +9,12 @@
 //! | `fleet` | What servers and gateways have lately told this manager |
 //! | `decide` | Pure functions from those two to the next edit |
 //! | `diagnosis` | A pure function from those two to [`api::Status`] |
+//! | `chronicle` | The last few minutes of traffic and events, as [`api::Activity`] |
 //! | [`etcd`] | Batches edits into transactions |
 //! | `manager` | Turns messages and calls into tasks, and steps each until it is done |
 
 pub mod api;
+mod chronicle;
 mod config;
 mod decide;
 mod diagnosis;

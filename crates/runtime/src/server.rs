@@ -20,6 +20,8 @@ use holdfast_wire::{Message, Node};
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
+use crate::http_server::HttpServer;
+use crate::metrics::{self, BarrierClock, Board, ShardFigures};
 use crate::{ClusterFile, Reactor, entropy, listen, now};
 
 /// A drive that hangs while it is opened must not keep the others out of service.
@@ -41,14 +43,21 @@ pub struct ServerConfig {
     /// How long a busy thread looks for more work before it sleeps.
     pub poll: Duration,
     pub timing: Timing,
+    pub metrics_listen: Option<SocketAddr>,
 }
 
-/// Returns once the shards' threads are running. They run until the process ends.
-pub fn start(cluster: &ClusterFile, config: &ServerConfig) -> io::Result<()> {
+/// Its shards run until the process ends.
+pub struct Server {
+    _metrics: Option<HttpServer>,
+}
+
+/// Returns once the shards' threads are running.
+pub fn start(cluster: &ClusterFile, config: &ServerConfig) -> io::Result<Server> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let count = config.shards.map_or(cores, usize::from).min(config.drives.len());
-    let new_loop = |index| ShardLoop::new(cluster, config, index);
-    let mut loops = (0..).take(count).map(new_loop).collect::<io::Result<Vec<_>>>()?;
+    let (metrics, boards) = metrics::serve(config.metrics_listen, count)?;
+    let new_loop = |(index, board)| ShardLoop::new(cluster, config, index, board);
+    let mut loops = (0..).zip(boards).map(new_loop).collect::<io::Result<Vec<_>>>()?;
     for (index, (path, drive)) in config.drives.iter().zip(open_drives(config)).enumerate() {
         loops[index % count].add_drive(path, drive)?;
     }
@@ -60,7 +69,7 @@ pub fn start(cluster: &ClusterFile, config: &ServerConfig) -> io::Result<()> {
     }
     let ServerConfig { name, rack, address, drives, .. } = config;
     tracing::info!(%name, %rack, %address, drives = drives.len(), shards = count, "server started");
-    Ok(())
+    Ok(Server { _metrics: metrics })
 }
 
 fn open_drives(config: &ServerConfig) -> Vec<Result<OpenDrive, AccessError>> {
@@ -85,10 +94,17 @@ struct ShardLoop {
     shard: Shard,
     /// By bay. A drive that could not be opened leaves a gap.
     drives: Vec<Option<OpenDrive>>,
+    barriers: Vec<BarrierClock>,
+    board: Board<ShardFigures>,
 }
 
 impl ShardLoop {
-    fn new(cluster: &ClusterFile, config: &ServerConfig, index: u16) -> io::Result<Self> {
+    fn new(
+        cluster: &ClusterFile,
+        config: &ServerConfig,
+        index: u16,
+        board: Board<ShardFigures>,
+    ) -> io::Result<Self> {
         let id = ShardId { server: ServerId::named(&config.name), index };
         let port = config.address.port().checked_add(index).ok_or_else(|| {
             io::Error::other("each shard takes the next port, so listen on a lower one")
@@ -107,7 +123,13 @@ impl ShardLoop {
             timing: config.timing.clone(),
             entropy: entropy(),
         };
-        Ok(Self { reactor, shard: Shard::new(now(), config), drives: Vec::new() })
+        Ok(Self {
+            reactor,
+            shard: Shard::new(now(), config),
+            drives: Vec::new(),
+            barriers: Vec::new(),
+            board,
+        })
     }
 
     fn add_drive(&mut self, path: &Path, drive: Result<OpenDrive, AccessError>) -> io::Result<()> {
@@ -125,6 +147,7 @@ impl ShardLoop {
             self.reactor.registry().register(source, Token(bay.0), Interest::READABLE)?;
         }
         self.drives.push(drive.ok());
+        self.barriers.push(BarrierClock::default());
         Ok(())
     }
 
@@ -142,6 +165,11 @@ impl ShardLoop {
                 }
             }
             self.reactor.flush();
+            self.board.pin_if_due(now, || ShardFigures {
+                report: self.shard.report(),
+                barriers: self.barriers.iter().map(|clock| clock.waits.clone()).collect(),
+                rare_paths: self.shard.rare_paths(),
+            });
 
             let drives_due = self.drives.iter().flatten().filter_map(|drive| drive.wake_at());
             now = self.reactor.wait(drives_due.chain(self.shard.wake_at()).min())?;
@@ -152,6 +180,7 @@ impl ShardLoop {
 
     fn start_io(&mut self, now: Time) {
         while let Some((bay, request)) = self.shard.poll_io() {
+            self.barriers[bay.0].start(now, &request);
             self.drives[bay.0].as_mut().expect("only open drives get I/O").submit(now, request);
         }
         self.drives.iter_mut().flatten().for_each(|drive| drive.kick());
@@ -162,6 +191,7 @@ impl ShardLoop {
         let mut any = false;
         for (bay, drive) in self.drives.iter_mut().enumerate() {
             while let Some(completion) = drive.as_mut().and_then(|drive| drive.poll(now)) {
+                self.barriers[bay].finish(now, &completion);
                 self.shard.handle_completion(now, Bay(bay), completion);
                 any = true;
             }

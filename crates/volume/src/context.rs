@@ -11,6 +11,7 @@ use holdfast_map::{Endpoint, ShardId, Site};
 use holdfast_wire::stream::{Request, StreamId, ToPrimary};
 use holdfast_wire::{Message, Outgoing};
 
+use crate::meter::Meter;
 use crate::routes::Routes;
 use crate::sealed::Descent;
 use crate::{Answer, Completion, Config, Error, Host};
@@ -29,6 +30,7 @@ pub struct Context {
     pub last_number: u64,
     /// Something has changed that a manager may be waiting to hear.
     pub has_news: bool,
+    pub meter: Meter,
     pub rare: RareCounts,
 }
 

@@ -11,6 +11,7 @@ mod context;
 mod guest;
 mod host;
 mod lane;
+mod meter;
 mod migration;
 mod retention;
 mod routes;
@@ -25,3 +26,4 @@ pub use guest::{
 };
 pub use host::{Host, Program, Region, Resident, SimulatedHost};
 pub use lane::Lane;
+pub use meter::{Meter, Totals};

@@ -10,6 +10,7 @@ use holdfast_map::{Grant, Move, Proposal, Route};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Gap;
+use crate::traffic::Traffic;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToManager {
@@ -243,13 +244,14 @@ pub struct GatewayInfo {
     pub uri_template: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneReport {
     /// Of the last `Grants` applied; 0 before the first.
     pub revision: u64,
     pub volumes: Vec<VolumeReport>,
     /// Groups that the lane cannot find. Answered with `Grants`, for the routes in it.
     pub lost_groups: Vec<GroupId>,
+    pub traffic: Traffic,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod node;
 pub mod peer;
 pub mod relay;
 pub mod stream;
+pub mod traffic;
 
 use holdfast_block::Time;
 use serde::{Deserialize, Serialize};

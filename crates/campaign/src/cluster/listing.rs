@@ -28,6 +28,7 @@ pub struct Process {
     pub drives: Vec<PathBuf>,
     pub log: PathBuf,
     pub addresses: Vec<SocketAddr>,
+    pub metrics: Option<SocketAddr>,
     pub config: Option<PathBuf>,
     pub data_dir: Option<PathBuf>,
 }

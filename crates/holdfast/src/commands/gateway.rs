@@ -41,6 +41,9 @@ pub struct Args {
     /// anyone who can reach this address can read and write them all.
     #[arg(long, value_name = "ADDRESS:PORT")]
     nbd_listen: Option<SocketAddr>,
+
+    #[command(flatten)]
+    metrics: super::Metrics,
 }
 
 pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
@@ -55,6 +58,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
         poll: args.poll,
         socket_dir: args.socket_dir,
         nbd_listen: args.nbd_listen,
+        metrics_listen: args.metrics.metrics_listen,
         name,
     };
     let termination = become_daemon()?;

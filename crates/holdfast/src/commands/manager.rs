@@ -27,6 +27,8 @@ pub struct Args {
     /// The most copies that one drive pulls, or supplies, for drains and balancing. [default: 2]
     #[arg(long, value_name = "N")]
     moves_per_drive: Option<NonZeroUsize>,
+    #[command(flatten)]
+    metrics: super::Metrics,
 }
 
 pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
@@ -37,7 +39,8 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
     config.balance_after = args.balance_after.unwrap_or(config.balance_after);
     config.moves_per_drive = args.moves_per_drive.map_or(config.moves_per_drive, usize::from);
     let mut termination = become_daemon()?;
-    let mut process = Process::start(&cluster, ManagerId(args.index), config)?;
+    let mut process =
+        Process::start(&cluster, ManagerId(args.index), config, args.metrics.metrics_listen)?;
     while !termination.requested() {
         process.turn()?;
     }

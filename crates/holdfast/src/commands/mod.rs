@@ -16,12 +16,22 @@ mod server;
 mod simulate;
 mod snapshot;
 mod status;
+mod top;
 mod verify;
 mod volume;
 
+use std::net::SocketAddr;
 use std::path::Path;
 
 use clap::Subcommand;
+
+/// A flag of every long-running process.
+#[derive(clap::Args)]
+struct Metrics {
+    /// Serve Prometheus metrics at /metrics here. Anyone who can reach it sees names and figures.
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    metrics_listen: Option<SocketAddr>,
+}
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -33,6 +43,10 @@ pub enum Command {
     Snapshot(snapshot::Args),
     /// Say how the cluster is, and what to do about anything that is wrong.
     Status(status::Args),
+    /// Watch commit waits, the busiest volumes, rebuilds and events as they happen.
+    Top(top::Args),
+    /// Print a link to the web dashboard. It holds your token.
+    Dashboard,
     /// Wait for the cluster to reach a state.
     #[command(subcommand)]
     Wait(status::Wait),
@@ -83,6 +97,8 @@ impl Command {
             Self::Volume(args) => volume::run(args, cluster),
             Self::Snapshot(args) => snapshot::run(args, cluster),
             Self::Status(args) => status::run(args, cluster),
+            Self::Top(args) => top::run(args, cluster),
+            Self::Dashboard => top::dashboard(cluster),
             Self::Wait(wait) => status::wait(wait, cluster),
             Self::Drain(drain) => drain.run(cluster),
             Self::Remove(remove) => remove.run(cluster),

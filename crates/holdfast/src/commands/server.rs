@@ -44,6 +44,8 @@ pub struct Server {
     /// How long the background scrub takes to read everything once.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     scrub_period: Option<Duration>,
+    #[command(flatten)]
+    metrics: super::Metrics,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -86,9 +88,20 @@ impl Server {
         let cluster = ClusterFile::find(cluster)?;
         let termination = become_daemon()?;
         let Self { name, rack, listen: address, shards, poll, .. } = self;
-        server::start(
+        let metrics_listen = self.metrics.metrics_listen;
+        let _server = server::start(
             &cluster,
-            &ServerConfig { name, rack, address, drives, kind, shards, poll, timing },
+            &ServerConfig {
+                name,
+                rack,
+                address,
+                drives,
+                kind,
+                shards,
+                poll,
+                timing,
+                metrics_listen,
+            },
         )?;
         termination.wait();
         tracing::info!("server stopped on request");

@@ -23,3 +23,4 @@ mod support;
 mod takeover;
 mod tools;
 mod vhost_user;
+mod watching;

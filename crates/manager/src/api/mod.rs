@@ -3,6 +3,7 @@
 //! Invariant: every request can be repeated, to any manager, and is judged against a map at least
 //! as new as the request. None waits for a gateway: the caller watches [`VolumeInfo::state`].
 
+mod activity;
 mod places;
 mod snapshots;
 mod status;
@@ -11,6 +12,7 @@ use holdfast_block::{GroupId, VolumeId};
 use holdfast_map::{CacheMode, RateLimits};
 use serde::{Deserialize, Serialize};
 
+pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
 pub use places::{DrainStatus, Duty, Maintenance, MaintenanceStatus, Place, PlaceKind};
 pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
 pub use status::{
@@ -104,6 +106,8 @@ pub enum Request {
     Status {
         fresh: bool,
     },
+    /// Answered at once, from what this manager has heard.
+    Activity,
     /// Starts a round of scrubbing on every drive.
     Scrub,
     /// Moves every copy away from it, and puts no more there. The caller watches
@@ -171,6 +175,7 @@ pub enum Response {
     Snapshot(SnapshotInfo),
     Snapshots(Vec<SnapshotInfo>),
     Status(Box<Status>),
+    Activity(Activity),
     Scrub(ScrubRound),
     Place(Place),
     Done {},

@@ -167,7 +167,7 @@ fn examine_losses(view: View, status: &mut Status) {
 }
 
 /// `group g1`, `groups g1, g2`, or `groups g1, ... and 94 more`.
-fn some(noun: &str, things: &[impl Display]) -> String {
+pub fn some(noun: &str, things: &[impl Display]) -> String {
     let named: Vec<_> = things.iter().take(MOST_NAMED).map(ToString::to_string).collect();
     let text = format!("{noun}{} {}", if things.len() == 1 { "" } else { "s" }, named.join(", "));
     match things.len() - named.len() {

@@ -43,6 +43,10 @@ impl Call {
 impl Manager {
     /// Each call gets exactly one response, within a few seconds.
     pub fn handle_call(&mut self, now: Time, id: CallId, request: Request) {
+        if request == Request::Activity {
+            let activity = Response::Activity(self.chronicle.activity(self.view(now)));
+            return self.responses.push_back((id, Ok(activity)));
+        }
         let call = Call { id, request, arrived: now, first_number: None, first_config: None };
         if matches!(call.request, Request::Create(_)) {
             return self.queue_creation(now, call);
@@ -131,6 +135,7 @@ impl Manager {
         let (drawn, stripes) = (self.token_for(call), self.config.groups_per_volume);
         Ok(match &mut call.request {
             Request::Create(_) => unreachable!("these are planned in batches"),
+            Request::Activity => unreachable!("it needs no task"),
             Request::List => {
                 let all = map.volumes_by_name().map(|volume| volumes::describe(view, volume));
                 Step::Done(Response::Volumes(all.collect()))

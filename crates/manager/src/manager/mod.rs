@@ -21,6 +21,7 @@ use self::calls::Call;
 use self::creations::Creations;
 use self::tasks::{Job, Task};
 use self::upkeep::Upkeep;
+use crate::chronicle::Chronicle;
 use crate::etcd::Session;
 use crate::fleet::{Fleet, View};
 use crate::mirror::Mirror;
@@ -31,6 +32,7 @@ pub struct Manager {
     entropy: u64,
     map: Mirror,
     fleet: Fleet,
+    chronicle: Chronicle,
     session: Session<Task>,
     upkeep: Upkeep,
     creations: Creations,
@@ -61,6 +63,7 @@ impl Manager {
             entropy,
             map: Mirror::default(),
             fleet: Fleet::default(),
+            chronicle: Chronicle::default(),
             session: Session::new(now, &config, entropy),
             upkeep: Upkeep::new(now),
             creations: Creations::default(),
@@ -91,6 +94,10 @@ impl Manager {
     pub fn status(&self, now: Time) -> api::Status {
         let current = self.session.is_usable(now);
         diagnosis::status(self.view(now), &self.config, current, self.session.refusal())
+    }
+
+    pub fn rebuild(&self) -> Option<api::Rebuild> {
+        self.chronicle.rebuild()
     }
 
     pub fn groups(&self) -> impl Iterator<Item = &GroupRecord> {
@@ -214,6 +221,8 @@ impl Node for Manager {
         }
         self.keep_up(now);
         self.session.flush(now);
+        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+        self.chronicle.observe(view, self.session.is_usable(now));
     }
 
     fn poll_message(&mut self) -> Option<Outgoing> {

@@ -102,7 +102,7 @@ impl Manager {
                 self.begin(now, job);
             }
         }
-        self.fleet.hear_lane(now, lane, report.volumes);
+        self.fleet.hear_lane(now, lane, report.volumes, report.traffic);
     }
 
     /// What the lane has done that the volume's record does not yet say.

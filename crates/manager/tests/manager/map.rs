@@ -123,7 +123,7 @@ fn an_old_map_is_refused_on_a_gateways_word() {
     world.managers.fill_with(|| Seat::new(world.now));
     world.run(1);
     let lane = Endpoint::Lane(LaneId { gateway: GatewayId(1), index: 0 });
-    let report = LaneReport { revision, volumes: Vec::new(), lost_groups: Vec::new() };
+    let report = LaneReport { revision, volumes: Vec::new(), ..LaneReport::default() };
     world.tell(0, lane, ToManager::LaneReport(report));
     world.run(10);
     assert_says(&world.status(0), "gone backwards");

@@ -63,7 +63,7 @@ fn report(world: &mut World, of: &VolumeInfo, vacated_below: u32, parents: Paren
         vacated_below: LayerId(vacated_below),
         parents,
     }];
-    let report = LaneReport { revision: 0, volumes, lost_groups: Vec::new() };
+    let report = LaneReport { revision: 0, volumes, ..LaneReport::default() };
     world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
     world.run(4);
 }
@@ -183,7 +183,12 @@ fn a_group_that_refuses_a_clone_is_sealed_again() {
     start(&mut world, 0, "a", 1);
     run(&mut world, [take("base@gold"), clone("base@gold", "db"), attach("a", false)]);
     let lost = grants(&mut world, "a")[0].backing.sources[0].groups[0];
-    let report = LaneReport { revision: 0, volumes: Vec::new(), lost_groups: vec![lost] };
+    let report = LaneReport {
+        revision: 0,
+        volumes: Vec::new(),
+        lost_groups: vec![lost],
+        ..LaneReport::default()
+    };
     world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
     let is_sealed_again = |world: &World| {
         let mut chores = world.servers.iter().flat_map(|server| &server.chores);

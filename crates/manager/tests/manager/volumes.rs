@@ -47,7 +47,7 @@ fn report(world: &mut World, gateway: &str, of: &VolumeInfo, state: VolumeState)
         vacated_below: Default::default(),
         parents: holdfast_wire::control::Parents::Needed,
     }];
-    let report = LaneReport { revision: 0, volumes, lost_groups: Vec::new() };
+    let report = LaneReport { revision: 0, volumes, ..LaneReport::default() };
     world.tell(0, Endpoint::Lane(lane(gateway)), ToManager::LaneReport(report));
     world.run(1);
     world.volume(0, Request::Show { name: of.name.clone() })

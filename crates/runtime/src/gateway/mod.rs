@@ -30,7 +30,8 @@ use self::connection::Connection;
 use self::directory::Directory;
 use self::lane_thread::LaneThread;
 use self::shared_host::SharedHost;
-use crate::{ClusterFile, Reactor, entropy, listen, now};
+use crate::http_server::HttpServer;
+use crate::{ClusterFile, Reactor, entropy, listen, metrics, now};
 
 /// A killed predecessor keeps its locks until the kernel has torn it down.
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
@@ -46,6 +47,7 @@ pub struct GatewayConfig {
     pub retain_dir: PathBuf,
     /// Where to offer every volume over TCP as well, unauthenticated and write-through.
     pub nbd_listen: Option<SocketAddr>,
+    pub metrics_listen: Option<SocketAddr>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,6 +60,8 @@ pub enum GatewayError {
     InUse(PathBuf),
     #[error("cannot listen for NBD on {address}; choose another address")]
     Listen { address: SocketAddr, source: io::Error },
+    #[error(transparent)]
+    Metrics(io::Error),
     #[error("cannot start a lane; check the limits on threads and open files")]
     Lane(#[from] io::Error),
 }
@@ -86,6 +90,7 @@ pub struct Gateway {
     shared: Arc<Shared>,
     host: SharedHost,
     threads: Vec<JoinHandle<()>>,
+    _metrics: Option<HttpServer>,
 }
 
 impl Gateway {
@@ -112,8 +117,10 @@ impl Gateway {
         }
         let shared = Arc::new(Shared { directory, doors, stopping: AtomicBool::new(false) });
 
+        let (metrics, boards) =
+            metrics::serve(config.metrics_listen, lanes.len()).map_err(GatewayError::Metrics)?;
         let mut threads = Vec::new();
-        for (id, reactor, door) in lanes {
+        for ((id, reactor, door), board) in lanes.into_iter().zip(boards) {
             let config = holdfast_volume::Config {
                 id,
                 gateway: info.clone(),
@@ -127,7 +134,7 @@ impl Gateway {
             let run = move || {
                 let lane = Lane::new(now(), config, Box::new(host));
                 let thread = LaneThread::new(lane, reactor, shared, door);
-                if let Err(error) = thread.and_then(|thread| thread.run(tcp)) {
+                if let Err(error) = thread.and_then(|thread| thread.run(tcp, board)) {
                     tracing::error!("lane {} cannot go on: {error}. Restart the gateway", id.index);
                     process::exit(1);
                 }
@@ -135,7 +142,7 @@ impl Gateway {
             threads.push(thread::Builder::new().name(format!("lane-{}", id.index)).spawn(run)?);
         }
         tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri_template);
-        Ok(Self { shared, host, threads })
+        Ok(Self { shared, host, threads, _metrics: metrics })
     }
 
     /// Takes no more requests, and gives those in progress a moment to finish. Writes that are

@@ -9,7 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use holdfast_block::{GroupId, VolumeId};
-use holdfast_manager::api::{Attach, Error, ErrorKind, NewVolume, ScrubRound, Status, VolumeInfo};
+use holdfast_manager::api::{
+    Activity, Attach, Error, ErrorKind, NewVolume, ScrubRound, Status, VolumeInfo,
+};
 use holdfast_map::{CacheMode, RateLimits};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
@@ -34,7 +36,7 @@ const LARGEST_RESPONSE_BYTES: u64 = 256 << 20;
 pub struct Client {
     agent: Agent,
     managers: Vec<SocketAddr>,
-    authorization: String,
+    token: String,
     /// This machine's gateway.
     pub(super) gateway: Option<String>,
     chosen: Arc<Mutex<Option<SocketAddr>>>,
@@ -70,7 +72,7 @@ impl Client {
         Self {
             agent: config.max_idle_age(READY_TIMEOUT).build().new_agent(),
             managers: cluster.managers.iter().map(|manager| manager.http).collect(),
-            authorization: format!("Bearer {}", cluster.secrets.api_token),
+            token: cluster.secrets.api_token.clone(),
             gateway: cluster.gateway.clone(),
             chosen: Arc::default(),
         }
@@ -117,6 +119,16 @@ impl Client {
     /// With `fresh`, only reports written after the request count. See [`Status::healthy`].
     pub fn status(&self, fresh: bool) -> Result<Status, Error> {
         self.call(&Call::get(format!("status?fresh={fresh}")))
+    }
+
+    pub fn activity(&self) -> Result<Activity, Error> {
+        self.call(&Call::get("activity"))
+    }
+
+    /// Opens the dashboard of a manager that answers. It holds this client's token.
+    pub fn dashboard_link(&self) -> Result<String, Error> {
+        let token = utf8_percent_encode(&self.token, NON_ALPHANUMERIC);
+        Ok(format!("http://{}/#token={token}", self.choose()?))
     }
 
     pub fn start_scrub(&self) -> Result<u64, Error> {
@@ -225,7 +237,7 @@ impl Client {
             let request = Request::builder()
                 .method(&call.method)
                 .uri(format!("http://{manager}/v1/{}", call.path))
-                .header("authorization", &self.authorization)
+                .header("authorization", format!("Bearer {}", self.token))
                 .header("content-type", "application/json")
                 .body(call.body.as_slice())?;
             let request = self.agent.configure_request(request).timeout_global(Some(timeout));

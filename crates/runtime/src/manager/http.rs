@@ -1,9 +1,10 @@
 //! The HTTP API, as docs/operations.md lists it.
 //!
 //! Invariant: without the token nothing reaches the core, every error is an [`api::Error`] in
-//! JSON, and connections are bounded in number, in size and in how long they may dawdle.
+//! JSON, and requests are bounded in size and in time.
 
 use std::io;
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -19,20 +20,16 @@ use holdfast_block::GroupId;
 use holdfast_manager::api::{
     self, Attach, ErrorKind, NewClone, NewVolume, Place, PlaceKind, Request as Call, SnapshotName,
 };
-use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
-use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
-use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
+use super::dashboard;
 use super::inbox::{Input, Sender};
+use crate::http_server::HttpServer;
 
 const MOST_CONNECTIONS: usize = 1024;
-const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 const LARGEST_BYTES: usize = 16 << 10;
 
@@ -92,21 +89,13 @@ struct DeleteQuery<Id> {
 
 type Core = State<Sender>;
 
-pub fn start(
-    runtime: &Runtime,
-    listener: std::net::TcpListener,
-    token: &str,
-    core: Sender,
-) -> io::Result<()> {
-    listener.set_nonblocking(true)?;
-    let _context = runtime.enter();
+pub fn start(listener: TcpListener, token: &str, core: Sender) -> io::Result<HttpServer> {
     let authorization: Arc<str> = format!("Bearer {token}").into();
     let app = routes()
         .layer(DefaultBodyLimit::max(LARGEST_BYTES))
         .layer(from_fn_with_state(authorization, guard))
         .with_state(core);
-    runtime.spawn(accept(TcpListener::from_std(listener)?, app));
-    Ok(())
+    HttpServer::start("http", listener, MOST_CONNECTIONS, dashboard::routes().merge(app))
 }
 
 fn routes() -> Router<Sender> {
@@ -131,6 +120,7 @@ fn routes() -> Router<Sender> {
     Router::new()
         .route("/v1/ready", get(ready))
         .route("/v1/status", get(status))
+        .route("/v1/activity", get(|core| call(core, Call::Activity)))
         .route("/v1/volumes", get(list).post(create))
         .route("/v1/volumes/{name}", get(show).delete(delete))
         .route("/v1/volumes/{name}/resize", post(resize))
@@ -196,28 +186,6 @@ fn snapshot_routes() -> Router<Sender> {
         .route("/v1/volumes/{volume}/snapshots/{name}/clone", post(clone))
         .route("/v1/volumes/{volume}/snapshots/{name}/export", post(export).delete(unexport))
         .route("/v1/volumes/{name}/flatten", post(flatten))
-}
-
-async fn accept(listener: TcpListener, app: Router) {
-    let seats = Arc::new(Semaphore::new(MOST_CONNECTIONS));
-    while let Ok(seat) = Arc::clone(&seats).acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
-            // Most likely out of descriptors, which closing connections will cure.
-            sleep(Duration::from_millis(100)).await;
-            continue;
-        };
-        let connection = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(HEAD_TIMEOUT)
-            .max_buf_size(LARGEST_BYTES)
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(app.clone()));
-        tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!("dropped an API connection: {error}");
-            }
-            drop(seat);
-        });
-    }
 }
 
 async fn guard(State(expected): State<Arc<str>>, request: Request, next: Next) -> Response {

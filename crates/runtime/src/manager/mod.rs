@@ -4,6 +4,7 @@
 //! have a thread each, so that a flood of calls cannot delay a failover.
 
 mod client;
+mod dashboard;
 mod etcd;
 mod http;
 mod inbox;
@@ -22,10 +23,11 @@ use holdfast_manager::api::CallId;
 use holdfast_manager::{Config, Manager};
 use holdfast_map::{Endpoint, ManagerId};
 use holdfast_wire::Node;
-use tokio::runtime::{Builder, Runtime};
 
 use self::etcd::Etcd;
 use self::inbox::{Inbox, Input, Reply};
+use crate::http_server::{HttpServer, worker};
+use crate::metrics::{self, Board, ManagerFigures};
 use crate::{ClusterFile, Reactor, entropy, listen, now};
 
 #[derive(Debug, thiserror::Error)]
@@ -48,22 +50,29 @@ pub struct Process {
     reactor: Reactor,
     inbox: Inbox,
     etcd: Etcd,
-    _http: Runtime,
+    _http: HttpServer,
+    _metrics: Option<HttpServer>,
+    board: Board<ManagerFigures>,
     replies: BTreeMap<CallId, Reply>,
     last_call: CallId,
     hindrance: Option<String>,
 }
 
 impl Process {
-    pub fn start(cluster: &ClusterFile, id: ManagerId, config: Config) -> Result<Self, StartError> {
+    pub fn start(
+        cluster: &ClusterFile,
+        id: ManagerId,
+        config: Config,
+        metrics_listen: Option<SocketAddr>,
+    ) -> Result<Self, StartError> {
         let missing = StartError::NoSuchManager { index: id.0, count: cluster.managers.len() };
         let addresses = cluster.managers.get(usize::from(id.0)).ok_or(missing)?;
         let bind = |address| listen(address).map_err(|cause| StartError::Listen { address, cause });
         let reactor = Reactor::new(Endpoint::Manager(id), cluster, Some(bind(addresses.wire)?))?;
         let (inbox, sender) = Inbox::new(reactor.registry())?;
         let etcd = Etcd::start(&cluster.etcd, worker("etcd")?, sender.clone())?;
-        let http = worker("http")?;
-        http::start(&http, bind(addresses.http)?, &cluster.secrets.api_token, sender)?;
+        let (metrics, mut boards) = metrics::serve(metrics_listen, 1)?;
+        let http = http::start(bind(addresses.http)?, &cluster.secrets.api_token, sender)?;
         tracing::info!("manager {} is on {}, its API on {}", id.0, addresses.wire, addresses.http);
         Ok(Self {
             core: Manager::new(now(), config, entropy()),
@@ -71,6 +80,8 @@ impl Process {
             inbox,
             etcd,
             _http: http,
+            _metrics: metrics,
+            board: boards.remove(0),
             replies: BTreeMap::new(),
             last_call: 0,
             hindrance: None,
@@ -96,6 +107,11 @@ impl Process {
             }
         }
         self.log_hindrance(now);
+        let core = &self.core;
+        self.board.pin_if_due(now, || ManagerFigures {
+            status: core.status(now),
+            rebuild: core.rebuild(),
+        });
         Ok(())
     }
 
@@ -121,8 +137,4 @@ impl Process {
             self.hindrance = hindrance;
         }
     }
-}
-
-fn worker(name: &str) -> io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build()
 }

@@ -130,11 +130,15 @@ impl Lane {
 
     pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
         self.cx.now = now;
-        self.route(Waiting { caller: Caller { client: id, tag }, request });
+        let Some(client) = self.clients.get(&id) else { return };
+        let stamp = Some(self.cx.meter.arrive(now, client.volume, &request));
+        self.route(Waiting { caller: Caller { client: id, tag, stamp }, request });
     }
 
     pub(super) fn route(&mut self, waiting: Waiting) {
-        let Some(&client) = self.clients.get(&waiting.caller.client) else { return };
+        let Some(&client) = self.clients.get(&waiting.caller.client) else {
+            return waiting.caller.stamp.into_iter().for_each(|it| self.cx.meter.abandon(it));
+        };
         let is_flush = matches!(waiting.request, Request::Flush);
         let refusal = match (self.volumes.get(&client.volume), client.standing) {
             _ if client.barred => Error::WritesLost,

@@ -21,7 +21,7 @@ use crate::migration::{Errands, Parked, Residents, Visit};
 use crate::sealed::{Sealed, is_sealed_read};
 use crate::stream::Revocation;
 use crate::volume::Volume;
-use crate::{ClientId, Completion, Config, Event, Host};
+use crate::{ClientId, Completion, Config, Event, Host, Meter};
 use clients::Client;
 use steering::Steering;
 
@@ -54,6 +54,7 @@ impl Lane {
             for_visitors: VecDeque::new(),
             last_number: 0,
             has_news: false,
+            meter: Meter::default(),
             rare: Default::default(),
         };
         Self {
@@ -101,6 +102,15 @@ impl Lane {
     /// Removes the regions that hold nothing. The rest stay for the next process.
     pub fn close(mut self) {
         self.volumes.values_mut().for_each(|volume| volume.close(&mut self.cx));
+    }
+
+    /// The last time that it was told.
+    pub fn now(&self) -> Time {
+        self.cx.now
+    }
+
+    pub fn meter(&self) -> &Meter {
+        &self.cx.meter
     }
 
     /// How often each rare path has run, by name.

@@ -97,7 +97,8 @@ impl Lane {
         let mut volumes: Vec<_> = owned.chain(visited).collect();
         volumes.sort_unstable_by_key(|report| report.volume);
         let lost_groups = self.steering.lost_groups.clone();
-        LaneReport { revision: self.steering.revision.unwrap_or(0), volumes, lost_groups }
+        let traffic = self.cx.meter.last_window().clone();
+        LaneReport { revision: self.steering.revision.unwrap_or(0), volumes, lost_groups, traffic }
     }
 
     pub(super) fn steer_at(&self) -> Time {
@@ -124,6 +125,9 @@ impl Lane {
         if now >= self.steering.tidy_at {
             self.steering.tidy_at = now + period;
             self.steering.lost_groups = self.cx.routes.take_lost();
+            self.cx.meter.close_window(now, |id| {
+                self.volumes.contains_key(&id) || self.visits.contains_key(&id)
+            });
             self.volumes.values_mut().for_each(|volume| volume.tidy(&self.cx));
             self.tidy_residents();
             let behind = self.volumes.iter().filter(|(_, volume)| volume.has_set_aside());

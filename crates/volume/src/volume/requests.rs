@@ -13,6 +13,7 @@ use slab::Slab;
 
 use super::Beneath;
 use crate::context::{Context, Rare};
+use crate::meter::Stamp;
 use crate::migration::VISITORS;
 use crate::sealed::Descent;
 use crate::stream::{Piece, Work};
@@ -29,12 +30,17 @@ pub struct RequestKey(usize);
 pub struct Caller {
     pub client: ClientId,
     pub tag: u64,
+    /// Absent for another gateway's errand, which that gateway counts.
+    pub stamp: Option<Stamp>,
 }
 
 impl Caller {
     pub fn answer(self, cx: &mut Context, result: Result<Answer, Error>) {
         if self.client == VISITORS {
             return cx.for_visitors.push_back((self.tag, result));
+        }
+        if let Some(stamp) = self.stamp {
+            cx.meter.answer(cx.now, stamp, result.is_ok());
         }
         cx.completions.push_back(Completion { client: self.client, tag: self.tag, result });
     }

@@ -26,6 +26,7 @@ use self::devices::Devices;
 use super::Shared;
 use super::connection::{Connection, Pause};
 use super::directory::Frontend;
+use crate::metrics::{Board, LaneFigures};
 use crate::{Reactor, now};
 
 pub const DOOR: Token = Token(0);
@@ -90,7 +91,11 @@ impl LaneThread {
         })
     }
 
-    pub fn run(mut self, tcp: Option<std::net::TcpListener>) -> io::Result<()> {
+    pub fn run(
+        mut self,
+        tcp: Option<std::net::TcpListener>,
+        mut board: Board<LaneFigures>,
+    ) -> io::Result<()> {
         tcp.map(|listener| self.offer_tcp(listener)).transpose()?;
         while !self.shared.stopping.load(Ordering::Relaxed) {
             let can_read = self.to_read.iter().any(|&token| self.lane.has_room(client(token)));
@@ -98,6 +103,7 @@ impl LaneThread {
             self.accept_clients();
             self.read_requests();
             self.speak();
+            board.pin_if_due(self.lane.now(), || LaneFigures::of(&self.lane));
         }
         let deadline = now() + STOP_PATIENCE;
         let is_done = |this: &Self| {

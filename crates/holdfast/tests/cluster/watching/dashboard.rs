@@ -1,0 +1,65 @@
+//! One page stays open while a server dies and comes back with blank drives.
+//! Its screenshots are left in `target/tmp/dashboard`.
+
+use std::path::Path;
+
+use anyhow::Result;
+use holdfast_campaign::{Cluster, Load, Role, Spec};
+
+use super::browser::Browser;
+use crate::support::{MIB, connect, json, noise, save, spec_with, workload};
+
+#[test]
+fn it_shows_a_failure_and_its_repair() -> Result<()> {
+    let pictures = Path::new(env!("CARGO_TARGET_TMPDIR")).join("dashboard");
+    std::fs::create_dir_all(&pictures)?;
+    // Slow flushes make the rebuild last long enough to be seen on any machine.
+    let mut cluster = Cluster::up(Spec { racks: 4, ..spec_with("--sim-latency 10ms") })?;
+    save(&mut connect(&cluster.volume("archive", "--size 256M")?)?, &noise(1, 256 * MIB))?;
+    let load = Load::start(&cluster, 3, &workload())?;
+    let link = cluster.run("dashboard")?.trim().to_owned();
+    let address = link.split('#').next().expect("there is a first part");
+
+    let mut browser = Browser::start()?;
+    browser.open(address)?;
+    browser.await_text("#login", "needs a token")?;
+    browser.open(&format!("{address}#token=wrong"))?;
+    browser.await_text("#login", "refused")?;
+    browser.await_count(".server", 0)?;
+
+    browser.open(&link)?;
+    browser.await_text("#verdict", "All is well")?;
+    assert_eq!(browser.evaluate("location.href")?, address, "the token stays in the address bar");
+    browser.await_count("#racks .rack", 4)?;
+    browser.await_count("#racks .drive.up", 8)?;
+    browser.await_text("#p99", "ms")?;
+    browser.await_text("#volumes", "vol2")?;
+    browser.photograph(&pictures.join("healthy.png"))?;
+
+    cluster.kill(&["server2"])?;
+    browser.await_count("#racks .drive.down", 2)?;
+    browser.await_text("#verdict", "Guests are served")?;
+    browser.await_text("#problems", "A copy is missing")?;
+    browser.await_text("#events", "Silent: 2 drives of server server2")?;
+    let top = cluster.run("top")?;
+    assert!(top.contains("vol0") && top.contains("Silent: 2 drives"), "{top}");
+    browser.photograph(&pictures.join("failure.png"))?;
+
+    cluster.process("server2")?.drives.iter().try_for_each(|drive| cluster.wipe_drive(drive))?;
+    cluster.start(&["server2"])?;
+    browser.await_text("#rebuild", "About ")?;
+    browser.photograph(&pictures.join("rebuild.png"))?;
+    browser.await_text("#verdict", "All is well")?;
+    browser.await_text("#events", "No copy is catching up")?;
+    browser.await_count("#racks .drive.up", 8)?;
+    assert!(json(&cluster, "top")?["samples"].as_array().is_some_and(|it| it.len() > 3));
+    browser.photograph(&pictures.join("repaired.png"))?;
+
+    let managers = cluster.having(Role::Manager)?;
+    cluster.kill(&managers)?;
+    browser.await_text("#offline", "what is shown is old")?;
+    cluster.start(&managers)?;
+    browser.await_count("#offline[hidden]", 1)?;
+    assert_eq!(browser.complaints, [""; 0]);
+    load.conclude(cluster).map(drop)
+}

@@ -1,0 +1,104 @@
+//! A real Prometheus scrapes every process and runs our alert rules.
+
+use std::collections::BTreeSet;
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use holdfast_campaign::{Cluster, Role, eventually, shell};
+use serde_json::{Value, json};
+
+use crate::support::{MIB, connect, noise, save, spec};
+
+const MONITORING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
+
+struct Prometheus {
+    address: String,
+    _process: shell::Running,
+}
+
+impl Prometheus {
+    fn watch(cluster: &Cluster) -> Result<Self> {
+        let targets: Vec<_> = cluster.processes()?.iter().filter_map(|it| it.metrics).collect();
+        let config = json!({
+            "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+            "rule_files": [format!("{MONITORING}/alerts.yml")],
+            "scrape_configs": [{"job_name": "holdfast", "static_configs": [{"targets": targets}]}],
+        });
+        std::fs::write(cluster.dir().join("prometheus.yml"), config.to_string())?;
+        let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+        let mut command = Command::new("prometheus");
+        command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=prometheus"]);
+        command.args(["--web.listen-address", &address]).current_dir(cluster.dir());
+        Ok(Self { address, _process: shell::Running::start(command.stderr(Stdio::null()))? })
+    }
+
+    fn await_truth(&self, query: &str) -> Result<()> {
+        eventually(query, || {
+            let mut curl = Command::new("curl");
+            curl.args(["-sS", "--noproxy", "*", "--data-urlencode", &format!("query={query}")]);
+            let answer = shell::run(curl.arg(format!("http://{}/api/v1/query", self.address)))?;
+            let found = &serde_json::from_str::<Value>(&answer)?["data"]["result"];
+            ensure!(found.as_array().is_some_and(|series| !series.is_empty()), "{answer}");
+            Ok(Some(()))
+        })
+    }
+}
+
+#[test]
+fn the_alert_rules_pass_their_own_tests() -> Result<()> {
+    let tests = format!("{MONITORING}/alerts.test.yml");
+    shell::run(Command::new("promtool").args(["test", "rules", &tests])).map(drop)
+}
+
+#[test]
+fn it_sees_the_traffic_and_raises_an_alert_for_a_stall() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let prometheus = Prometheus::watch(&cluster)?;
+    let mut disk = connect(&cluster.volume("disk", "--size 16M")?)?;
+    save(&mut disk, &noise(1, 5 * MIB))?;
+    for truth in [
+        "sum(up) == 7",
+        r#"holdfast_volume_written_bytes_total{volume="disk"} == 5 * 2^20"#,
+        "holdfast_commit_seconds_count == 1",
+        "sum(holdfast_drive_used_bytes) >= 15 * 2^20",
+        "min(holdfast_drive_barrier_seconds_count) > 0",
+        "min(holdfast_healthy) == 1",
+        "absent(ALERTS{alertstate='firing'})",
+    ] {
+        prometheus.await_truth(truth)?;
+    }
+    let rules = std::fs::read_to_string(format!("{MONITORING}/alerts.yml"))?;
+    let words = rules.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    for metric in words.filter(|word| word.starts_with("holdfast_")).collect::<BTreeSet<_>>() {
+        prometheus.await_truth(metric).context("an alert names a metric that nobody gives")?;
+    }
+
+    let servers = cluster.having(Role::Server)?;
+    cluster.kill(&servers[..2])?;
+    disk.submit(
+        1,
+        holdfast_nbd::Command::Write { offset: 0, data: vec![1; 4096].into(), fua: true },
+    );
+    assert!(disk.wait(std::time::Duration::from_millis(100))?.is_none());
+    prometheus.await_truth("ALERTS{alertname='HoldfastVolumeStalled', volume='disk'}")?;
+    cluster.start(&servers[..2])?;
+    prometheus.await_truth("absent(ALERTS{alertname='HoldfastVolumeStalled'})")?;
+    drop(prometheus);
+    cluster.finish()
+}
+
+#[test]
+fn logs_can_be_json() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.kill(&["server1"])?;
+    let log = cluster.process("server1")?.log;
+    std::fs::write(&log, "")?;
+    shell::run(cluster.command("local start server1").env("HOLDFAST_LOG_FORMAT", "json"))?;
+    eventually("the server to say that it has started", || {
+        let text = std::fs::read_to_string(&log)?;
+        let lines = text.lines().map(serde_json::from_str).collect::<Result<Vec<Value>, _>>()?;
+        Ok(lines.into_iter().find(|it| it["message"] == "server started" && it["rack"] == "rack1"))
+    })?;
+    cluster.finish()
+}

@@ -1,0 +1,71 @@
+//! A manager's metrics. Invariant: they describe the whole cluster, so every manager gives the same.
+
+use std::sync::Arc;
+
+use holdfast_manager::api::{DriveCondition, DriveStatus, Rebuild, Severity, Status};
+
+use super::Figures;
+use super::page::Page;
+
+pub struct ManagerFigures {
+    pub status: Status,
+    pub rebuild: Option<Rebuild>,
+}
+
+impl Figures for ManagerFigures {
+    const ROLE: &str = "manager";
+
+    fn describe(managers: &[Arc<Self>], page: &mut Page) {
+        let Some(Self { status, rebuild }) = managers.first().map(Arc::as_ref) else { return };
+        let up = || status.drives.iter().filter(|drive| drive.condition == DriveCondition::Up);
+        let total = |bytes: fn(&DriveStatus) -> u64| up().map(bytes).sum();
+        let rebuild = rebuild.unwrap_or_default();
+        for (name, help, value) in [
+            ("healthy", "Whether every group has its three copies", status.healthy.into()),
+            ("etcd_up", "Whether this manager can change the map", status.map_current.into()),
+            ("capacity_bytes", "Of the drives that are up", total(|it| it.capacity_bytes)),
+            ("used_bytes", "On the drives that are up, all copies", total(|it| it.used_bytes)),
+            ("provisioned_bytes", "The sum of the volumes' sizes", status.provisioned_bytes),
+            ("volumes", "All volumes", status.volumes as u64),
+            ("volumes_attached", "Volumes that a gateway holds", status.attached_volumes as u64),
+            ("lost_blocks", "Blocks with no good copy", status.lost_blocks.len() as u64),
+            ("rebuild_copies", "Copies that are catching up", rebuild.copies_left),
+            ("rebuild_left_bytes", "What they still lack", rebuild.bytes_left),
+        ] {
+            page.gauge(name, help, value);
+        }
+
+        let mut count_by = |name, help, label, rows: &[(&str, usize)]| {
+            let row = |&(value, count): &(&str, usize)| (vec![(label, value.into())], count as u64);
+            page.gauges(name, help, rows.iter().map(row));
+        };
+        let groups = status.groups;
+        let states = [
+            ("healthy", groups.healthy),
+            ("degraded", groups.degraded),
+            ("not-serving", groups.not_serving),
+        ];
+        count_by("groups", "Groups of three copies", "state", &states);
+        let conditions = [
+            ("up", DriveCondition::Up),
+            ("starting", DriveCondition::Starting),
+            ("hung", DriveCondition::Hung),
+            ("failed", DriveCondition::Failed),
+            ("silent", DriveCondition::Silent),
+            ("replaced", DriveCondition::Replaced),
+        ];
+        let drives = |wanted| status.drives.iter().filter(|it| it.condition == wanted).count();
+        count_by("drives", "Drives", "condition", &conditions.map(|(name, it)| (name, drives(it))));
+        let gateways = |up| status.gateways.iter().filter(|it| it.up == up).count();
+        count_by(
+            "gateways",
+            "Gateways",
+            "state",
+            &[("up", gateways(true)), ("down", gateways(false))],
+        );
+        let problems = |wanted| status.problems.iter().filter(|it| it.severity == wanted).count();
+        let severities =
+            [("critical", problems(Severity::Critical)), ("warning", problems(Severity::Warning))];
+        count_by("problems", "What `holdfast status` lists", "severity", &severities);
+    }
+}

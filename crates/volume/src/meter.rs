@@ -1,0 +1,208 @@
+//! Counts guests' requests and times their commits, for operators.
+//!
+//! Invariant: it only watches. A request costs it two lookups, and it reads no clock of its own.
+//!
+//! A **commit** is a write with FUA, or a flush that follows writes. Its wait is that of the flush
+//! and of the last write before it, so the time that the guest spends between them is left out.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use holdfast_block::{Time, VolumeId};
+use holdfast_wire::traffic::{Counts, Traffic, VolumeTraffic, Waits};
+use rustc_hash::FxHashMap;
+
+use crate::Request;
+
+const BUSIEST: usize = 10;
+/// Longer than any wait of a guest whose cluster is well.
+const STALL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Meter {
+    volumes: FxHashMap<VolumeId, Gauge>,
+    window_began: Time,
+    last_window: Traffic,
+    /// Of all closed windows.
+    commits: Waits,
+}
+
+/// What a request carries from its arrival to its answer.
+#[derive(Clone, Copy)]
+pub struct Stamp {
+    volume: VolumeId,
+    kind: Kind,
+    bytes: u32,
+    arrived: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Read,
+    Write,
+    DurableWrite,
+    Flush,
+}
+
+#[derive(Default)]
+struct Gauge {
+    window: Counts,
+    window_commits: Waits,
+    totals: Totals,
+    unanswered: u64,
+    /// The last answer, or the arrival that ended an idle spell.
+    moved_at: Time,
+    /// Of the last write since the last flush.
+    write_wait: Option<Duration>,
+}
+
+/// Of one volume, from its first request here until the last closed window.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub counts: Counts,
+    pub commits: u64,
+    pub commit_waits: Duration,
+    pub stalled_for: Option<Duration>,
+}
+
+impl Meter {
+    pub fn arrive(&mut self, now: Time, volume: VolumeId, request: &Request) -> Stamp {
+        let gauge = self.volumes.entry(volume).or_default();
+        if gauge.unanswered == 0 {
+            gauge.moved_at = now;
+        }
+        gauge.unanswered += 1;
+        let write = |fua| if fua { Kind::DurableWrite } else { Kind::Write };
+        let (kind, bytes) = match *request {
+            Request::Read { length, .. } => (Kind::Read, length),
+            Request::Status { .. } | Request::Changes { .. } => (Kind::Read, 0),
+            Request::Write { ref data, fua, .. } => (write(fua), data.len() as u32),
+            Request::Zero { fua, .. } => (write(fua), 0),
+            Request::Flush => (Kind::Flush, 0),
+        };
+        Stamp { volume, kind, bytes, arrived: now }
+    }
+
+    pub fn answer(&mut self, now: Time, stamp: Stamp, succeeded: bool) {
+        let Some(gauge) = self.volumes.get_mut(&stamp.volume) else { return };
+        (gauge.unanswered, gauge.moved_at) = (gauge.unanswered.saturating_sub(1), now);
+        let (counts, wait) = (&mut gauge.window, now - stamp.arrived);
+        match stamp.kind {
+            _ if !succeeded => counts.errors += 1,
+            Kind::Read => {
+                counts.reads += 1;
+                counts.read_bytes += u64::from(stamp.bytes);
+            }
+            Kind::Write | Kind::DurableWrite => {
+                counts.writes += 1;
+                counts.written_bytes += u64::from(stamp.bytes);
+                match stamp.kind {
+                    Kind::Write => gauge.write_wait = Some(wait),
+                    _ => gauge.window_commits.record(wait),
+                }
+            }
+            Kind::Flush => {
+                counts.flushes += 1;
+                if let Some(write_wait) = gauge.write_wait.take() {
+                    gauge.window_commits.record(write_wait + wait);
+                }
+            }
+        }
+    }
+
+    /// Its guest has gone, so it will get no answer.
+    pub fn abandon(&mut self, stamp: Stamp) {
+        if let Some(gauge) = self.volumes.get_mut(&stamp.volume) {
+            gauge.unanswered = gauge.unanswered.saturating_sub(1);
+        }
+    }
+
+    /// Called about once a second. It forgets the volumes that are no longer here.
+    pub fn close_window(&mut self, now: Time, is_here: impl Fn(VolumeId) -> bool) {
+        let millis = (now - self.window_began).as_millis().max(1) as u64;
+        let rate = |count: u64| (count * 1000 + millis / 2) / millis;
+        let rates = |counts: Counts| counts.combine(counts, |count, _| rate(count));
+        let (mut all, mut traffic) = (Counts::default(), Traffic::default());
+        for (&volume, gauge) in &mut self.volumes {
+            let (counts, totals) = (std::mem::take(&mut gauge.window), &mut gauge.totals);
+            let quiet = now - gauge.moved_at;
+            totals.stalled_for = (gauge.unanswered > 0 && quiet >= STALL).then_some(quiet);
+            if counts == Counts::default() && totals.stalled_for.is_none() {
+                continue;
+            }
+            totals.counts = totals.counts.plus(counts);
+            totals.commits += gauge.window_commits.count();
+            totals.commit_waits += gauge.window_commits.sum();
+            all = all.plus(counts);
+            traffic.commits.add(&gauge.window_commits);
+            traffic.busiest.push(VolumeTraffic {
+                volume,
+                per_second: rates(counts),
+                commit_p99: gauge.window_commits.quantile(0.99),
+                stalled_for: totals.stalled_for,
+            });
+            gauge.window_commits.clear();
+        }
+        self.volumes.retain(|&volume, _| is_here(volume));
+        traffic.busiest.sort_unstable_by_key(|volume| Reverse(volume.interest()));
+        traffic.busiest.truncate(BUSIEST);
+        traffic.per_second = rates(all);
+        traffic.commits_per_second = rate(traffic.commits.count());
+        self.commits.add(&traffic.commits);
+        (self.window_began, self.last_window) = (now, traffic);
+    }
+
+    pub fn last_window(&self) -> &Traffic {
+        &self.last_window
+    }
+
+    pub fn commits(&self) -> &Waits {
+        &self.commits
+    }
+
+    pub fn totals(&self) -> impl Iterator<Item = (VolumeId, Totals)> {
+        self.volumes.iter().map(|(&volume, gauge)| (volume, gauge.totals))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    const VOLUME: VolumeId = VolumeId(7);
+
+    fn at(millis: u64) -> Time {
+        Time(millis * 1_000_000)
+    }
+
+    fn serve(meter: &mut Meter, request: &Request, from: u64, to: u64) {
+        let stamp = meter.arrive(at(from), VOLUME, request);
+        meter.answer(at(to), stamp, true);
+    }
+
+    #[test]
+    fn a_commit_leaves_out_the_guests_own_time_and_idle_flushes() {
+        let mut meter = Meter::default();
+        let write = Request::Write { offset: 0, data: Bytes::from(vec![0; 4096]), fua: false };
+        serve(&mut meter, &write, 0, 1);
+        serve(&mut meter, &Request::Flush, 300, 302);
+        serve(&mut meter, &Request::Flush, 400, 450);
+        meter.close_window(at(500), |_| true);
+        let Traffic { per_second, commits, .. } = meter.last_window();
+        assert_eq!((commits.count(), commits.sum()), (1, Duration::from_millis(3)));
+        assert_eq!((per_second.written_bytes, per_second.flushes), (8192, 4));
+    }
+
+    #[test]
+    fn a_stall_shows_before_it_ends() {
+        let mut meter = Meter::default();
+        let stamp = meter.arrive(at(5000), VOLUME, &Request::Flush);
+        meter.close_window(at(7000), |_| true);
+        assert_eq!(meter.last_window().busiest[0].stalled_for, Some(Duration::from_secs(2)));
+        meter.answer(at(7100), stamp, true);
+        meter.close_window(at(8000), |_| true);
+        assert_eq!(meter.last_window().busiest[0].stalled_for, None);
+    }
+}

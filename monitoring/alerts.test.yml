@@ -1,0 +1,139 @@
+# Each alert is seen silent and then firing: promtool test rules monitoring/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: A stall, errors and slow commits
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_volume_stalled_seconds{volume="db"}', values: 0 1 9}
+      - {series: 'holdfast_volume_errors_total{volume="db"}', values: 0 0 3}
+      - {series: 'holdfast_commit_seconds_bucket{instance="hv1",le="0.002"}', values: 0+900x20}
+      - {series: 'holdfast_commit_seconds_bucket{instance="hv1",le="0.064"}', values: 0+1000x20}
+      - {series: 'holdfast_commit_seconds_bucket{instance="hv1",le="+Inf"}', values: 0+1000x20}
+    alert_rule_test:
+      - {alertname: HoldfastVolumeStalled, eval_time: 1m}
+      - alertname: HoldfastVolumeStalled
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, volume: db}
+            exp_annotations: {summary: "Volume db gets no answers. Run `holdfast status`."}
+      - {alertname: HoldfastVolumeErrors, eval_time: 1m}
+      - alertname: HoldfastVolumeErrors
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, volume: db}
+            exp_annotations: {summary: "Requests to volume db have failed. Run `holdfast status`."}
+      - {alertname: HoldfastCommitsSlow, eval_time: 5m}
+      - alertname: HoldfastCommitsSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: hv1}
+            exp_annotations: {summary: "Commit p99 at hv1 is over 20 ms. See `holdfast top`."}
+
+  - name: One manager that is cut off raises no alarm about groups
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_groups{instance="m1",state="not-serving"}', values: 64x9}
+      - {series: 'holdfast_groups{instance="m2",state="not-serving"}', values: 0x4 2x4}
+    alert_rule_test:
+      - {alertname: HoldfastGroupsNotServing, eval_time: 4m}
+      - alertname: HoldfastGroupsNotServing
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "2 groups do not serve. `holdfast status` says why."}
+
+  - name: Lost blocks, missing copies and little room
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_lost_blocks', values: 0 4}
+      - {series: 'holdfast_groups{state="degraded"}', values: 8x40}
+      - {series: 'holdfast_used_bytes', values: 80x15 90x25}
+      - {series: 'holdfast_capacity_bytes', values: 100x40}
+    alert_rule_test:
+      - {alertname: HoldfastBlocksLost, eval_time: 0m}
+      - alertname: HoldfastBlocksLost
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "4 blocks have no good copy. `holdfast status` names them."}
+      - {alertname: HoldfastCopiesMissing, eval_time: 20m}
+      - alertname: HoldfastCopiesMissing
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Groups have lacked a copy for half an hour. Run `holdfast status`."}
+      - {alertname: HoldfastNearlyFull, eval_time: 15m}
+      - alertname: HoldfastNearlyFull
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The cluster is over 85% full, and may have no room to rebuild. Add drives."}
+
+  - name: Drives
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_drive_up{instance="s1",slot="a"}', values: 1 0 1 0x5}
+      - {series: 'holdfast_drive_full{instance="s1",slot="a"}', values: 0 1}
+      - {series: 'holdfast_drive_repaired_blocks_total{instance="s1",slot="a"}', values: 5 5 6}
+      - {series: 'holdfast_drive_barrier_seconds_bucket{instance="s1",slot="a",le="0.032"}', values: 0+10x20}
+      - {series: 'holdfast_drive_barrier_seconds_bucket{instance="s1",slot="a",le="0.064"}', values: 0+100x20}
+      - {series: 'holdfast_drive_barrier_seconds_bucket{instance="s1",slot="a",le="+Inf"}', values: 0+100x20}
+    alert_rule_test:
+      - {alertname: HoldfastDriveDown, eval_time: 3m}
+      - alertname: HoldfastDriveDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: s1, slot: a}
+            exp_annotations: {summary: "Drive a of s1 does not serve."}
+      - {alertname: HoldfastDriveFull, eval_time: 0m}
+      - alertname: HoldfastDriveFull
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: s1, slot: a}
+            exp_annotations: {summary: "Drive a of s1 refuses new writes."}
+      - {alertname: HoldfastDriveCorrupting, eval_time: 1m}
+      - alertname: HoldfastDriveCorrupting
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: s1, slot: a}
+            exp_annotations: {summary: "Drive a of s1 damaged data. It was repaired."}
+      - {alertname: HoldfastDriveSlow, eval_time: 5m}
+      - alertname: HoldfastDriveSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: s1, slot: a}
+            exp_annotations: {summary: "Drive a of s1 takes over 20 ms to flush."}
+
+  - name: Processes
+    interval: 1m
+    input_series:
+      - {series: 'up{job="holdfast",instance="s1"}', values: 1 0 1 0x5}
+      - {series: 'holdfast_figures_age_seconds{instance="s1"}', values: 15 75}
+      - {series: 'holdfast_start_time_seconds{instance="s1"}', values: 1 2 2 3 4}
+      - {series: 'holdfast_etcd_up{instance="m1"}', values: 0x9}
+      - {series: 'holdfast_etcd_up{instance="m2"}', values: 1x4 0x4}
+    alert_rule_test:
+      - {alertname: HoldfastProcessDown, eval_time: 3m}
+      - alertname: HoldfastProcessDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: holdfast, instance: s1}
+            exp_annotations: {summary: "s1 does not answer."}
+      - {alertname: HoldfastThreadStuck, eval_time: 0m}
+      - alertname: HoldfastThreadStuck
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: s1}
+            exp_annotations: {summary: "A thread of s1 is stuck. Restart the process."}
+      - {alertname: HoldfastProcessRestarting, eval_time: 2m}
+      - alertname: HoldfastProcessRestarting
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: s1}
+            exp_annotations: {summary: "s1 keeps restarting. Read its log."}
+      - {alertname: HoldfastNoManager, eval_time: 4m}
+      - alertname: HoldfastNoManager
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No manager reaches etcd, so the next failure will stall guests."}

@@ -1,0 +1,99 @@
+# Prometheus alert rules for Holdfast. docs/monitoring.md says how to load them.
+# `critical` means that guests are stalled or getting errors, or soon will be.
+# Scrape every Holdfast process in a job named `holdfast`.
+groups:
+  - name: holdfast-guests
+    rules:
+      - alert: HoldfastVolumeStalled
+        expr: holdfast_volume_stalled_seconds > 5
+        labels: {severity: critical}
+        annotations:
+          summary: "Volume {{ $labels.volume }} gets no answers. Run `holdfast status`."
+      - alert: HoldfastVolumeErrors
+        expr: increase(holdfast_volume_errors_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests to volume {{ $labels.volume }} have failed. Run `holdfast status`."
+      - alert: HoldfastCommitsSlow
+        expr: histogram_quantile(0.99, rate(holdfast_commit_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Commit p99 at {{ $labels.instance }} is over 20 ms. See `holdfast top`."
+
+  - name: holdfast-data
+    rules:
+      - alert: HoldfastGroupsNotServing
+        # By the manager that hears most, since one that is cut off hears no group at all.
+        expr: min(holdfast_groups{state="not-serving"}) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups do not serve. `holdfast status` says why."
+      - alert: HoldfastBlocksLost
+        expr: max(holdfast_lost_blocks) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} blocks have no good copy. `holdfast status` names them."
+      - alert: HoldfastCopiesMissing
+        expr: min(holdfast_groups{state="degraded"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Groups have lacked a copy for half an hour. Run `holdfast status`."
+      - alert: HoldfastNearlyFull
+        expr: max(holdfast_used_bytes / holdfast_capacity_bytes) > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster is over 85% full, and may have no room to rebuild. Add drives."
+
+  - name: holdfast-drives
+    rules:
+      - alert: HoldfastDriveDown
+        expr: holdfast_drive_up == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Drive {{ $labels.slot }} of {{ $labels.instance }} does not serve."
+      - alert: HoldfastDriveFull
+        expr: holdfast_drive_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Drive {{ $labels.slot }} of {{ $labels.instance }} refuses new writes."
+      - alert: HoldfastDriveCorrupting
+        expr: increase(holdfast_drive_repaired_blocks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Drive {{ $labels.slot }} of {{ $labels.instance }} damaged data. It was repaired."
+      - alert: HoldfastDriveSlow
+        expr: histogram_quantile(0.5, rate(holdfast_drive_barrier_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Drive {{ $labels.slot }} of {{ $labels.instance }} takes over 20 ms to flush."
+
+  - name: holdfast-processes
+    rules:
+      - alert: HoldfastProcessDown
+        expr: up{job="holdfast"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: HoldfastThreadStuck
+        expr: holdfast_figures_age_seconds > 60
+        labels: {severity: warning}
+        annotations:
+          summary: "A thread of {{ $labels.instance }} is stuck. Restart the process."
+      - alert: HoldfastProcessRestarting
+        expr: changes(holdfast_start_time_seconds[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Read its log."
+      - alert: HoldfastNoManager
+        expr: absent(holdfast_etcd_up == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No manager reaches etcd, so the next failure will stall guests."

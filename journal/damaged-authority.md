@@ -26,8 +26,9 @@ it: a record that a write was reported cannot be durable before the report, shor
 ## The choice
 
 An understudy must pass the same test as an authority: a second voter has no more than it has, so at least one of the two is
-genuine and neither holds the write. With three voters and one damaged drive that is always so, and nothing changes. Otherwise
-the group stalls, status says why, and `holdfast accept-loss` goes back to the understudy.
+genuine and neither holds the write. With three voters and one damaged drive that is always so, and nothing changes. A copy that was
+dropped for booting late can still be that second. Otherwise the group stalls, reads the damaged blocks again now and then,
+status says why, and `holdfast accept-loss` goes back to the understudy.
 
 The price is that a group which is down to two copies, loses power, and has damage in just the writes that were in flight needs
 an operator where it used to recover. A whole group waits for one block. We took that over both ways of being wrong.

@@ -104,9 +104,12 @@ pub fn source(
     let Some(&(drive, own)) = line.next() else {
         return Ok(Source { drive: authority, has_understudy: false });
     };
-    let is_seconded = voters
-        .iter()
-        .any(|&(other, said)| other != drive && rank(said) <= rank(own) && could_be_whole(said));
+    // A copy that was dropped for being late still shows what the last epoch had saved.
+    let was_counted_last = |said: &Standing| said.activated == voters[0].1.activated;
+    let is_seconded = answers.iter().any(|&(other, said)| {
+        let is_witness = votes(record, other, said) || was_counted_last(said);
+        other != drive && is_witness && rank(said) <= rank(own) && could_be_whole(said)
+    });
     let is_proven = drive == authority || own.unbroken || is_seconded || record.open_vote;
     if is_proven || planted("understudy-needs-no-second") {
         Ok(Source { drive, has_understudy: line.next().is_some() })
@@ -238,6 +241,9 @@ mod tests {
         let drive = |record, damaged| source(record, &answers, C, damaged).map(|it| it.drive);
         assert_eq!(drive(&record, &[C]), Ok(B));
         assert_eq!(drive(&record, &[C, B]), Err(Stall::NewestIsDamaged { intact: A }));
+        let mut without_a = record.clone();
+        without_a.members[0].counted_since = None;
+        assert_eq!(drive(&without_a, &[C]), Ok(B));
         assert_eq!(drive(&record.after_accepting_loss(&[A, B, C]).unwrap(), &[C, B]), Ok(A));
     }
 

@@ -15,6 +15,9 @@ use crate::copy::canvass::{Answer, Canvass, Question};
 use crate::copy::petition::Petition;
 use crate::copy::votes::{self, Source, Verdict};
 
+/// In units of the timing's silence. A read error may pass, so damage is looked at again.
+const REREAD_AFTER: u32 = 32;
+
 pub struct Peering {
     pub epoch: Epoch,
     /// Sources that a copy has objected to since the group last served.
@@ -99,6 +102,12 @@ impl Peering {
     pub fn advance(&mut self, cx: &mut Context) -> Outcome {
         if self.syncing.is_none() {
             self.act_on_verdict(cx);
+        }
+        if matches!(self.stall, Some(Stall::NewestIsDamaged { .. }))
+            && cx.now() - self.canvass.started > cx.timing().silence * REREAD_AFTER
+        {
+            self.damaged.clear();
+            return Outcome::Restart;
         }
         let Some(syncing) = &mut self.syncing else { return Outcome::Pending };
         if syncing.seats.iter().any(|seat| cx.suspects(seat.drive)) {

@@ -130,3 +130,28 @@ fn the_benchmark_reports_each_load_and_cleans_up() {
     let report = shell.json("drive bench . --size 16M --depth 64 --rate 100 --duration 200ms");
     assert_eq!((report["loads"].as_array().unwrap().len(), files()), (2, before));
 }
+
+#[test]
+fn a_pull_test_spares_data_and_notices_a_lost_write() {
+    let shell = Shell::new();
+    shell.json("drive format d --size 32M");
+    shell.refuses("drive pull-test write d", "--force");
+    let sh = |script: &str| {
+        let mut command = Command::new("sh");
+        command.args(["-c", script, env!("CARGO_BIN_EXE_holdfast")]).current_dir(&shell.dir);
+        command.output().unwrap()
+    };
+    sh("$0 drive pull-test write d --force | head -n 20 >receipts");
+    assert!(sh("$0 drive pull-test check d <receipts").status.success());
+    assert!(!sh("$0 drive pull-test check d </dev/null").status.success());
+    let first_write = BLOCK_BYTES as u64;
+    fs::File::options()
+        .write(true)
+        .open(shell.drive())
+        .unwrap()
+        .write_at(&[0; 512], first_write + 512)
+        .unwrap();
+    let said = sh("$0 drive pull-test check d <receipts").stderr;
+    assert!(String::from_utf8_lossy(&said).contains("has lost 1 of"));
+    shell.refuses("drive format d", "--force");
+}

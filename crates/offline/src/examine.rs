@@ -54,6 +54,13 @@ pub fn format(drive: &mut dyn Drive, identity: Identity, force: bool) -> Result<
     inspect(drive)
 }
 
+pub(crate) fn ensure_blank(drive: &mut dyn Drive) -> Result<(), Error> {
+    match inspect(drive) {
+        Err(Error::Open(OpenError::Blank)) => Ok(()),
+        found => Err(Error::NotBlank { holds: contents(found) }),
+    }
+}
+
 pub fn inspect(drive: &mut dyn Drive) -> Result<Summary, Error> {
     let started = Instant::now();
     Ok(summarise(&Running::open(&mut Untouched::new(drive))?.store, started))

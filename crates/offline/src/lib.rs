@@ -1,9 +1,10 @@
 //! What `holdfast drive` does: one store, on one thread, with no server around it.
 //!
-//! Invariant: only [`format`] and [`bench`] write to a drive. Looking at one never changes it.
+//! Invariant: only [`format`], [`bench`] and [`pull_test`] write to a drive. Looking never changes it.
 
 pub mod bench;
 mod examine;
+pub mod pull_test;
 mod running;
 mod untouched;
 
@@ -19,6 +20,10 @@ pub enum Error {
     Failed(#[from] Failure),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error("the drive gave an error: {0}")]
+    Drive(#[from] holdfast_drive::DriveError),
+    #[error("the drive is too small for a pull test")]
+    TooSmallToPull,
     #[error("the drive {holds}; add --force to erase it")]
     NotBlank { holds: String },
 }

@@ -53,6 +53,9 @@ enum Action {
     },
     /// Measure the store alone, in steady state, on a scratch file.
     Bench(Bench),
+    /// Find out whether a spare drive lies about flushes, by pulling its plug.
+    #[command(subcommand)]
+    PullTest(super::pull_test::Step),
 }
 
 #[derive(Args)]
@@ -94,6 +97,7 @@ impl Drive {
                 show(self.json, json!(summary), || print_summary(&summary));
             }
             Action::Check { path, quick } => check(&path, !quick, self.json)?,
+            Action::PullTest(step) => step.run(self.json)?,
             Action::Bench(bench) => {
                 let report = bench.run()?;
                 show(self.json, json!(report), || print_report(&report));

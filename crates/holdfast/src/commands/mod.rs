@@ -11,6 +11,7 @@ mod init;
 mod local;
 mod manager;
 mod places;
+mod pull_test;
 mod repair;
 mod server;
 mod simulate;

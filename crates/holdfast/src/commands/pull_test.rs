@@ -1,0 +1,54 @@
+//! `holdfast drive pull-test`. Invariant: it passes only a drive of which something was checked.
+
+use std::io::{self, BufRead, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use holdfast_drive::Kind;
+use holdfast_offline::pull_test::{self, Findings, Receipt, Writer};
+use holdfast_runtime::entropy;
+
+use crate::listing::print_json;
+
+#[derive(clap::Subcommand)]
+pub enum Step {
+    /// Write and flush until the power is cut, printing receipts. Keep them on another machine.
+    Write {
+        path: PathBuf,
+        /// Erase whatever the drive holds.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Read the receipts from stdin, and fail if the drive has lost a write that it had flushed.
+    Check { path: PathBuf },
+}
+
+impl Step {
+    pub fn run(self, as_json: bool) -> Result<()> {
+        let (Self::Write { path, .. } | Self::Check { path }) = &self;
+        let mut drive = holdfast_drive::open(path, Kind::File)?;
+        if let Self::Write { force, .. } = self {
+            let mut writer = Writer::start(&mut *drive, entropy(), force)?;
+            eprintln!("Writing. Cut the power in ten seconds or more.");
+            loop {
+                writeln!(io::stdout(), "{}", writer.commit()?)
+                    .context("nobody takes the receipts")?;
+            }
+        }
+        let lines = io::stdin().lock().lines().map_while(Result::ok);
+        let last = lines.filter_map(|line| line.trim_end().parse::<Receipt>().ok()).last();
+        let last = last.context("stdin has no receipt; give it what `pull-test write` printed")?;
+        let findings @ Findings { checked, lost } = pull_test::check(&mut *drive, last)?;
+        if as_json {
+            print_json(&findings)?;
+        }
+        ensure!(checked > 0, "the receipts count no writes; run the test again, for longer");
+        ensure!(
+            lost == 0,
+            "the drive has lost {lost} of the last {checked} writes that it had flushed. If these \
+             are its own receipts, do not use this model with this firmware and cache setting"
+        );
+        eprintln!("All of the last {checked} flushed writes are there.");
+        Ok(())
+    }
+}

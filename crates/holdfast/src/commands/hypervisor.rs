@@ -50,7 +50,7 @@ pub struct GuestDisk {
     /// Each of a guest's disks needs its own.
     #[arg(long, default_value = "vda")]
     target: String,
-    /// Connect by vhost-user-blk, which is faster than NBD. The guest's memory must be shared:
+    /// Connect by vhost-user-blk, which bypasses QEMU. The guest's memory must be shared:
     /// give QEMU `-object memory-backend-memfd,id=ram,size=SIZE,share=on -machine memory-backend=ram`.
     #[arg(long)]
     vhost_user: bool,

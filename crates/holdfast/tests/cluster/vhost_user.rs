@@ -132,7 +132,10 @@ fn survives_the_host(act: impl FnOnce(PathBuf, &[u8]) -> Result<()>) -> Result<(
     // This opens the streams, which takes barriers of its own.
     save(&mut connect(&uri)?, &noise(2, data.len()))?;
     set_drives(&cluster, Faults::slow(Duration::from_millis(400)))?;
+    let processes = cluster.processes()?;
     act(socket(&uri), &data)?;
+    // On a busy machine the command that cuts the power takes longer to start than the drives lag.
+    cluster.freeze_at_once(&processes)?;
     cluster.cut_everything(1)?;
     set_drives(&cluster, Faults::default())?;
     cluster.run_local_up()?;

@@ -1,0 +1,58 @@
+# vhost-user-blk, and where unanswered requests are recorded
+
+## The problem
+
+Over NBD each request crosses QEMU and a socket. vhost-user-blk lets the gateway read the guest's ring itself, but it moves three of
+QEMU's jobs to us: resending after a restart, flushing before a migration, and distrusting the guest.
+
+## Whose threads
+
+`vhost-user-backend`, the usual framework, gives each device threads of its own, which would put a hop on either side of every request.
+The `vhost` crate's message handler waits for the rest of a message, cannot put off a reply, and cannot announce growth. On a lane that
+serves many guests each of those rules it out. So we frame the messages ourselves, and use the crates for their layouts, for the ring's
+indices and for checked access to memory. Our test client speaks through the `vhost` crate, so the framing is checked by code that is not ours.
+
+## Unanswered requests
+
+After a crash QEMU tells the next gateway only how many requests were answered. That is enough if they were answered in order, but then a
+write would wait behind an earlier flush, and a read behind both.
+
+| Tried | |
+|---|---|
+| The protocol's in-flight region, a file that QEMU keeps for the next gateway | Worked for restarts: 96 cuts of a long run were clean before we replaced it. But QEMU 10.0 does not migrate that file. |
+| The same, and answers in order while a migration is under way | Covers a gateway that dies during a migration, but not one that died before. |
+| Markers in the used ring | Chosen. |
+
+**We built the first two, and then saw the hole.** An operator whose gateway is down may well migrate its guests away, and QEMU allows it.
+With requests 0 and 1 unanswered and 2 answered, a gateway without the region took up 1 and 2. So one request would hang, and another would be
+carried out again from buffers that the guest may have reused.
+
+Only the guest's memory goes everywhere that the guest does. The used ring has one entry that the guest does not read yet for each unanswered
+request, so those entries can hold the list. It needs writing only when an answer is out of turn, and then one store does it. A kill in the
+middle of an answer would still lose a head, so the head is first noted in the index at which the guest should kick. Any value is legal there,
+and one that far ahead turns kicks off, which we want after an answer anyway. This replaced both earlier mechanisms, and is less code.
+
+A test gives 70,000 answers in random order, kills about one in twenty at a random one of its four stores, and gives the successor nothing but
+the memory. Once, by hand, we also ran a real guest with four verifying writers on two queues through 20 restarts of its gateway and 18
+migrations between two QEMUs on one host: six plain, six with the gateway killed first, and six with it killed up to 0.3 s in. No writer saw an
+error or a wrong byte.
+
+## The write cache
+
+virtio lets a guest turn the cache off, after which Linux sends no flushes. QEMU passes that on once, to the gateway of the moment, and not
+again after a reconnection. The next gateway would cache that guest's writes and never be asked to save them. We could have kept the
+setting beside the retained writes, but it would not migrate. So the switch is not offered. Whether the driver can flush at all is repeated on
+every connection, and if it cannot, each write is made durable.
+
+## Smaller choices
+
+- **A stop flushes.** Over NBD, QEMU flushes before a guest leaves. Here it does not, and the guest would outlive the memory that retains its writes.
+- **A write that finds no space waits.** Over NBD we have QEMU pause the guest. Here the only other answer is `EIO`, and a read-only file system.
+- **SIGBUS is caught, rather than sealed memory required.** QEMU seals a memfd by default, but a file on hugetlbfs or tmpfs cannot be sealed.
+- **A starting gateway does not listen early**, as it does for NBD. QEMU redials by itself, and would hold its main lock until we replied.
+
+## What we got wrong in the tests
+
+Two tests let drives lag 400 ms and then cut the power, to show that a stop, or a guest that cannot flush, leaves nothing unsaved. On a busy
+machine each was seen to pass with its planted bug, we think because the command that cuts the power took longer than that to start. They now
+freeze every process first.

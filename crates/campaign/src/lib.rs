@@ -6,7 +6,7 @@
 //! - [`Cluster`] runs a cluster and breaks it; [`Load`] keeps guests on it. The tests use both.
 //! - [`campaign`] draws faults from a seed, and [`stall`] times the guests' wait after one fault.
 //! - [`disaster`] cuts the power at three dangerous moments.
-//! - [`guests`] cuts it under PostgreSQL in a real virtual machine.
+//! - [`guests`] cuts it under PostgreSQL in a real virtual machine, and migrates that machine.
 
 pub mod campaign;
 mod cluster;

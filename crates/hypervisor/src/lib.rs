@@ -3,7 +3,9 @@
 //! Invariant: it knows a volume only by its NBD URI. `docs/hypervisors.md` explains the settings.
 
 mod disk;
+mod domain;
 mod image;
 
 pub use disk::{Connection, Disk};
+pub use domain::disk_sockets;
 pub use image::{Format, Image, export};

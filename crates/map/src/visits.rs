@@ -12,6 +12,8 @@ pub struct Visits {
     pub serial: u64,
     /// Never the owner.
     pub visitors: Vec<Visitor>,
+    /// The owner has said that its last guest has gone.
+    pub is_vacant: bool,
     /// While there is one, the owner starts no request.
     pub handover: Option<Handover>,
     pub terms: Terms,
@@ -35,7 +37,7 @@ pub struct Asker(pub u64);
 pub struct Handover {
     pub to: GatewayId,
     pub reason: Reason,
-    /// `None` if it was the owner's own idea.
+    /// `None` if no request waits for it, and the owner has only said that it is vacant.
     pub asker: Option<Asker>,
 }
 
@@ -69,6 +71,7 @@ pub enum Move {
     Present,
     Absent,
     Leave,
+    Vacant,
     Ask(Handover),
     Withdraw,
     /// Every write is durable, no request is under way, and none will start.

@@ -12,12 +12,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
+use serde_json::json;
+use tempfile::TempDir;
 
+use super::Monitor;
 use crate::shell::Running;
 use crate::{Cluster, eventually};
 
 /// The processor is emulated, so a guest needs more patience than anything else.
 const LONGEST_COMMAND: Duration = Duration::from_secs(900);
+const QEMU_LOG: &str = "logs/qemu.log";
 
 /// The folder that `scripts/build-guest` fills.
 #[derive(Clone, Debug)]
@@ -31,6 +35,10 @@ impl Image {
         found.map(Self).context("there is no guest to boot; scripts/setup builds one")
     }
 
+    pub fn kernel_and_initramfs(&self) -> [PathBuf; 2] {
+        ["vmlinuz", "initramfs"].map(|name| self.0.join(name))
+    }
+
     /// A raw disk that boots by itself, and then says that it is ready on its first serial port.
     pub fn bootable_disk(&self) -> PathBuf {
         self.0.join("boot.img")
@@ -40,17 +48,36 @@ impl Image {
 pub struct Machine {
     qemu: Running,
     shell: BufReader<UnixStream>,
+    monitor: Monitor,
+    sockets: TempDir,
 }
 
 impl Machine {
     /// `devices` are further arguments for QEMU.
     pub fn boot(image: &Image, cluster: &Cluster, devices: &[String]) -> Result<Self> {
+        let mut machine = Self::start(image, cluster, devices)?;
+        machine.answer().with_context(|| qemu_said(cluster)).context("the guest did not boot")?;
+        Ok(machine)
+    }
+
+    /// Gives a machine that waits for a guest, and the address to migrate one to.
+    pub fn receive(image: &Image, cluster: &Cluster, devices: &[String]) -> Result<(Self, String)> {
+        let mut machine = Self::start(
+            image,
+            cluster,
+            &[devices, &["-incoming".into(), "defer".into()]].concat(),
+        )?;
+        let uri = format!("unix:{}", machine.sockets.path().join("incoming").display());
+        machine.monitor.call("migrate-incoming", json!({"uri": uri}))?;
+        Ok((machine, uri))
+    }
+
+    fn start(image: &Image, cluster: &Cluster, devices: &[String]) -> Result<Self> {
         // A socket's path must be short, which the cluster's need not be.
         let sockets = tempfile::tempdir_in("/tmp")?;
-        let socket = sockets.path().join("shell");
-        let listener = UnixListener::bind(&socket)?;
-        listener.set_nonblocking(true)?;
-        let log = cluster.dir().join("logs/qemu.log");
+        let [shell, monitor] = ["shell", "monitor"].map(|name| sockets.path().join(name));
+        let listeners = [UnixListener::bind(&shell)?, UnixListener::bind(&monitor)?];
+        let log = File::options().create(true).append(true).open(cluster.dir().join(QEMU_LOG))?;
         let port = |name: &str, path: PathBuf| {
             let path = path.to_string_lossy().replace(',', ",,");
             let file = format!("file,id={name},path={path},append=on");
@@ -60,24 +87,37 @@ impl Machine {
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL", "qemu-system-x86_64"]);
         command.args("-accel tcg -M q35 -m 512 -nodefaults -display none -no-reboot".split(' '));
-        command.arg("-kernel").arg(image.0.join("vmlinuz"));
-        command.arg("-initrd").arg(image.0.join("initramfs"));
+        let [kernel, initramfs] = image.kernel_and_initramfs();
+        command.arg("-kernel").arg(kernel).arg("-initrd").arg(initramfs);
         // On a busy host the kernel's test of its timer fails for no fault of the timer's.
         command.args(["-append", "console=ttyS0 quiet panic=-1 no_timer_check"]);
         command.args(port("console", cluster.dir().join("logs/guest.log")));
-        command.arg("-serial").arg(format!("unix:{}", socket.display()));
+        command.arg("-serial").arg(format!("unix:{}", shell.display()));
+        command.arg("-qmp").arg(format!("unix:{}", monitor.display()));
         command.args(port("outbox", Self::outbox(cluster))).args(devices);
-        let mut qemu = Running::start(command.stderr(File::create(&log)?))?;
+        let mut qemu = Running::start(command.stderr(log))?;
 
-        let connection = eventually("QEMU to start", || {
-            Ok(if qemu.has_ended()? { Some(None) } else { Some(Some(listener.accept()?.0)) })
-        })?;
-        let said = || format!("QEMU said: {}", fs::read_to_string(&log).unwrap_or_default());
-        let stream = connection.with_context(said)?;
-        stream.set_read_timeout(Some(LONGEST_COMMAND))?;
-        let mut machine = Self { qemu, shell: BufReader::new(stream) };
-        machine.answer().with_context(said).context("the guest did not boot")?;
-        Ok(machine)
+        let [shell, monitor] = listeners.map(|listener| {
+            listener.set_nonblocking(true)?;
+            let connection = eventually("QEMU to start", || {
+                Ok(if qemu.has_ended()? { Some(None) } else { Some(Some(listener.accept()?.0)) })
+            });
+            connection?.with_context(|| qemu_said(cluster))
+        });
+        let (shell, monitor) =
+            (shell?, Monitor::open(monitor?).with_context(|| qemu_said(cluster))?);
+        shell.set_read_timeout(Some(LONGEST_COMMAND))?;
+        Ok(Self { qemu, shell: BufReader::new(shell), monitor, sockets })
+    }
+
+    pub fn monitor(&mut self) -> &mut Monitor {
+        &mut self.monitor
+    }
+
+    /// Has QEMU close its disks in good order, as a migration's source does.
+    pub fn quit(&mut self) -> Result<()> {
+        self.monitor.send("quit", json!({}))?;
+        eventually("QEMU to end", || Ok(self.qemu.has_ended()?.then_some(())))
     }
 
     /// The file that collects what this cluster's guests write to their third serial port.
@@ -110,4 +150,8 @@ impl Machine {
             output.push_str(&line);
         }
     }
+}
+
+fn qemu_said(cluster: &Cluster) -> String {
+    format!("QEMU said: {}", fs::read_to_string(cluster.dir().join(QEMU_LOG)).unwrap_or_default())
 }

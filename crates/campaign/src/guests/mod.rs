@@ -5,6 +5,8 @@
 
 mod ledger;
 mod machine;
+pub mod migrations;
+mod monitor;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -19,6 +21,7 @@ use serde::Serialize;
 
 use self::ledger::Ledger;
 pub use self::machine::{Image, Machine};
+pub use self::monitor::Monitor;
 use crate::{Cluster, Role, Spec, eventually};
 
 const VOLUME: &str = "db";
@@ -58,19 +61,33 @@ pub enum Frontend {
 impl Frontend {
     /// QEMU's arguments for a guest's first disk: those that operators get, and what they must add.
     pub fn disk(self, cluster: &Cluster, volume: &str) -> Result<Vec<String>> {
-        let (option, added) = match self {
-            // An error must reach the guest, where it is looked for, and not pause it.
-            Self::Nbd => ("", "-set device.vda.werror=report -set device.vda.rerror=report"),
+        self.disks(cluster, &[volume], None)
+    }
+
+    /// The same for several disks, and on any gateway's host.
+    pub fn disks(
+        self,
+        cluster: &Cluster,
+        volumes: &[&str],
+        gateway: Option<&str>,
+    ) -> Result<Vec<String>> {
+        let mut arguments = Vec::new();
+        let mut options = gateway.map(|name| format!("--gateway {name}")).unwrap_or_default();
+        if self == Self::VhostUser {
+            options += " --vhost-user";
             // Each processor gets a queue of its own.
-            Self::VhostUser => (
-                " --vhost-user",
-                "-smp 2 -machine memory-backend=ram \
-                 -object memory-backend-memfd,id=ram,size=512M,share=on",
-            ),
-        };
-        let printed = cluster.run(&format!("volume qemu-args {volume} --json{option}"))?;
-        let mut arguments: Vec<String> = serde_json::from_str(&printed)?;
-        arguments.extend(added.split(' ').map(String::from));
+            let memory = "-smp 2 -machine memory-backend=ram \
+                          -object memory-backend-memfd,id=ram,size=512M,share=on";
+            arguments.extend(memory.split(' ').map(String::from));
+        }
+        for (volume, letter) in volumes.iter().zip('a'..) {
+            let command = format!("volume qemu-args {volume} --json --target vd{letter} {options}");
+            arguments.extend(serde_json::from_str::<Vec<String>>(&cluster.run(&command)?)?);
+            // An error must reach the guest, where it is looked for, and not pause it.
+            for policy in ["werror", "rerror"].into_iter().filter(|_| self == Self::Nbd) {
+                arguments.extend(["-set".into(), format!("device.vd{letter}.{policy}=report")]);
+            }
+        }
         Ok(arguments)
     }
 }

@@ -114,7 +114,7 @@ impl Action {
     }
 }
 
-fn uri(client: &Client, name: &str, timeout: Duration) -> Result<Uri> {
+pub fn uri(client: &Client, name: &str, timeout: Duration) -> Result<Uri> {
     let uri = match name.parse() {
         Ok(snapshot) => client.export(&snapshot, timeout)?,
         Err(_) => client.uri(name, timeout)?,

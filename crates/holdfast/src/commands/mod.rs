@@ -8,8 +8,10 @@ mod gateway;
 mod guests;
 mod hypervisor;
 mod init;
+mod libvirt_hook;
 mod local;
 mod manager;
+mod migrations;
 mod places;
 mod pull_test;
 mod repair;
@@ -73,6 +75,8 @@ pub enum Command {
     Server(server::Server),
     /// Serve attached volumes to this machine's guests, over NBD.
     Gateway(gateway::Args),
+    /// For libvirt to run: offer a guest's volumes on this host before it starts or migrates here.
+    LibvirtHook(libvirt_hook::LibvirtHook),
     /// Format, inspect, check or measure one drive, while no server uses it.
     Drive(drive::Drive),
     /// Measure commit waits on any NBD server under open-loop load, checking every answer.
@@ -85,6 +89,8 @@ pub enum Command {
     Disaster(disaster::Disaster),
     /// Cut a throwaway cluster's power under PostgreSQL in a real virtual machine.
     Guests(guests::Guests),
+    /// Migrate a real virtual machine back and forth on a throwaway cluster, while things fail.
+    Migrations(migrations::Migrations),
     /// Time how long guests wait when a drive, server or rack of a throwaway cluster fails.
     Stall(campaign::Stall),
     /// Run whole clusters through faults in virtual time, each from one seed.
@@ -117,6 +123,8 @@ impl Command {
             Self::Campaign(campaign) => campaign.run(),
             Self::Disaster(disaster) => disaster.run(),
             Self::Guests(guests) => guests.run(),
+            Self::Migrations(migrations) => migrations.run(),
+            Self::LibvirtHook(hook) => hook.run(cluster),
             Self::Stall(stall) => stall.run(),
             Self::Simulate(simulate) => simulate.run(),
         }

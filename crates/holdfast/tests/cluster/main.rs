@@ -15,6 +15,7 @@ mod guests;
 mod images;
 mod local;
 mod lost_disks;
+mod migration;
 mod power;
 mod reshaping;
 mod snapshots;

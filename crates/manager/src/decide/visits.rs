@@ -21,7 +21,7 @@ pub type Proposal = (GatewayId, u64, Move);
 /// For an attachment that begins or ends in `generation` by an operator's word.
 pub fn afresh(old: &Visits, generation: u64) -> Visits {
     let terms = Terms { first: generation, current: generation, previous: None };
-    Visits { serial: old.serial + 1, visitors: Vec::new(), handover: None, terms }
+    Visits { serial: old.serial + 1, terms, ..Visits::default() }
 }
 
 /// Sends the visitors away, if there are any.
@@ -84,7 +84,7 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
         return None;
     }
     let mut volume = volume.clone();
-    let Visits { serial, visitors, handover, .. } = &mut volume.visits;
+    let Visits { serial, visitors, is_vacant, handover, .. } = &mut volume.visits;
     *serial += 1;
     let place = |gateway| visitors.iter().position(|it| it.gateway == gateway);
     match (step, handover.take()) {
@@ -93,7 +93,9 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
             visitors[place].is_present = step == Move::Present;
         }
         (Move::Leave, None) => drop(visitors.remove(place(by)?)),
-        (Move::Ask(asked), None) if by == asked.to || by == owner => {
+        (Move::Vacant, None) if by == owner => *is_vacant = true,
+        (Move::Ask(asked), None) if by == asked.to => {
+            *is_vacant = false;
             *handover = Some(place(asked.to).map(|_| asked)?);
         }
         (Move::Withdraw, Some(pending)) if by == pending.to => {}

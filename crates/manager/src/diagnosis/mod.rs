@@ -123,7 +123,19 @@ fn examine_volumes(view: View, status: &mut Status) {
     }
     for volume in view.map.volumes_by_name().filter(|it| !it.visits.visitors.is_empty()) {
         let (name, owner) = (&volume.spec.name, volumes::gateway_name(view.map, volume));
-        for visitor in visits::describe(view, volume) {
+        for (visitor, record) in visits::describe(view, volume).iter().zip(&volume.visits.visitors)
+        {
+            let lane = view.map.lane_at(record.gateway, volume.spec.id);
+            if record.is_present && lane.is_some_and(|lane| view.lane(lane).is_none()) {
+                status.warn(
+                    format!(
+                        "Gateway {} stopped reporting while a guest was migrating to it, so volume \
+                         {name} stays write-through.",
+                        visitor.gateway
+                    ),
+                    "Start it. If it is gone for good, detach the volume when its guest next stops.",
+                );
+            }
             if visitor.was_refused && visitor.clients > 0 {
                 status.warn(
                     format!(

@@ -43,6 +43,7 @@ impl Frontend {
         dir.join(format!("{name}.{}", self.extension()))
     }
 }
+const LOCK_FILE: &str = "sockets.lock";
 
 pub struct Directory {
     /// As guests are told it.
@@ -65,7 +66,7 @@ impl Directory {
     pub fn open(configured: &Path, lanes: u16) -> Result<Self, GatewayError> {
         let real = fs::create_dir_all(configured).and_then(|()| configured.canonicalize());
         let real = real.map_err(GatewayError::at(configured))?;
-        let _lock = lock(&real, "sockets.lock")?;
+        let _lock = lock(&real, LOCK_FILE)?;
         let is_alias = !suits_a_uri(&real);
         let dir = if is_alias { make_alias(&real)? } else { real };
         let unclaimed = listen_again(&dir).map_err(GatewayError::at(configured))?;
@@ -169,6 +170,11 @@ fn listen_again(dir: &Path) -> io::Result<BTreeMap<PathBuf, UnixListener>> {
         }
     }
     Ok(listeners)
+}
+
+/// The volume or export whose socket this would be, if it lies in a gateway's directory.
+pub fn volume_at(socket: &Path) -> Option<&str> {
+    socket.file_stem().filter(|_| socket.with_file_name(LOCK_FILE).exists())?.to_str()
 }
 
 /// Short enough, and with nothing that a URI, a shell or QEMU's options would have to escape.

@@ -28,6 +28,7 @@ use mio::Waker;
 
 use self::connection::Connection;
 use self::directory::Directory;
+pub use self::directory::volume_at;
 use self::lane_thread::LaneThread;
 use self::shared_host::SharedHost;
 use crate::http_server::HttpServer;

@@ -13,7 +13,7 @@ use super::Lane;
 use crate::context::Rare;
 use crate::migration::{VISITORS, Visit, Waiting};
 use crate::volume::{Caller, Volume};
-use crate::{ClientId, Error, Origin, Program, Request, Resident};
+use crate::{ClientId, Error, GuestId, Origin, Program, Request, Resident};
 
 #[derive(Clone, Copy)]
 pub struct Client {
@@ -80,7 +80,7 @@ impl Lane {
         let earlier = self.clients.insert(id, Client { volume, origin, barred, standing });
         assert!(earlier.is_none() && id != VISITORS, "{id:?} is already in use");
         self.count_clients(volume, 1);
-        self.review(id, false);
+        self.review(id);
         Ok(())
     }
 
@@ -90,7 +90,7 @@ impl Lane {
             return;
         };
         if let Origin::Local(guest) = origin
-            && !self.clients.values().any(|it| (it.volume, it.origin) == (volume, origin))
+            && !self.is_connected(volume, guest)
         {
             self.residents.hang_up(&mut self.cx, volume, guest);
         }
@@ -194,15 +194,14 @@ impl Lane {
         })
     }
 
-    /// Brings a client's standing up to date with its volume's grant. An operator's forced attach
-    /// pardons everyone.
-    fn review(&mut self, id: ClientId, is_pardoned: bool) {
+    /// Brings a client's standing up to date with its volume's grant.
+    fn review(&mut self, id: ClientId) {
         let Client { volume, origin, standing, .. } = self.clients[&id];
         let Some(Grant { visits, visiting, volume: spec, .. }) = self.grant_of(volume) else {
             return;
         };
         let refused = visits.visitor(self.cx.config.id.gateway).and_then(|it| it.refused);
-        let is_new = is_pardoned || matches!(standing, Standing::New(_));
+        let is_new = matches!(standing, Standing::New(_));
         let standing = if visiting.is_none() && is_new {
             let term = visits.terms.current;
             if let Origin::Local(guest) = origin {
@@ -227,14 +226,18 @@ impl Lane {
         self.clients.iter().filter(|(_, client)| is_own(client)).map(|(&id, _)| id).collect()
     }
 
-    pub(super) fn review_clients(&mut self, volume: VolumeId, is_pardoned: bool) {
-        self.clients_of(volume).into_iter().for_each(|id| self.review(id, is_pardoned));
+    pub(super) fn review_clients(&mut self, volume: VolumeId) {
+        self.clients_of(volume).into_iter().for_each(|id| self.review(id));
     }
 
     pub(super) fn end_clients(&mut self, volume: VolumeId) {
         let own = self.clients.values_mut().filter(|client| client.volume == volume);
         own.for_each(|client| client.standing = Standing::Ended);
         self.unpark(volume);
+    }
+
+    pub(super) fn is_connected(&self, volume: VolumeId, guest: GuestId) -> bool {
+        self.clients.values().any(|it| (it.volume, it.origin) == (volume, Origin::Local(guest)))
     }
 
     pub(super) fn has_client(&self, volume: VolumeId, which: impl Fn(Standing) -> bool) -> bool {

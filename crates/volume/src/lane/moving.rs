@@ -10,10 +10,10 @@ use holdfast_wire::relay::{Body, Relay};
 
 use super::Lane;
 use super::clients::Standing;
-use crate::Origin;
 use crate::context::Rare;
 use crate::migration::Visit;
 use crate::volume::Volume;
+use crate::{Origin, Resident};
 
 impl Lane {
     pub(super) fn handle_relay(&mut self, via: ShardId, Relay { peer, id, body }: Relay) {
@@ -42,19 +42,20 @@ impl Lane {
     pub(super) fn owners_move(&self, volume: &Volume) -> Option<Move> {
         let (id, visits) = (volume.spec().id, &volume.grant.visits);
         let term = visits.terms.current;
-        let mut guests = self.residents.of(id).filter(|it| it.term == Some(term)).peekable();
+        let mut guests =
+            self.residents.of(id).filter(|it| it.term.is_none_or(|it| it == term)).peekable();
         let mut has_guest =
             || guests.peek().is_some() || self.has_client(id, |it| it == Standing::Resident(term));
         let Some(handover) = visits.handover else {
-            let to = visits.visitors.iter().find(|it| it.is_present)?.gateway;
-            let offer = Move::Ask(Handover { to, reason: Reason::Vacancy, asker: None });
-            return (volume.had_guest && !has_guest()).then_some(offer);
+            // The visitor must ask, since a host that has died still seems to be present.
+            let is_news = !visits.is_vacant && visits.visitors.iter().any(|it| it.is_present);
+            return (is_news && volume.had_guest && !has_guest()).then_some(Move::Vacant);
         };
         let is_wanted = match handover.reason {
             Reason::Arrival => false,
             Reason::Stranger => guests.any(|it| self.cx.host.program(it.guest).is_qemu()),
             Reason::Return => !volume.is_unwritten && !planted("written-volume-given-back"),
-            Reason::Vacancy => has_guest(),
+            Reason::Vacancy => has_guest() || (handover.asker.is_none() && !volume.had_guest),
         };
         if is_wanted || self.parked.of(id).any(|it| it.request.is_write()) {
             return Some(Move::Keep);
@@ -75,12 +76,18 @@ impl Lane {
             let is_mine = pending.to == me.gateway && pending.asker.is_some();
             return (is_mine && wish != Some(pending)).then_some(Move::Withdraw);
         }
-        let is_present = self.has_client(id, Standing::reads_through_owner);
+        // After the gateway's restart, QEMU reconnects an idle disk only when the guest next uses it.
+        let is_expected = |it: Resident| it.term.is_none() && !self.is_connected(id, it.guest);
+        let is_present = self.has_client(id, Standing::reads_through_owner)
+            || self.residents.of(id).any(is_expected);
         let is_idle = visit.clients == 0
             && self.residents.of(id).next().is_none()
             && self.cx.now - visit.used_at >= self.cx.config.timing.visit;
         match wish {
             Some(wish) => Some(Move::Ask(wish)),
+            None if is_present && visits.is_vacant => {
+                Some(Move::Ask(Handover { to: me.gateway, reason: Reason::Vacancy, asker: None }))
+            }
             None if is_present && !me.is_present => Some(Move::Present),
             None if !is_present && me.is_present => Some(Move::Absent),
             None => is_idle.then_some(Move::Leave),
@@ -125,7 +132,7 @@ impl Lane {
         let terms = volume.grant.visits.terms;
         let is_back = terms.current != volume.grant.generation;
         self.cx.rare.count(if is_back { Rare::VolumeTakenBack } else { Rare::VolumeMovedHere });
-        self.review_clients(id, is_forced);
+        self.review_clients(id);
         visit.end(&mut self.cx).into_iter().for_each(|waiting| self.route(waiting));
     }
 }

@@ -261,7 +261,7 @@ impl Lane {
                 self.with_volume(id, Volume::resume);
             }
             if has_new_visits {
-                self.review_clients(id, false);
+                self.review_clients(id);
                 self.unpark(id);
             }
             if has_new_baselines {

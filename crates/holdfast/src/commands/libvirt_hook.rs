@@ -1,0 +1,53 @@
+//! `holdfast libvirt-hook`, which libvirt runs before a guest starts on this host or migrates to it.
+//!
+//! Invariant: it prints nothing, since libvirt would take that for a new description of the guest,
+//! and a guest whose sockets are already here starts without any manager.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use holdfast_runtime::manager::Client;
+use holdfast_runtime::{ClusterFile, gateway};
+
+/// libvirt holds the guest's lock meanwhile.
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(clap::Args)]
+pub struct LibvirtHook {
+    guest: String,
+    /// Only `prepare` and `migrate` are acted on.
+    operation: String,
+    #[arg(allow_hyphen_values = true, hide = true)]
+    rest: Vec<String>,
+}
+
+impl LibvirtHook {
+    pub fn run(self, cluster: Option<&Path>) -> Result<()> {
+        let xml = io::read_to_string(io::stdin())?;
+        let is_migrating = match self.operation.as_str() {
+            "migrate" => true,
+            "prepare" => false,
+            _ => return Ok(()),
+        };
+        let mut sockets: Vec<PathBuf> = holdfast_hypervisor::disk_sockets(&xml)?;
+        // An offer left from an earlier migration may be about to lapse, so it is renewed.
+        sockets.retain(|socket| is_migrating || !socket.exists());
+        for name in sockets.iter().filter_map(|socket| gateway::volume_at(socket)) {
+            let client = Client::new(&ClusterFile::find(cluster)?);
+            if !is_migrating && !name.contains('@') {
+                let volume = client.show(name)?;
+                ensure!(
+                    volume.clients == 0,
+                    "{} cannot start here: {name} is in use through gateway {}. Stop the guest there, or migrate it",
+                    self.guest,
+                    volume.gateway.unwrap_or_default()
+                );
+            }
+            super::hypervisor::uri(&client, name, TIMEOUT)
+                .with_context(|| format!("cannot offer {name} to {} on this host", self.guest))?;
+        }
+        Ok(())
+    }
+}

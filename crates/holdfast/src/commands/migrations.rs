@@ -1,0 +1,109 @@
+//! `holdfast migrations`.
+//!
+//! Invariant: it makes a throwaway cluster of its own, and never touches the one that is named.
+
+use std::path::PathBuf;
+
+use clap::{Args, ValueEnum, value_parser};
+use holdfast_campaign::Spec;
+use holdfast_campaign::guests::migrations::{self, Migration, Plan, Trouble};
+use holdfast_campaign::guests::{Frontend, Image};
+
+use crate::listing::print_json;
+
+#[derive(Args)]
+pub struct Migrations {
+    /// Chooses the moments, the victims and what power cuts destroy. Timing still differs.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How often the guest moves.
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
+    count: u32,
+    /// What goes wrong in each migration, taken in turn.
+    #[arg(long, value_enum, value_delimiter = ',')]
+    #[arg(default_value = "none,server,source-gateway,servers,destination-gateway,manager,\
+                           snapshot,server,source-gateway,cancel")]
+    troubles: Vec<Kind>,
+    /// Give the guest its disks by vhost-user-blk instead of NBD.
+    #[arg(long)]
+    vhost_user: bool,
+    /// Run only the checked writes, and no PostgreSQL beside them.
+    #[arg(long)]
+    no_database: bool,
+    /// Where to make the cluster's folder, which is kept if the run fails [default: the temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Kind {
+    None,
+    /// One server's power is cut.
+    Server,
+    /// Every server's power is cut.
+    Servers,
+    /// The gateway that the guest is leaving is killed, and restarted.
+    SourceGateway,
+    /// Likewise, the one that it is going to.
+    DestinationGateway,
+    /// One manager is killed.
+    Manager,
+    /// The volumes get a snapshot, and grow.
+    Snapshot,
+    /// A first try is cancelled.
+    Cancel,
+}
+
+impl Migrations {
+    pub fn run(self) -> anyhow::Result<()> {
+        let program = std::env::current_exe()?;
+        let troubles = self.troubles.iter().map(|kind| match kind {
+            Kind::None => Trouble::None,
+            Kind::Server => Trouble::Server,
+            Kind::Servers => Trouble::Servers,
+            Kind::SourceGateway => Trouble::SourceGateway,
+            Kind::DestinationGateway => Trouble::DestinationGateway,
+            Kind::Manager => Trouble::Manager,
+            Kind::Snapshot => Trouble::Snapshot,
+            Kind::Cancel => Trouble::Cancel,
+        });
+        let report = migrations::run(&Plan {
+            image: Image::beside(&program)?,
+            spec: Spec {
+                parent: self.dir.unwrap_or_else(std::env::temp_dir),
+                ..Spec::new(program)
+            },
+            frontend: if self.vhost_user { Frontend::VhostUser } else { Frontend::Nbd },
+            seed: self.seed,
+            migrations: self.count,
+            troubles: troubles.collect(),
+            database: !self.no_database,
+        })?;
+        if self.json {
+            return print_json(&report);
+        }
+        println!(
+            "Seed {} passed: {} migrations, {} writes read back, {} confirmed transactions present.",
+            self.seed, self.count, report.verified_writes, report.confirmed_transactions
+        );
+        let smooth: Vec<_> =
+            report.migrations.iter().filter(|it| it.trouble == Trouble::None).collect();
+        let summarise = |name: &str, of: fn(&Migration) -> f64| {
+            let mut all: Vec<_> = smooth.iter().map(|it| of(it)).collect();
+            all.sort_by(f64::total_cmp);
+            if let Some(most) = all.last() {
+                println!(
+                    "Without trouble, {name}: median {:.0} ms, most {most:.0} ms",
+                    all[all.len() / 2]
+                );
+            }
+        };
+        summarise("QEMU's downtime", |it| it.downtime_ms as f64);
+        summarise("the guest's longest wait for its disk", |it| it.longest_wait_ms);
+        summarise("the same in the second before", |it| it.longest_wait_before_ms);
+        Ok(())
+    }
+}

@@ -1,0 +1,232 @@
+//! Volumes and guests that move between two gateways.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use holdfast_campaign::guests::migrations::{self, Plan, Trouble};
+use holdfast_campaign::guests::{Frontend, Image, Machine};
+use holdfast_campaign::shell::{self, Cleanup, Running};
+use holdfast_campaign::{Cluster, eventually};
+use holdfast_nbd::client::Client;
+
+use crate::support::{
+    BLOCK, MIB, connect, expect_at, is_root, json, noise, refused, spec, spec_with,
+};
+
+fn image() -> Result<Image> {
+    Image::beside(&spec().program)
+}
+
+fn open_at(cluster: &Cluster, gateway: usize) -> Result<Client> {
+    connect(&cluster.run(&format!("volume uri disk --gateway gateway{gateway}"))?.trim().parse()?)
+}
+
+fn await_owner(cluster: &Cluster, gateway: usize) -> Result<()> {
+    let owner = || anyhow::Ok(json(cluster, "volume show disk")?["gateway"].take());
+    eventually("the volume to move", || Ok((owner()? == format!("gateway{gateway}")).then_some(())))
+}
+
+/// With `--no-capture`, it says how long the first write at each destination took.
+#[test]
+fn both_ends_are_connected_and_the_first_write_takes_the_volume() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.run("volume create disk --size 64M")?;
+    let (mut source, mut waits) = (open_at(&cluster, 1)?, Vec::new());
+    for round in 0..20 {
+        let mut destination = open_at(&cluster, 2 - round as usize % 2)?;
+        let data = noise(round, 2 * MIB);
+        source.write(0, data.clone())?;
+        ensure!(destination.read(512, (2 * MIB - 512) as u32)? == data[512..], "a stale read");
+        ensure!(
+            destination.block_status(0, 4 * MIB as u32)?
+                == source.block_status(0, 4 * MIB as u32)?
+        );
+        std::thread::sleep(Duration::from_millis(50));
+
+        let began = Instant::now();
+        destination.write(0, vec![7; BLOCK])?;
+        waits.push(began.elapsed());
+        source.flush()?;
+        ensure!(source.write(0, vec![8; BLOCK]).is_err() && source.read(0, 512).is_err());
+        expect_at(&mut destination, 0, &[&[7; BLOCK], &data[BLOCK..]].concat())?;
+        std::mem::replace(&mut source, destination).disconnect();
+    }
+    waits.sort();
+    eprintln!("the first write took {:?} at the median and {:?} at most", waits[10], waits[19]);
+
+    let _reader = open_at(&cluster, 2)?;
+    source.disconnect();
+    await_owner(&cluster, 2)?;
+    cluster.finish()
+}
+
+#[test]
+fn neither_a_second_guest_nor_a_tool_takes_the_volume_from_a_guest() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.run("volume create disk --size 64M")?;
+    let boot = |gateway| {
+        Machine::boot(
+            &image()?,
+            &cluster,
+            &Frontend::Nbd.disks(&cluster, &["disk"], Some(gateway))?,
+        )
+    };
+    let write = "yes | dd of=/dev/vda bs=4k count=1 iflag=fullblock oflag=direct";
+    let mut first = boot("gateway1")?;
+    first.run(write)?;
+    ensure!(open_at(&cluster, 2)?.write(0, vec![1; BLOCK]).is_err(), "a tool took the volume");
+    let mut second = boot("gateway2")?;
+    ensure!(second.run(write).is_err(), "a second guest wrote");
+    let status = shell::attempt(&mut cluster.command("status"))?.stdout;
+    ensure!(status.contains("Two guests cannot use one volume"), "status says: {status}");
+    first.run(write)?;
+
+    drop((first, second));
+    boot("gateway2")?.run(write)?;
+    cluster.finish()
+}
+
+fn migrate(frontend: Frontend) -> Result<()> {
+    let troubles = vec![Trouble::SourceGateway, Trouble::Server, Trouble::Cancel];
+    let plan = Plan {
+        spec: spec(),
+        image: image()?,
+        frontend,
+        seed: 1,
+        migrations: 3,
+        troubles,
+        database: false,
+    };
+    migrations::run(&plan).map(drop)
+}
+
+#[test]
+fn a_guest_migrates_over_nbd_while_things_fail() -> Result<()> {
+    migrate(Frontend::Nbd)
+}
+
+#[test]
+fn a_guest_migrates_over_vhost_user_while_things_fail() -> Result<()> {
+    migrate(Frontend::VhostUser)
+}
+
+/// A mount namespace in which libvirtd has a machine to itself, with our hook installed and one
+/// gateway's sockets in `/run/holdfast`. Its arguments are the host's folder, the gateway's, the
+/// hook, the program and its cluster file.
+const HOST: &str = r#"
+    for folder in /run /var/lib /var/log /var/cache /etc/libvirt; do mount -t tmpfs none $folder; done
+    mkdir -p /run/holdfast /run/libvirt /run/bin /etc/libvirt/hooks/qemu.d "$1/run"
+    mount --bind "$1/run" /run/libvirt
+    mount --bind "$2" /run/holdfast
+    cp "$3" /etc/libvirt/hooks/qemu.d/holdfast
+    ln -s "$4" /run/bin/holdfast
+    mkdir /run/etc && cp /etc/passwd /etc/group /run/etc
+    grep -q ^libvirt-qemu: /etc/passwd || echo libvirt-qemu:x:64055:64055::/:/bin/false >>/run/etc/passwd
+    grep -q ^libvirt-qemu: /etc/group || echo libvirt-qemu:x:64055: >>/run/etc/group
+    mount --bind /run/etc/passwd /etc/passwd && mount --bind /run/etc/group /etc/group
+    printf '%s\n' 'user = "root"' 'group = "root"' 'namespaces = []' 'cgroup_controllers = []' \
+        'security_driver = "none"' 'stdio_handler = "file"' 'max_core = 0' >/etc/libvirt/qemu.conf
+    printf '%s\n' 'auth_unix_rw = "none"' "host_uuid = \"$(cat /proc/sys/kernel/random/uuid)\"" \
+        >/etc/libvirt/libvirtd.conf
+    sed -i "2i export PATH=/run/bin HOLDFAST_CLUSTER='$5'" /etc/libvirt/hooks/qemu.d/holdfast
+    hostname "${1##*/}"
+    exec setpriv --pdeathsig KILL libvirtd"#;
+
+struct Host {
+    uri: String,
+    _daemon: Running,
+    _guest: Cleanup,
+}
+
+impl Host {
+    fn start(cluster: &Cluster, root: &Path, number: usize) -> Result<Self> {
+        let (folder, gateway) = (root.join(format!("host{number}")), format!("gateway{number}"));
+        fs::create_dir(&folder)?;
+        let file = fs::read_to_string(cluster.dir().join("cluster.toml"))?;
+        let own_file = cluster.dir().join(format!("host{number}.toml"));
+        fs::write(&own_file, file.replace("gateway1", &gateway))?;
+        let hook = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../packaging/libvirt-hook");
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "--uts", "sh", "-ec", HOST, "sh"]);
+        command.args([&folder, &cluster.dir().join(gateway), &hook, &spec().program, &own_file]);
+        command.stderr(File::create(cluster.dir().join(format!("logs/libvirtd{number}.log")))?);
+        let host = Self {
+            uri: format!("qemu+unix:///system?socket={}/run/libvirt-sock", folder.display()),
+            _daemon: Running::start(&mut command)?,
+            _guest: Cleanup::new(r#"kill -KILL "$(cat "$1/run/qemu/guest.pid")""#, [&folder])?,
+        };
+        eventually("libvirtd to start", || shell::run(&mut host.virsh("list")).map(Some))?;
+        Ok(host)
+    }
+
+    fn virsh(&self, arguments: &str) -> Command {
+        let mut command = Command::new("virsh");
+        command.args(["--connect", &self.uri]).args(arguments.split(' '));
+        command
+    }
+}
+
+#[test]
+fn libvirt_migrates_a_guest_with_no_word_to_holdfast() -> Result<()> {
+    if !is_root() {
+        return Ok(());
+    }
+    let cluster = Cluster::up(spec_with("--gateways 2"))?;
+    cluster.run("volume create disk --size 128M")?;
+    let sockets = cluster.dir().join("gateway1");
+    let disk = cluster.run("volume libvirt-xml disk")?;
+    let (_, rest) = disk.split_once("socket='").expect("it names a socket");
+    let named = Path::new(rest.split('\'').next().unwrap_or_default()).parent().unwrap_or(&sockets);
+    let disk = disk.replace(&*named.to_string_lossy(), "/run/holdfast");
+    let root = tempfile::tempdir_in("/tmp")?;
+    let hosts = [Host::start(&cluster, root.path(), 1)?, Host::start(&cluster, root.path(), 2)?];
+
+    let (console, domain) = (root.path().join("console"), root.path().join("domain.xml"));
+    let [kernel, initramfs] = image()?.kernel_and_initramfs().map(|it| it.display().to_string());
+    let xml = format!(
+        "<domain type='qemu'>
+           <name>guest</name>
+           <memory unit='MiB'>512</memory>
+           <os>
+             <type arch='x86_64' machine='pc'>hvm</type>
+             <kernel>{kernel}</kernel><initrd>{initramfs}</initrd>
+             <cmdline>console=ttyS0 quiet no_timer_check rdinit=/write-for-ever</cmdline>
+           </os>
+           <features><acpi/></features>
+           <devices>{disk}<serial type='file'><source path='{}' append='on'/></serial></devices>
+         </domain>",
+        console.display()
+    );
+    fs::write(&domain, xml)?;
+    let await_checks = || {
+        let checks = || {
+            let said = String::from_utf8_lossy(&fs::read(&console)?).into_owned();
+            anyhow::Ok((said.matches("guest: all read back").count(), said))
+        };
+        let (before, _) = checks()?;
+        let has_ended =
+            |(count, said): &(_, String)| *count > before + 1 || said.contains("failed");
+        let (_, said) =
+            eventually("the guest to check its disk", || Ok(Some(checks()?).filter(has_ended)))?;
+        ensure!(!said.contains("failed"), "the guest says: {said}");
+        Ok(())
+    };
+    let create = format!("create {}", domain.display());
+    shell::run(&mut hosts[0].virsh(&create))?;
+    await_checks()?;
+    refused(&mut hosts[1].virsh(&create), "is in use through gateway gateway1")?;
+
+    for (from, to) in [(0, 1), (1, 0)] {
+        let way = root.path().join(format!("to{to}"));
+        let command =
+            format!("migrate --live guest {} --migrateuri unix://{}", hosts[to].uri, way.display());
+        shell::run(&mut hosts[from].virsh(&command))?;
+        await_checks()?;
+        await_owner(&cluster, to + 1)?;
+    }
+    drop(hosts);
+    cluster.finish()
+}

@@ -1,16 +1,18 @@
 //! Injects faults into a cluster of real processes, under verified load.
 //!
 //! Invariant: it treats Holdfast as an operator would, through the command line, signals and the
-//! drive files. The one exception is the simulated drive's fault switch.
+//! drive files. The exceptions are the simulated drive's fault switch, and the HTTP API for [`fleet`].
 //!
 //! - [`Cluster`] runs a cluster and breaks it; [`Load`] keeps guests on it. The tests use both.
 //! - [`campaign`] draws faults from a seed, and [`stall`] times the guests' wait after one fault.
 //! - [`disaster`] cuts the power at three dangerous moments.
 //! - [`guests`] cuts it under PostgreSQL in a real virtual machine, and migrates that machine.
+//! - [`fleet`] measures the managers and etcd with hundreds of servers.
 
 pub mod campaign;
 mod cluster;
 pub mod disaster;
+pub mod fleet;
 pub mod guests;
 mod load;
 mod operator;

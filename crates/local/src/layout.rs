@@ -40,6 +40,9 @@ pub struct Shape {
     pub rack_addresses: BTreeMap<String, IpAddr>,
     /// A command that a rack's processes are started through. It must end by executing them.
     pub rack_prefixes: BTreeMap<String, String>,
+    /// Further settings for every process of a role, by `ROLE.SETTING`.
+    #[serde(default)]
+    pub settings: BTreeMap<String, String>,
 }
 
 impl Shape {
@@ -52,6 +55,13 @@ impl Shape {
         if let Some(latency) = &self.sim_latency {
             ensure!(self.drive_kind == DriveKind::Sim, "--sim-latency needs --drive-kind sim");
             latency.parse::<Latency>().map_err(anyhow::Error::msg)?;
+        }
+        for name in self.settings.keys() {
+            let role = name.split_once('.').map(|(role, _)| role);
+            ensure!(
+                matches!(role, Some("server" | "gateway" | "manager")),
+                "--set {name} must begin with `server.`, `gateway.` or `manager.`"
+            );
         }
         let mut named = self.rack_addresses.keys().chain(self.rack_prefixes.keys());
         named.try_for_each(|rack| self.check_rack(rack))

@@ -117,6 +117,11 @@ impl LocalCluster {
             }
             Role::Etcd => unreachable!("etcd takes flags of its own"),
         }
+        for (name, value) in &shape.settings {
+            if let Some(key) = name.strip_prefix(&format!("{}.", member.role)) {
+                settings.insert(key.into(), value.clone().into());
+            }
+        }
         Ok(settings)
     }
 

@@ -74,7 +74,8 @@ impl Timing {
         self.patience() * 2
     }
 
+    /// Managers expect one each second, whatever the heartbeat.
     pub(crate) fn report(&self) -> Duration {
-        self.heartbeat * 10
+        (self.heartbeat * 10).min(Duration::from_secs(1))
     }
 }

@@ -84,11 +84,14 @@ struct Up {
     #[arg(long, value_name = "DURATION")]
     rebuild_grace: Option<humantime::Duration>,
     /// Have a rack's processes listen on this address. Racks are rack1, rack2 and so on.
-    #[arg(long, value_name = "RACK=IP", value_parser = parse_for_rack::<IpAddr>)]
+    #[arg(long, value_name = "RACK=IP", value_parser = parse_pair::<IpAddr>)]
     rack_address: Vec<(String, IpAddr)>,
     /// Start a rack's processes through this command, such as 'ip netns exec one'.
-    #[arg(long, value_name = "RACK=COMMAND", value_parser = parse_for_rack::<String>)]
+    #[arg(long, value_name = "RACK=COMMAND", value_parser = parse_pair::<String>)]
     rack_exec: Vec<(String, String)>,
+    /// Give every server, gateway or manager one of its command's settings, such as server.poll=0s.
+    #[arg(long, value_name = "ROLE.SETTING=VALUE", value_parser = parse_pair::<String>)]
+    set: Vec<(String, String)>,
 }
 
 #[derive(Args)]
@@ -136,10 +139,10 @@ struct PowerCut {
     seed: Option<u64>,
 }
 
-fn parse_for_rack<T: FromStr>(text: &str) -> Result<(String, T), String> {
-    let parsed = text.split_once('=').and_then(|(rack, value)| Some((rack, value.parse().ok()?)));
-    let (rack, value) = parsed.ok_or("it should look like rack1=VALUE")?;
-    Ok((rack.into(), value))
+fn parse_pair<T: FromStr>(text: &str) -> Result<(String, T), String> {
+    let parsed = text.split_once('=').and_then(|(name, value)| Some((name, value.parse().ok()?)));
+    let (name, value) = parsed.ok_or("it should look like NAME=VALUE")?;
+    Ok((name.into(), value))
 }
 
 impl Local {
@@ -210,6 +213,7 @@ impl Up {
             rebuild_grace: self.rebuild_grace.map(|grace| grace.to_string()),
             rack_addresses: self.rack_address.into_iter().collect(),
             rack_prefixes: self.rack_exec.into_iter().collect(),
+            settings: self.set.into_iter().collect(),
         })
     }
 }

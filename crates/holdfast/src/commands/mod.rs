@@ -4,6 +4,7 @@ mod bench;
 mod campaign;
 mod disaster;
 mod drive;
+mod fleet;
 mod gateway;
 mod guests;
 mod hypervisor;
@@ -93,6 +94,8 @@ pub enum Command {
     Migrations(migrations::Migrations),
     /// Time how long guests wait when a drive, server or rack of a throwaway cluster fails.
     Stall(campaign::Stall),
+    /// Run 300 servers and 40,000 volumes on this machine, and time the managers and etcd.
+    Fleet(fleet::Fleet),
     /// Run whole clusters through faults in virtual time, each from one seed.
     Simulate(simulate::Simulate),
 }
@@ -126,6 +129,7 @@ impl Command {
             Self::Migrations(migrations) => migrations.run(),
             Self::LibvirtHook(hook) => hook.run(cluster),
             Self::Stall(stall) => stall.run(),
+            Self::Fleet(fleet) => fleet.run(),
             Self::Simulate(simulate) => simulate.run(),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use holdfast_drive::sim::Latency;
 use holdfast_replica::Timing;
 use holdfast_runtime::server::{self, ServerConfig};
 use holdfast_runtime::{ClusterFile, become_daemon};
+
+const HEARTBEATS: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Server {
@@ -41,6 +44,10 @@ pub struct Server {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(default_value = "1ms")]
     poll: Duration,
+    /// Between pings to other servers. One that is silent for four and a half of these is dropped,
+    /// so guests' stalls grow with it. Set it alike on all. [default: 100ms]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    heartbeat: Option<Duration>,
     /// How long the background scrub takes to read everything once.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     scrub_period: Option<Duration>,
@@ -82,6 +89,10 @@ impl Server {
             ensure!(distinct.insert(drive), "the drive {} is listed twice", drive.display());
         }
         let mut timing = Timing::default();
+        if let Some(heartbeat) = self.heartbeat {
+            ensure!(HEARTBEATS.contains(&heartbeat), "--heartbeat must be from 10ms to 1s");
+            (timing.heartbeat, timing.silence) = (heartbeat, heartbeat * 9 / 2);
+        }
         timing.scrub_period = self.scrub_period.unwrap_or(timing.scrub_period);
         ensure!(!timing.scrub_period.is_zero(), "--scrub-period must be longer than zero");
 

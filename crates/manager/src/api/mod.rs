@@ -16,7 +16,8 @@ pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
 pub use places::{DrainStatus, Duty, Maintenance, MaintenanceStatus, Place, PlaceKind};
 pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
 pub use status::{
-    DriveCondition, DriveStatus, GatewayStatus, GroupCounts, LostBlock, Problem, Severity, Status,
+    DriveCondition, DriveStatus, Failover, GatewayStatus, GroupCounts, LostBlock, Problem,
+    Severity, Status,
 };
 
 /// Chosen by the caller, to match a response to its request.

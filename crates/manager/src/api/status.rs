@@ -2,6 +2,8 @@
 //!
 //! Invariant: whenever `healthy` is false, `problems` says why.
 
+use std::time::Duration;
+
 use holdfast_block::GroupId;
 use holdfast_wire::control::DriveCounters;
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,7 @@ pub struct Status {
     pub drains: Vec<DrainStatus>,
     pub maintenance: Vec<MaintenanceStatus>,
     pub balancer_paused: bool,
+    pub last_failover: Option<Failover>,
     /// The revision of the map that this was judged from.
     pub revision: u64,
     /// Whether that map is known to be the current one.
@@ -47,6 +50,22 @@ impl Status {
     pub fn unscrubbed(&self, round: u64) -> impl Iterator<Item = &DriveStatus> {
         self.drives.iter().filter(move |drive| drive.groups > 0 && drive.scrubbed_round < round)
     }
+}
+
+/// A run of changes to who counts and leads, as one manager saw it. Copies that return make one too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failover {
+    pub seconds_ago: u64,
+    pub changes: usize,
+    /// From the first proposal's arrival until etcd had shown the last change.
+    pub took_ms: u64,
+    /// The same for the slowest single proposal that this manager handled.
+    pub longest_wait_ms: u64,
+}
+
+impl Failover {
+    /// This long without a proposal or a change ends one.
+    pub const GAP: Duration = Duration::from_secs(2);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +119,8 @@ pub struct DriveStatus {
     pub duty: Duty,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
+    /// What it would hold if its volumes were written in full.
+    pub provisioned_bytes: u64,
     pub full: bool,
     /// The groups that list it.
     pub groups: usize,

@@ -24,6 +24,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
         status.drives.push(DriveStatus {
             rack: record.rack.clone(),
             capacity_bytes: bytes(record.capacity_blocks),
+            provisioned_bytes: view.map.groups_on(id).map(|it| view.map.provisioned(it)).sum(),
             duty: view.map.duty(id),
             groups: view.map.load(id),
             leading: view.map.groups_on(id).filter(leads).count(),
@@ -106,6 +107,7 @@ fn row(
         slot: slot.to_owned(),
         condition,
         duty: Duty::InService,
+        provisioned_bytes: 0,
         capacity_bytes: bay.map_or(0, |bay| bytes(bay.capacity_blocks)),
         used_bytes: bay.map_or(0, |bay| bytes(bay.used_blocks)),
         full: bay.is_some_and(|bay| bay.full),

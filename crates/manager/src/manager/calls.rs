@@ -12,7 +12,6 @@ use holdfast_wire::Message;
 use super::{Job, Manager};
 use crate::api::{CallId, Error, ErrorKind, Request, Response, ScrubRound};
 use crate::decide::{Step, clones, loss, notices, snapshots, visits, volumes};
-use crate::diagnosis;
 use crate::fleet::View;
 use crate::mirror::{Edit, Record, VolumeRecord, Window, shuffle};
 
@@ -108,8 +107,7 @@ impl Manager {
 
     fn status_for(&self, now: Time, call: &Call, current: bool) -> Response {
         let view = View { since: call.reports_since(), ..self.view(now) };
-        let status = diagnosis::status(view, &self.config, current, self.session.refusal());
-        Response::Status(Box::new(status))
+        Response::Status(Box::new(self.diagnose(view, current)))
     }
 
     pub(super) fn plan_call(&mut self, now: Time, call: &mut Call) -> Option<Edit> {

@@ -6,6 +6,7 @@
 mod calls;
 mod chores;
 mod creations;
+mod failovers;
 mod reports;
 mod tasks;
 mod upkeep;
@@ -19,6 +20,7 @@ use holdfast_wire::{Message, Node, Outgoing};
 
 use self::calls::Call;
 use self::creations::Creations;
+use self::failovers::Failovers;
 use self::tasks::{Job, Task};
 use self::upkeep::Upkeep;
 use crate::chronicle::Chronicle;
@@ -36,6 +38,7 @@ pub struct Manager {
     session: Session<Task>,
     upkeep: Upkeep,
     creations: Creations,
+    failovers: Failovers,
     /// Calls that wait for fresh reports.
     parked: Vec<Call>,
     parked_check_at: Time,
@@ -67,6 +70,7 @@ impl Manager {
             session: Session::new(now, &config, entropy),
             upkeep: Upkeep::new(now),
             creations: Creations::default(),
+            failovers: Failovers::default(),
             parked: Vec::new(),
             parked_check_at: now,
             orders: BTreeMap::new(),
@@ -92,8 +96,12 @@ impl Manager {
 
     /// From the reports at hand, which may be a few seconds old.
     pub fn status(&self, now: Time) -> api::Status {
-        let current = self.session.is_usable(now);
-        diagnosis::status(self.view(now), &self.config, current, self.session.refusal())
+        self.diagnose(self.view(now), self.session.is_usable(now))
+    }
+
+    fn diagnose(&self, view: View, current: bool) -> api::Status {
+        let status = diagnosis::status(view, &self.config, current, self.session.refusal());
+        api::Status { last_failover: self.failovers.last(view.now), ..status }
     }
 
     pub fn rebuild(&self) -> Option<api::Rebuild> {
@@ -125,6 +133,7 @@ impl Manager {
             ToManager::ChoreDone { group, chore } => self.handle_chore_done(now, group, chore),
             ToManager::Propose(proposals) => {
                 for proposal in proposals {
+                    self.failovers.note_proposal(now);
                     self.begin(now, Job::Propose(shard, proposal));
                 }
             }
@@ -147,6 +156,7 @@ impl Manager {
 
     fn spread_news(&mut self, now: Time) {
         let news = self.map.take_news();
+        self.failovers.note_changes(now, news.groups_changed);
         for (drive, group) in news.routes {
             if let Some(drive) = self.map.drives.get(&drive) {
                 self.orders.entry(drive.shard).or_default().routes.insert(group);

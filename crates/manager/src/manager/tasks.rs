@@ -66,6 +66,7 @@ impl Manager {
         let edit = match &mut task.job {
             Job::Upkeep => return self.abandon(now, task.job),
             Job::Propose(shard, proposal) if proposal.config <= self.map.config(proposal.group) => {
+                self.failovers.note_answer(now, (now + TASK_LIFE) - task.deadline);
                 self.propose(*shard, proposal)
             }
             // Guests are waiting, and the swap itself shows if the mirror is behind.

@@ -22,6 +22,7 @@ pub struct News {
     pub scrub: bool,
     pub drive_added: bool,
     pub notices: bool,
+    pub groups_changed: usize,
 }
 
 /// Why a manager will not act on what etcd holds.
@@ -170,6 +171,7 @@ impl Mirror {
             self.news.routes.insert((member.drive, id));
         }
         self.groups.insert(id, group);
+        self.news.groups_changed += 1;
         self.provision(id, |bytes| bytes);
     }
 

@@ -179,6 +179,10 @@ impl Mirror {
         errands.filter(move |errand| errand.groups.contains(&group)).map(|errand| &errand.chore)
     }
 
+    pub fn provisioned(&self, group: GroupId) -> u64 {
+        self.provisioned.get(&group).copied().unwrap_or(0)
+    }
+
     pub fn emptiest_groups(&self) -> impl Iterator<Item = Provision> + '_ {
         self.groups_by_provisioned.iter().copied()
     }

@@ -143,7 +143,8 @@ impl Client {
         self.call(&Call::post(volume_path(name, "/resize"), &Resize { size_bytes }))
     }
 
-    pub(super) fn ask_attach(&self, name: &str, how: &Attach) -> Result<VolumeInfo, Error> {
+    /// Returns once etcd has the attachment, without waiting for the gateway.
+    pub fn ask_attach(&self, name: &str, how: &Attach) -> Result<VolumeInfo, Error> {
         self.call(&Call::post(volume_path(name, "/attach"), how))
     }
 

@@ -1,0 +1,139 @@
+//! A large fleet's processes on one machine, to measure the managers and etcd at that size.
+//!
+//! Invariant: every process is the real one, and every figure comes from what an operator can ask
+//! of the cluster or of the kernel. Only the drives are simulated, and the load is next to none.
+
+mod volumes;
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use holdfast_manager::api::{DriveStatus, Failover, Status};
+use holdfast_runtime::ClusterFile;
+use holdfast_runtime::manager::Client;
+use serde::Serialize;
+
+use crate::{Cluster, PATIENCE, Process, Role, Spec, eventually};
+
+/// Longer than a gateway takes to give back an idle volume's memory.
+const IDLE: Duration = Duration::from_secs(12);
+const STATUS_TRIES: usize = 10;
+
+pub struct Plan {
+    pub spec: Spec,
+    pub volumes: usize,
+    /// How many calls to have under way at once.
+    pub callers: usize,
+    /// How many racks to kill, one after another.
+    pub rack_failures: usize,
+    /// How long servers that have just started wait for silent copies, instead of dropping them.
+    pub servers_patience: Duration,
+}
+
+#[derive(Default, Serialize)]
+pub struct Report {
+    pub drives: usize,
+    pub groups: usize,
+    pub healthy_after_s: f64,
+    pub created_in_s: f64,
+    /// Until every volume serves.
+    pub attached_in_s: f64,
+    /// Of the whole command, from its start to its exit.
+    pub status_ms: Vec<u128>,
+    /// The fullest drive against the mean, if the volumes were written in full.
+    pub fullest_provisioned: f64,
+    /// The same for the sample that was written.
+    pub fullest_used: f64,
+    /// What the gateways' resident memory has grown by, once the volumes were used and left idle.
+    pub gateway_bytes_per_volume: u64,
+    pub rack_failures: Vec<Failover>,
+}
+
+pub fn run(plan: &Plan) -> Result<Report> {
+    let origin = Instant::now();
+    let say = |what: &str| eprintln!("{:7.1}s  {what}", origin.elapsed().as_secs_f64());
+    let mut cluster = Cluster::up(plan.spec.clone())?;
+    let client = Client::new(&ClusterFile::find(Some(&cluster.dir().join("cluster.toml")))?);
+    let mut report =
+        Report { healthy_after_s: origin.elapsed().as_secs_f64(), ..Report::default() };
+    let mut gateways = cluster.processes()?;
+    gateways.retain(|process| process.role == Role::Gateway);
+    let bare = resident_bytes(&gateways)?;
+
+    say("creating volumes");
+    let fleet = volumes::Volumes::new(&client, plan, &gateways);
+    report.created_in_s = timed(|| fleet.create())?.as_secs_f64();
+    say("attaching them");
+    report.attached_in_s = timed(|| fleet.attach())?.as_secs_f64();
+    say("writing a sample of each");
+    fleet.write_samples()?;
+    sleep(IDLE);
+    let growth = resident_bytes(&gateways)?.saturating_sub(bare);
+    report.gateway_bytes_per_volume = growth / plan.volumes as u64;
+
+    say("asking for the status");
+    for _ in 0..STATUS_TRIES {
+        report.status_ms.push(timed(|| cluster.run("status").map(drop))?.as_millis());
+    }
+    let status = client.wait_healthy(PATIENCE, |_| {})?;
+    (report.drives, report.groups) = (status.drives.len(), status.groups.total);
+    report.fullest_provisioned = fullest(&status, |drive| drive.provisioned_bytes);
+    report.fullest_used = fullest(&status, |drive| drive.used_bytes);
+
+    for rack in (1..=plan.spec.racks).cycle().take(plan.rack_failures) {
+        say(&format!("killing rack{rack}"));
+        report.rack_failures.push(fail_rack(&mut cluster, &client, rack, plan.servers_patience)?);
+    }
+    say("reading the samples back");
+    fleet.check_samples()?;
+    cluster.finish()?;
+    Ok(report)
+}
+
+/// The first three racks take an etcd member and a manager with them.
+fn fail_rack(
+    cluster: &mut Cluster,
+    client: &Client,
+    rack: usize,
+    rest: Duration,
+) -> Result<Failover> {
+    sleep(rest);
+    client.wait_balanced(PATIENCE, |_| {})?;
+    sleep(Failover::GAP);
+    let victims = cluster.names(|process| process.is_in_rack(rack))?;
+    cluster.kill(&victims)?;
+    let status = eventually("the other racks to serve", || {
+        sleep(Failover::GAP);
+        let status = client.status(true)?;
+        Ok((status.groups.degraded > 0 && status.groups.not_serving == 0).then_some(status))
+    })?;
+    let failover = status.last_failover.context("the manager saw no failover")?;
+    ensure!(
+        failover.changes >= status.groups.degraded,
+        "{} groups lost a copy, but the manager's account is {failover:?}",
+        status.groups.degraded
+    );
+    cluster.start(&victims)?;
+    cluster.wait_healthy()?;
+    Ok(failover)
+}
+
+fn timed(act: impl FnOnce() -> Result<()>) -> Result<Duration> {
+    let began = Instant::now();
+    act().map(|()| began.elapsed())
+}
+
+fn fullest(status: &Status, bytes: impl Fn(&DriveStatus) -> u64) -> f64 {
+    let all = || status.drives.iter().map(|drive| bytes(drive) as f64);
+    all().fold(0.0, f64::max) * status.drives.len() as f64 / all().sum::<f64>()
+}
+
+fn resident_bytes(processes: &[Process]) -> Result<u64> {
+    let of = |process: &Process| {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", process.pid?)).ok()?;
+        let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
+        Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+    };
+    processes.iter().map(of).sum::<Option<_>>().context("a gateway has stopped")
+}

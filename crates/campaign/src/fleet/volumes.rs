@@ -1,0 +1,113 @@
+//! The fleet's volumes, and the little that is written to them.
+//!
+//! Invariant: each stripe of each volume gets blocks in proportion to the volume's size, give or
+//! take one. So the drives fill as they would if all were written in full, only a lot less.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use holdfast_manager::api::{Attach, VolumeInfo, VolumeState};
+use holdfast_nbd::client::{self as nbd, Options};
+use holdfast_runtime::manager::Client;
+
+use super::Plan;
+use crate::{PATIENCE, Process, eventually};
+
+const BLOCK_BYTES: u64 = 4096;
+const STRIPE_BYTES: u64 = 1 << 20;
+/// One block is written for each of these in a volume's size.
+const BYTES_PER_SAMPLE: u64 = 16 << 30;
+
+pub struct Volumes<'a> {
+    client: &'a Client,
+    plan: &'a Plan,
+    gateways: &'a [Process],
+}
+
+impl<'a> Volumes<'a> {
+    pub fn new(client: &'a Client, plan: &'a Plan, gateways: &'a [Process]) -> Self {
+        Self { client, plan, gateways }
+    }
+
+    /// Of 50G to 500G.
+    pub fn create(&self) -> Result<()> {
+        self.for_each(self.plan.volumes, |number| {
+            let size_bytes = (50 + number as u64 * 7919 % 451) << 30;
+            Ok(self
+                .client
+                .create(&format!("v{number}"), size_bytes, Default::default())
+                .map(drop)?)
+        })
+    }
+
+    pub fn attach(&self) -> Result<()> {
+        self.for_each(self.plan.volumes, |number| {
+            let gateway = Some(self.gateways[number % self.gateways.len()].name.clone());
+            let how = Attach { gateway, ..Attach::default() };
+            Ok(self.client.ask_attach(&format!("v{number}"), &how).map(drop)?)
+        })?;
+        eventually("every volume to serve", || {
+            thread::sleep(Duration::from_secs(1));
+            Ok(self.client.list()?.iter().all(|it| it.state == VolumeState::Serving).then_some(()))
+        })
+    }
+
+    pub fn write_samples(&self) -> Result<()> {
+        self.visit(|disk, volume| {
+            samples(volume).try_for_each(|(offset, data)| disk.write(offset, data))?;
+            Ok(disk.flush()?)
+        })
+    }
+
+    pub fn check_samples(&self) -> Result<()> {
+        self.visit(|disk, volume| {
+            samples(volume).try_for_each(|(offset, data)| {
+                ensure!(disk.read(offset, data.len() as u32)? == data, "wrong data at {offset}");
+                Ok(())
+            })
+        })
+    }
+
+    fn visit(
+        &self,
+        act: impl Fn(&mut nbd::Client, &VolumeInfo) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let (volumes, options) =
+            (self.client.list()?, Options { timeout: PATIENCE, ..Options::default() });
+        self.for_each(volumes.len(), |number| {
+            let volume = &volumes[number];
+            let uri = volume.uri.as_deref().unwrap_or_default().parse()?;
+            let mut disk = nbd::Client::connect_with(&uri, &options)?;
+            act(&mut disk, volume).with_context(|| format!("volume {}", volume.name))?;
+            disk.disconnect();
+            Ok(())
+        })
+    }
+
+    fn for_each(&self, count: usize, act: impl Fn(usize) -> Result<()> + Sync) -> Result<()> {
+        let next = AtomicUsize::new(0);
+        let work = || {
+            let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+            let outcome = numbers.take_while(|&number| number < count).try_for_each(&act);
+            outcome.inspect_err(|_| next.store(count, Ordering::Relaxed))
+        };
+        thread::scope(|scope| {
+            let callers: Vec<_> = (0..self.plan.callers).map(|_| scope.spawn(work)).collect();
+            callers.into_iter().try_for_each(|caller| caller.join().expect("it does not panic"))
+        })
+    }
+}
+
+/// Each one's offset, and contents that no other has.
+fn samples(volume: &VolumeInfo) -> impl Iterator<Item = (u64, Vec<u8>)> {
+    let (id, stripes) = (u64::from(volume.id.0), volume.groups.len() as u64);
+    let blocks = (volume.size_bytes + BYTES_PER_SAMPLE / 2) / BYTES_PER_SAMPLE;
+    (0..stripes).filter_map(move |stripe| {
+        let share = blocks / stripes + u64::from((stripe + id) % stripes < blocks % stripes);
+        let word = (id << 32 | stripe).to_le_bytes();
+        (share > 0)
+            .then(|| (stripe * STRIPE_BYTES, word.repeat((share * BLOCK_BYTES / 8) as usize)))
+    })
+}

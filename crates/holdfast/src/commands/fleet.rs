@@ -1,0 +1,112 @@
+//! `holdfast fleet`. Invariant: it prints every figure before it fails for any of them.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use holdfast_campaign::Spec;
+use holdfast_campaign::fleet::{self, Plan, Report};
+
+use crate::listing::{print_json, print_table};
+use crate::units::parse_size;
+
+#[derive(clap::Args)]
+pub struct Fleet {
+    /// Where to make its folder, which is kept if the run fails. At the default size it takes
+    /// about 30G there.
+    #[arg(long, default_value = "/dev/shm")]
+    dir: PathBuf,
+    #[arg(long, default_value_t = 15)]
+    racks: usize,
+    #[arg(long, default_value_t = 20)]
+    servers_per_rack: usize,
+    #[arg(long, default_value_t = 12)]
+    drives_per_server: usize,
+    #[arg(long, default_value = "64M", value_parser = parse_size)]
+    drive_size: u64,
+    #[arg(long, default_value_t = 20)]
+    gateways: usize,
+    #[arg(long, default_value_t = 40_000, value_parser = value_parser!(u32).range(1..))]
+    volumes: u32,
+    /// How many calls to have under way at once.
+    #[arg(long, default_value_t = 64, value_parser = value_parser!(u16).range(1..=256))]
+    callers: u16,
+    /// How many racks to kill in turn. The first three each hold an etcd member and a manager.
+    #[arg(long, default_value_t = 5)]
+    rack_failures: usize,
+    /// The servers'. One machine cannot carry 300 servers' heartbeats at the usual rate.
+    #[arg(long, default_value = "1s")]
+    heartbeat: humantime::Duration,
+    /// Print the figures as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+impl Fleet {
+    pub fn run(self) -> Result<()> {
+        let options = format!(
+            "--gateways={} --shards-per-server=1 --set=server.heartbeat={} --set=server.poll=0s \
+             --set=gateway.poll=0s --set=gateway.lanes=1",
+            self.gateways,
+            self.heartbeat.to_string().replace(' ', "")
+        );
+        let spec = Spec {
+            parent: self.dir,
+            racks: self.racks,
+            servers_per_rack: self.servers_per_rack,
+            drives_per_server: self.drives_per_server,
+            drive_bytes: self.drive_size,
+            options: options.split(' ').map(String::from).collect(),
+            ..Spec::new(std::env::current_exe()?)
+        };
+        let report = fleet::run(&Plan {
+            spec,
+            volumes: self.volumes as usize,
+            callers: self.callers.into(),
+            rack_failures: self.rack_failures,
+            servers_patience: *self.heartbeat * 18,
+        })?;
+        let figures = figures(&report);
+        if self.json {
+            print_json(&report)?;
+        } else {
+            println!(
+                "{} drives, {} groups, {} volumes",
+                report.drives, report.groups, self.volumes
+            );
+            let row = |(name, value, budget): &Figure| {
+                let budget = budget.map_or(String::new(), |budget| format!("at most {budget}"));
+                [(*name).to_owned(), ((value * 1000.0).round() / 1000.0).to_string(), budget]
+            };
+            print_table(figures.iter().map(row))?;
+        }
+        let within = |(_, value, budget): &Figure| budget.is_none_or(|budget| *value <= budget);
+        ensure!(figures.iter().all(within), "a figure was over its budget");
+        Ok(())
+    }
+}
+
+/// With its budget.
+type Figure = (&'static str, f64, Option<f64>);
+
+fn figures(report: &Report) -> Vec<Figure> {
+    let slowest_status = report.status_ms.iter().max().map_or(0.0, |&ms| ms as f64);
+    let kibibytes = (report.gateway_bytes_per_volume >> 10) as f64;
+    let mut figures = vec![
+        ("healthy after, s", report.healthy_after_s.round(), None),
+        ("volumes created in, s", (report.created_in_s * 10.0).round() / 10.0, Some(300.0)),
+        ("attached and serving in, s", report.attached_in_s.round(), None),
+        ("slowest status, ms", slowest_status, Some(1000.0)),
+        ("fullest drive / mean, provisioned", report.fullest_provisioned, Some(1.1)),
+        ("fullest drive / mean, written", report.fullest_used, Some(1.1)),
+        ("gateway's memory for an idle volume, KiB", kibibytes, Some(256.0)),
+    ];
+    for failover in &report.rack_failures {
+        figures.extend([
+            ("a rack fails: changes to the map", failover.changes as f64, None),
+            ("  first proposal to last commit, ms", failover.took_ms as f64, Some(500.0)),
+            ("  longest wait of one proposal, ms", failover.longest_wait_ms as f64, None),
+        ]);
+    }
+    figures
+}

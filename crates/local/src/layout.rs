@@ -40,6 +40,9 @@ pub struct Shape {
     pub rack_addresses: BTreeMap<String, IpAddr>,
     /// A command that a rack's processes are started through. It must end by executing them.
     pub rack_prefixes: BTreeMap<String, String>,
+    /// The same for servers, after their rack's.
+    #[serde(default)]
+    pub server_prefix: Option<String>,
     /// Further settings for every process of a role, by `ROLE.SETTING`.
     #[serde(default)]
     pub settings: BTreeMap<String, String>,

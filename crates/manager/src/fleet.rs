@@ -9,10 +9,13 @@ use std::time::Duration;
 use holdfast_block::{DriveId, GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GroupRecord, LaneId, ServerId, ShardId};
 use holdfast_plant::planted;
-use holdfast_wire::control::{CopyState, DriveReport, DriveState, Report, Stall, VolumeReport};
+use holdfast_wire::control::{
+    CopyState, DriveReport, DriveState, LaneReport, Report, Stall, VolumeReport,
+};
 use holdfast_wire::traffic::Traffic;
 
 use crate::api::DriveCondition;
+use crate::etcd::Revision;
 use crate::mirror::{Mirror, Window};
 
 /// Reports come each second.
@@ -40,18 +43,19 @@ struct HeardShard {
 
 struct HeardLane {
     at: Time,
+    revision: Revision,
     volumes: BTreeMap<VolumeId, VolumeReport>,
     traffic: Traffic,
 }
 
 impl Fleet {
-    pub fn hear_shard(&mut self, now: Time, shard: ShardId, mut report: Report) {
+    /// Each drive's copies must be in order.
+    pub fn hear_shard(&mut self, now: Time, shard: ShardId, report: Report) {
         let unbroken = |&(_, last): &(Time, Time)| {
             now - last < REPORT_LIFE || planted("manager-counts-its-own-absence")
         };
         self.listening = Some((self.listening.filter(unbroken).map_or(now, |run| run.0), now));
-        for drive in &mut report.drives {
-            drive.copies.sort_unstable_by_key(|copy| copy.group);
+        for drive in &report.drives {
             if drive.state == DriveState::Up {
                 self.last_up.extend(drive.drive.map(|id| (id, now)));
             }
@@ -71,15 +75,15 @@ impl Fleet {
         }
     }
 
-    pub fn hear_lane(
-        &mut self,
-        now: Time,
-        lane: LaneId,
-        volumes: Vec<VolumeReport>,
-        traffic: Traffic,
-    ) {
+    pub fn hear_lane(&mut self, now: Time, lane: LaneId, report: LaneReport) {
+        let LaneReport { revision, volumes, traffic, .. } = report;
         let volumes = volumes.into_iter().map(|report| (report.volume, report)).collect();
-        self.lanes.insert(lane, HeardLane { at: now, volumes, traffic });
+        self.lanes.insert(lane, HeardLane { at: now, revision, volumes, traffic });
+    }
+
+    /// The revision of the last list that the lane is known to have taken, or 0.
+    pub fn grants_known_to(&self, lane: LaneId) -> Revision {
+        self.lanes.get(&lane).map_or(0, |heard| heard.revision)
     }
 
     pub fn notice_windows(&mut self, now: Time, map: &Mirror) {

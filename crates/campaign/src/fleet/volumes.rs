@@ -44,7 +44,8 @@ impl<'a> Volumes<'a> {
 
     pub fn attach(&self) -> Result<()> {
         self.for_each(self.plan.volumes, |number| {
-            let gateway = Some(self.gateways[number % self.gateways.len()].name.clone());
+            let gateway =
+                Some(self.gateways[number * self.gateways.len() / self.plan.volumes].name.clone());
             let how = Attach { gateway, ..Attach::default() };
             Ok(self.client.ask_attach(&format!("v{number}"), &how).map(drop)?)
         })?;

@@ -50,13 +50,15 @@ impl Fleet {
             self.gateways,
             self.heartbeat.to_string().replace(' ', "")
         );
+        // On machines of their own, managers and etcd would not queue behind 300 servers for a core.
+        let options = options.split(' ').chain(["--server-exec=nice -n 19"]);
         let spec = Spec {
             parent: self.dir,
             racks: self.racks,
             servers_per_rack: self.servers_per_rack,
             drives_per_server: self.drives_per_server,
             drive_bytes: self.drive_size,
-            options: options.split(' ').map(String::from).collect(),
+            options: options.map(String::from).collect(),
             ..Spec::new(std::env::current_exe()?)
         };
         let report = fleet::run(&Plan {

@@ -19,16 +19,11 @@ use crate::{COPIES, Config};
 /// Beyond this, a replacement that is gone in its turn makes way for the next.
 const MOST_MEMBERS: usize = 2 * COPIES;
 
-/// Whether the record is as it should be when nothing is wrong and nothing is going on.
-pub fn is_regular(view: View, group: &GroupRecord) -> bool {
-    let [a, b, c] = group.members[..] else { return false };
-    let [x, y, z] = [a, b, c].map(|member| view.map.rack(member.drive));
-    group.counted().count() == COPIES && group.excused.is_empty() && x != y && y != z && x != z
-}
-
 /// Whether it is regular, but for a new copy that a move is making.
 pub fn is_whole(view: View, group: &GroupRecord) -> bool {
-    let Some(Relocation { to, .. }) = group.moving else { return is_regular(view, group) };
+    let Some(Relocation { to, .. }) = group.moving else {
+        return view.map.summary(group.id).is_regular;
+    };
     group.members.len() == COPIES + 1
         && group.excused.is_empty()
         && racks(view, group.counted().filter(|&drive| drive != to)).len() == COPIES

@@ -277,6 +277,9 @@ impl<T> Session<T> {
     pub fn flush(&mut self, now: Time) {
         if self.load_at.is_some_and(|at| at <= now) {
             let id = self.draw_id();
+            if self.has_map() {
+                tracing::warn!("etcd's changes are not arriving, so the whole map is read again");
+            }
             self.load = Some(Load { id, floor: self.highest_revision });
             self.load_at = Some(now + self.load_timeout);
             self.load_timeout = (self.load_timeout * 2).min(LAST_TIMEOUT * 5);

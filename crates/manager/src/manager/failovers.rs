@@ -1,6 +1,6 @@
 //! Timing the map's changes when copies fail, since guests wait for them.
 //!
-//! Invariant: this only observes. A failover begins with a proposal after a quiet spell, and takes
+//! Invariant: a failover begins with a proposal after a quiet spell, and takes
 //! in every change to a group until the next quiet spell, whichever manager made it.
 
 use std::time::Duration;
@@ -8,6 +8,8 @@ use std::time::Duration;
 use holdfast_block::Time;
 
 use crate::api::Failover;
+
+const SWING: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Failovers(Option<Run>);
@@ -47,6 +49,11 @@ impl Failovers {
         if let Some(run) = self.current(now).filter(|_| changes > 0) {
             (run.last_change, run.last_heard, run.changes) = (now, now, run.changes + changes);
         }
+    }
+
+    /// More proposals are likely to arrive at any moment, so long chores should wait.
+    pub fn is_in_full_swing(&self, now: Time) -> bool {
+        self.0.as_ref().is_some_and(|run| now - run.last_change < SWING)
     }
 
     pub fn last(&self, now: Time) -> Option<Failover> {

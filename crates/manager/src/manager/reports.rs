@@ -3,8 +3,6 @@
 //! Invariant: every push can be lost, because the next report shows the gap. The work is in
 //! proportion to the report, never to the cluster.
 
-use std::collections::BTreeSet;
-
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Endpoint, LaneId, ShardId};
 use holdfast_wire::control::{
@@ -12,12 +10,15 @@ use holdfast_wire::control::{
 };
 
 use super::{Job, Manager, PendingOrders};
-use crate::decide::{clones, layers, rebuild};
+use crate::decide::{clones, layers};
 
 const PURGES_AT_ONCE: usize = 16;
 
 impl Manager {
-    pub(super) fn handle_report(&mut self, now: Time, shard: ShardId, report: Report) {
+    pub(super) fn handle_report(&mut self, now: Time, shard: ShardId, mut report: Report) {
+        for bay in &mut report.drives {
+            bay.copies.sort_unstable_by_key(|copy| copy.group);
+        }
         if self.session.has_map() {
             let mut orders = PendingOrders::default();
             let mut owes_scrub = false;
@@ -50,18 +51,20 @@ impl Manager {
         report: &DriveReport,
         orders: &mut PendingOrders,
     ) {
-        let mut unreported: BTreeSet<_> = self.map.groups_on(drive).collect();
+        let is_reported =
+            |group: &GroupId| report.copies.binary_search_by_key(group, |it| it.group);
+        orders.routes.extend(self.map.groups_on(drive).filter(|it| is_reported(it).is_err()));
         let is_excused = self.map.is_in_maintenance(drive);
         for copy in &report.copies {
-            unreported.remove(&copy.group);
             // Such a copy has been in a later config than its route's, and any copy in a first.
             let beyond = copy.state == CopyState::Stalled(Stall::MapWentBackwards);
             let known = copy.route.0.saturating_add(beyond.into()).max(1);
-            let Some(group) = self.map.groups.get(&copy.group).filter(|g| g.config >= known) else {
+            let summary = self.map.summary(copy.group);
+            if summary.freshness.0 < known {
                 self.begin(now, Job::Doubt(copy.group, known));
                 continue;
-            };
-            if copy.route < (group.config, self.map.sites_revision(group)) {
+            }
+            if copy.route < summary.freshness {
                 orders.routes.insert(copy.group);
             }
             // A group may be unable to serve until a delete has made room for its sync.
@@ -77,19 +80,18 @@ impl Manager {
                 orders.chores.extend(self.chores_for(copy.group));
             }
             let stalled = matches!(copy.state, CopyState::Stalled(_));
-            if stalled || is_excused || !rebuild::is_regular(self.view(now), group) {
+            if stalled || is_excused || !summary.is_regular {
                 self.upkeep.review(copy.group);
             }
         }
-        orders.routes.append(&mut unreported);
     }
 
-    pub(super) fn handle_lane_report(&mut self, now: Time, lane: LaneId, report: LaneReport) {
+    pub(super) fn handle_lane_report(&mut self, now: Time, lane: LaneId, mut report: LaneReport) {
         if report.revision > self.map.revision {
             self.begin(now, Job::DoubtRevision(report.revision));
         }
         if report.revision < self.map.grants_changed(lane) || !report.lost_groups.is_empty() {
-            self.grant(now, lane, report.lost_groups);
+            self.grant(now, lane, std::mem::take(&mut report.lost_groups));
         }
         for volume in &report.volumes {
             if let Some(step) = volume.step {
@@ -102,7 +104,7 @@ impl Manager {
                 self.begin(now, job);
             }
         }
-        self.fleet.hear_lane(now, lane, report.volumes, report.traffic);
+        self.fleet.hear_lane(now, lane, report);
     }
 
     /// What the lane has done that the volume's record does not yet say.

@@ -154,8 +154,12 @@ impl Manager {
         let grants = self.map.grants(lane);
         let mut groups = self.granting.remove(&lane).unwrap_or_default();
         self.seal_again(&grants, &groups);
-        groups.extend(grants.iter().flat_map(|grant| &grant.volume.groups));
-        groups.extend(grants.iter().flat_map(|it| &it.backing.sources).flat_map(|it| &it.groups));
+        // A lane that lacks any other route says so.
+        let known = self.fleet.grants_known_to(lane);
+        for grant in grants.iter().filter(|it| self.map.may_have_changed(it.volume.id, known)) {
+            groups.extend(&grant.volume.groups);
+            groups.extend(grant.backing.sources.iter().flat_map(|source| &source.groups));
+        }
         let (revision, routes) = (self.map.revision, self.map.routes(groups));
         self.answer(
             Endpoint::Lane(lane),

@@ -75,7 +75,7 @@ impl Manager {
         }
         let mut batch = self.plan_rebuilds(now);
         batch.extend(notices::expire(self.view(now)));
-        if batch.is_empty() && !self.upkeep.founding {
+        if batch.is_empty() && !self.upkeep.founding && !self.failovers.is_in_full_swing(now) {
             batch.extend(self.survey(now));
         }
         if batch.is_empty() && self.upkeep.founding {
@@ -92,9 +92,7 @@ impl Manager {
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
         let (mut batch, mut placer) = (Vec::new(), None);
         if now >= self.upkeep.review_at {
-            while batch.len() < BATCH
-                && let Some(id) = self.upkeep.to_review.pop_first()
-            {
+            for id in std::iter::from_fn(|| self.upkeep.to_review.pop_first()).take(BATCH) {
                 let group = self.map.groups.get(&id);
                 let next = group.and_then(|g| rebuild::review(view, &self.config, g, &mut placer));
                 batch.extend(next.map(|next| self.map.put(Record::Group(next))));

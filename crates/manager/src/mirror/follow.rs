@@ -102,6 +102,7 @@ impl Mirror {
                 let new =
                     if let Some((Record::Volume(new), _)) = &record { Some(&**new) } else { None };
                 self.announce_volume(id, new);
+                self.restripe(id, new);
             }
             self.remove(key);
             if let Some((record, modified)) = record {
@@ -158,11 +159,17 @@ impl Mirror {
             }
             Some(_) => {}
         }
+        for group in self.groups_on(id).collect::<Vec<_>>() {
+            self.summarise(group);
+        }
     }
 
     fn insert_group(&mut self, group: GroupRecord) {
         let id = group.id;
-        for member in self.groups.remove(&id).map_or(Vec::new(), |old| old.members) {
+        let old = self.groups.get(&id);
+        let is_new = old.is_none();
+        let members = old.iter().flat_map(|old| &old.members);
+        for member in members.filter(|member| group.member(member.drive).is_none()) {
             self.groups_by_drive.entry(member.drive).or_default().remove(&id);
             self.news.routes.insert((member.drive, id));
         }
@@ -171,8 +178,11 @@ impl Mirror {
             self.news.routes.insert((member.drive, id));
         }
         self.groups.insert(id, group);
+        self.summarise(id);
         self.news.groups_changed += 1;
-        self.provision(id, |bytes| bytes);
+        if is_new {
+            self.provision(id, |bytes| bytes);
+        }
     }
 
     fn insert_gateway(&mut self, gateway: GatewayRecord) {
@@ -184,10 +194,6 @@ impl Mirror {
 
     fn insert_volume(&mut self, volume: VolumeRecord) {
         let id = volume.spec.id;
-        for &group in &volume.spec.groups {
-            self.provision(group, |bytes| bytes + share(&volume));
-            self.volumes_by_group.insert((group, id));
-        }
         self.volumes_by_name.insert(volume.spec.name.clone(), id);
         self.served_by_gateway.extend(volume.served().map(|served| (served, id)));
         let owing = volume.history.errands().flat_map(|errand| &errand.groups);
@@ -198,8 +204,6 @@ impl Mirror {
     fn remove_volume(&mut self, id: VolumeId) {
         let Some(volume) = self.volumes.remove(&id) else { return };
         for &group in &volume.spec.groups {
-            self.provision(group, |bytes| bytes - share(&volume));
-            self.volumes_by_group.remove(&(group, id));
             self.chores_by_group.remove(&(group, id));
         }
         self.volumes_by_name.remove(&volume.spec.name);
@@ -226,6 +230,23 @@ impl Mirror {
     fn touch(&mut self, lane: Option<LaneId>) {
         self.grants_changed.extend(lane.map(|lane| (lane, self.revision)));
         self.news.lanes.extend(lane);
+    }
+
+    /// The volume is about to become `new`. Most changes leave its share of its groups as it was.
+    fn restripe(&mut self, id: VolumeId, new: Option<&VolumeRecord>) {
+        let stripes = |volume: &VolumeRecord| (volume.spec.groups.clone(), share(volume));
+        let [old, new] = [self.volumes.get(&id), new].map(|it| it.map(stripes).unwrap_or_default());
+        if old == new {
+            return;
+        }
+        for group in old.0 {
+            self.provision(group, |bytes| bytes - old.1);
+            self.volumes_by_group.remove(&(group, id));
+        }
+        for group in new.0 {
+            self.provision(group, |bytes| bytes + new.1);
+            self.volumes_by_group.insert((group, id));
+        }
     }
 
     fn provision(&mut self, group: GroupId, change: impl FnOnce(u64) -> u64) {

@@ -8,6 +8,7 @@ mod grants;
 mod history;
 mod notices;
 mod records;
+mod summaries;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,6 +39,7 @@ pub struct Mirror {
     pub balance_round: u64,
 
     modified: BTreeMap<Key, Revision>,
+    summaries: Vec<summaries::Summary>,
     groups_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
     volumes_by_name: BTreeMap<String, VolumeId>,
     /// Attached volumes and exports, each with the volume whose record has it.
@@ -91,7 +93,7 @@ impl Mirror {
 
     /// 0 for a group that is not in the map.
     pub fn config(&self, group: GroupId) -> u32 {
-        self.groups.get(&group).map_or(0, |record| record.config)
+        self.summary(group).freshness.0
     }
 
     /// Groups are never deleted, so this is also about how many there are.
@@ -111,11 +113,6 @@ impl Mirror {
         self.drives.get(&drive).map_or("", |record| &record.rack)
     }
 
-    /// Members are fixed within a config and their `moves` only rise, so the sum does too.
-    pub fn sites_revision(&self, group: &GroupRecord) -> u64 {
-        group.members.iter().filter_map(|m| self.drives.get(&m.drive)).map(|d| d.moves).sum()
-    }
-
     pub fn route(&self, group: GroupId) -> Option<Route> {
         let record = self.groups.get(&group)?;
         let sites = record.members.iter().map(|member| {
@@ -123,11 +120,17 @@ impl Mirror {
             Some(Site { drive: member.drive, shard: drive.shard, address: drive.address })
         });
         let sites = sites.collect::<Option<_>>()?;
-        Some(Route { record: record.clone(), sites, sites_revision: self.sites_revision(record) })
+        let (_, sites_revision) = self.summary(group).freshness;
+        Some(Route { record: record.clone(), sites, sites_revision })
     }
 
     pub fn routes(&self, groups: BTreeSet<GroupId>) -> Vec<Route> {
         groups.into_iter().filter_map(|group| self.route(group)).collect()
+    }
+
+    /// An export has no record of its own, so it always may have.
+    pub fn may_have_changed(&self, volume: VolumeId, since: Revision) -> bool {
+        self.modified.get(&Key::Volume(volume)).is_none_or(|&modified| modified > since)
     }
 
     pub fn volume_named(&self, name: &str) -> Option<&VolumeRecord> {

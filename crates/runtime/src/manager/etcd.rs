@@ -17,6 +17,7 @@ use etcd_client::{
 };
 use holdfast_manager::etcd::{Change, Entry, Event, Request, Revision, Swap};
 use tokio::runtime::Runtime;
+use tokio::sync::Mutex;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
@@ -141,7 +142,7 @@ impl Cluster {
             return self.tell(Event::Failed { id }).await;
         };
         self.tell(Event::Snapshot { id, revision, entries }).await;
-        let told = Arc::new(AtomicU64::new(revision));
+        let told = Arc::new(Mutex::new(revision));
         let mut watches = JoinSet::new();
         for index in 0..self.members.len() {
             let (cluster, told) = (Arc::clone(&self), Arc::clone(&told));
@@ -179,8 +180,8 @@ impl Cluster {
 
     /// `told` is the last revision that any member's watch has passed on. All keys are watched,
     /// ours or not, so that the core sees every revision and can tell a gap.
-    async fn watch(&self, member: &Member, told: &AtomicU64) -> Result<(), Error> {
-        let next = told.load(Relaxed) as i64 + 1;
+    async fn watch(&self, member: &Member, told: &Mutex<Revision>) -> Result<(), Error> {
+        let next = *told.lock().await as i64 + 1;
         let options = WatchOptions::new().with_all_keys().with_start_revision(next);
         let mut stream = member.watch.clone().watch("", Some(options)).await?;
         while let Some(message) = stream.message().await?.filter(|message| !message.canceled()) {
@@ -188,7 +189,10 @@ impl Cluster {
                 |event: &etcd_client::Event| event.kv().map_or(0, KeyValue::mod_revision);
             for events in message.events().chunk_by(|a, b| modified(a) == modified(b)) {
                 let revision = modified(&events[0]) as Revision;
-                if told.fetch_max(revision, Relaxed) < revision {
+                // Held while waiting to tell, or another member's next revision could get in first.
+                let mut told = told.lock().await;
+                if *told < revision {
+                    *told = revision;
                     let changes = events.iter().filter_map(change_of).collect();
                     self.tell(Event::Changed { revision, changes }).await;
                 }

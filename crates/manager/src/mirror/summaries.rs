@@ -1,0 +1,43 @@
+//! The few facts about each group that every report is checked against.
+//!
+//! Invariant: a summary is recomputed whenever its group's record, or a member's, changes. They lie
+//! side by side by number, because a large fleet reports a hundred thousand copies a second.
+
+use holdfast_block::GroupId;
+use holdfast_map::GroupRecord;
+
+use super::Mirror;
+use crate::COPIES;
+
+#[derive(Clone, Copy, Default)]
+pub struct Summary {
+    /// As [`holdfast_map::Route::freshness`]. Zeros for a group that is not in the map.
+    pub freshness: (u32, u64),
+    /// Three members, all counted, in three racks: nothing is wrong and nothing is going on.
+    pub is_regular: bool,
+}
+
+impl Mirror {
+    pub fn summary(&self, group: GroupId) -> Summary {
+        self.summaries.get(group.0 as usize).copied().unwrap_or_default()
+    }
+
+    pub(super) fn summarise(&mut self, id: GroupId) {
+        let group = &self.groups[&id];
+        // Members are fixed within a config and their `moves` only rise, so the sum does too.
+        let drives = group.members.iter().filter_map(|member| self.drives.get(&member.drive));
+        let freshness = (group.config, drives.map(|drive| drive.moves).sum());
+        let summary = Summary { freshness, is_regular: self.is_regular(group) };
+        let position = id.0 as usize;
+        if position >= self.summaries.len() {
+            self.summaries.resize(position + 1, Summary::default());
+        }
+        self.summaries[position] = summary;
+    }
+
+    fn is_regular(&self, group: &GroupRecord) -> bool {
+        let [a, b, c] = group.members[..] else { return false };
+        let [x, y, z] = [a, b, c].map(|member| self.rack(member.drive));
+        group.counted().count() == COPIES && group.excused.is_empty() && x != y && y != z && x != z
+    }
+}

@@ -1,8 +1,8 @@
 //! Turns scattered free blocks into empty segments, so that a batch stays one write.
 //!
-//! A round copies the referenced blocks out of the emptiest segments, in sequence and without
-//! knowing whose they are. Checkpoints then sweep the maps and forward each address that they find
-//! in those segments, and when the sweep ends the segments are free.
+//! A round copies the referenced blocks out of the emptiest segments into the smallest holes,
+//! without knowing whose they are. Checkpoints then sweep the maps and forward each address that
+//! they find in those segments, and when the sweep ends the segments are free.
 //!
 //! Invariant: compaction changes an address in a map and never a version, and it leaves the
 //! overlays alone, so it cannot replace newer data. It journals nothing: a crash forgets the round,
@@ -19,8 +19,8 @@ use crate::disk::rows::Name;
 use crate::io::{Finished, Io, Purpose};
 use crate::space::{Allocator, Blocks, Stream};
 
-/// A fuller segment costs more than three copied blocks for each block gained.
-const LEAST_FREE: u32 = 16;
+/// A fuller segment has long extents left, which copying it into holes would break up.
+const LEAST_FREE: u32 = 12;
 /// Segments looked at in one step.
 const SCAN_SEGMENTS: usize = 16 << 10;
 /// A sweep visits every map, so a round must take on a segment for every so many of them.
@@ -81,7 +81,8 @@ pub struct Compactor {
     scan_from: usize,
     /// Hundredths of a block that background work may still write, as of `counted`.
     allowance: i64,
-    counted: Stats,
+    /// All that had been earned by then, less all that had been spent.
+    counted: i64,
 }
 
 impl Compactor {
@@ -94,7 +95,7 @@ impl Compactor {
             victims_in_flight: 0,
             scan_from: 0,
             allowance: 0,
-            counted: Stats::default(),
+            counted: 0,
         }
     }
 
@@ -111,17 +112,40 @@ impl Compactor {
         self.victims_in_flight > 0
     }
 
-    /// Starts copying up to `most` segments, if that is called for. True if it did any work.
-    pub fn step(&mut self, io: &mut Io, space: &mut Allocator, maps: u64, most: usize) -> bool {
-        self.count_allowance(io.stats);
-        if self.allowance <= 0 || self.victims_in_flight >= most {
-            return false;
+    /// Whether there are segments to copy, and an allowance to do it with.
+    pub fn has_work(&mut self, stats: &Stats, space: &Allocator, maps: u64) -> bool {
+        self.count_allowance(stats);
+        self.allowance > 0
+            && match self.phase {
+                Phase::Ready => self.victims_wanted(space, maps).is_some(),
+                phase => matches!(phase, Phase::Copying { .. }),
+            }
+    }
+
+    /// Starts copying, until `most` segments are in flight. Returns how many it started, or
+    /// `None` if it has to wait.
+    pub fn step(
+        &mut self,
+        io: &mut Io,
+        space: &mut Allocator,
+        maps: u64,
+        most: usize,
+    ) -> Option<usize> {
+        if self.victims_in_flight >= most {
+            return None;
         }
-        if self.phase == Phase::Ready {
-            self.consider_round(space, maps);
+        if self.phase == Phase::Ready
+            && let Some(wanted) = self.victims_wanted(space, maps)
+        {
+            self.by_segment.reserve(wanted as usize);
+            self.phase = Phase::Copying {
+                wanted: wanted as usize,
+                least_free: space.free_in_emptiest(wanted),
+                unscanned: space.segments().len(),
+            };
         }
-        let Phase::Copying { wanted, least_free, mut unscanned } = self.phase else { return false };
-        let segments = space.segments();
+        let Phase::Copying { wanted, least_free, mut unscanned } = self.phase else { return None };
+        let (segments, before) = (space.segments(), self.victims.len());
         for _ in 0..unscanned.min(SCAN_SEGMENTS) {
             if self.victims.len() == wanted || self.victims_in_flight >= most {
                 break;
@@ -141,7 +165,7 @@ impl Compactor {
             0 => Phase::Resting,
             _ => Phase::Copied,
         };
-        true
+        Some(self.victims.len() - before)
     }
 
     pub fn finish(&mut self, io: &mut Io, finished: Finished) {
@@ -265,29 +289,25 @@ impl Compactor {
         self.is_active()
     }
 
-    fn count_allowance(&mut self, stats: Stats) {
-        let percent = self.tuning.compaction_allowance_percent;
-        let earned = (stats.guest_blocks - self.counted.guest_blocks) * percent;
-        let spent = (stats.background_blocks() - self.counted.background_blocks()) * 100;
-        let limit = self.tuning.compaction_blocks as i64 * 200;
-        self.allowance = (self.allowance + earned as i64 - spent as i64).clamp(-limit, limit);
-        self.counted = stats;
+    fn count_allowance(&mut self, stats: &Stats) {
+        let earned = stats.guest_blocks * self.tuning.compaction_allowance_percent;
+        let balance = earned as i64 - stats.background_blocks() as i64 * 100;
+        let limit = self.tuning.compaction_blocks as i64 * 400;
+        self.allowance = (self.allowance + balance - self.counted).clamp(-limit, limit);
+        self.counted = balance;
     }
 
-    fn consider_round(&mut self, space: &Allocator, maps: u64) {
-        if space.empty_segments() * SEGMENT_BLOCKS >= self.tuning.free_run_blocks {
-            return;
+    /// How many segments a new round should take on, if one is called for.
+    fn victims_wanted(&self, space: &Allocator, maps: u64) -> Option<u64> {
+        let in_empty_segments = space.empty_segments() * SEGMENT_BLOCKS;
+        if in_empty_segments >= self.tuning.free_run_blocks {
+            return None;
         }
         let reserve = self.tuning.compaction_blocks / SEGMENT_BLOCKS;
-        let wanted = reserve.min(space.partial_segments(LEAST_FREE));
-        if wanted > 0 && wanted * MAPS_PER_VICTIM >= maps {
-            self.by_segment.reserve(wanted as usize);
-            self.phase = Phase::Copying {
-                wanted: wanted as usize,
-                least_free: space.free_in_emptiest(wanted),
-                unscanned: space.segments().len(),
-            };
-        }
+        // Each takes a segment's worth of holes: its own, and those that its blocks go to.
+        let in_holes = (space.free() - in_empty_segments).div_ceil(SEGMENT_BLOCKS);
+        let wanted = reserve.min(space.partial_segments(LEAST_FREE)).min(in_holes);
+        (wanted > 0 && wanted * MAPS_PER_VICTIM >= maps).then_some(wanted)
     }
 
     fn start_copy(&mut self, io: &mut Io, space: &mut Allocator, segment: usize) {

@@ -60,6 +60,7 @@ impl Reader {
 
 pub fn start(state: &mut State, read: Read, below: &Layers) {
     let era = state.reader.era;
+    state.io.stats.reads += 1;
     state.reader.reads[era] += 1;
     let own = read.object.layer;
     let ids = below.lowest().unwrap_or(own).min(own)..=below.highest().unwrap_or(own).max(own);

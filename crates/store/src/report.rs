@@ -10,6 +10,8 @@ use serde::Serialize;
 pub struct Stats {
     /// Data blocks accepted from the caller.
     pub guest_blocks: u64,
+    /// Those of them that came in writes of 64 KiB or more.
+    pub large_write_blocks: u64,
     /// Those of them that have been sent to the drive.
     pub data_blocks: u64,
     pub journal_blocks: u64,
@@ -17,6 +19,8 @@ pub struct Stats {
     /// Pages and superblocks.
     pub checkpoint_blocks: u64,
     pub compaction_blocks: u64,
+    /// Reads accepted from the caller.
+    pub reads: u64,
     pub read_blocks: u64,
     pub write_requests: u64,
     pub barriers: u64,

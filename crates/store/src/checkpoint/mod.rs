@@ -70,6 +70,7 @@ enum Step {
 pub struct Checkpoint {
     phase: Phase,
     cut: Mark,
+    objects: u64,
     notes: Vec<(NoteKey, Option<NoteRow>)>,
     superblock: Superblock,
     folder: Folder,
@@ -96,11 +97,20 @@ impl Checkpoint {
         superblock.starts = index.starts;
         superblock.trim_journal(cut.sequence);
         let folder = Folder::new();
-        Self { phase: Phase::Settle, cut, notes, superblock, folder, writes_in_flight: 0 }
+        let objects = match state.compactor.sweep() {
+            Some(_) => index.objects().min(superblock.layout.tuning.checkpoint_blocks),
+            None => index.frozen.patches.len() as u64,
+        };
+        Self { phase: Phase::Settle, cut, objects, notes, superblock, folder, writes_in_flight: 0 }
     }
 
     pub fn cut(&self) -> Mark {
         self.cut
+    }
+
+    /// About how many objects it has to visit in all.
+    pub fn objects(&self) -> u64 {
+        self.objects
     }
 
     /// Objects whose data has been moved, for as long as that is not durable.

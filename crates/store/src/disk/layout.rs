@@ -52,7 +52,7 @@ impl Tuning {
             journal_blocks: (blocks / 64).clamp(48, 256 << 10),
             checkpoint_blocks,
             compaction_blocks,
-            free_run_blocks: compaction_blocks + 2 * checkpoint_blocks,
+            free_run_blocks: 3 * compaction_blocks + checkpoint_blocks,
             compaction_allowance_percent: if blocks < TEST_DRIVE_BLOCKS { 1000 } else { 220 },
         }
     }
@@ -144,6 +144,16 @@ impl Layout {
     /// Blocks that only changes without data may use, for their maps.
     pub(crate) fn spare_blocks(&self) -> u64 {
         (self.blocks / 256).clamp(32, 64 << 10)
+    }
+
+    /// What large writes need in order to live on the segments that they free: those that one
+    /// checkpoint is freeing, and those that fill meanwhile.
+    pub(crate) fn kept_segments(&self) -> u64 {
+        2 * self.tuning.checkpoint_blocks / SEGMENT_BLOCKS
+    }
+
+    pub(crate) fn serves_tests(&self) -> bool {
+        self.blocks < TEST_DRIVE_BLOCKS
     }
 
     /// Directory rows that only changes without data may use.

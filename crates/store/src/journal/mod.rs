@@ -65,6 +65,7 @@ pub struct Journal {
     submitted: u64,
     records: Vec<u8>,
     data: Vec<(u64, Bytes)>,
+    last_batch_blocks: usize,
     /// Data by address, until the drive can return it.
     unwritten: FxHashMap<u64, Bytes>,
     /// The last block's piece, for the next block to repeat.
@@ -100,6 +101,7 @@ impl Journal {
             submitted: 0,
             records: Vec::new(),
             data: Vec::new(),
+            last_batch_blocks: 0,
             unwritten: FxHashMap::default(),
             previous_piece,
             is_opening: true,
@@ -118,6 +120,11 @@ impl Journal {
     pub fn stage(&mut self, address: u64, block: Bytes) {
         self.unwritten.insert(address, block.clone());
         self.data.push((address, block));
+    }
+
+    /// Whether the next block staged is likely to be all the data of its batch.
+    pub fn expects_lone_block(&self) -> bool {
+        self.data.is_empty() && self.last_batch_blocks <= 1
     }
 
     pub fn append(&mut self, record: &Record) -> Ticket {
@@ -273,6 +280,7 @@ impl Journal {
             records_sent: false,
         });
         let writes = io.write_blocks(Purpose::WriteData, number, &self.data);
+        self.last_batch_blocks = self.data.len();
         self.data.clear();
         self.add_writes(number, writes);
         self.unsent.push_back(Frame { batch: number, first, blocks, throttled });

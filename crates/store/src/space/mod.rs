@@ -10,9 +10,14 @@
 //! A checkpoint saves only the referenced blocks: those that its maps name. Replay holds the rest
 //! again, so no crash can leak a block.
 
+mod holes;
+mod placement;
 mod sparse_bits;
 
 use holdfast_block::BLOCK_BYTES;
+use holes::{Holes, runs_of};
+pub use placement::{LARGE_WRITE_BLOCKS, Stream};
+use placement::{Placement, STREAMS};
 use sparse_bits::SparseBits;
 
 use crate::disk::layout::{Layout, SEGMENT_BLOCKS, WORDS_PER_PAGE};
@@ -43,13 +48,13 @@ impl Blocks {
     }
 }
 
-/// Blocks that die at different ages go to different segments, so that segments empty by
-/// themselves.
-#[derive(Clone, Copy)]
-pub enum Stream {
-    Guest,
-    Maps,
-    Moved,
+/// Where a stream is writing.
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    /// The holes that it chose in its segment, which is not listed in [`Holes`] meanwhile.
+    filling: Option<Blocks>,
+    /// The search for a segment goes round the drive, so each has had the longest time to empty.
+    search_from: usize,
 }
 
 pub struct Allocator {
@@ -61,12 +66,9 @@ pub struct Allocator {
     free: u64,
     /// How many segments have each number of free blocks.
     by_free: [u64; ALL_FREE as usize + 1],
-    /// For each bitmap page, no segment in it has more free blocks than this.
-    emptiest: Vec<u8>,
-    /// The segment that each stream is filling.
-    filling: [usize; 3],
-    /// The search for a segment goes round the drive, so each has had the longest time to empty.
-    search_from: usize,
+    holes: Holes,
+    placement: Placement,
+    cursors: [Cursor; STREAMS],
     /// Bitmap pages whose referenced blocks have changed.
     pub dirty: PageSet,
     /// Blocks that a map named although they were not allocated.
@@ -80,21 +82,22 @@ impl Allocator {
         let segments = segment_at(layout.data.start)..segment_at(layout.data.end);
         referenced[..segments.start].fill(u64::MAX);
         referenced[segments.end..].fill(u64::MAX);
-        let mut by_free = [0; _];
-        for word in &referenced[segments.clone()] {
-            by_free[word.count_zeros() as usize] += 1;
-        }
         let pages = layout.bitmap_pages.len();
+        let (mut by_free, mut holes) = ([0; _], Holes::new(pages));
+        for segment in segments.clone() {
+            by_free[referenced[segment].count_zeros() as usize] += 1;
+            holes.list(segment, !referenced[segment]);
+        }
         Self {
             busy: referenced,
             held: SparseBits::new(pages),
             retired: SparseBits::new(pages),
-            search_from: segments.start,
+            placement: Placement::new(segments.len() as u64, layout.kept_segments()),
             segments,
             free: (0..).zip(by_free).map(|(free, segments)| free * segments).sum(),
             by_free,
-            emptiest: vec![ALL_FREE as u8; pages],
-            filling: [0; _],
+            holes,
+            cursors: Default::default(),
             dirty: PageSet::default(),
             contradictions: 0,
         }
@@ -135,12 +138,8 @@ impl Allocator {
     /// waits for compaction.
     pub fn allocate(&mut self, stream: Stream, most: u64) -> Blocks {
         assert!(self.free > 0, "space was promised that does not exist");
-        let mut segment = self.filling[stream as usize];
-        if self.busy[segment] == u64::MAX {
-            segment = self.find_segment();
-            self.filling[stream as usize] = segment;
-        }
-        let free = !self.busy[segment];
+        let Blocks { segment, mask: free } =
+            self.left_to(stream).unwrap_or_else(|| self.move_on(stream));
         let mut left = free;
         for _ in 0..most.min(SEGMENT_BLOCKS) {
             left &= left.wrapping_sub(1);
@@ -246,34 +245,46 @@ impl Allocator {
 
     fn set_busy(&mut self, segment: usize, word: u64) {
         let (before, after) = (self.free_in(segment), word.count_zeros());
+        if !self.is_being_filled(segment) {
+            self.holes.unlist(segment, !self.busy[segment]);
+            self.holes.list(segment, !word);
+        }
         self.busy[segment] = word;
         self.by_free[before as usize] -= 1;
         self.by_free[after as usize] += 1;
         self.free = self.free + u64::from(after) - u64::from(before);
-        let emptiest = &mut self.emptiest[segment / WORDS_PER_PAGE];
-        *emptiest = (*emptiest).max(after as u8);
     }
 
-    /// The next empty segment, or else the next of the emptiest thirty-second of the drive.
-    fn find_segment(&mut self) -> usize {
-        let least_free = match self.empty_segments() {
-            0 => self.free_in_emptiest((self.segments.len() as u64).div_ceil(32)),
-            _ => ALL_FREE,
-        };
-        loop {
-            let page = self.search_from / WORDS_PER_PAGE;
-            let (start, end) = (page * WORDS_PER_PAGE, (page + 1) * WORDS_PER_PAGE);
-            if u32::from(self.emptiest[page]) >= least_free {
-                let found = (self.search_from..end).find(|at| self.free_in(*at) >= least_free);
-                if let Some(segment) = found {
-                    self.search_from = (segment + 1) % self.busy.len();
-                    return segment;
-                }
-                if self.search_from == start {
-                    self.emptiest[page] = least_free as u8 - 1;
-                }
-            }
-            self.search_from = end % self.busy.len();
+    fn is_being_filled(&self, segment: usize) -> bool {
+        self.cursors.iter().any(|cursor| cursor.filling.is_some_and(|it| it.segment == segment))
+    }
+
+    /// What is still free of the holes that a stream chose.
+    fn left_to(&self, stream: Stream) -> Option<Blocks> {
+        let Blocks { segment, mask } = self.cursors[stream as usize].filling?;
+        Some(Blocks { segment, mask: mask & !self.busy[segment] }).filter(|left| left.mask != 0)
+    }
+
+    fn leave_segment(&mut self, stream: usize) {
+        if let Some(Blocks { segment, .. }) = self.cursors[stream].filling.take() {
+            self.holes.list(segment, !self.busy[segment]);
         }
+    }
+
+    /// Gives a stream new holes to fill.
+    fn move_on(&mut self, stream: Stream) -> Blocks {
+        self.leave_segment(stream as usize);
+        let classes = self.placement.classes(stream, &self.holes).unwrap_or_else(|| {
+            (0..STREAMS).for_each(|other| self.leave_segment(other));
+            self.placement.classes(stream, &self.holes).expect("some block is free")
+        });
+        let listed_free = |at| if self.is_being_filled(at) { 0 } else { !self.busy[at] };
+        let from = self.cursors[stream as usize].search_from;
+        let segment = self.holes.next(from, classes.clone(), listed_free);
+        // Shorter holes are left to grow, as their neighbours die.
+        let chosen = Blocks { segment, mask: runs_of(!self.busy[segment], *classes.start()) };
+        self.holes.unlist(segment, !self.busy[segment]);
+        self.cursors[stream as usize] = Cursor { filling: Some(chosen), search_from: segment + 1 };
+        chosen
     }
 }

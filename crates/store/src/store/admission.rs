@@ -14,7 +14,7 @@ use crate::disk::map::{Marker, map_of};
 use crate::disk::record::{Action, Record, Restored, Run, Runs};
 use crate::disk::rows::{GRAVEYARD, Name};
 use crate::index::{MapsNeeded, maps_to_write, maps_to_zero};
-use crate::space::Stream;
+use crate::space::{LARGE_WRITE_BLOCKS, Stream};
 use crate::{Change, Entry, MAX_NOTE_BYTES, Refusal, Ticket};
 
 /// The old and the new copy, during a checkpoint.
@@ -142,13 +142,15 @@ fn needs(change: &Change) -> Option<(ObjectKey, usize, MapsNeeded)> {
         }
         Change::Zero { extent, .. } => Some((extent.object, 0, maps_to_zero(*extent))),
         Change::Restore { object, blocks } if !blocks.is_empty() && !erases(blocks) => {
-            let has_data =
-                |(_, block): &&(u16, Block)| matches!(block.content, Content::Data { .. });
             let maps = std::array::from_fn(|half| blocks.iter().any(|b| map_of(b.0) == half));
-            Some((*object, blocks.iter().filter(has_data).count(), maps))
+            Some((*object, data_in(blocks), maps))
         }
         _ => None,
     }
+}
+
+fn data_in(blocks: &[(u16, Block)]) -> usize {
+    blocks.iter().filter(|(_, block)| matches!(block.content, Content::Data { .. })).count()
 }
 
 fn erases(blocks: &[(u16, Block)]) -> bool {
@@ -178,18 +180,21 @@ fn notes_fit(state: &State, group: GroupId, change: &Change, head: Option<Versio
 fn place(state: &mut State, change: Change) -> Action {
     match change {
         Change::Write { extent, version, payload } => {
-            let runs = place_blocks(state, payload.bytes);
+            let stream = stream_for(state, extent.count.into());
+            let runs = place_blocks(state, stream, payload.bytes);
             Action::Write { extent, version, checksums: payload.checksums, runs }
         }
         Change::Restore { object, blocks } if erases(&blocks) => Action::Erase { object },
         Change::Restore { object, blocks } => {
+            let stream = stream_for(state, data_in(&blocks) as u64);
             let blocks = blocks.into_iter().map(|(index, Block { version, content })| {
                 let restored = match content {
                     Content::Absent => Restored::Marker(Marker::Absent),
                     Content::Zero => Restored::Marker(Marker::Zero),
                     Content::Lost => Restored::Marker(Marker::Lost),
                     Content::Data { checksum, bytes } => {
-                        Restored::Data { address: place_blocks(state, bytes)[0].start, checksum }
+                        let address = place_blocks(state, stream, bytes)[0].start;
+                        Restored::Data { address, checksum }
                     }
                 };
                 (index, version, restored)
@@ -203,11 +208,22 @@ fn place(state: &mut State, change: Change) -> Action {
     }
 }
 
-fn place_blocks(state: &mut State, mut bytes: Bytes) -> Runs {
+fn stream_for(state: &mut State, blocks: u64) -> Stream {
+    match blocks {
+        1 if state.journal.expects_lone_block() => Stream::Lone,
+        ..LARGE_WRITE_BLOCKS => Stream::Crowd,
+        _ => {
+            state.io.stats.large_write_blocks += blocks;
+            Stream::Large
+        }
+    }
+}
+
+fn place_blocks(state: &mut State, stream: Stream, mut bytes: Bytes) -> Runs {
     let mut runs = Runs::new();
     while !bytes.is_empty() {
         let wanted = (bytes.len() / BLOCK_BYTES) as u64;
-        for address in state.space.allocate(Stream::Guest, wanted).addresses() {
+        for address in state.space.allocate(stream, wanted).addresses() {
             state.journal.stage(address, bytes.split_to(BLOCK_BYTES));
             match runs.last_mut() {
                 Some(run) if run.start + u64::from(run.count) == address => run.count += 1,

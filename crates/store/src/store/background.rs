@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 
+use super::checkpoint_pace::{CheckpointPace, is_late};
+use super::compaction_pace::CompactionPace;
 use super::{Room, State};
 use crate::Audit;
 use crate::audit::Auditor;
@@ -18,20 +20,11 @@ const LULL: Duration = Duration::from_millis(20);
 /// Long enough that a busy database's next commit does the sealing for nothing.
 const SEAL_AFTER: Duration = Duration::from_millis(100);
 const CHECKPOINT_AFTER: Duration = Duration::from_millis(500);
-/// Between unhurried steps, so that a commit rarely finds one in its way.
-const PAUSE: Duration = Duration::from_micros(400);
-/// Compaction starts on one segment, at most, for so many blocks that guests write.
-const GUEST_BLOCKS_PER_COPY: u64 = 10;
-/// Segments being copied at once.
-const MAX_COPIES: u64 = 4;
 
-/// How much one step of a checkpoint may do.
-#[derive(Clone, Copy, Debug)]
-pub struct Pace {
-    pub objects: usize,
-    /// The next checkpoint is already due, so this one should leave what it can to later ones.
-    pub is_late: bool,
-    pause: Duration,
+/// Whether a job may go on, and with how much.
+pub enum Turn<T> {
+    Now(T),
+    NotBefore(Time),
 }
 
 enum Auditing {
@@ -50,8 +43,8 @@ pub struct Background {
     audit: Auditing,
     /// The newest change that a poll has seen, and when.
     last_change: Option<(u64, Time)>,
-    checkpoint_paused_until: Time,
-    guest_blocks_at_last_copy: u64,
+    checkpoint_pace: CheckpointPace,
+    compaction_pace: CompactionPace,
     wake_at: Option<Time>,
 }
 
@@ -64,8 +57,8 @@ impl Background {
             cut_ticket: 0,
             audit: Auditing::No,
             last_change: None,
-            checkpoint_paused_until: Time(0),
-            guest_blocks_at_last_copy: 0,
+            checkpoint_pace: CheckpointPace::default(),
+            compaction_pace: CompactionPace::default(),
             wake_at: Some(Time(0)),
         }
     }
@@ -144,9 +137,11 @@ impl Background {
         }
         let is_short = room.is_short(state);
         if self.checkpoint.is_none() {
+            // A sweep costs the same however few segments it frees, so a round fills up first.
+            let wants_to_copy = has_copying_to_do(state);
             let has_work = submitted > self.cut_ticket
                 || state.journal.end() > self.cut_sequence
-                || state.compactor.is_active();
+                || state.compactor.is_active() && !wants_to_copy;
             let must_finish = matches!(self.audit, Auditing::Requested { .. })
                 || is_short && could_reclaim(state)
                 || has_work && self.is_due(now, changed_at + CHECKPOINT_AFTER);
@@ -154,13 +149,13 @@ impl Background {
                 let checkpoint = self.checkpoint.insert(Checkpoint::begin(state, must_finish));
                 (self.cut_sequence, self.cut_ticket) = (checkpoint.cut().sequence, submitted);
                 self.checkpoint_requested = false;
+                self.checkpoint_pace.took_turn(now, state);
             }
         }
-        let has_drive = now - changed_at >= LULL;
-        let pace = pace(state, has_drive || is_short);
-        self.step_checkpoint(now, state, room, pace);
-        if !pace.is_late && matches!(self.audit, Auditing::No | Auditing::Done(_)) {
-            self.step_compaction(now, state, has_drive);
+        let hurries = now - changed_at >= LULL || is_short;
+        self.step_checkpoint(now, state, room, hurries);
+        if !is_late(state) && matches!(self.audit, Auditing::No | Auditing::Done(_)) {
+            self.step_compaction(now, state);
         }
     }
 
@@ -175,33 +170,41 @@ impl Background {
             || Census::is_due(state)
     }
 
-    fn step_checkpoint(&mut self, now: Time, state: &mut State, room: &mut Room, pace: Pace) {
-        if self.checkpoint.is_none() || !self.is_due(now, self.checkpoint_paused_until) {
-            return;
-        }
-        match self.checkpoint.as_mut().map(|checkpoint| checkpoint.step(state, pace)) {
-            Some(Progress::Worked) => {
-                self.checkpoint_paused_until = now + pace.pause;
-                self.wake(self.checkpoint_paused_until);
+    fn step_checkpoint(&mut self, now: Time, state: &mut State, room: &mut Room, hurries: bool) {
+        let Some(checkpoint) = &mut self.checkpoint else { return };
+        let pace = match self.checkpoint_pace.turn(now, state, checkpoint.objects(), hurries) {
+            Turn::Now(pace) => pace,
+            Turn::NotBefore(at) => return self.wake(at),
+        };
+        match checkpoint.step(state, pace) {
+            Progress::Worked => {
+                self.checkpoint_pace.took_turn(now, state);
+                self.wake(now);
             }
-            Some(Progress::Done) => {
+            Progress::Done => {
                 self.checkpoint = None;
                 state.compactor.end_checkpoint();
                 *room = Room::measure(state);
                 self.wake(now);
             }
-            Some(Progress::Waiting) | None => {}
+            Progress::Waiting => {}
         }
     }
 
-    fn step_compaction(&mut self, now: Time, state: &mut State, has_drive: bool) {
+    fn step_compaction(&mut self, now: Time, state: &mut State) {
+        let turn = self.compaction_pace.turn(now, state);
+        if !has_copying_to_do(state) {
+            return;
+        }
         let State { compactor, io, space, stored_maps, .. } = state;
-        // While guests are active, compaction keeps step with them, even if it is far behind.
-        let written = io.stats.guest_blocks - self.guest_blocks_at_last_copy;
-        let earned = if has_drive { u64::MAX } else { written / GUEST_BLOCKS_PER_COPY };
-        if compactor.step(io, space, *stored_maps, earned.min(MAX_COPIES) as usize) {
-            self.guest_blocks_at_last_copy = io.stats.guest_blocks;
-            self.wake(now);
+        match turn {
+            Turn::NotBefore(at) => self.wake(at),
+            Turn::Now(most) => {
+                if let Some(started) = compactor.step(io, space, *stored_maps, most) {
+                    self.compaction_pace.took_turn(now, started);
+                    self.wake(now);
+                }
+            }
         }
     }
 
@@ -235,30 +238,14 @@ impl Background {
     }
 }
 
+fn has_copying_to_do(state: &mut State) -> bool {
+    state.compactor.has_work(&state.io.stats, &state.space, state.stored_maps)
+}
+
 fn could_reclaim(state: &State) -> bool {
     state.index.active.changes_objects()
         || state.compactor.is_active()
         || state.index.has_graves()
         || state.census.is_some()
         || Census::is_due(state)
-}
-
-/// Small steps with pauses while there is time, and large ones back to back as it runs out.
-fn pace(state: &State, hurries: bool) -> Pace {
-    let tuning = state.superblock.layout.tuning;
-    let overlay_percent = 100 * state.index.active.tally.weight / tuning.checkpoint_blocks;
-    // A checkpoint starts when half the ring is used, and must end well before the rest is.
-    let journal_percent =
-        (300 * state.journal.blocks_in_use() / tuning.journal_blocks).saturating_sub(150);
-    let percent = overlay_percent.max(journal_percent);
-    let is_late = percent >= 100;
-    match percent {
-        _ if hurries || state.journal.is_blocked() => {
-            Pace { objects: 64, is_late, pause: Duration::ZERO }
-        }
-        0..25 => Pace { objects: 8, is_late, pause: PAUSE },
-        25..50 => Pace { objects: 16, is_late, pause: Duration::ZERO },
-        50..100 => Pace { objects: 64, is_late, pause: Duration::ZERO },
-        _ => Pace { objects: 256, is_late, pause: Duration::ZERO },
-    }
 }

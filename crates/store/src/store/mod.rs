@@ -4,14 +4,16 @@
 
 mod admission;
 mod background;
+mod checkpoint_pace;
+mod compaction_pace;
 #[cfg(test)]
 mod full_size;
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-pub use background::Pace;
 use bytes::Bytes;
+pub use checkpoint_pace::Pace;
 use holdfast_block::{Extent, GroupId, LayerId, Layers, ObjectKey, Time, Version};
 use holdfast_drive::{Completion, Request};
 

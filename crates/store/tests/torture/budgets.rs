@@ -14,10 +14,9 @@ use crate::model::Step;
 use crate::rig::identity;
 use crate::workload::{Random, object, write};
 
-/// 256 MiB.
-const BLOCKS: u64 = 64 << 10;
-/// Computing takes no simulated time. Unpaced, a million writes would arrive each second, and
-/// compaction would rightly stand aside.
+/// 128 MiB.
+const BLOCKS: u64 = 32 << 10;
+/// Computing takes no simulated time. Unpaced, a million writes would arrive each second.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A store with no model beside it, which would take most of the time.
@@ -50,16 +49,84 @@ impl Bare {
         let last = tickets.last().unwrap();
         let next_due = self.now + BATCH_INTERVAL;
         while !self.store.durable().covers(last) || self.now < next_due {
-            while let Some(request) = self.store.poll_io(self.now) {
-                self.drive.submit(self.now, request);
-            }
-            match blocking::wait(&mut self.drive, &mut self.now) {
-                Some(completion) => self.store.handle_completion(self.now, completion),
-                None => {
-                    self.now = self.store.wake_at().unwrap_or(next_due).min(next_due).max(self.now)
-                }
+            if !self.turn() {
+                self.now = self.store.wake_at().unwrap_or(next_due).min(next_due).max(self.now);
             }
         }
+    }
+
+    /// Runs until the store has gone quiet.
+    fn rest(&mut self) {
+        loop {
+            if !self.turn() {
+                let Some(at) = self.store.wake_at() else { return };
+                self.now = self.now.max(at);
+            }
+        }
+    }
+
+    /// False if no request is in flight.
+    fn turn(&mut self) -> bool {
+        while let Some(request) = self.store.poll_io(self.now) {
+            self.drive.submit(self.now, request);
+        }
+        let completion = blocking::wait(&mut self.drive, &mut self.now);
+        completion.map(|completion| self.store.handle_completion(self.now, completion)).is_some()
+    }
+}
+
+/// A store at 80% full, whose data has been overwritten twice at random.
+struct Aged {
+    bare: Bare,
+    random: Random,
+    objects: u32,
+}
+
+/// For each block that guests wrote.
+#[derive(Debug)]
+struct Cost {
+    blocks: f64,
+    requests: f64,
+    moved: f64,
+}
+
+impl Aged {
+    fn new() -> Self {
+        let bare = Bare::new();
+        let blocks = bare.store.space().capacity * 80 / 100;
+        let objects = (blocks / u64::from(OBJECT_BLOCKS)) as u32;
+        let mut aged = Self { bare, random: Random::seed_from_u64(1), objects };
+        aged.stream(objects);
+        aged.scatter(2 * blocks, 64);
+        aged
+    }
+
+    fn stream(&mut self, objects: u32) {
+        (0..objects).for_each(|index| self.bare.commit([(index, 0, OBJECT_BLOCKS)].into_iter()));
+    }
+
+    fn scatter(&mut self, blocks: u64, batch: u64) {
+        let Self { bare, random, objects } = self;
+        let mut anywhere =
+            || (random.random_range(0..*objects), random.random_range(0..OBJECT_BLOCKS), 1);
+        (0..blocks / batch).for_each(|_| bare.commit((0..batch).map(|_| anywhere())));
+    }
+
+    fn cost_of(&mut self, work: impl FnOnce(&mut Self)) -> Cost {
+        let before = self.bare.store.stats();
+        work(self);
+        let after = self.bare.store.stats();
+        let per_write = |count: fn(&Stats) -> u64| {
+            (count(&after) - count(&before)) as f64
+                / (after.guest_blocks - before.guest_blocks) as f64
+        };
+        let cost = Cost {
+            blocks: per_write(Stats::device_blocks),
+            requests: per_write(|stats| stats.write_requests),
+            moved: per_write(|stats| stats.compaction_blocks),
+        };
+        println!("{cost:.2?}");
+        cost
     }
 }
 
@@ -75,24 +142,28 @@ fn a_lone_commit_is_two_writes_and_one_barrier() {
 }
 
 #[test]
-fn uniform_writes_at_80_percent_full_stay_within_budget_and_in_long_runs() {
-    let (mut bare, mut random) = (Bare::new(), Random::seed_from_u64(1));
-    let blocks = bare.store.space().capacity * 80 / 100;
-    let objects = (blocks / u64::from(OBJECT_BLOCKS)) as u32;
-    (0..objects).for_each(|index| bare.commit([(index, 0, OBJECT_BLOCKS)].into_iter()));
-    let mut anywhere =
-        || (random.random_range(0..objects), random.random_range(0..OBJECT_BLOCKS), 1);
-    let mut overwrite = |bare: &mut Bare| {
-        (0..2 * blocks / 64).for_each(|_| bare.commit((0..64).map(|_| anywhere())));
-        bare.store.stats()
-    };
-    let (before, after) = (overwrite(&mut bare), overwrite(&mut bare));
-    let per_write = |count: fn(&Stats) -> u64| {
-        (count(&after) - count(&before)) as f64 / (after.guest_blocks - before.guest_blocks) as f64
-    };
-    let (written, requests) = (per_write(Stats::device_blocks), per_write(|s| s.write_requests));
-    println!("{written:.2} blocks and {requests:.2} requests for each write");
-    assert!(written <= 3.5, "{written} device bytes for each guest byte");
-    // Filling holes takes about 0.5.
-    assert!(requests <= 0.35, "{requests} requests for each write: compaction is not keeping up");
+fn small_writes_without_a_pause_fill_the_longest_holes_and_move_nothing() {
+    let cost = Aged::new().cost_of(|aged| aged.scatter(BLOCKS, 64));
+    assert!(cost.moved == 0.0 && cost.blocks <= 1.7 && cost.requests <= 0.65, "{cost:?}");
+}
+
+#[test]
+fn a_rest_makes_long_runs_for_the_next_burst_and_lone_writes_leave_them() {
+    let mut aged = Aged::new();
+    let cycle = aged.cost_of(|aged| {
+        aged.bare.rest();
+        let lone = aged.cost_of(|aged| aged.scatter(BLOCKS / 4, 1));
+        let burst = aged.cost_of(|aged| aged.scatter(BLOCKS / 10, 64));
+        assert!(lone.moved == 0.0 && burst.requests <= 0.2, "{lone:?}, {burst:?}");
+    });
+    assert!(cycle.blocks <= 3.5, "{cycle:?}");
+}
+
+#[test]
+fn large_writes_get_their_long_runs_back() {
+    let mut aged = Aged::new();
+    let objects = aged.objects / 8;
+    (0..4).for_each(|_| aged.stream(objects));
+    let cost = aged.cost_of(|aged| aged.stream(objects));
+    assert!(cost.blocks <= 1.5 && cost.requests <= 0.15, "{cost:?}");
 }

@@ -1,0 +1,65 @@
+//! Which holes each kind of write should fill. journal/store-placement.md has the measurements.
+//!
+//! Invariant: while any segment is listed, every stream is given one. Placement decides only how
+//! many requests a write takes, never whether it fits.
+
+use std::ops::RangeInclusive;
+
+use super::holes::{EMPTY, Holes};
+
+/// Runs of 16 blocks and more. Longer ones save a batch of small writes next to nothing.
+const LONG: usize = 5;
+/// A stream makes do with the best thirty-second of the drive, which keeps its searches short.
+const BEST_SHARE: u64 = 32;
+/// 64 KiB.
+pub const LARGE_WRITE_BLOCKS: u64 = 16;
+
+/// Blocks that die at different ages go to different segments, so that segments empty by
+/// themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stream {
+    /// They are likely to be read, and overwritten, in one piece too.
+    Large,
+    Maps,
+    /// Small writes that share their batch, and so would gain by sharing a request.
+    Crowd,
+    /// A block that is a batch by itself, so that the smallest hole serves it as well as any.
+    Lone,
+    /// Compaction's copies. In holes, each block copied gains more than a block of empty segment.
+    Moved,
+}
+
+pub const STREAMS: usize = 5;
+
+pub struct Placement {
+    segments: u64,
+    /// Segments with long runs that small writes leave to large ones and to maps.
+    kept: u64,
+}
+
+impl Placement {
+    pub fn new(segments: u64, kept: u64) -> Self {
+        Self { segments, kept }
+    }
+
+    /// The classes of segment that `stream` should go on in. `None` if no segment is listed.
+    pub fn classes(&self, stream: Stream, holes: &Holes) -> Option<RangeInclusive<usize>> {
+        let at_least = |count, classes: RangeInclusive<usize>| {
+            (holes.count(classes.clone()) >= count).then_some(classes)
+        };
+        let longest_runs_to = |longest| {
+            let enough = self.segments.div_ceil(BEST_SHARE);
+            (0..=longest).rev().find_map(|class| at_least(enough, class..=longest))
+        };
+        let (empty, long) = (|| at_least(1, EMPTY..=EMPTY), || at_least(1, LONG..=EMPTY - 1));
+        let preferred = match stream {
+            Stream::Large => empty().or_else(long).or_else(|| longest_runs_to(LONG - 1)),
+            Stream::Crowd if holes.count(LONG..=EMPTY) <= self.kept => longest_runs_to(LONG - 1),
+            Stream::Maps | Stream::Crowd => {
+                long().or_else(empty).or_else(|| longest_runs_to(LONG - 1))
+            }
+            Stream::Lone | Stream::Moved => None,
+        };
+        preferred.or_else(|| (0..=EMPTY).find_map(|class| at_least(1, class..=class)))
+    }
+}

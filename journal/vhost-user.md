@@ -51,6 +51,28 @@ every connection, and if it cannot, each write is made durable.
 - **SIGBUS is caught, rather than sealed memory required.** QEMU seals a memfd by default, but a file on hugetlbfs or tmpfs cannot be sealed.
 - **A starting gateway does not listen early**, as it does for NBD. QEMU redials by itself, and would hold its main lock until we replied.
 
+## PostgreSQL through power cuts
+
+This is [the test of real guests](real-guests.md), with two processors and so two queues.
+
+```
+kinds=storage,everything,storage,everything,gateway,server
+for seed in 1 2 3 4 5; do holdfast guests --vhost-user --seed $seed --cuts 30 --kinds $kinds & done; wait
+```
+
+At ba40125, with QEMU 10.0.2, Linux 6.1, PostgreSQL 15 and simulated drives, on 32 cores that were very busy with other work.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | All |
+|---|--:|--:|--:|--:|--:|--:|
+| Cuts of all storage, the guest surviving | 10 | 10 | 10 | 10 | 10 | 50 |
+| Cuts of everything | 10 | 10 | 10 | 10 | 10 | 50 |
+| Cuts of one server | 5 | 5 | 5 | 5 | 5 | 25 |
+| Kills of the gateway | 5 | 5 | 5 | 5 | 5 | 25 |
+| Confirmed transactions | 4,657 | 4,121 | 4,010 | 4,187 | 4,417 | 21,392 |
+
+None was lost, no guest saw an error, and `e2fsck -fn` and `pg_amcheck` were clean all 150 times. With the planted bug
+`vhost-flush-dropped`, the suite's three cuts fail.
+
 ## What we got wrong in the tests
 
 Two tests let drives lag 400 ms and then cut the power, to show that a stop, or a guest that cannot flush, leaves nothing unsaved. On a busy

@@ -4,6 +4,7 @@ mod attachment;
 mod failover;
 mod flushing;
 mod layers;
+mod moving;
 mod ordering;
 mod primary;
 mod random;

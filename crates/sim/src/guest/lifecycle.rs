@@ -32,6 +32,7 @@ impl World<'_> {
             generation: own.info.generation,
             id,
             part,
+            is_forced_out: false,
             may_be_refused: false,
             depends_on: None,
             deposed: false,
@@ -88,7 +89,7 @@ impl World<'_> {
             let unanswered = std::mem::take(&mut guest.unanswered).into_values();
             unanswered.rev().for_each(|sent| guest.backlog.push_front(sent.request));
         }
-        guests.retain(|guest| !guest.deposed);
+        guests.retain(|guest| !guest.deposed && !guest.is_forced_out);
     }
 
     /// The hypervisor lost power. Its guests boot again with it, and remember nothing.

@@ -62,6 +62,8 @@ pub struct Guest {
     generation: u64,
     pub id: GuestId,
     pub part: Part,
+    /// A migration's source whose volume was taken by force. Like a deposed guest it cannot reconnect.
+    pub is_forced_out: bool,
     /// Another process may rightly get the volume instead.
     pub may_be_refused: bool,
     /// Likewise, once this lane is no longer in this life: it will not know that it took no write.
@@ -90,6 +92,10 @@ struct Sent {
 impl Guest {
     pub fn is_idle(&self) -> bool {
         self.unanswered.is_empty() && self.backlog.is_empty()
+    }
+
+    pub fn is_connected(&self) -> bool {
+        !self.connections.is_empty()
     }
 
     pub fn is_writing(&self) -> bool {

@@ -135,7 +135,8 @@ impl World<'_> {
             guest.unanswered.remove(&tag).expect("answered only once");
         guest.refusals +=
             u32::from((guest.deposed && result.is_err()) || result == Err(Error::Superseded));
-        let Guest { deposed, disk: number, id, may_be_refused, depends_on, .. } = *guest;
+        let Guest { deposed, disk: number, id, may_be_refused, is_forced_out, depends_on, .. } =
+            *guest;
         let is_rivalled = may_be_refused
             || depends_on.is_some_and(|(pid, life)| self.processes[pid].life != life);
         if must_fail && result.is_ok() {
@@ -171,7 +172,7 @@ impl World<'_> {
                 let (name, explained) = match error {
                     Error::NoSpace => ("no-space", is_full),
                     Error::Damaged => ("damaged", exposed),
-                    Error::Revoked => ("revoked", deposed || may_be_refused),
+                    Error::Revoked => ("revoked", deposed || is_forced_out),
                     Error::WritesLost | Error::Releasing => ("revoked", deposed),
                     Error::Superseded => ("superseded", is_rivalled),
                     Error::Malformed | Error::OutOfRange | Error::ReadOnly | Error::NoBaseline => {

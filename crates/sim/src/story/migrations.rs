@@ -178,7 +178,10 @@ impl World<'_> {
             let server = self.dice.pick(&self.machines_of(Role::Server));
             self.partition_for(vec![from, server], (0..self.machines.len()).collect(), span);
         }
-        self.guest_mut(source).into_iter().for_each(|guest| guest.may_be_refused = true);
+        self.stop_guests(|it| it.id == source && !it.is_connected());
+        if let Some(guest) = self.guest_mut(source) {
+            (guest.is_forced_out, guest.may_be_refused) = (true, true);
+        }
         let (name, gateway) = (self.disks[disk].info.name.clone(), self.machines[to].name.clone());
         let how = Attach { gateway: Some(gateway), force: true, cache: None };
         self.call(api::Request::Attach { name, how }).map(drop)

@@ -9,5 +9,6 @@ mod rebuild;
 mod server;
 mod snapshots;
 mod status;
+mod visits;
 mod volumes;
 mod world;

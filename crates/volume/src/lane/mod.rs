@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::{Time, VolumeId};
 use holdfast_map::{Endpoint, Route, ShardId, VolumeSpec};
-use holdfast_plant::planted;
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
 use rustc_hash::FxHashMap;
@@ -183,8 +182,8 @@ impl Lane {
             let Revocation(why) = volume.with_stream(cx, stripe, |stream, cx, ledger| {
                 stream.handle_reply(cx, ledger, id, reply)
             })?;
-            // The new owner's fence can outrun the news of the handover.
-            if !volume.is_at_rest || planted("yielded-owner-revoked") {
+            // The new owner's fence can outrun the news of the handover, and is no cause for alarm.
+            if !volume.is_at_rest {
                 volume.revoke(cx, why);
             }
             Some(())

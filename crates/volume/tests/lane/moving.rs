@@ -2,7 +2,8 @@
 
 use holdfast_map::*;
 use holdfast_volume::*;
-use holdfast_wire::stream;
+use holdfast_wire::relay::{self, Body, Question, QuestionId, Relay};
+use holdfast_wire::{Message, Node, stream};
 
 use crate::rig::*;
 
@@ -36,6 +37,12 @@ fn hand_over(rig: &mut Rig, to: GatewayId) {
         grant.visits.visitors = vec![Visitor { gateway: from, is_present: false, refused: None }];
         grant.visits.handover = None;
     });
+}
+
+fn relay_from(rig: &mut Rig, gateway: GatewayId, id: QuestionId, body: Body) {
+    let relay = Relay { peer: LaneId { gateway, index: 0 }, id, body };
+    rig.lane.handle_message(rig.now, Endpoint::Shard(rig.groups[0].shard()), Message::Relay(relay));
+    rig.settle();
 }
 
 /// A visitor whose only guest has not had the volume.
@@ -145,4 +152,36 @@ fn a_forced_attach_does_not_let_a_superseded_guest_back_in() {
         grant.visits.terms = Terms { first: 3, current: 3, previous: None };
     });
     assert_eq!(rig.ask(write(0, 1)), Some(Err(Error::Superseded)));
+}
+
+#[test]
+fn a_visitors_flush_waits_for_the_owner() {
+    let mut rig = destination();
+    let tag = rig.begin(Request::Flush);
+    rig.pass(3000);
+    assert_eq!(rig.answer(tag), None);
+    let id = rig.relayed[0].id;
+    relay_from(
+        &mut rig,
+        THERE,
+        QuestionId { start: id.start + 1, ..id },
+        Body::Answer(relay::Answer::Flushed),
+    );
+    assert_eq!(rig.answer(tag), None);
+    relay_from(&mut rig, THERE, id, Body::Answer(relay::Answer::Flushed));
+    assert_eq!(rig.answer(tag), DONE);
+}
+
+#[test]
+fn an_owner_answers_only_its_visitors_and_only_until_it_is_asked_to_yield() {
+    let mut rig = Rig::new();
+    let answers = |rig: &mut Rig, gateway| {
+        let id = QuestionId { volume: VOLUME, start: 1, number: 1 };
+        relay_from(rig, gateway, id, Body::Question(Question::Read { offset: 0, length: 512 }));
+        rig.relayed.pop().is_some()
+    };
+    ask_for_volume(&mut rig, Reason::Arrival);
+    assert!(!answers(&mut rig, THERE));
+    change_visits(&mut rig, |grant| grant.visits.handover = None);
+    assert!(answers(&mut rig, THERE) && !answers(&mut rig, GatewayId(3)));
 }

@@ -7,6 +7,7 @@ use holdfast_block::{BLOCK_BYTES, ChecksumKey, GroupId, LayerId, Time, VolumeId}
 use holdfast_map::*;
 use holdfast_volume::*;
 use holdfast_wire::control::{FromManager, GatewayInfo, ToManager, VolumeState};
+use holdfast_wire::relay::Relay;
 use holdfast_wire::stream::{self, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
 
@@ -31,6 +32,7 @@ pub struct Rig {
     /// Messages other than pings that the lane has sent to shards.
     pub messages: u64,
     pub answers: BTreeMap<u64, Result<Answer, Error>>,
+    pub relayed: Vec<Relay>,
     limits: Limits,
     starts: u64,
     last_tag: u64,
@@ -101,6 +103,7 @@ impl Rig {
             managers_up: true,
             messages: 0,
             answers: BTreeMap::new(),
+            relayed: Vec::new(),
             limits,
             starts: 0,
             last_tag: 0,
@@ -226,6 +229,7 @@ impl Rig {
             Message::Ping { sent } if self.groups.iter().any(|g| leads(g) && !g.frozen) => {
                 self.lane.handle_message(self.now, to, Message::Pong { sent });
             }
+            Message::Relay(relay) => self.relayed.push(relay),
             Message::ToPrimary(message) => {
                 self.messages += 1;
                 let group = &mut self.groups[message.stream.group.0 as usize];

@@ -14,6 +14,10 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser, ValueEnum};
 use tracing_subscriber::EnvFilter;
 
+/// glibc's took a tenth of a busy shard's time, much of it on page-aligned buffers.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A clustered block store that serves replicated virtual disks.
 #[derive(Parser)]
 #[command(name = "holdfast", version)]

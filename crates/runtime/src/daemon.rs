@@ -38,7 +38,6 @@ pub fn become_daemon() -> io::Result<Termination> {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!("could not raise the limit on open files: {error}");
     }
-    crate::heap::keep_freed_memory();
     Termination::catch()
 }
 

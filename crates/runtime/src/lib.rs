@@ -8,7 +8,6 @@ mod cluster_file;
 mod daemon;
 mod etcd_tls;
 pub mod gateway;
-mod heap;
 mod http_server;
 pub mod manager;
 mod metrics;

@@ -5,18 +5,19 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Write};
+use std::os::fd::BorrowedFd;
 
 use bytes::{Buf, Bytes, BytesMut};
 
 /// Small messages share one allocation, so a payload that is kept pins at most this much besides
-/// itself. It is below the size at which the allocator turns to `mmap`.
+/// itself.
 const INBOX_BYTES: usize = 120 << 10;
 const SLICES_PER_WRITE: usize = 64;
 
 /// Bytes received and not yet parsed.
 #[derive(Default)]
 pub struct Inbox {
-    /// Received bytes, then zeroed room for more.
+    /// Received bytes, then any zeroed room for more.
     buffer: BytesMut,
     filled: usize,
     /// How many bytes the parser last found that it needs before it can go on.
@@ -26,13 +27,36 @@ pub struct Inbox {
 impl Inbox {
     /// Room to receive into. It is never empty, and the awaited message will end up contiguous.
     pub fn room(&mut self) -> &mut [u8] {
-        let needed = self.wanted.max(self.filled + 1);
-        if self.buffer.len() < needed {
-            let mut fresh = BytesMut::zeroed(needed.max(INBOX_BYTES));
-            fresh[..self.filled].copy_from_slice(&self.buffer[..self.filled]);
-            self.buffer = fresh;
-        }
+        self.make_room();
+        self.buffer.resize(self.buffer.capacity(), 0);
         &mut self.buffer[self.filled..]
+    }
+
+    /// Reads once, into room that need not be zeroed first. Returns how many bytes came, and
+    /// whether they filled the room.
+    #[allow(unsafe_code)]
+    pub fn receive(&mut self, socket: BorrowedFd) -> io::Result<(usize, bool)> {
+        self.make_room();
+        self.buffer.truncate(self.filled);
+        let (came, unused) = rustix::io::read(socket, self.buffer.spare_capacity_mut())?;
+        let outcome = (came.len(), unused.is_empty());
+        self.filled += came.len();
+        // SAFETY: `came` is the start of the spare capacity, which the kernel has just initialised.
+        unsafe { self.buffer.set_len(self.filled) };
+        Ok(outcome)
+    }
+
+    fn make_room(&mut self) {
+        let needed = self.wanted.max(self.filled + 1);
+        if self.buffer.capacity() < needed {
+            let mut fresh = BytesMut::with_capacity(needed.max(INBOX_BYTES));
+            fresh.extend_from_slice(&self.buffer[..self.filled]);
+            self.buffer = fresh;
+        } else if self.filled == 0 {
+            // If no payload is left in it, its start is still in the cache.
+            self.buffer.clear();
+            _ = self.buffer.try_reclaim(self.buffer.capacity() + 1);
+        }
     }
 
     pub fn received(&mut self, bytes: usize) {

@@ -37,6 +37,7 @@ mod reply;
 mod request;
 
 use std::io::{self, IoSlice, Read, Write};
+use std::os::fd::BorrowedFd;
 
 use bytes::Buf;
 
@@ -290,6 +291,11 @@ impl Session {
         let bytes = socket.read(self.input_room())?;
         self.received(bytes);
         Ok(bytes)
+    }
+
+    /// The same, but faster. Also says whether the socket may hold more.
+    pub fn receive(&mut self, socket: BorrowedFd) -> io::Result<(usize, bool)> {
+        self.inbox.receive(socket)
     }
 
     /// Writes until nothing is left (`true`) or the socket is full (`false`).

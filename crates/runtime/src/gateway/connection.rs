@@ -3,7 +3,8 @@
 //! Invariant: one turn takes a bounded amount from it and never waits for it, so a client that
 //! floods, dribbles or reads nothing slows only its own volume.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
+use std::os::fd::AsFd;
 
 use holdfast_block::VolumeId;
 use holdfast_nbd::server::{Event, Exports, Limits, Session};
@@ -17,8 +18,8 @@ use crate::now;
 
 const REQUESTS_PER_TURN: usize = 128;
 
-pub trait Socket: Read + Write + Source + Send {}
-impl<T: Read + Write + Source + Send> Socket for T {}
+pub trait Socket: AsFd + Write + Source + Send {}
+impl<T: AsFd + Write + Source + Send> Socket for T {}
 
 pub struct Connection {
     socket: Box<dyn Socket>,
@@ -113,14 +114,10 @@ impl Connection {
     }
 
     fn read(&mut self) -> io::Result<()> {
-        let room = self.session.input_room();
-        match self.socket.read(room) {
-            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-            Ok(bytes) => {
-                // A short read has emptied the socket, and more bytes will bring a new event.
-                self.may_have_input = bytes == room.len() || self.half_closed;
-                self.session.received(bytes);
-            }
+        match self.session.receive(self.socket.as_fd()) {
+            Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            // A short read has emptied the socket, and more bytes will bring a new event.
+            Ok((_, filled_room)) => self.may_have_input = filled_room || self.half_closed,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.may_have_input = false,
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
             Err(error) => return Err(error),

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::Endpoint;
+use holdfast_volume::Outlook;
 use holdfast_wire::{Message, Node, Outgoing};
 use mio::event::Event;
 use mio::{Events, Poll, Registry, Token};
 
 use crate::clock::{Alarm, now};
-use crate::polling::Polling;
+use crate::polling::{Polling, Prelude};
 use crate::transport::Transport;
 use crate::{ClusterFile, Incoming};
 
@@ -71,6 +72,11 @@ impl Reactor {
         self.polling = Polling::new(limit);
     }
 
+    /// What the next waits are for. A loop that never says is taken to be awaiting answers.
+    pub(crate) fn expect(&mut self, outlook: Outlook) {
+        self.polling.outlook = outlook;
+    }
+
     pub fn registry(&self) -> &Registry {
         self.poll.registry()
     }
@@ -93,10 +99,20 @@ impl Reactor {
             self.collect_events(Some(Duration::ZERO))?;
         } else {
             deadline.map(|deadline| self.alarm.ring_by(deadline)).transpose()?;
-            if !self.spin(began, watched)? {
+            let has_work = match self.polling.prelude(began) {
+                Prelude::None => false,
+                Prelude::Spin(allowance) => self.spin(began + allowance, watched)?,
+                Prelude::Nap(nap) => {
+                    std::thread::sleep(deadline.map_or(nap, |deadline| nap.min(deadline - began)));
+                    self.look(watched)?
+                }
+            };
+            if !has_work {
                 self.collect_events((!watched.may_sleep()).then_some(Duration::ZERO))?;
             }
-            self.polling.record_wait(now() - began);
+            let ended = now();
+            self.polling.record_wait(ended - began);
+            self.polling.begin_turn(ended);
         }
         for event in &self.events {
             match event.token() {
@@ -109,13 +125,16 @@ impl Reactor {
         Ok(now())
     }
 
-    /// Returns whether it found something.
-    fn spin(&mut self, began: Time, watched: &impl Watched) -> io::Result<bool> {
-        let Some(allowance) = self.polling.allowance(began) else { return Ok(false) };
+    /// Returns whether there is work.
+    fn look(&mut self, watched: &impl Watched) -> io::Result<bool> {
+        self.collect_events(Some(Duration::ZERO))?;
+        Ok(!self.events.is_empty() || watched.has_work())
+    }
+
+    fn spin(&mut self, until: Time, watched: &impl Watched) -> io::Result<bool> {
         loop {
-            self.collect_events(Some(Duration::ZERO))?;
-            let has_work = !self.events.is_empty() || watched.has_work();
-            if has_work || now() - began >= allowance {
+            let has_work = self.look(watched)?;
+            if has_work || now() >= until {
                 return Ok(has_work);
             }
             // The kernel often puts a thread that we have just woken on our own core.

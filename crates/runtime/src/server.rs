@@ -38,7 +38,7 @@ pub struct ServerConfig {
     pub address: SocketAddr,
     pub drives: Vec<PathBuf>,
     pub kind: Kind,
-    /// By default one for each drive, as far as there are cores.
+    /// By default [`default_shards`], as far as there are cores.
     pub shards: Option<u16>,
     /// How long a busy thread looks for more work before it sleeps.
     pub poll: Duration,
@@ -54,7 +54,8 @@ pub struct Server {
 /// Returns once the shards' threads are running.
 pub fn start(cluster: &ClusterFile, config: &ServerConfig) -> io::Result<Server> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let count = config.shards.map_or(cores, usize::from).min(config.drives.len());
+    let usual = default_shards(config.drives.len()).min(cores);
+    let count = config.shards.map_or(usual, usize::from).min(config.drives.len());
     let (metrics, boards) = metrics::serve(config.metrics_listen, count)?;
     let new_loop = |(index, board)| ShardLoop::new(cluster, config, index, board);
     let mut loops = (0..).zip(boards).map(new_loop).collect::<io::Result<Vec<_>>>()?;
@@ -70,6 +71,11 @@ pub fn start(cluster: &ClusterFile, config: &ServerConfig) -> io::Result<Server>
     let ServerConfig { name, rack, address, drives, .. } = config;
     tracing::info!(%name, %rack, %address, drives = drives.len(), shards = count, "server started");
     Ok(Server { _metrics: metrics })
+}
+
+/// A busy shard polls, and so takes a whole core. One for each of many drives would mostly spin.
+fn default_shards(drives: usize) -> usize {
+    drives.div_ceil(3).max(4)
 }
 
 fn open_drives(config: &ServerConfig) -> Vec<Result<OpenDrive, AccessError>> {

@@ -25,5 +25,5 @@ pub use guest::{
     SECTOR_BYTES, Span,
 };
 pub use host::{Host, Program, Region, Resident, SimulatedHost};
-pub use lane::Lane;
+pub use lane::{Lane, Outlook};
 pub use meter::{Meter, Totals};

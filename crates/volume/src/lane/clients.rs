@@ -140,7 +140,7 @@ impl Lane {
             return waiting.caller.stamp.into_iter().for_each(|it| self.cx.meter.abandon(it));
         };
         let is_flush = matches!(waiting.request, Request::Flush);
-        let refusal = match (self.volumes.get(&client.volume), client.standing) {
+        let refusal = match (self.volumes.get_mut(&client.volume), client.standing) {
             _ if client.barred => Error::WritesLost,
             (_, Standing::Ended) => Error::Revoked,
             (None, _) => return self.route_visiting(client, waiting),
@@ -151,6 +151,8 @@ impl Lane {
                 } else if visits.handover.is_some() && !planted("owner-works-on-after-yielding") {
                     return self.park(client.volume, waiting);
                 } else {
+                    let under_way = volume.requests_under_way();
+                    self.demand.note(self.cx.now, &waiting.request, under_way, &mut volume.depth);
                     self.with_volume(client.volume, |volume, cx| {
                         volume.submit(cx, waiting.caller, client.origin, waiting.request);
                     });

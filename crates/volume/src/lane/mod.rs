@@ -5,11 +5,12 @@
 
 mod clients;
 mod moving;
+mod outlook;
 mod steering;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use holdfast_block::{Time, VolumeId};
+use holdfast_block::{BLOCK_BYTES, Time, VolumeId};
 use holdfast_map::{Endpoint, Route, ShardId, VolumeSpec};
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
@@ -22,6 +23,8 @@ use crate::stream::Revocation;
 use crate::volume::Volume;
 use crate::{ClientId, Completion, Config, Event, Host, Meter};
 use clients::Client;
+use outlook::Demand;
+pub use outlook::{Depth, Outlook};
 use steering::Steering;
 
 pub struct Lane {
@@ -35,6 +38,7 @@ pub struct Lane {
     sealed: Sealed,
     clients: FxHashMap<ClientId, Client>,
     events: VecDeque<Event>,
+    demand: Demand,
     /// The sum over `volumes`.
     used_bytes: usize,
 }
@@ -67,6 +71,7 @@ impl Lane {
             sealed: Sealed::default(),
             clients: FxHashMap::default(),
             events: VecDeque::new(),
+            demand: Demand::default(),
             used_bytes: 0,
         }
     }
@@ -83,6 +88,10 @@ impl Lane {
 
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
+    }
+
+    pub fn outlook(&self) -> Outlook {
+        self.demand.outlook(self.cx.now, self.used_bytes.div_ceil(BLOCK_BYTES))
     }
 
     /// No request is unanswered and every write is durable.

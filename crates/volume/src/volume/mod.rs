@@ -23,6 +23,7 @@ use holdfast_plant::planted;
 use holdfast_wire::control::{VolumeReport, VolumeState};
 
 use crate::context::{Context, Rare, StreamKey};
+use crate::lane::Depth;
 use crate::retention::{Remains, Retention};
 use crate::sealed::{Descent, Purpose};
 use crate::stream::{Ack, Piece, Stream, Work};
@@ -38,6 +39,7 @@ use throttle::Throttle;
 pub struct Volume {
     pub grant: Grant,
     pub clients: u32,
+    pub depth: Depth,
     /// Something outside the lane keeps guests away.
     pub outer_fault: Option<String>,
     /// Until it has had one, a TCP client of the last process may yet come back.
@@ -99,6 +101,7 @@ impl Volume {
             former_parents: None,
             grant,
             clients: 0,
+            depth: Depth::default(),
             outer_fault: None,
             is_unwritten: planted("restarted-owner-gives-back"),
             is_at_rest: false,
@@ -302,6 +305,10 @@ impl Volume {
         tracing::info!(volume = self.spec().name, "no longer served: {why}");
         self.failure.get_or_insert(why);
         cx.has_news = true;
+    }
+
+    pub fn requests_under_way(&self) -> usize {
+        self.ledger.requests.count()
     }
 
     pub fn used_bytes(&self) -> usize {

@@ -185,6 +185,10 @@ impl Requests {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.pending.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()
     }

@@ -121,6 +121,7 @@ impl LaneThread {
     /// the lane reads their requests.
     fn listen(&mut self, wake_at: Option<Time>) -> io::Result<()> {
         let wake_at = wake_at.into_iter().chain(self.devices.retry_at).min();
+        self.reactor.expect(self.lane.outlook());
         let now = self.reactor.wait_watching(wake_at, &mut self.devices)?;
         self.reactor.deliver(now, &mut self.lane);
         let mut signals = mem::take(&mut self.signals);

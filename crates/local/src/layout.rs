@@ -40,9 +40,9 @@ pub struct Shape {
     pub rack_addresses: BTreeMap<String, IpAddr>,
     /// A command that a rack's processes are started through. It must end by executing them.
     pub rack_prefixes: BTreeMap<String, String>,
-    /// The same for servers, after their rack's.
+    /// The same for a role, after the rack's.
     #[serde(default)]
-    pub server_prefix: Option<String>,
+    pub role_prefixes: BTreeMap<String, String>,
     /// Further settings for every process of a role, by `ROLE.SETTING`.
     #[serde(default)]
     pub settings: BTreeMap<String, String>,
@@ -59,11 +59,12 @@ impl Shape {
             ensure!(self.drive_kind == DriveKind::Sim, "--sim-latency needs --drive-kind sim");
             latency.parse::<Latency>().map_err(anyhow::Error::msg)?;
         }
-        for name in self.settings.keys() {
-            let role = name.split_once('.').map(|(role, _)| role);
+        let settings =
+            self.settings.keys().map(|it| it.split_once('.').map_or("", |(role, _)| role));
+        for role in settings.chain(self.role_prefixes.keys().map(String::as_str)) {
             ensure!(
-                matches!(role, Some("server" | "gateway" | "manager")),
-                "--set {name} must begin with `server.`, `gateway.` or `manager.`"
+                matches!(role, "server" | "gateway" | "manager"),
+                "--set and --role-exec must name a role: server, gateway or manager"
             );
         }
         let mut named = self.rack_addresses.keys().chain(self.rack_prefixes.keys());

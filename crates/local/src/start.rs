@@ -128,7 +128,7 @@ impl LocalCluster {
     /// A command that runs `program` in the member's rack.
     pub(crate) fn command(&self, member: &Member, program: &Path) -> Command {
         let prefix = member.rack.as_ref().and_then(|rack| self.shape().rack_prefixes.get(rack));
-        let own = self.shape().server_prefix.as_ref().filter(|_| member.role == Role::Server);
+        let own = self.shape().role_prefixes.get(&member.role.to_string());
         let prefix = prefix.into_iter().chain(own).flat_map(|prefix| prefix.split_whitespace());
         let mut words = prefix.map(Path::new).chain([program]);
         let mut command = Command::new(words.next().expect("there is at least the program"));

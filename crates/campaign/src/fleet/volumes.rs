@@ -3,9 +3,9 @@
 //! Invariant: each stripe of each volume gets blocks in proportion to the volume's size, give or
 //! take one. So the drives fill as they would if all were written in full, only a lot less.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use holdfast_manager::api::{Attach, VolumeInfo, VolumeState};
@@ -15,6 +15,7 @@ use holdfast_runtime::manager::Client;
 use super::Plan;
 use crate::{PATIENCE, Process, eventually};
 
+const WAVE: usize = 250;
 const BLOCK_BYTES: u64 = 4096;
 const STRIPE_BYTES: u64 = 1 << 20;
 /// One block is written for each of these in a volume's size.
@@ -33,7 +34,7 @@ impl<'a> Volumes<'a> {
 
     /// Of 50G to 500G.
     pub fn create(&self) -> Result<()> {
-        self.for_each(self.plan.volumes, |number| {
+        self.for_each(0..self.plan.volumes, |number| {
             let size_bytes = (50 + number as u64 * 7919 % 451) << 30;
             Ok(self
                 .client
@@ -42,17 +43,24 @@ impl<'a> Volumes<'a> {
         })
     }
 
+    /// In waves. Each attachment puts a fence in 16 groups, and all at once would swamp one machine.
     pub fn attach(&self) -> Result<()> {
-        self.for_each(self.plan.volumes, |number| {
-            let gateway =
-                Some(self.gateways[number * self.gateways.len() / self.plan.volumes].name.clone());
-            let how = Attach { gateway, ..Attach::default() };
-            Ok(self.client.ask_attach(&format!("v{number}"), &how).map(drop)?)
-        })?;
-        eventually("every volume to serve", || {
-            thread::sleep(Duration::from_secs(1));
-            Ok(self.client.list()?.iter().all(|it| it.state == VolumeState::Serving).then_some(()))
-        })
+        let (volumes, gateways) = (self.plan.volumes, self.gateways);
+        for first in (0..volumes).step_by(WAVE) {
+            let wave = first..volumes.min(first + WAVE);
+            self.for_each(wave.clone(), |number| {
+                let gateway = Some(gateways[number * gateways.len() / volumes].name.clone());
+                let how = Attach { gateway, ..Attach::default() };
+                Ok(self.client.ask_attach(&format!("v{number}"), &how).map(drop)?)
+            })?;
+            self.for_each(wave, |number| {
+                eventually("a volume to serve", || {
+                    let state = self.client.show(&format!("v{number}"))?.state;
+                    Ok((state == VolumeState::Serving).then_some(()))
+                })
+            })?;
+        }
+        Ok(())
     }
 
     pub fn write_samples(&self) -> Result<()> {
@@ -77,7 +85,7 @@ impl<'a> Volumes<'a> {
     ) -> Result<()> {
         let (volumes, options) =
             (self.client.list()?, Options { timeout: PATIENCE, ..Options::default() });
-        self.for_each(volumes.len(), |number| {
+        self.for_each(0..volumes.len(), |number| {
             let volume = &volumes[number];
             let uri = volume.uri.as_deref().unwrap_or_default().parse()?;
             let mut disk = nbd::Client::connect_with(&uri, &options)?;
@@ -87,12 +95,16 @@ impl<'a> Volumes<'a> {
         })
     }
 
-    fn for_each(&self, count: usize, act: impl Fn(usize) -> Result<()> + Sync) -> Result<()> {
-        let next = AtomicUsize::new(0);
+    fn for_each(
+        &self,
+        range: Range<usize>,
+        act: impl Fn(usize) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let next = AtomicUsize::new(range.start);
         let work = || {
             let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            let outcome = numbers.take_while(|&number| number < count).try_for_each(&act);
-            outcome.inspect_err(|_| next.store(count, Ordering::Relaxed))
+            let outcome = numbers.take_while(|&number| number < range.end).try_for_each(&act);
+            outcome.inspect_err(|_| next.store(range.end, Ordering::Relaxed))
         };
         thread::scope(|scope| {
             let callers: Vec<_> = (0..self.plan.callers).map(|_| scope.spawn(work)).collect();

@@ -51,7 +51,9 @@ impl Fleet {
             self.heartbeat.to_string().replace(' ', "")
         );
         // On machines of their own, managers and etcd would not queue behind 300 servers for a core.
-        let options = options.split(' ').chain(["--server-exec=nice -n 19"]);
+        let options = options
+            .split(' ')
+            .chain(["--role-exec=server=nice -n 15", "--role-exec=gateway=nice -n 10"]);
         let spec = Spec {
             parent: self.dir,
             racks: self.racks,

@@ -89,9 +89,9 @@ struct Up {
     /// Start a rack's processes through this command, such as 'ip netns exec one'.
     #[arg(long, value_name = "RACK=COMMAND", value_parser = parse_pair::<String>)]
     rack_exec: Vec<(String, String)>,
-    /// Start servers through this command, such as 'nice -n 10'.
-    #[arg(long, value_name = "COMMAND")]
-    server_exec: Option<String>,
+    /// The same for every server, gateway or manager, such as 'server=nice -n 10'.
+    #[arg(long, value_name = "ROLE=COMMAND", value_parser = parse_pair::<String>)]
+    role_exec: Vec<(String, String)>,
     /// Give every server, gateway or manager one of its command's settings, such as server.poll=0s.
     #[arg(long, value_name = "ROLE.SETTING=VALUE", value_parser = parse_pair::<String>)]
     set: Vec<(String, String)>,
@@ -216,7 +216,7 @@ impl Up {
             rebuild_grace: self.rebuild_grace.map(|grace| grace.to_string()),
             rack_addresses: self.rack_address.into_iter().collect(),
             rack_prefixes: self.rack_exec.into_iter().collect(),
-            server_prefix: self.server_exec,
+            role_prefixes: self.role_exec.into_iter().collect(),
             settings: self.set.into_iter().collect(),
         })
     }

@@ -36,7 +36,7 @@ impl ControlPlane {
             rebuild_grace: None,
             rack_addresses: Default::default(),
             rack_prefixes: Default::default(),
-            server_prefix: None,
+            role_prefixes: Default::default(),
             settings: Default::default(),
         };
         let local = LocalCluster::open_or_create(dir.path(), shape)?;

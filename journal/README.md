@@ -34,6 +34,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [Watching without being in the way](watching.md)
 - [Managers without a leader](managers-without-a-leader.md)
 - [Placing groups and volumes](placing-groups-and-volumes.md)
+- [Moving copies: drains, the balancer and maintenance](moving-copies.md)
 - [The event loop and the transport](epoll-and-one-connection-per-pair.md)
 - [A cluster on one machine](local-clusters.md)
 

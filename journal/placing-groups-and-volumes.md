@@ -8,7 +8,7 @@ lock.
 **What we chose.** Placement is written down in etcd, not computed from a hash. A hash needs no table, but it moves data
 whenever the set of drives changes, and it cannot say "this copy is still catching up". The table has 38,400 small rows.
 
-- A new group takes the drive with the fewest groups, then the same in two other racks.
+- A new group takes the drive with the fewest groups for its size, then the same in two other racks.
 - Ties are broken by a hash of the drive **and its current load**, so the order is drawn afresh in each round.
 - Of the three, the drive that is preferred by the fewest groups leads.
 - A volume takes the 16 groups with the fewest provisioned bytes.
@@ -42,12 +42,10 @@ would have two sources. Only counting partners shows it, and the test now assert
 The price of many partners is that more triples of drives share a group, so three simultaneous deaths are likelier to
 lose something, though less of it. We took the faster rebuild.
 
-**When to found.** Founding begins once no drive has enrolled for a second and some drive has under half its share, and
-goes on until all have a full share. Beginning at any shortfall would add groups after every rebuild, and groups are never
-removed. A drive that replaces another in its slot is left out, or it would be given new groups just before it inherits
-the old ones. The share is 32, or the number of drives if that is smaller, so six drives get 12 groups.
+**When to found.** Founding begins once no drive has enrolled for a second. A drive's share is 32 copies, or the number of drives
+if that is smaller, so six drives get 12 groups. A drive that replaces another in its slot is left out, or it would be given new groups
+just before it inherits the old ones. At first founding went on until every drive had its share, which made the count depend on
+timing; [moving-copies.md](moving-copies.md) has what replaced that, and how drives of different sizes are evened out.
 
-**Known gaps.** Real managers at full size founded up to 1% more groups than planned (38,760), probably from
-differing views of which drives were up.
-Drives count alike whatever their size. Provisioned bytes stand in for used ones. Nothing moves a copy or
-a volume to even things out, so after growth the new groups, and their old partners, take all new volumes for a while.
+**Known gaps.** Provisioned bytes stand in for used ones when a volume is placed, and after growth the new groups take all new
+volumes for a while.

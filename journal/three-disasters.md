@@ -67,9 +67,9 @@ steps, and the same filling caused none in its first 45 s.
 at most four blocks now gives up its turn while it waits for the barrier, which made it about 8,000 a second. We have not
 measured what that costs guests.
 
-## Open
+## A campaign that did not heal
 
 `holdfast campaign --seed 2 --duration 6m --rate 1000` kept every promise for 65 rounds, then did not become healthy
 within 170 s. One drive in a rack of two had ended up with no objects, and its neighbour, with twice its share, was dropped
 as slow again and again. The machine had about 200 runnable threads, so that drive's thread may simply have been starved.
-But we did not find out why its neighbour was empty, and nothing moved groups back to it.
+Why its neighbour was empty, and what now moves groups back to it, is in [moving-copies.md](moving-copies.md).

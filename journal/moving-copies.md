@@ -64,7 +64,8 @@ three others. All of that existed. Three things were new, and none was in the fi
   opens in a later config. We found both of these by reading.
 - **A third member can drop out mid-move.** The simulator found a group that was left with exactly the two ends and one other, all
   needed, and a move that could never end. It also found a drain that was accepted on the strength of a silent drive, which had in fact
-  been replaced by one that was draining. Only drives that are up count now.
+  been replaced by one that was draining. Only drives that are up count now. And it found that even an empty drive may not
+  always be drained: it can be all that its rack has left to rebuild onto.
 
 ## Maintenance
 

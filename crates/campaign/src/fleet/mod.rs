@@ -72,7 +72,7 @@ pub fn run(plan: &Plan) -> Result<Report> {
     let growth = resident_bytes(&gateways)?.saturating_sub(bare);
     report.gateway_bytes_per_volume = growth / plan.volumes as u64;
 
-    say("asking for the status");
+    say(&format!("an idle volume costs {} bytes", report.gateway_bytes_per_volume));
     for _ in 0..STATUS_TRIES {
         report.status_ms.push(timed(|| cluster.run("status").map(drop))?.as_millis());
     }
@@ -81,9 +81,13 @@ pub fn run(plan: &Plan) -> Result<Report> {
     report.fullest_provisioned = fullest(&status, |drive| drive.provisioned_bytes);
     report.fullest_used = fullest(&status, |drive| drive.used_bytes);
 
+    say(&format!("status took {:?} ms", report.status_ms));
+    say(&format!("the fullest drive has {:.3} of the mean", report.fullest_used));
+
     for rack in (1..=plan.spec.racks).cycle().take(plan.rack_failures) {
-        say(&format!("killing rack{rack}"));
-        report.rack_failures.push(fail_rack(&mut cluster, &client, rack, plan.servers_patience)?);
+        let failover = fail_rack(&mut cluster, &client, rack, plan.servers_patience)?;
+        say(&format!("rack{rack} was killed: {failover:?}"));
+        report.rack_failures.push(failover);
     }
     say("reading the samples back");
     fleet.check_samples()?;

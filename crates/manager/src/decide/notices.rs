@@ -128,12 +128,10 @@ fn find_drive(view: View, name: &str) -> Option<DriveId> {
     named.map(|(&id, _)| id).max_by_key(|&id| (is_there(id), view.map.load(id)))
 }
 
+/// Even an empty drive may be needed: it may be all that its rack has to rebuild onto.
 fn check_room_elsewhere(view: View, scope: &Scope) -> Result<(), Error> {
     let (map, mut capacities) = (view.map, BTreeMap::<&str, f64>::new());
     let leaves = |drive| map.is_leaving(drive) || map.covers(scope, drive);
-    if map.drives.keys().all(|&drive| !leaves(drive) || map.load(drive) == 0) {
-        return Ok(());
-    }
     for (&drive, record) in &map.drives {
         // One that is away may turn out to have been replaced by another that is draining.
         if view.is_up(drive) && !leaves(drive) {

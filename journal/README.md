@@ -32,6 +32,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 ## Managers and processes
 
 - [Watching without being in the way](watching.md)
+- [Restoring the map](restoring-the-map.md)
 - [Managers without a leader](managers-without-a-leader.md)
 - [Placing groups and volumes](placing-groups-and-volumes.md)
 - [Moving copies: drains, the balancer and maintenance](moving-copies.md)

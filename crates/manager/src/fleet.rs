@@ -209,6 +209,10 @@ impl<'a> View<'a> {
         stalls.min_by_key(|&stall| *stall != Stall::MapWentBackwards)
     }
 
+    pub fn lane_revisions(self) -> impl Iterator<Item = u64> {
+        self.fleet.lanes.values().map(|heard| heard.revision)
+    }
+
     /// Of the lanes that are reporting.
     pub fn traffic(self) -> impl Iterator<Item = &'a Traffic> {
         let lanes = self.fleet.lanes.values().filter(move |heard| self.is_recent(heard.at));

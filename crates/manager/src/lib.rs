@@ -10,10 +10,12 @@
 //! | `decide` | Pure functions from those two to the next edit |
 //! | `diagnosis` | A pure function from those two to [`api::Status`] |
 //! | `chronicle` | The last few minutes of traffic and events, as [`api::Activity`] |
+//! | [`backup`] | Copies the mirror out, and judges whether a copy may be restored |
 //! | [`etcd`] | Batches edits into transactions |
 //! | `manager` | Turns messages and calls into tasks, and steps each until it is done |
 
 pub mod api;
+pub mod backup;
 mod chronicle;
 mod config;
 mod decide;

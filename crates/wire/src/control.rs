@@ -82,6 +82,8 @@ pub struct Enrolment {
     pub capacity_blocks: u64,
     pub starts: u64,
     pub groups: Vec<GroupId>,
+    /// As in [`DriveReport`].
+    pub map_revision: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +97,8 @@ pub struct Orders {
     pub chores: Vec<(GroupId, Chore)>,
     /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
     pub scrub_round: u64,
+    /// Of the map that these come from.
+    pub revision: u64,
 }
 
 /// Removes a deleted volume from a group.
@@ -160,6 +164,8 @@ pub struct DriveReport {
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,
+    /// The highest [`Orders::revision`] that it has ever had.
+    pub map_revision: u64,
     /// Blocks that no other copy could restore, up to a bound.
     pub losses: Vec<Loss>,
     pub counters: DriveCounters,

@@ -12,6 +12,7 @@ mod init;
 mod libvirt_hook;
 mod local;
 mod manager;
+mod map;
 mod migrations;
 mod places;
 mod pull_test;
@@ -68,6 +69,9 @@ pub enum Command {
     Scrub(repair::Scrub),
     /// Restart groups whose missing copies will never return, even if saved writes are undone.
     AcceptLoss(repair::AcceptLoss),
+    /// Back up and restore the map: all that etcd holds.
+    #[command(subcommand)]
+    Map(map::Map),
     /// Write the cluster file and credentials for an installation on many machines.
     Init(init::Init),
     /// Keep the map in etcd, and serve the API. Run three, in different racks.
@@ -117,6 +121,7 @@ impl Command {
             Self::Scrub(args) => repair::scrub(args, cluster),
             Self::AcceptLoss(args) => repair::accept_loss(args, cluster),
             Self::Manager(args) => manager::run(args, cluster),
+            Self::Map(map) => map.run(cluster),
             Self::Init(init) => init.run(),
             Self::Server(server) => server.run(cluster),
             Self::Gateway(args) => gateway::run(args, cluster),

@@ -15,6 +15,7 @@ mod guests;
 mod images;
 mod local;
 mod lost_disks;
+mod map_backup;
 mod migration;
 mod power;
 mod reshaping;

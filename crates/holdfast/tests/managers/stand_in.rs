@@ -169,6 +169,7 @@ impl StandIn {
         let ours = self.proposals().filter(|proposal| self.drives.contains(&proposal.primary));
         let proposals = Some(ours.collect::<Vec<_>>()).filter(|all| !all.is_empty());
         let enrolments = self.unenrolled.iter().map(|&drive| Enrolment {
+            map_revision: 0,
             nonce: 0,
             server: format!("server{}", self.number),
             rack: format!("rack{}", self.number % self.shared.racks),
@@ -219,6 +220,7 @@ impl StandIn {
                 .map(|route| copy(drive, route))
                 .collect(),
             scrubbed_round: 0,
+            map_revision: u64::MAX,
             losses: Vec::new(),
             counters: DriveCounters::default(),
         };

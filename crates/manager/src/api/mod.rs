@@ -4,6 +4,7 @@
 //! as new as the request. None waits for a gateway: the caller watches [`VolumeInfo::state`].
 
 mod activity;
+mod backup;
 mod places;
 mod snapshots;
 mod status;
@@ -13,6 +14,7 @@ use holdfast_map::{CacheMode, RateLimits};
 use serde::{Deserialize, Serialize};
 
 pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
+pub use backup::{Excerpt, Records, Testimony};
 pub use places::{DrainStatus, Duty, Maintenance, MaintenanceStatus, Place, PlaceKind};
 pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
 pub use status::{
@@ -109,6 +111,12 @@ pub enum Request {
     },
     /// Answered at once, from what this manager has heard.
     Activity,
+    /// Likewise: the records that have changed since a revision, for a backup.
+    Map {
+        after: u64,
+    },
+    /// Likewise.
+    Testimony,
     /// Starts a round of scrubbing on every drive.
     Scrub,
     /// Moves every copy away from it, and puts no more there. The caller watches
@@ -177,6 +185,8 @@ pub enum Response {
     Snapshots(Vec<SnapshotInfo>),
     Status(Box<Status>),
     Activity(Activity),
+    Excerpt(Excerpt),
+    Testimony(Testimony),
     Scrub(ScrubRound),
     Place(Place),
     Done {},

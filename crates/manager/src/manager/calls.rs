@@ -11,6 +11,7 @@ use holdfast_wire::Message;
 
 use super::{Job, Manager};
 use crate::api::{CallId, Error, ErrorKind, Request, Response, ScrubRound};
+use crate::backup;
 use crate::decide::{Step, clones, loss, notices, snapshots, visits, volumes};
 use crate::fleet::View;
 use crate::mirror::{Edit, Record, VolumeRecord, Window, shuffle};
@@ -42,9 +43,8 @@ impl Call {
 impl Manager {
     /// Each call gets exactly one response, within a few seconds.
     pub fn handle_call(&mut self, now: Time, id: CallId, request: Request) {
-        if request == Request::Activity {
-            let activity = Response::Activity(self.chronicle.activity(self.view(now)));
-            return self.responses.push_back((id, Ok(activity)));
+        if let Some(response) = self.answer_from_memory(now, &request) {
+            return self.responses.push_back((id, Ok(response)));
         }
         let call = Call { id, request, arrived: now, first_number: None, first_config: None };
         if matches!(call.request, Request::Create(_)) {
@@ -62,6 +62,15 @@ impl Manager {
             self.send(Endpoint::Shard(shard), Message::ping(now));
         }
         self.parked.push(call);
+    }
+
+    fn answer_from_memory(&self, now: Time, request: &Request) -> Option<Response> {
+        Some(match *request {
+            Request::Activity => Response::Activity(self.chronicle.activity(self.view(now))),
+            Request::Map { after } => Response::Excerpt(backup::excerpt(&self.map, after)),
+            Request::Testimony => Response::Testimony(backup::testimony(self.view(now))),
+            _ => return None,
+        })
     }
 
     pub(super) fn check_parked(&mut self, now: Time) {
@@ -133,7 +142,9 @@ impl Manager {
         let (drawn, stripes) = (self.token_for(call), self.config.groups_per_volume);
         Ok(match &mut call.request {
             Request::Create(_) => unreachable!("these are planned in batches"),
-            Request::Activity => unreachable!("it needs no task"),
+            Request::Activity | Request::Map { .. } | Request::Testimony => {
+                unreachable!("these are answered from memory")
+            }
             Request::List => {
                 let all = map.volumes_by_name().map(|volume| volumes::describe(view, volume));
                 Step::Done(Response::Volumes(all.collect()))

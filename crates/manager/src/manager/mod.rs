@@ -27,7 +27,7 @@ use crate::chronicle::Chronicle;
 use crate::etcd::Session;
 use crate::fleet::{Fleet, View};
 use crate::mirror::Mirror;
-use crate::{Config, api, diagnosis, etcd};
+use crate::{Config, api, backup, diagnosis, etcd};
 
 pub struct Manager {
     config: Config,
@@ -191,6 +191,7 @@ impl Manager {
                     .collect(),
                 chores: pending.chores.into_iter().collect(),
                 scrub_round: self.map.scrub_round,
+                revision: backup::revision(&self.map),
             };
             self.send(Endpoint::Shard(shard), Message::FromManager(FromManager::Orders(orders)));
         }

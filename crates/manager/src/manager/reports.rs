@@ -10,6 +10,7 @@ use holdfast_wire::control::{
 };
 
 use super::{Job, Manager, PendingOrders};
+use crate::backup;
 use crate::decide::{clones, layers};
 
 const PURGES_AT_ONCE: usize = 16;
@@ -21,13 +22,14 @@ impl Manager {
         }
         if self.session.has_map() {
             let mut orders = PendingOrders::default();
-            let mut owes_scrub = false;
+            let mut is_behind = false;
             for bay in &report.drives {
                 let Some(drive) = bay.drive else { continue };
                 self.check_drive(now, drive, bay, &mut orders);
-                owes_scrub |= bay.scrubbed_round < self.map.scrub_round;
+                is_behind |= bay.scrubbed_round < self.map.scrub_round
+                    || bay.map_revision < backup::revision(&self.map);
             }
-            if owes_scrub
+            if is_behind
                 || !orders.routes.is_empty()
                 || !orders.purges.is_empty()
                 || !orders.chores.is_empty()

@@ -105,13 +105,11 @@ impl Manager {
                 None
             }
             &mut Job::DoubtRevision(seen) => {
-                let found = self.map.revision;
-                if found < seen {
-                    self.session.refuse(now, Refusal::Revision { seen, found });
-                }
+                self.insist_on_revision(now, seen)?;
                 None
             }
             Job::Enrol(shard, enrolment) => {
+                self.insist_on_revision(now, enrolment.map_revision)?;
                 for &group in &enrolment.groups {
                     self.insist_on(now, group, 1)?;
                 }
@@ -138,6 +136,15 @@ impl Manager {
         let found = self.map.config(group);
         if found < seen {
             self.session.refuse(now, Refusal::Config { group, seen, found });
+        }
+        (found >= seen).then_some(())
+    }
+
+    /// Likewise, if it is behind a revision that a drive or a lane has been told of.
+    fn insist_on_revision(&mut self, now: Time, seen: u64) -> Option<()> {
+        let found = self.map.revision;
+        if found < seen {
+            self.session.refuse(now, Refusal::Revision { seen, found });
         }
         (found >= seen).then_some(())
     }

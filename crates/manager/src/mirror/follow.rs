@@ -10,6 +10,7 @@ use holdfast_wire::control::Chore;
 
 use super::records::FORMAT;
 use super::{DriveRecord, GatewayRecord, Key, Mirror, Provision, Record, VolumeRecord};
+use crate::backup::UNFINISHED;
 use crate::etcd::{Change, Entry, Revision};
 
 /// Who must be told of what has changed.
@@ -36,6 +37,8 @@ pub enum Refusal {
     Unreadable(Key),
     #[error("etcd's record {0} has format {1}, so an older version of Holdfast wrote it")]
     OlderFormat(Key, u8),
+    #[error("a restore of the map has begun and not finished")]
+    Restoring,
 }
 
 impl Refusal {
@@ -45,10 +48,11 @@ impl Refusal {
                 "Run the release that wrote it, export the volumes, and import them into a new \
                  cluster. This manager changes nothing meanwhile."
             }
+            Self::Restoring => "Wait, or run `holdfast map restore` again if it was cut off.",
             Self::Unreadable(_) => "Upgrade this manager. It changes nothing meanwhile.",
             _ => {
-                "Start etcd on its newest data; an old backup or an empty etcd would undo saved \
-                 writes. This manager changes nothing meanwhile."
+                "Start etcd on its newest data, or use `holdfast map restore`; an older map would \
+                 undo saved writes. This manager changes nothing meanwhile."
             }
         }
     }
@@ -265,6 +269,7 @@ fn share(volume: &VolumeRecord) -> u64 {
 fn decode(key: Key, value: &[u8]) -> Result<Record, Refusal> {
     Record::decode(key, value).ok_or(match value.first() {
         Some(&format) if format < FORMAT => Refusal::OlderFormat(key, format),
+        _ if value == UNFINISHED => Refusal::Restoring,
         _ => Refusal::Unreadable(key),
     })
 }

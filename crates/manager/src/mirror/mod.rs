@@ -91,6 +91,25 @@ impl Mirror {
         Edit(vec![Write { key, expected, record }])
     }
 
+    pub fn record_count(&self) -> usize {
+        self.modified.len()
+    }
+
+    pub fn modified_after(&self, revision: Revision) -> impl Iterator<Item = Record> {
+        let keys = self.modified.iter().filter(move |&(_, &at)| at > revision);
+        keys.map(|(&key, _)| match key {
+            Key::Drive(id) => Record::Drive(id, self.drives[&id].clone()),
+            Key::Group(id) => Record::Group(self.groups[&id].clone()),
+            Key::Gateway(id) => Record::Gateway(self.gateways[&id].clone()),
+            Key::Volume(id) => Record::Volume(Box::new(self.volumes[&id].clone())),
+            Key::Purge(id) => Record::Purge(id, self.purges[&id].clone()),
+            Key::LastVolume => Record::LastVolume(self.last_volume),
+            Key::ScrubRound => Record::ScrubRound(self.scrub_round),
+            Key::Notices => Record::Notices(self.notices.clone()),
+            Key::BalanceRound => Record::BalanceRound(self.balance_round),
+        })
+    }
+
     /// 0 for a group that is not in the map.
     pub fn config(&self, group: GroupId) -> u32 {
         self.summary(group).freshness.0

@@ -137,6 +137,7 @@ impl Server {
         requests.extend(chores.map(|(group, chore)| ToManager::ChoreDone { group, chore }));
         for (index, bay) in self.bays.iter().enumerate().filter(|(_, b)| b.known_starts.is_none()) {
             requests.push(ToManager::Enrol(Enrolment {
+                map_revision: 0,
                 nonce: bay.starts,
                 server: self.name.clone(),
                 rack: self.rack.clone(),
@@ -172,6 +173,7 @@ impl Server {
                 })
                 .collect(),
             scrubbed_round: self.scrub_round,
+            map_revision: u64::MAX,
             losses: bay.losses.clone(),
             counters: DriveCounters::default(),
         };

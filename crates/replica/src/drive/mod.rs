@@ -8,6 +8,7 @@ mod enrolment;
 mod open;
 mod scrub;
 mod stability;
+mod witness;
 
 use std::collections::VecDeque;
 
@@ -230,6 +231,7 @@ impl Drive {
             crowded: false,
             copies: Vec::new(),
             scrubbed_round: 0,
+            map_revision: 0,
             losses: Vec::new(),
             counters: DriveCounters::default(),
         }

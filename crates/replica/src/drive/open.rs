@@ -20,6 +20,7 @@ use holdfast_wire::stream::{Closure, MAX_WRITE_BLOCKS, Reply, ToPrimary};
 use super::copies::{Copies, Learned};
 use super::enrolment::Enrolment;
 use super::scrub::Scrub;
+use super::witness;
 use crate::config::Config;
 use crate::context::{Found, Local, Purpose, Rare, Shared};
 
@@ -37,6 +38,7 @@ impl OpenDrive {
     pub fn new(shared: &mut Shared, config: &Config, slot: &str, store: Store) -> Self {
         let id = store.identity().drive;
         let form = control::Enrolment {
+            map_revision: witness::revision(&store),
             nonce: 0,
             server: config.server.clone(),
             rack: config.rack.clone(),
@@ -134,6 +136,7 @@ impl OpenDrive {
         if !self.enrolment.is_done() {
             return;
         }
+        witness::note(&mut self.copies.local.store, orders.revision);
         orders.routes.iter().for_each(|route| self.learn(shared, route, false));
         for &(group, purge) in &orders.purges {
             self.copies.with(shared, group, |roles, cx| roles.purge(cx, purge));
@@ -293,6 +296,7 @@ impl OpenDrive {
             crowded: space.is_crowded,
             copies,
             scrubbed_round: self.scrub.finished_round,
+            map_revision: witness::revision(self.store()),
             losses: losses.take(MAX_REPORTED_LOSSES).collect(),
             counters: DriveCounters {
                 compacted_blocks: local.store.stats().compaction_blocks,

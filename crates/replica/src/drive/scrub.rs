@@ -15,7 +15,7 @@ use super::copies::Copies;
 use crate::context::{Found, Purpose, Shared, lost_among};
 use crate::copy::notes;
 
-/// Not a group: the store keeps the scrub's bookmark under it.
+/// Not a group: the store keeps the drive's own notes under it, such as the scrub's bookmark.
 pub const NOTES: GroupId = GroupId(u32::MAX - 1);
 const BOOKMARK: u64 = 0;
 const STEP_BLOCKS: u16 = 64;

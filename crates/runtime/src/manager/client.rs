@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_manager::api::{
-    Activity, Attach, Error, ErrorKind, NewVolume, ScrubRound, Status, VolumeInfo,
+    Activity, Attach, Error, ErrorKind, Excerpt, NewVolume, ScrubRound, Status, Testimony,
+    VolumeInfo,
 };
 use holdfast_map::{CacheMode, RateLimits};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -123,6 +124,20 @@ impl Client {
 
     pub fn activity(&self) -> Result<Activity, Error> {
         self.call(&Call::get("activity"))
+    }
+
+    /// For questions to which each manager has an answer of its own.
+    pub fn of_each_manager(&self) -> Vec<Self> {
+        let only = |&it| Self { managers: vec![it], chosen: Arc::default(), ..self.clone() };
+        self.managers.iter().map(only).collect()
+    }
+
+    pub(super) fn map_after(&self, revision: u64) -> Result<Excerpt, Error> {
+        self.call_once(&Call::get(format!("map?after={revision}")))
+    }
+
+    pub(super) fn testimony(&self) -> Result<Testimony, Error> {
+        self.call_once(&Call::get("map/testimony"))
     }
 
     /// Opens the dashboard of a manager that answers. It holds this client's token.

@@ -25,6 +25,9 @@ use super::StartError;
 use super::inbox::{Input, Sender};
 use crate::EtcdAccess;
 
+/// A restored map goes on from its backup's revision, but a new etcd counts from 1. This key holds
+/// the difference, which is added to every revision that the core is told.
+pub const REVISION_BASE: &str = "holdfast/revision-base";
 /// What was forwarded to a leader that has just died is lost without an error, so asking again is
 /// the only way to meet the new leader promptly.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(60);
@@ -47,6 +50,8 @@ struct Cluster {
     /// The member that answered last.
     favourite: AtomicUsize,
     quiet_until: AtomicU64,
+    /// As of the last snapshot. Managers refuse the map while it changes, and so load it again.
+    base: AtomicU64,
     core: Sender,
 }
 
@@ -59,16 +64,7 @@ struct Member {
 impl Etcd {
     /// Connects lazily, so etcd may start later.
     pub fn start(access: &EtcdAccess, runtime: Runtime, core: Sender) -> Result<Self, StartError> {
-        let read = |path: &Path| {
-            fs::read(path).map_err(|cause| StartError::Credential { path: path.into(), cause })
-        };
-        let tls = TlsOptions::new()
-            .ca_certificate(Certificate::from_pem(read(&access.ca)?))
-            .identity(Identity::from_pem(read(&access.certificate)?, read(&access.key)?));
-        let options = ConnectOptions::new()
-            .with_tls(tls)
-            .with_connect_timeout(KEEP_ALIVE)
-            .with_keep_alive(KEEP_ALIVE * 3, KEEP_ALIVE);
+        let options = connect_options(access)?;
         let mut members = Vec::new();
         for url in &access.endpoints {
             let client = runtime.block_on(Client::connect([url], Some(options.clone())));
@@ -82,7 +78,8 @@ impl Etcd {
         if members.is_empty() {
             return Err(StartError::Etcd("it lists no endpoints".to_owned()));
         }
-        let cluster = Cluster { members, favourite: 0.into(), quiet_until: 0.into(), core };
+        let cluster =
+            Cluster { members, favourite: 0.into(), quiet_until: 0.into(), base: 0.into(), core };
         Ok(Self { runtime, cluster: Arc::new(cluster), following: None })
     }
 
@@ -95,8 +92,9 @@ impl Etcd {
             }
             Request::Transact { id, swaps } => {
                 self.runtime.spawn(async move {
-                    let done = cluster.transact(transaction(swaps)).await;
-                    let event = done.map(|(_, revision)| Event::Done { id, revision });
+                    let base = cluster.base.load(Relaxed);
+                    let done = cluster.transact(transaction(swaps, base)).await;
+                    let event = done.map(|(_, at)| Event::Done { id, revision: base + at });
                     cluster.tell(event.unwrap_or(Event::Failed { id })).await;
                 });
             }
@@ -138,10 +136,14 @@ impl Cluster {
 
     /// Sends a snapshot, and then changes until it is aborted.
     async fn follow(self: Arc<Self>, id: u64) {
-        let Some((revision, entries)) = self.snapshot().await else {
+        let Some((revision, mut entries)) = self.snapshot().await else {
             return self.tell(Event::Failed { id }).await;
         };
-        self.tell(Event::Snapshot { id, revision, entries }).await;
+        let base = entries.iter().find(|entry| entry.key == REVISION_BASE);
+        let base = base.and_then(|it| str::from_utf8(&it.value).ok()?.parse().ok()).unwrap_or(0);
+        self.base.store(base, Relaxed);
+        entries.iter_mut().for_each(|entry| entry.modified += base);
+        self.tell(Event::Snapshot { id, revision: base + revision, entries }).await;
         let told = Arc::new(Mutex::new(revision));
         let mut watches = JoinSet::new();
         for index in 0..self.members.len() {
@@ -159,7 +161,7 @@ impl Cluster {
     }
 
     async fn snapshot(&self) -> Option<(Revision, Vec<Entry>)> {
-        let (member, revision) = self.transact(transaction(Vec::new())).await?;
+        let (member, revision) = self.transact(transaction(Vec::new(), 0)).await?;
         let (mut entries, mut from) = (Vec::new(), vec![0]);
         loop {
             let options = GetOptions::new().with_from_key().with_limit(PAGE_KEYS);
@@ -194,6 +196,7 @@ impl Cluster {
                 if *told < revision {
                     *told = revision;
                     let changes = events.iter().filter_map(change_of).collect();
+                    let revision = self.base.load(Relaxed) + revision;
                     self.tell(Event::Changed { revision, changes }).await;
                 }
             }
@@ -214,16 +217,30 @@ impl Cluster {
     }
 }
 
+pub fn connect_options(access: &EtcdAccess) -> Result<ConnectOptions, StartError> {
+    let read = |path: &Path| {
+        fs::read(path).map_err(|cause| StartError::Credential { path: path.into(), cause })
+    };
+    let tls = TlsOptions::new()
+        .ca_certificate(Certificate::from_pem(read(&access.ca)?))
+        .identity(Identity::from_pem(read(&access.certificate)?, read(&access.key)?));
+    Ok(ConnectOptions::new()
+        .with_tls(tls)
+        .with_connect_timeout(KEEP_ALIVE)
+        .with_keep_alive(KEEP_ALIVE * 3, KEEP_ALIVE))
+}
+
 /// Each swap is a transaction of its own inside the batch, so that one conflict sinks no other.
-fn transaction(swaps: Vec<Swap>) -> Txn {
+fn transaction(swaps: Vec<Swap>, base: Revision) -> Txn {
     if swaps.is_empty() {
         // etcd would answer an empty transaction from the member's own state, however old.
         return Txn::new().and_then([TxnOp::get("holdfast", None)]);
     }
     let nested = swaps.into_iter().map(|swap| {
         let guards = swap.guards.into_iter();
-        let guards =
-            guards.map(|(key, at)| Compare::mod_revision(key, CompareOp::Equal, at as i64));
+        // 0 means absent. A guard from before the restore can match nothing.
+        let own = |at: Revision| if at > base { (at - base) as i64 } else { -i64::from(at > 0) };
+        let guards = guards.map(|(key, at)| Compare::mod_revision(key, CompareOp::Equal, own(at)));
         let writes = swap.writes.into_iter().map(|change| match change.value {
             Some(value) => TxnOp::put(change.key, value, None),
             None => TxnOp::delete(change.key, None),

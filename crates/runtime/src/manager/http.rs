@@ -83,6 +83,12 @@ struct StatusQuery {
 }
 
 #[derive(Deserialize)]
+struct MapQuery {
+    #[serde(default)]
+    after: u64,
+}
+
+#[derive(Deserialize)]
 struct DeleteQuery<Id> {
     id: Option<Id>,
 }
@@ -121,6 +127,8 @@ fn routes() -> Router<Sender> {
         .route("/v1/ready", get(ready))
         .route("/v1/status", get(status))
         .route("/v1/activity", get(|core| call(core, Call::Activity)))
+        .route("/v1/map", get(|core, Query(MapQuery { after })| call(core, Call::Map { after })))
+        .route("/v1/map/testimony", get(|core| call(core, Call::Testimony)))
         .route("/v1/volumes", get(list).post(create))
         .route("/v1/volumes/{name}", get(show).delete(delete))
         .route("/v1/volumes/{name}/resize", post(resize))

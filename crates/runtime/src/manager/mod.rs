@@ -3,12 +3,14 @@
 //! Invariant: one thread owns the core and never blocks on etcd or on an HTTP client. Those two
 //! have a thread each, so that a flood of calls cannot delay a failover.
 
+mod backup;
 mod client;
 mod dashboard;
 mod etcd;
 mod http;
 mod inbox;
 mod places;
+mod refill;
 mod snapshots;
 mod workflows;
 
@@ -17,6 +19,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+pub use backup::{Backup, BackupError};
 pub use client::Client;
 use holdfast_block::Time;
 use holdfast_manager::api::CallId;

@@ -318,7 +318,8 @@ impl<'a> World<'a> {
         self.work()
     }
 
-    /// etcd is restored from an old backup. The servers must refuse it, and say so.
+    /// etcd is restored from an old backup, in a way that its revision does not give away. The
+    /// servers must refuse it, and say so.
     fn old_map_restored(&mut self, [a, ..]: Cast) -> Result<(), Failure> {
         let mut other = self.etcd.contents.clone();
         self.kill(a);
@@ -329,7 +330,7 @@ impl<'a> World<'a> {
             self.cut_servers(None);
             self.machines_of(Role::Manager).into_iter().for_each(|id| self.cut_for(id, millis(50)));
             self.run_for(millis(40))?;
-            std::mem::swap(&mut self.etcd.contents, &mut other);
+            self.etcd.contents.swap_keys(&mut other);
             self.run_for(self.silence() * 10)?;
             let refusal = CopyState::Stalled(Stall::MapWentBackwards);
             let reports = self.drive_reports();

@@ -38,6 +38,10 @@ pub enum Event {
 }
 
 impl Contents {
+    pub fn swap_keys(&mut self, other: &mut Self) {
+        std::mem::swap(&mut self.keys, &mut other.keys);
+    }
+
     /// An empty etcd is at revision 1.
     fn revision(&self) -> Revision {
         self.changes + 1

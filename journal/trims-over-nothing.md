@@ -40,7 +40,10 @@ list all the data that still fits, whichever is less.
 The first draft let such trims wait while the store was reclaiming space, as writes do. But a store that others keep writing to is
 always reclaiming, so they would have waited for ever. They are refused at once.
 
-**What remains:** a crowded drive refuses such trims for all its volumes, and `status` names the drive but not who filled it. A tenant can
+At first a crowded drive refused such trims for all its volumes, and the simulator found a clone's one small zeroing refused because
+of its neighbour. Now streams that have added few objects go on until a quarter of the rest is used.
+
+**What remains:** beyond that every volume's such trims are refused, and `status` names the drive but not who filled it. A tenant can
 also still fill the directory by *writing* one block in each mebibyte. There are no quotas.
 
 ## Evidence

@@ -101,6 +101,8 @@ pub struct Space {
     pub writable: u64,
     /// Whether so little of the directory is left that it is best kept for objects with data.
     pub is_crowded: bool,
+    /// A quarter of what was to be kept has gone too.
+    pub is_overcrowded: bool,
     /// Whether background work that may raise `writable` is still to finish. The store hurries
     /// that work when `writable` is low, so "low and not reclaiming" means really full.
     pub reclaiming: bool,

@@ -279,8 +279,10 @@ pub struct Ack {
     /// The data blocks that the primary may send, counted from the `Follow`.
     pub allowance: u64,
     pub room: Room,
-    /// What is left of the drive's directory is kept for writes, so trims may add no objects.
+    /// What is left of the drive's directory is kept for writes, so only modest trims may add objects.
     pub is_crowded: bool,
+    /// Not even those may.
+    pub is_overcrowded: bool,
     pub room_for_fences: FenceRoom,
     /// The latest [`Pulse::sent`].
     pub echo: Option<u64>,

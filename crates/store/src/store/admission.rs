@@ -48,11 +48,19 @@ impl Room {
         (self.blocks / (1 + BLOCKS_PER_MAP)).min(objects_left(state)).max(0) as u64
     }
 
-    /// A quarter of the directory counts as little, unless less would list all the data that fits.
     pub fn is_crowded(&self, state: &State) -> bool {
+        objects_left(state) < self.rows_kept_for_data(state)
+    }
+
+    pub fn is_overcrowded(&self, state: &State) -> bool {
+        objects_left(state) < self.rows_kept_for_data(state) * 3 / 4
+    }
+
+    /// A quarter of the directory, unless less would list all the data that fits.
+    fn rows_kept_for_data(&self, state: &State) -> i64 {
         let layout = &state.superblock.layout;
         let to_fill = self.blocks / i64::from(OBJECT_BLOCKS) + 2 * layout.spare_objects() as i64;
-        objects_left(state) < to_fill.min(layout.max_objects as i64 / 4).max(low_water(state))
+        to_fill.min(layout.max_objects as i64 / 4).max(low_water(state))
     }
 
     /// Whether writers may soon wait for the space that overwritten blocks still take.

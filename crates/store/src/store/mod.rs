@@ -166,6 +166,7 @@ impl Store {
             used: self.room.used(),
             writable: self.room.writable(&self.state),
             is_crowded: self.room.is_crowded(&self.state),
+            is_overcrowded: self.room.is_overcrowded(&self.state),
             reclaiming: self.background.is_reclaiming(&self.state),
         }
     }

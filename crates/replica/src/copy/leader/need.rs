@@ -5,11 +5,14 @@
 
 use holdfast_block::LayerId;
 use holdfast_plant::planted;
-use holdfast_wire::peer::Room;
+use holdfast_wire::peer::{Ack, Room};
 use holdfast_wire::stream::{Footing, Write};
 
 use super::sequencer::Sequencer;
 use crate::context::Context;
+
+/// The objects that one stream's trims may add on the smallest drives, and still count as modest.
+const MODEST: u64 = 32;
 
 #[derive(Clone, Copy)]
 pub enum Need {
@@ -56,10 +59,13 @@ impl Need {
 
     /// A trim that may free something can use the reserve. One that only adds an object is refused
     /// before writes are, since one request can add thousands. It does not wait for the drive to
-    /// reclaim space, which never ends while others write.
-    pub fn room(self, sequencer: &Sequencer) -> Room {
+    /// reclaim space, which never ends while others write. The volumes whose trims have added many
+    /// objects are refused first, so that their neighbours' occasional zeroing goes on.
+    pub fn room(self, cx: &Context, sequencer: &Sequencer, objects_added: u64) -> Room {
         let is_crowded = || {
-            sequencer.counted().any(|seat| seat.ack.is_crowded)
+            let is_modest = objects_added < (cx.local.store.layout().max_objects >> 12).max(MODEST);
+            let refuses = |ack: Ack| if is_modest { ack.is_overcrowded } else { ack.is_crowded };
+            sequencer.counted().any(|seat| refuses(seat.ack))
                 && !planted("markers-fill-the-directory")
         };
         match self {

@@ -51,6 +51,7 @@ pub struct Stream {
     state: State,
     queue: VecDeque<Write>,
     received: u64,
+    objects_added_by_trims: u64,
     progress: Progress,
     write_blocks: u32,
     pub read_blocks: u32,
@@ -175,6 +176,7 @@ impl Streams {
             state: State::Fencing,
             queue: VecDeque::new(),
             received: 0,
+            objects_added_by_trims: 0,
             progress: Progress {
                 epoch,
                 held: 0,
@@ -266,7 +268,11 @@ impl Streams {
             let Some(write) = stream.queue.front() else { continue };
             let need = Need::of(cx, sequencer, write);
             let blocks = need.blocks();
-            let room = if write.resend { Room::Plenty } else { need.room(sequencer) };
+            let room = if write.resend {
+                Room::Plenty
+            } else {
+                need.room(cx, sequencer, stream.objects_added_by_trims)
+            };
             let may_go = room == Room::Plenty && (blocks == 0 || waiting_for_room.is_none());
             if is_sealed(cx, fences, write) {
                 stream.close(cx, Closure::Sealed);
@@ -372,6 +378,8 @@ fn number(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need
         (None, Need::Markers { room, .. }) => Operation::Zero { extent, room },
         (None, _) => Operation::Nothing,
     };
+    stream.objects_added_by_trims +=
+        u64::from(matches!(need, Need::Markers { is_new_object: true, .. }));
     if matches!(need, Need::Nothing) && extent.object.layer > LayerId(0) {
         cx.count(Rare::MarkerSpared);
     }

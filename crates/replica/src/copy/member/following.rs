@@ -426,6 +426,7 @@ fn with_room(cx: &Context, ack: Ack) -> Ack {
     Ack {
         room: reservations.room(space),
         is_crowded: space.is_crowded,
+        is_overcrowded: space.is_overcrowded,
         room_for_fences: cx.local.room_for_fences(),
         ..ack
     }

@@ -39,7 +39,7 @@ pub fn review<'a>(
     let mut next = GroupRecord { config: group.config + 1, ..group.clone() };
     let (gone, kept): (Vec<Member>, Vec<Member>) =
         group.members.iter().partition(|member| is_written_off(view, config, group, member));
-    if let Some(position) = surplus(view, group, &gone) {
+    if let Some(position) = surplus(view, config, group, &gone) {
         // The newest member takes its place, and with it the turn to lead.
         let Member { drive, .. } = next.members.swap_remove(position);
         next.moving.take_if(|moving| moving.involves(drive) || next.members.len() == COPIES);
@@ -88,7 +88,7 @@ fn has_become_a_rebuild(view: View, moving: Relocation, gone: &[Member]) -> bool
 }
 
 /// The position of the member that the group can best do without.
-fn surplus(view: View, group: &GroupRecord, gone: &[Member]) -> Option<usize> {
+fn surplus(view: View, config: &Config, group: &GroupRecord, gone: &[Member]) -> Option<usize> {
     if !view.is_serving(group) && !planted("surplus-removed-before-serving") {
         return None;
     }
@@ -102,7 +102,7 @@ fn surplus(view: View, group: &GroupRecord, gone: &[Member]) -> Option<usize> {
             leaves_enough(spare) || planted("old-copy-dropped-before-new-is-counted")
         }
         Some(Relocation { to, .. }) if spare.drive == to => {
-            spare.counted_since.is_none() && !is_welcome(view, to) && leaves_enough(spare)
+            spare.counted_since.is_none() && !is_welcome(view, config, to) && leaves_enough(spare)
         }
         Some(_) => gone.contains(spare) && leaves_enough(spare),
         None => leaves_enough(spare),
@@ -115,8 +115,11 @@ fn surplus(view: View, group: &GroupRecord, gone: &[Member]) -> Option<usize> {
     worst.map(|(position, _)| position)
 }
 
-fn is_welcome(view: View, drive: DriveId) -> bool {
-    view.map.duty(drive) == Duty::InService && !view.bay(drive).is_some_and(|bay| bay.full)
+/// Whether a move to it should go on. Nothing is at stake, so it is not waited for long.
+fn is_welcome(view: View, config: &Config, drive: DriveId) -> bool {
+    (view.is_up(drive) || view.absent_for(drive) < config.urgent_grace)
+        && view.map.duty(drive) == Duty::InService
+        && !view.bay(drive).is_some_and(|bay| bay.full)
 }
 
 fn is_written_off(view: View, config: &Config, group: &GroupRecord, member: &Member) -> bool {

@@ -261,3 +261,15 @@ fn a_server_is_not_safe_to_stop_while_a_group_has_only_one_other_copy() {
     world.run(10);
     assert_eq!(world.status(0).maintenance[0].groups_relying, 0);
 }
+
+#[test]
+fn a_drain_does_not_wait_out_the_grace_period_of_a_new_drive_that_vanishes() {
+    let mut world = World::healthy(3, 9, 1);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    world.script.slow_catch_up = true;
+    world.call(0, Request::Drain { place: server("server0") }).unwrap();
+    world.run(10);
+    (world.servers[3].up, world.script.slow_catch_up) = (false, false);
+    world.run(GRACE_S - 10);
+    assert_eq!(world.status(0).drains[0].copies_left, 0);
+}

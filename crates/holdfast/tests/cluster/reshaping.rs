@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use holdfast_campaign::{Cluster, Load, Spec, eventually};
+use holdfast_campaign::{Cluster, Load, Spec, eventually, fleet};
 use serde_json::Value;
 
 use crate::support::{MIB, expect_at, json, loaded, noise, open, refused, save, spec, spec_with};
@@ -97,4 +97,14 @@ fn servers_in_maintenance_hand_over_and_are_not_rebuilt() -> Result<()> {
         cluster.wait_healthy()?;
     }
     load.conclude(cluster).map(drop)
+}
+
+/// `holdfast fleet` is a measurement. This only shows that it works.
+#[test]
+fn a_small_fleet_keeps_its_samples() -> Result<()> {
+    let (spec, servers_patience) = (spec_with("--gateways=2"), Duration::ZERO);
+    let plan = fleet::Plan { spec, volumes: 300, callers: 8, rack_failures: 0, servers_patience };
+    let report = fleet::run(&plan)?;
+    ensure!(report.groups == 12 && (1.0..1.1).contains(&report.fullest_used));
+    Ok(())
 }

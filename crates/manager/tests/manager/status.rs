@@ -43,3 +43,14 @@ fn a_scrub_reaches_a_server_that_was_away_when_it_began() {
     world.run(2);
     assert_eq!(world.status(0).unscrubbed(1).count(), 0);
 }
+
+#[test]
+fn a_failover_is_timed_apart_from_earlier_changes() {
+    let mut world = World::healthy(3, 3, 2);
+    world.run(5);
+    world.servers[0].up = false;
+    world.run(5);
+    let seen = (0..3).filter_map(|manager| world.status(manager).last_failover);
+    let failover = seen.min_by_key(|failover| failover.seconds_ago).unwrap();
+    assert!((1..=12).contains(&failover.changes) && failover.took_ms < 1000, "{failover:?}");
+}

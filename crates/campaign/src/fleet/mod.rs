@@ -23,9 +23,11 @@ const STATUS_TRIES: usize = 10;
 pub struct Plan {
     pub spec: Spec,
     pub volumes: usize,
+    /// How many of them to attach, write to and read back.
+    pub attached: usize,
     /// How many calls to have under way at once.
     pub callers: usize,
-    /// How many racks to kill, one after another.
+    /// How many racks to kill: the last, the first, the last but one, and so on.
     pub rack_failures: usize,
     /// How long servers that have just started wait for silent copies, instead of dropping them.
     pub servers_patience: Duration,
@@ -43,8 +45,8 @@ pub struct Report {
     pub status_ms: Vec<u128>,
     /// The fullest drive against the mean, if the volumes were written in full.
     pub fullest_provisioned: f64,
-    /// The same for the sample that was written.
-    pub fullest_used: f64,
+    /// The same for the samples, if every volume was given one.
+    pub fullest_used: Option<f64>,
     /// What the gateways' resident memory has grown by, once the volumes were used and left idle.
     pub gateway_bytes_per_volume: u64,
     pub rack_failures: Vec<Failover>,
@@ -70,7 +72,7 @@ pub fn run(plan: &Plan) -> Result<Report> {
     fleet.write_samples()?;
     sleep(IDLE);
     let growth = resident_bytes(&gateways)?.saturating_sub(bare);
-    report.gateway_bytes_per_volume = growth / plan.volumes as u64;
+    report.gateway_bytes_per_volume = growth / plan.attached as u64;
 
     say(&format!("an idle volume costs {} bytes", report.gateway_bytes_per_volume));
     for _ in 0..STATUS_TRIES {
@@ -79,12 +81,14 @@ pub fn run(plan: &Plan) -> Result<Report> {
     let status = client.wait_healthy(PATIENCE, |_| {})?;
     (report.drives, report.groups) = (status.drives.len(), status.groups.total);
     report.fullest_provisioned = fullest(&status, |drive| drive.provisioned_bytes);
-    report.fullest_used = fullest(&status, |drive| drive.used_bytes);
+    report.fullest_used =
+        (plan.attached == plan.volumes).then(|| fullest(&status, |drive| drive.used_bytes));
 
     say(&format!("status took {:?} ms", report.status_ms));
-    say(&format!("the fullest drive has {:.3} of the mean", report.fullest_used));
+    say(&format!("the fullest drive has {:.3} of the mean", report.fullest_provisioned));
 
-    for rack in (1..=plan.spec.racks).cycle().take(plan.rack_failures) {
+    let racks = (1..=plan.spec.racks).flat_map(|rack| [plan.spec.racks + 1 - rack, rack]);
+    for rack in racks.cycle().take(plan.rack_failures) {
         let failover = fail_rack(&mut cluster, &client, rack, plan.servers_patience)?;
         say(&format!("rack{rack} was killed: {failover:?}"));
         report.rack_failures.push(failover);

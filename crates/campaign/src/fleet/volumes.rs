@@ -45,7 +45,7 @@ impl<'a> Volumes<'a> {
 
     /// In waves. Each attachment puts a fence in 16 groups, and all at once would swamp one machine.
     pub fn attach(&self) -> Result<()> {
-        let (volumes, gateways) = (self.plan.volumes, self.gateways);
+        let (volumes, gateways) = (self.plan.attached, self.gateways);
         for first in (0..volumes).step_by(WAVE) {
             let wave = first..volumes.min(first + WAVE);
             self.for_each(wave.clone(), |number| {
@@ -83,8 +83,9 @@ impl<'a> Volumes<'a> {
         &self,
         act: impl Fn(&mut nbd::Client, &VolumeInfo) -> Result<()> + Sync,
     ) -> Result<()> {
-        let (volumes, options) =
-            (self.client.list()?, Options { timeout: PATIENCE, ..Options::default() });
+        let mut volumes = self.client.list()?;
+        volumes.retain(|volume| volume.uri.is_some());
+        let options = Options { timeout: PATIENCE, ..Options::default() };
         self.for_each(0..volumes.len(), |number| {
             let volume = &volumes[number];
             let uri = volume.uri.as_deref().unwrap_or_default().parse()?;

@@ -13,7 +13,7 @@ use crate::units::parse_size;
 #[derive(clap::Args)]
 pub struct Fleet {
     /// Where to make its folder, which is kept if the run fails. At the default size it takes
-    /// about 30G there.
+    /// about 15G there.
     #[arg(long, default_value = "/dev/shm")]
     dir: PathBuf,
     #[arg(long, default_value_t = 15)]
@@ -24,15 +24,18 @@ pub struct Fleet {
     drives_per_server: usize,
     #[arg(long, default_value = "64M", value_parser = parse_size)]
     drive_size: u64,
-    #[arg(long, default_value_t = 20)]
+    #[arg(long, default_value_t = 8)]
     gateways: usize,
     #[arg(long, default_value_t = 40_000, value_parser = value_parser!(u32).range(1..))]
     volumes: u32,
+    /// How many of them to attach, write to and read back.
+    #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(1..))]
+    attached: u32,
     /// How many calls to have under way at once.
     #[arg(long, default_value_t = 64, value_parser = value_parser!(u16).range(1..=256))]
     callers: u16,
-    /// How many racks to kill in turn. The first three each hold an etcd member and a manager.
-    #[arg(long, default_value_t = 5)]
+    /// How many racks to kill in turn. The second, fourth and sixth hold an etcd member and a manager.
+    #[arg(long, default_value_t = 4)]
     rack_failures: usize,
     /// The servers'. One machine cannot carry 300 servers' heartbeats at the usual rate.
     #[arg(long, default_value = "1s")]
@@ -66,6 +69,7 @@ impl Fleet {
         let report = fleet::run(&Plan {
             spec,
             volumes: self.volumes as usize,
+            attached: self.attached.min(self.volumes) as usize,
             callers: self.callers.into(),
             rack_failures: self.rack_failures,
             servers_patience: *self.heartbeat * 18,
@@ -102,9 +106,9 @@ fn figures(report: &Report) -> Vec<Figure> {
         ("attached and serving in, s", report.attached_in_s.round(), None),
         ("slowest status, ms", slowest_status, Some(1000.0)),
         ("fullest drive / mean, provisioned", report.fullest_provisioned, Some(1.1)),
-        ("fullest drive / mean, written", report.fullest_used, Some(1.1)),
         ("gateway's memory for an idle volume, KiB", kibibytes, Some(256.0)),
     ];
+    figures.extend(report.fullest_used.map(|it| ("fullest drive / mean, written", it, Some(1.1))));
     for failover in &report.rack_failures {
         figures.extend([
             ("a rack fails: changes to the map", failover.changes as f64, None),

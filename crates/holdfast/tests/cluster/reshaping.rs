@@ -103,8 +103,15 @@ fn servers_in_maintenance_hand_over_and_are_not_rebuilt() -> Result<()> {
 #[test]
 fn a_small_fleet_keeps_its_samples() -> Result<()> {
     let (spec, servers_patience) = (spec_with("--gateways=2"), Duration::ZERO);
-    let plan = fleet::Plan { spec, volumes: 300, callers: 8, rack_failures: 0, servers_patience };
+    let plan = fleet::Plan {
+        spec,
+        volumes: 300,
+        attached: 300,
+        callers: 8,
+        rack_failures: 0,
+        servers_patience,
+    };
     let report = fleet::run(&plan)?;
-    ensure!(report.groups == 12 && (1.0..1.1).contains(&report.fullest_used));
+    ensure!(report.groups == 12 && report.fullest_used.is_some_and(|it| it < 1.1));
     Ok(())
 }

@@ -137,3 +137,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No manager reaches etcd, so the next failure will stall guests."}
+
+  - name: credentials
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_credential_expiry_seconds{instance="s1"}', values: 2592090x3}
+    alert_rule_test:
+      - {alertname: HoldfastCredentialExpiring, eval_time: 1m}
+      - alertname: HoldfastCredentialExpiring
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: s1}
+            exp_annotations: {summary: "The credential of s1 expires within 30 days. Rotate it."}

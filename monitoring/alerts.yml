@@ -97,3 +97,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No manager reaches etcd, so the next failure will stall guests."
+      - alert: HoldfastCredentialExpiring
+        expr: holdfast_credential_expiry_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The credential of {{ $labels.instance }} expires within 30 days. Rotate it."

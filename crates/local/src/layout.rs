@@ -9,6 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_drive::sim::Latency;
+use holdfast_runtime::Encryption;
 use serde::{Deserialize, Serialize};
 
 use crate::ports::{BLOCK_PORTS, Ports};
@@ -36,6 +37,7 @@ pub struct Shape {
     pub drive_dir: Option<PathBuf>,
     pub sim_latency: Option<String>,
     pub rebuild_grace: Option<String>,
+    pub encryption: Encryption,
     /// Where a rack's processes listen, if not on loopback.
     pub rack_addresses: BTreeMap<String, IpAddr>,
     /// A command that a rack's processes are started through. It must end by executing them.

@@ -161,7 +161,9 @@ fn create(dir: &Path, shape: Shape) -> Result<()> {
         .with_role(Role::Manager)
         .map(|manager| ManagerAddress { wire: manager.addresses[0], http: manager.addresses[1] });
     let endpoints = layout.with_role(Role::Etcd).map(etcd::client_url).collect();
-    let mut file = ClusterFile::generate(managers.collect(), endpoints);
+    let mut file = ClusterFile::generate(dir, managers.collect(), endpoints);
+    file.encryption = layout.shape.encryption;
+    file.found_authority()?;
     // Members check a caller's source address, which on loopback is always the first one.
     let hosts = layout.with_role(Role::Etcd).map(|member| member.addresses[0].ip());
     let hosts = hosts.chain([Ipv4Addr::LOCALHOST.into()]).map(|host| host.to_string());

@@ -3,7 +3,8 @@
 //! `cargo run --release -p holdfast-runtime --example round_trip`
 
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
@@ -11,7 +12,8 @@ use holdfast_block::{
     BLOCK_BYTES, Checksum, DriveId, Epoch, Extent, GroupId, LayerId, ObjectKey, Payload, VolumeId,
 };
 use holdfast_map::{Claim, Endpoint, ManagerId};
-use holdfast_runtime::{ClusterFile, Incoming, ManagerAddress, Reactor, listen, now};
+use holdfast_runtime::{ClusterFile, Encryption, Incoming, ManagerAddress, Reactor, listen, now};
+use holdfast_trust::Role;
 use holdfast_wire::stream::{self, Request, StreamId, ToPrimary};
 use holdfast_wire::{Message, Outgoing};
 use rustix::time::{ClockId, clock_gettime};
@@ -22,12 +24,18 @@ const ECHO: Endpoint = Endpoint::Manager(ManagerId(0));
 
 fn main() -> io::Result<()> {
     println!("{:<22}{:>8}{:>8}{:>8}  (microseconds)", "", "p50", "p99", "CPU");
+    let folder = tempfile::tempdir()?;
     for blocks in [1, 64] {
         let size = format!("{}K", blocks * 4);
         measure(&format!("{size} blocking TCP"), bare(blocks)?)?;
-        measure(&format!("{size} transport"), transport(blocks)?)?;
+        for (name, encryption) in [("transport", Encryption::Never), ("TLS", Encryption::Always)] {
+            measure(
+                &format!("{size} {name}"),
+                transport(blocks, encryption, &folder.path().join(format!("{size}-{name}")))?,
+            )?;
+        }
     }
-    let mut idle = Reactor::new(ECHO, &ClusterFile::generate(Vec::new(), Vec::new()), None)?;
+    let mut idle = reactor(&cluster(folder.path(), Vec::new())?, 0, None)?;
     measure("a 50 us timer", || {
         let due = now() + Duration::from_micros(50);
         while idle.wait(Some(due))? < due {}
@@ -64,11 +72,30 @@ fn bare(blocks: u16) -> io::Result<impl FnMut() -> io::Result<()>> {
     Ok(move || near.write_all(&data).and_then(|()| near.read_exact(&mut [0; ANSWER_BYTES])))
 }
 
-fn transport(blocks: u16) -> io::Result<impl FnMut() -> io::Result<()>> {
+fn cluster(folder: &Path, managers: Vec<ManagerAddress>) -> io::Result<ClusterFile> {
+    let cluster = ClusterFile::generate(folder, managers, Vec::new());
+    cluster.found_authority().map(|()| cluster).map_err(io::Error::other)
+}
+
+fn reactor(
+    cluster: &ClusterFile,
+    index: u16,
+    listener: Option<TcpListener>,
+) -> io::Result<Reactor> {
+    let keyring = cluster.keyring(Role::Manager, &index.to_string()).map_err(io::Error::other)?;
+    Reactor::new(Endpoint::Manager(ManagerId(index)), cluster, &keyring, listener)
+}
+
+fn transport(
+    blocks: u16,
+    encryption: Encryption,
+    folder: &Path,
+) -> io::Result<impl FnMut() -> io::Result<()> + use<>> {
     let listener = listen(([127, 0, 0, 1], 0).into())?;
     let wire = listener.local_addr()?;
-    let cluster = ClusterFile::generate(vec![ManagerAddress { wire, http: wire }], Vec::new());
-    let mut far = Reactor::new(ECHO, &cluster, Some(listener))?;
+    let cluster =
+        ClusterFile { encryption, ..cluster(folder, vec![ManagerAddress { wire, http: wire }])? };
+    let mut far = reactor(&cluster, 0, Some(listener))?;
     thread::spawn(move || {
         while far.wait(None).is_ok() {
             while let Some(Incoming::Message(to, _)) = far.receive() {
@@ -77,7 +104,7 @@ fn transport(blocks: u16) -> io::Result<impl FnMut() -> io::Result<()>> {
             far.flush();
         }
     });
-    let mut near = Reactor::new(Endpoint::Manager(ManagerId(1)), &cluster, None)?;
+    let mut near = reactor(&cluster, 1, None)?;
     let message = write_of(blocks);
     Ok(move || {
         near.send(Outgoing { to: ECHO, address: None, message: message.clone() });

@@ -12,10 +12,11 @@ use holdfast_block::{ChecksumKey, ClusterId};
 use holdfast_map::ManagerId;
 use serde::{Deserialize, Serialize};
 
+use crate::Encryption;
+
 /// Where `scripts/up` keeps its cluster, from the top of the clone.
 const CLONE_CLUSTER: &str = ".local/cluster/cluster.toml";
 const INSTALLED_CLUSTER: &str = "/etc/holdfast/cluster.toml";
-const MIN_TOKEN_BYTES: usize = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
@@ -24,10 +25,15 @@ pub struct ClusterFile {
     pub id: ClusterId,
     /// The name of this machine's gateway.
     pub gateway: Option<String>,
+    #[serde(default)]
+    pub encryption: Encryption,
     /// A manager's id is its position here.
     pub managers: Vec<ManagerAddress>,
     pub etcd: EtcdAccess,
     pub secrets: Secrets,
+    /// Where it lies, and the credentials beside it.
+    #[serde(skip)]
+    pub folder: PathBuf,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -52,13 +58,9 @@ pub struct EtcdAccess {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
 pub struct Secrets {
-    /// Proves membership on every connection between the processes.
-    #[serde(with = "hex")]
-    pub wire: [u8; 32],
     /// Keys the checksums on the drives, which cannot be read without it.
     #[serde(with = "hex")]
     pub checksum: [u8; 32],
-    pub api_token: String,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -77,14 +79,18 @@ pub enum ClusterFileError {
 }
 
 impl ClusterFile {
-    /// A new cluster, with fresh credentials.
-    pub fn generate(managers: Vec<ManagerAddress>, etcd_endpoints: Vec<String>) -> Self {
+    /// A new cluster, whose files are to go in `folder`.
+    pub fn generate(
+        folder: &Path,
+        managers: Vec<ManagerAddress>,
+        etcd_endpoints: Vec<String>,
+    ) -> Self {
         let [ca, certificate, key] =
             ["ca.pem", "certificate.pem", "key.pem"].map(|name| Path::new("etcd-tls").join(name));
         let etcd = EtcdAccess { endpoints: etcd_endpoints, ca, certificate, key };
-        let api_token = hex::encode(rand::random::<[u8; 24]>());
-        let secrets = Secrets { wire: rand::random(), checksum: rand::random(), api_token };
-        Self { id: ClusterId(rand::random()), gateway: None, managers, etcd, secrets }
+        let (id, secrets) = (ClusterId(rand::random()), Secrets { checksum: rand::random() });
+        let (encryption, folder) = (Encryption::default(), folder.into());
+        Self { id, gateway: None, encryption, managers, etcd, secrets, folder }
     }
 
     pub fn find(named: Option<&Path>) -> Result<Self, ClusterFileError> {
@@ -113,7 +119,7 @@ impl ClusterFile {
         for pem in [&mut file.etcd.ca, &mut file.etcd.certificate, &mut file.etcd.key] {
             *pem = folder.join(&pem);
         }
-        Ok(file)
+        Ok(Self { folder, ..file })
     }
 
     fn parse(text: &str) -> Result<Self, String> {
@@ -123,9 +129,6 @@ impl ClusterFile {
         })?;
         if !(1..=usize::from(u16::MAX)).contains(&file.managers.len()) {
             return Err("it must list at least one manager".into());
-        }
-        if file.secrets.api_token.len() < MIN_TOKEN_BYTES {
-            return Err(format!("api-token must be at least {MIN_TOKEN_BYTES} characters long"));
         }
         Ok(file)
     }
@@ -173,7 +176,8 @@ mod tests {
 
     fn example() -> ClusterFile {
         let address = "127.0.0.1:1".parse().unwrap();
-        ClusterFile::generate(vec![ManagerAddress { wire: address, http: address }], Vec::new())
+        let managers = vec![ManagerAddress { wire: address, http: address }];
+        ClusterFile::generate(Path::new(""), managers, Vec::new())
     }
 
     #[test]
@@ -191,12 +195,11 @@ mod tests {
     fn mistakes_are_named_without_quoting_secrets() {
         let file = example();
         let text = toml::to_string(&file).unwrap();
-        let secret = hex::encode(file.secrets.wire);
+        let secret = hex::encode(file.secrets.checksum);
         let complaint = |text: String| ClusterFile::parse(&text).err().unwrap();
         assert!(
             complaint(format!("gatway = 1\n{text}")).contains("line 1: unknown field `gatway`")
         );
-        assert!(complaint(text.replace(&file.secrets.api_token, "")).contains("api-token"));
         assert!(!complaint(text.replace(&secret, &secret[2..])).contains(&secret[2..]));
     }
 }

@@ -5,6 +5,7 @@
 
 mod clock;
 mod cluster_file;
+mod credentials;
 mod daemon;
 mod etcd_tls;
 pub mod gateway;
@@ -14,10 +15,12 @@ mod metrics;
 mod polling;
 mod reactor;
 pub mod server;
+mod tls;
 mod transport;
 
 pub use clock::now;
 pub use cluster_file::{ClusterFile, ClusterFileError, EtcdAccess, ManagerAddress, Secrets};
 pub use daemon::{Termination, become_daemon, entropy};
 pub use reactor::{FIRST_RESERVED_TOKEN, Reactor, Watched};
+pub use tls::Encryption;
 pub use transport::{Incoming, listen};

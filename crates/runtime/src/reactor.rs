@@ -4,11 +4,14 @@
 
 use std::io;
 use std::net::TcpListener;
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::Endpoint;
+use holdfast_trust::{Certificate, Keyring};
 use holdfast_volume::Outlook;
+use holdfast_wire::notice::Refusal;
 use holdfast_wire::{Message, Node, Outgoing};
 use mio::event::Event;
 use mio::{Events, Poll, Registry, Token};
@@ -56,12 +59,14 @@ impl Reactor {
     pub fn new(
         own: Endpoint,
         cluster: &ClusterFile,
+        keyring: &Arc<Keyring>,
         listener: Option<TcpListener>,
     ) -> io::Result<Self> {
         let poll = Poll::new()?;
         let alarm = Alarm::new(poll.registry(), ALARM)?;
         let registry = poll.registry().try_clone()?;
-        let transport = Transport::new(own, cluster, listener, registry, Token(ALARM.0 + 1))?;
+        let transport =
+            Transport::new(own, cluster, keyring, listener, registry, Token(ALARM.0 + 1))?;
         let (events, polling) =
             (Events::with_capacity(EVENTS_PER_TURN), Polling::new(Duration::ZERO));
         Ok(Self { poll, events, alarm, polling, transport, urgent: Vec::new() })
@@ -160,6 +165,21 @@ impl Reactor {
 
     pub fn receive(&mut self) -> Option<Incoming> {
         self.transport.receive()
+    }
+
+    /// Of the peers that are connected.
+    pub(crate) fn certificates(&self) -> impl Iterator<Item = (Endpoint, &Certificate)> {
+        self.transport.certificates()
+    }
+
+    /// Has it put in the managers' audit logs.
+    pub(crate) fn report(&mut self, refusal: Refusal) {
+        self.transport.report(refusal);
+    }
+
+    /// What a manager has been told for its audit log, and by whom. It must ask in every turn.
+    pub(crate) fn take_refusals(&mut self) -> Vec<(Endpoint, Refusal)> {
+        std::mem::take(&mut self.transport.refusals)
     }
 
     /// Gives `node` everything that has been received.

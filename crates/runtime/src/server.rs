@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -15,6 +15,7 @@ use holdfast_block::Time;
 use holdfast_drive::{AccessError, Drive, Kind};
 use holdfast_map::{Endpoint, ServerId, ShardId};
 use holdfast_replica::{Bay, Shard, Timing};
+use holdfast_trust::{Keyring, Role};
 use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::{Message, Node};
 use mio::unix::SourceFd;
@@ -53,11 +54,12 @@ pub struct Server {
 
 /// Returns once the shards' threads are running.
 pub fn start(cluster: &ClusterFile, config: &ServerConfig) -> io::Result<Server> {
+    let keyring = cluster.keyring(Role::Server, &config.name).map_err(io::Error::other)?;
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let usual = default_shards(config.drives.len()).min(cores);
     let count = config.shards.map_or(usual, usize::from).min(config.drives.len());
-    let (metrics, boards) = metrics::serve(config.metrics_listen, count)?;
-    let new_loop = |(index, board)| ShardLoop::new(cluster, config, index, board);
+    let (metrics, boards) = metrics::serve(config.metrics_listen, &keyring, count)?;
+    let new_loop = |(index, board)| ShardLoop::new(cluster, &keyring, config, index, board);
     let mut loops = (0..).zip(boards).map(new_loop).collect::<io::Result<Vec<_>>>()?;
     for (index, (path, drive)) in config.drives.iter().zip(open_drives(config)).enumerate() {
         loops[index % count].add_drive(path, drive)?;
@@ -107,6 +109,7 @@ struct ShardLoop {
 impl ShardLoop {
     fn new(
         cluster: &ClusterFile,
+        keyring: &Arc<Keyring>,
         config: &ServerConfig,
         index: u16,
         board: Board<ShardFigures>,
@@ -116,7 +119,8 @@ impl ShardLoop {
             io::Error::other("each shard takes the next port, so listen on a lower one")
         })?;
         let address = SocketAddr::new(config.address.ip(), port);
-        let mut reactor = Reactor::new(Endpoint::Shard(id), cluster, Some(listen(address)?))?;
+        let mut reactor =
+            Reactor::new(Endpoint::Shard(id), cluster, keyring, Some(listen(address)?))?;
         reactor.poll_for(config.poll);
         let config = holdfast_replica::Config {
             id,

@@ -2,11 +2,13 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{Endpoint, ServerId, ShardId};
-use holdfast_runtime::{ClusterFile, Incoming, Reactor, listen, now};
+use holdfast_runtime::{ClusterFile, Encryption, Incoming, Reactor, listen, now};
+use holdfast_trust::{Keyring, Role};
 use holdfast_wire::control::{Report, ToManager};
 use holdfast_wire::{Message, Outgoing};
 use rand::rngs::StdRng;
@@ -21,12 +23,19 @@ struct Peer {
     seen: Vec<Incoming>,
 }
 
+struct Cluster {
+    file: ClusterFile,
+    keyring: Arc<Keyring>,
+    _folder: tempfile::TempDir,
+}
+
 impl Peer {
-    fn new(cluster: &ClusterFile, index: u16) -> Self {
-        let endpoint = Endpoint::Shard(ShardId { server: ServerId(1), index });
+    fn new(cluster: &Cluster, index: u16) -> Self {
+        let endpoint = Endpoint::Shard(ShardId { server: ServerId::named("a"), index });
         let listener = listen("127.0.0.1:0".parse().unwrap()).unwrap();
         let address = listener.local_addr().unwrap();
-        let reactor = Reactor::new(endpoint, cluster, Some(listener)).unwrap();
+        let reactor =
+            Reactor::new(endpoint, &cluster.file, &cluster.keyring, Some(listener)).unwrap();
         Self { endpoint, address, reactor, seen: Vec::new() }
     }
 
@@ -45,8 +54,11 @@ impl Peer {
     }
 }
 
-fn cluster() -> ClusterFile {
-    ClusterFile::generate(Vec::new(), Vec::new())
+fn cluster() -> Cluster {
+    let folder = tempfile::tempdir().unwrap();
+    let file = ClusterFile::generate(folder.path(), Vec::new(), Vec::new());
+    file.found_authority().unwrap();
+    Cluster { keyring: file.keyring(Role::Server, "a").unwrap(), file, _folder: folder }
 }
 
 fn ping(sent: u64) -> Message {
@@ -67,7 +79,7 @@ fn run_until(a: &mut Peer, b: &mut Peer, wanted: (usize, usize)) {
     }
 }
 
-fn connected_pair(cluster: &ClusterFile) -> (Peer, Peer) {
+fn connected_pair(cluster: &Cluster) -> (Peer, Peer) {
     let (mut a, mut b) = (Peer::new(cluster, 0), Peer::new(cluster, 1));
     a.send(b.place(), ping(0));
     run_until(&mut a, &mut b, (0, 1));
@@ -77,11 +89,48 @@ fn connected_pair(cluster: &ClusterFile) -> (Peer, Peer) {
 
 #[test]
 fn messages_of_all_sizes_arrive_in_order() {
-    let (mut a, mut b) = connected_pair(&cluster());
-    let sizes = || (0..200).map(|n| (1 << (n % 23)) + n);
-    sizes().for_each(|size| a.send(b.place(), bulky(size)));
-    run_until(&mut a, &mut b, (0, 200));
-    assert!(b.seen.into_iter().eq(sizes().map(|size| Incoming::Message(a.endpoint, bulky(size)))));
+    for encryption in [Encryption::Never, Encryption::Always] {
+        let mut cluster = cluster();
+        cluster.file.encryption = encryption;
+        let (mut a, mut b) = connected_pair(&cluster);
+        let sizes = || (0..200).map(|n| (1 << (n % 23)) + n);
+        sizes().for_each(|size| a.send(b.place(), bulky(size)));
+        run_until(&mut a, &mut b, (0, 200));
+        assert!(
+            b.seen.into_iter().eq(sizes().map(|size| Incoming::Message(a.endpoint, bulky(size))))
+        );
+    }
+}
+
+/// What a wiretap between two peers sees, when only the dialer's setting is this.
+fn overheard(encryption: Encryption) -> Vec<u8> {
+    let mut cluster = cluster();
+    let (mut b, tap) = (Peer::new(&cluster, 1), listen("127.0.0.1:0".parse().unwrap()).unwrap());
+    cluster.file.encryption = encryption;
+    let (mut a, far) = (Peer::new(&cluster, 0), b.address);
+    a.send((b.endpoint, tap.local_addr().unwrap()), bulky(1000));
+    let tapping = std::thread::spawn(move || {
+        let (near, far) =
+            (Arc::new(tap.accept().unwrap().0), Arc::new(TcpStream::connect(far).unwrap()));
+        let (from, to) = (far.clone(), near.clone());
+        std::thread::spawn(move || std::io::copy(&mut &*from, &mut &*to));
+        let (mut heard, mut part) = (Vec::new(), [0; 4096]);
+        while let Ok(length @ 1..) = (&*near).read(&mut part) {
+            heard.extend_from_slice(&part[..length]);
+            (&*far).write_all(&part[..length]).unwrap();
+        }
+        heard
+    });
+    run_until(&mut a, &mut b, (0, 1));
+    drop(a);
+    tapping.join().unwrap()
+}
+
+#[test]
+fn a_wiretap_reads_nothing_if_either_end_wants_encryption() {
+    let is_legible = |heard: Vec<u8>| heard.windows(16).any(|it| it == [b'x'; 16]);
+    assert!(is_legible(overheard(Encryption::Auto)));
+    assert!(!is_legible(overheard(Encryption::Always)));
 }
 
 #[test]
@@ -95,6 +144,8 @@ fn simultaneous_dials_settle_without_a_link_down() {
         while sent.iter().any(|&count| count < 10) {
             let side = random.random_range(0..2);
             if random.random() {
+                // Part of each dial runs on other threads, which must get as far as any stage.
+                std::thread::sleep(Duration::from_micros(random.random_range(0..300)));
                 peers[side].turn();
             } else {
                 peers[side].send(places[1 - side], ping(sent[side]));
@@ -151,11 +202,15 @@ fn a_peer_that_moved_is_found_while_its_old_address_is_still_named() {
 }
 
 #[test]
-fn a_wrong_secret_or_cluster_carries_nothing() {
-    let mut wrong_secret = cluster();
-    let right = wrong_secret.clone();
-    wrong_secret.secrets.wire[0] ^= 1;
-    for wrong in [wrong_secret, cluster()] {
+fn a_wrong_credential_or_cluster_carries_nothing() {
+    let (right, mut foreign) = (cluster(), cluster());
+    foreign.file.id = right.file.id;
+    let holding = |role, name| Cluster {
+        file: right.file.clone(),
+        keyring: right.file.keyring(role, name).unwrap(),
+        ..cluster()
+    };
+    for wrong in [foreign, cluster(), holding(Role::Server, "b"), holding(Role::Hypervisor, "a")] {
         let (mut a, mut b) = (Peer::new(&wrong, 0), Peer::new(&right, 1));
         a.send(b.place(), ping(0));
         run_until(&mut a, &mut b, (1, 0));

@@ -1,9 +1,11 @@
-//! How two endpoints prove to each other that they hold the cluster's secret.
+//! How two endpoints say who they are, and tie that to the TLS session in which they prove it.
 //!
-//! The dialer greets, the acceptor greets, the dialer sends its proof, the acceptor sends its own.
+//! The dialer greets, the acceptor greets, TLS shakes hands, the dialer sends its proof, the
+//! acceptor sends its own.
 //!
-//! Invariant: proofs and frame keys cover both greetings, and so the version, the cluster, both
-//! endpoints and both nonces. Nothing from one connection is of use on another.
+//! Invariant: proofs and frame keys cover the TLS session and both greetings, and so the version,
+//! the cluster, both endpoints and the wish for encryption. Nothing from one connection is of use
+//! on another.
 
 use std::fmt;
 
@@ -20,17 +22,11 @@ use crate::frame::FrameKey;
 const MAGIC: [u8; 8] = *b"HOLDFAST";
 pub const GREETING_BYTES: usize = size_of::<Greeting>();
 pub const PROOF_BYTES: usize = 32;
-/// Sent in place of a proof, so that the dialer too can say what is wrong.
-pub const REFUSAL: [u8; PROOF_BYTES] = [0; PROOF_BYTES];
 
-/// Fresh randomness for one connection.
-pub type Nonce = [u8; 32];
-
-/// Who an endpoint is, and its right to say so.
-#[derive(Clone)]
-pub struct Credentials {
+/// Who an endpoint says it is.
+#[derive(Clone, Copy)]
+pub struct Member {
     pub cluster: ClusterId,
-    pub secret: [u8; 32],
     pub endpoint: Endpoint,
 }
 
@@ -47,8 +43,8 @@ pub enum HandshakeError {
     OtherCluster(ClusterId),
     #[error("the connection was meant for {wanted:?} but reached {reached:?}; check the address")]
     WrongEndpoint { wanted: Endpoint, reached: Endpoint },
-    #[error("the credentials differ; give both processes the same cluster file")]
-    WrongSecret,
+    #[error("the greetings were altered on the way; check the network")]
+    Altered,
 }
 
 #[derive(Clone, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -60,18 +56,18 @@ pub struct Greeting {
     from: Name,
     /// The dialer names whom it wants. The acceptor repeats its own name.
     to: Name,
-    nonce: Nonce,
+    wants_encryption: u8,
 }
 
 impl Greeting {
-    pub fn new(own: &Credentials, to: Endpoint, nonce: Nonce) -> Self {
+    pub fn new(own: Member, to: Endpoint, wants_encryption: bool) -> Self {
         Self {
             magic: MAGIC,
             version: PROTOCOL_VERSION.into(),
             cluster: own.cluster.0.into(),
             from: own.endpoint.into(),
             to: to.into(),
-            nonce,
+            wants_encryption: wants_encryption.into(),
         }
     }
 
@@ -109,7 +105,22 @@ impl Side {
     }
 }
 
-/// Greetings have been exchanged, and the peer has yet to prove itself.
+/// Both greetings, which agree on the cluster and on who was wanted.
+pub struct Greetings {
+    side: Side,
+    claimed: Endpoint,
+    dialer: Greeting,
+    acceptor: Greeting,
+}
+
+/// Secrets of one connection, for each side to sign when it has a new credential.
+#[derive(Clone, Copy)]
+pub struct Bindings {
+    pub sending: [u8; 32],
+    pub receiving: [u8; 32],
+}
+
+/// TLS is through, and the peer has yet to prove that it saw the same greetings.
 pub struct Challenge {
     side: Side,
     claimed: Endpoint,
@@ -123,26 +134,43 @@ pub struct Session {
     pub receiving: FrameKey,
 }
 
-impl Challenge {
-    pub fn new(
-        own: &Credentials,
-        side: Side,
-        sent: &Greeting,
-        heard: &Greeting,
-    ) -> Result<Self, HandshakeError> {
-        if heard.cluster != own.cluster.0 {
+impl Greetings {
+    pub fn new(side: Side, sent: Greeting, heard: Greeting) -> Result<Self, HandshakeError> {
+        if heard.cluster != sent.cluster {
             return Err(HandshakeError::OtherCluster(ClusterId(heard.cluster.get())));
         }
+        let claimed = heard.from.endpoint()?;
         let (dialer, acceptor) = if side == Side::Dialer { (sent, heard) } else { (heard, sent) };
         let (wanted, reached) = (dialer.to.endpoint()?, acceptor.from.endpoint()?);
         if wanted != reached {
             return Err(HandshakeError::WrongEndpoint { wanted, reached });
         }
-        let transcript = Hmac::new_from_slice(&own.secret)
+        Ok(Self { side, claimed, dialer, acceptor })
+    }
+
+    /// Either end can insist.
+    pub fn want_encryption(&self) -> bool {
+        self.dialer.wants_encryption | self.acceptor.wants_encryption != 0
+    }
+
+    /// `secret` is exported from the TLS session.
+    pub fn challenge(&self, secret: &[u8; 32]) -> Challenge {
+        let transcript = Hmac::new_from_slice(secret)
             .expect("HMAC takes a key of any length")
-            .chain_update(dialer.bytes())
-            .chain_update(acceptor.bytes());
-        Ok(Self { side, claimed: heard.from.endpoint()?, transcript })
+            .chain_update(self.dialer.bytes())
+            .chain_update(self.acceptor.bytes());
+        Challenge { side: self.side, claimed: self.claimed, transcript }
+    }
+}
+
+impl Challenge {
+    pub fn side(&self) -> Side {
+        self.side
+    }
+
+    pub fn bindings(&self) -> Bindings {
+        let binding = |side| self.derive("renewal", side).finalize().into_bytes().into();
+        Bindings { sending: binding(self.side), receiving: binding(self.side.other()) }
     }
 
     /// Who the peer says it is.
@@ -156,7 +184,7 @@ impl Challenge {
 
     pub fn verify(&self, proof: &[u8]) -> Result<Session, HandshakeError> {
         let expected = self.derive("proof", self.side.other());
-        expected.verify_slice(proof).map_err(|_| HandshakeError::WrongSecret)?;
+        expected.verify_slice(proof).map_err(|_| HandshakeError::Altered)?;
         let key = |side| FrameKey::new(self.derive("frames", side).finalize().into_bytes().into());
         Ok(Session {
             peer: self.claimed,
@@ -215,50 +243,46 @@ mod tests {
     const LANE: Endpoint = Endpoint::Lane(LaneId { gateway: GatewayId(5), index: 1 });
     const SHARD: Endpoint = Endpoint::Shard(ShardId { server: ServerId(9), index: 2 });
 
-    fn credentials(endpoint: Endpoint) -> Credentials {
-        Credentials { cluster: ClusterId(1), secret: [3; 32], endpoint }
+    fn member(endpoint: Endpoint) -> Member {
+        Member { cluster: ClusterId(1), endpoint }
     }
 
     /// The dialer's and the acceptor's view, when a lane dials the shard and reaches `acceptor`.
-    fn greet(acceptor: &Credentials, nonce: u8) -> [Result<Challenge, HandshakeError>; 2] {
-        let dialer = credentials(LANE);
-        let first = Greeting::new(&dialer, SHARD, [1; 32]);
-        let second = Greeting::new(acceptor, acceptor.endpoint, [nonce; 32]);
-        [
-            Challenge::new(&dialer, Side::Dialer, &first, &second),
-            Challenge::new(acceptor, Side::Acceptor, &second, &first),
-        ]
+    fn greet(
+        acceptor: Member,
+        encrypts: bool,
+        secret: u8,
+    ) -> [Result<Challenge, HandshakeError>; 2] {
+        let first = Greeting::new(member(LANE), SHARD, false);
+        let second = Greeting::new(acceptor, acceptor.endpoint, encrypts);
+        [(Side::Dialer, first.clone(), second.clone()), (Side::Acceptor, second, first)].map(
+            |(side, sent, heard)| Ok(Greetings::new(side, sent, heard)?.challenge(&[secret; 32])),
+        )
     }
 
     #[test]
     fn both_learn_who_the_other_is() {
-        let [dialer, acceptor] = greet(&credentials(SHARD), 2).map(Result::unwrap);
+        let [dialer, acceptor] = greet(member(SHARD), true, 2).map(Result::unwrap);
         assert_eq!(acceptor.verify(&dialer.proof()).unwrap().peer, LANE);
         assert_eq!(dialer.verify(&acceptor.proof()).unwrap().peer, SHARD);
     }
 
     #[test]
-    fn forged_reflected_and_replayed_proofs_fail() {
-        let [dialer, acceptor] = greet(&credentials(SHARD), 2).map(Result::unwrap);
-        let [_, later] = greet(&credentials(SHARD), 4).map(Result::unwrap);
-        let impostor = Credentials { secret: [4; 32], ..credentials(SHARD) };
-        let [_, impostor] = greet(&impostor, 2).map(Result::unwrap);
-        for (verifier, proof) in [
-            (&dialer, impostor.proof()),
-            (&dialer, dialer.proof()),
-            (&later, dialer.proof()),
-            (&acceptor, REFUSAL),
-        ] {
-            assert_eq!(verifier.verify(&proof).unwrap_err(), HandshakeError::WrongSecret);
+    fn reflected_replayed_and_downgraded_proofs_fail() {
+        let [dialer, acceptor] = greet(member(SHARD), true, 2).map(Result::unwrap);
+        let [_, later] = greet(member(SHARD), true, 4).map(Result::unwrap);
+        let [deceived, _] = greet(member(SHARD), false, 2).map(Result::unwrap);
+        for (verifier, prover) in [(&dialer, &dialer), (&later, &dialer), (&acceptor, &deceived)] {
+            assert_eq!(verifier.verify(&prover.proof()).unwrap_err(), HandshakeError::Altered);
         }
     }
 
     #[test]
     fn both_notice_a_wrong_number() {
-        for view in greet(&credentials(Endpoint::Manager(ManagerId(0))), 2) {
+        for view in greet(member(Endpoint::Manager(ManagerId(0))), true, 2) {
             assert!(matches!(view, Err(HandshakeError::WrongEndpoint { wanted: SHARD, .. })));
         }
-        for view in greet(&Credentials { cluster: ClusterId(2), ..credentials(SHARD) }, 2) {
+        for view in greet(Member { cluster: ClusterId(2), ..member(SHARD) }, true, 2) {
             assert!(matches!(view, Err(HandshakeError::OtherCluster(_))));
         }
     }

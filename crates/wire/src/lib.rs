@@ -7,6 +7,7 @@ pub mod control;
 pub mod frame;
 pub mod handshake;
 mod node;
+pub mod notice;
 pub mod peer;
 pub mod relay;
 pub mod stream;
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use node::{Node, Outgoing};
 
 /// Raised by any change to the handshake, the frames or the encoding of a [`Message`].
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -35,6 +36,7 @@ pub enum Message {
     ToManager(control::ToManager),
     FromManager(control::FromManager),
     Relay(relay::Relay),
+    Notice(notice::Notice),
 }
 
 impl Message {

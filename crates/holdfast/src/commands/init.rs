@@ -6,11 +6,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use holdfast_runtime::{ClusterFile, ManagerAddress};
+use holdfast_runtime::{ClusterFile, Encryption, ManagerAddress};
 
 #[derive(Args)]
 pub struct Init {
-    /// Where to write cluster.toml and etcd's certificate.
+    /// Where to write cluster.toml and the first credentials.
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
     /// A machine that will run a manager and an etcd member. Give three, in different racks.
@@ -25,6 +25,9 @@ pub struct Init {
     /// The port on which etcd serves its clients.
     #[arg(long, value_name = "PORT", default_value_t = 2379)]
     etcd_port: u16,
+    /// Which connections to encrypt: auto (all but loopback), always or never.
+    #[arg(long, value_name = "WHEN", default_value = "auto")]
+    encryption: Encryption,
 }
 
 impl Init {
@@ -34,19 +37,22 @@ impl Init {
             http: SocketAddr::new(host, self.http_port),
         });
         let etcd_url = |&host| format!("https://{}", SocketAddr::new(host, self.etcd_port));
-        let file =
-            ClusterFile::generate(managers.collect(), self.managers.iter().map(etcd_url).collect());
+        let etcd = self.managers.iter().map(etcd_url).collect();
+        let mut file = ClusterFile::generate(&self.dir, managers.collect(), etcd);
+        file.encryption = self.encryption;
 
         let path = self.dir.join("cluster.toml");
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("cannot make the directory {}", self.dir.display()))?;
         file.create(&path)?;
+        file.found_authority()?;
         let hosts = self.managers.iter().map(IpAddr::to_string).collect();
         file.etcd.issue_certificate(&self.dir, hosts).context("cannot write etcd's certificate")?;
         println!("{}", path.display());
         eprintln!(
-            "Copy it to /etc/holdfast/ on every machine, and etcd-tls/ beside it on the managers' \
-             machines only.\nKeep a copy somewhere safe: the drives cannot be read without it."
+            "Issue the other credentials with `holdfast credential issue`. docs/security.md says \
+             which file goes to which machine.\nKeep a copy of this directory somewhere safe: the \
+             drives cannot be read without it."
         );
         Ok(())
     }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
 use holdfast_drive::sim::CutReport;
 use holdfast_local::{Cut, LocalCluster, Shape, Victims};
-use holdfast_runtime::{ClusterFile, Termination, entropy};
+use holdfast_runtime::{ClusterFile, Encryption, Termination, entropy};
 
 use crate::units::parse_size;
 
@@ -95,6 +95,9 @@ struct Up {
     /// Give every server, gateway or manager one of its command's settings, such as server.poll=0s.
     #[arg(long, value_name = "ROLE.SETTING=VALUE", value_parser = parse_pair::<String>)]
     set: Vec<(String, String)>,
+    /// Which connections to encrypt: auto (all but loopback), always or never.
+    #[arg(long, value_name = "WHEN", default_value = "auto", env = "HOLDFAST_LOCAL_ENCRYPTION")]
+    encryption: Encryption,
 }
 
 #[derive(Args)]
@@ -202,6 +205,7 @@ impl Up {
     fn shape(self) -> Result<Shape> {
         Ok(Shape {
             racks: self.racks,
+            encryption: self.encryption,
             servers_per_rack: self.servers_per_rack,
             drives_per_server: self.drives_per_server,
             shards_per_server: self.shards_per_server,

@@ -2,6 +2,7 @@
 
 mod bench;
 mod campaign;
+mod credential;
 mod disaster;
 mod drive;
 mod fleet;
@@ -50,7 +51,7 @@ pub enum Command {
     Status(status::Args),
     /// Watch commit waits, the busiest volumes, rebuilds and events as they happen.
     Top(top::Args),
-    /// Print a link to the web dashboard. It holds your token.
+    /// Print a link to the web dashboard. It holds a read-only token.
     Dashboard,
     /// Wait for the cluster to reach a state.
     #[command(subcommand)]
@@ -74,6 +75,11 @@ pub enum Command {
     Map(map::Map),
     /// Write the cluster file and credentials for an installation on many machines.
     Init(init::Init),
+    /// Issue, list, rotate and revoke credentials.
+    #[command(subcommand)]
+    Credential(credential::Credential),
+    /// Show who has changed what, and who has been refused.
+    Audit(credential::Audit),
     /// Keep the map in etcd, and serve the API. Run three, in different racks.
     Manager(manager::Args),
     /// Serve this machine's drives.
@@ -123,6 +129,8 @@ impl Command {
             Self::Manager(args) => manager::run(args, cluster),
             Self::Map(map) => map.run(cluster),
             Self::Init(init) => init.run(),
+            Self::Credential(credential) => credential.run(cluster),
+            Self::Audit(audit) => audit.run(cluster),
             Self::Server(server) => server.run(cluster),
             Self::Gateway(args) => gateway::run(args, cluster),
             Self::Drive(drive) => drive.run(cluster),

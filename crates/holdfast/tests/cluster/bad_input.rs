@@ -134,21 +134,20 @@ fn garbage_on_every_port() -> Result<()> {
     })
 }
 
-/// The cluster's file, with every digit of one secret changed.
-fn with_wrong(cluster: &Cluster, secret: &str) -> Result<std::path::PathBuf> {
-    let mut file: toml::Table = fs::read_to_string(cluster.dir().join("cluster.toml"))?.parse()?;
-    let value = &mut file["secrets"][secret];
-    *value = "5".repeat(value.as_str().map_or(0, str::len)).into();
-    let path = cluster.dir().join(format!("wrong-{secret}.toml"));
-    fs::write(&path, file.to_string())?;
-    Ok(path)
+/// The cluster's file, beside credentials from another authority.
+fn with_wrong_authority(cluster: &Cluster) -> Result<std::path::PathBuf> {
+    let folder = cluster.dir().join("wrong");
+    cluster.run(&format!("init --manager 127.0.0.1 --dir {}", folder.display()))?;
+    fs::copy(cluster.dir().join("cluster.toml"), folder.join("cluster.toml"))?;
+    Ok(folder.join("cluster.toml"))
 }
 
 #[test]
 fn wrong_credentials() -> Result<()> {
     with_bystanders(|cluster, load| {
+        let wrong = with_wrong_authority(cluster)?;
         let mut create = cluster.command("volume create intruder --size 1M");
-        refused(create.env("HOLDFAST_CLUSTER", with_wrong(cluster, "api-token")?), "token")?;
+        refused(create.env("HOLDFAST_CLUSTER", &wrong), "another cluster")?;
         assert!(!cluster.run("volume list")?.contains("intruder"));
 
         let curl = |url: String| {
@@ -168,15 +167,15 @@ fn wrong_credentials() -> Result<()> {
             );
         }
 
-        // An impostor takes a server's place: its configuration and its ports, but not its secret.
+        // An impostor takes a server's place: its configuration and its ports, but not its key.
         cluster.kill(&["server3"])?;
         let mut impostor = cluster.command("server --config");
         impostor.arg(cluster.process("server3")?.config.expect("a server has a configuration"));
         let log = cluster.dir().join("impostor.log");
-        impostor.arg("--cluster").arg(with_wrong(cluster, "wire")?).stderr(File::create(&log)?);
+        impostor.arg("--cluster").arg(wrong).stderr(File::create(&log)?);
         let impostor = Running::start(&mut impostor)?;
         eventually("the impostor to be told", || {
-            Ok(fs::read_to_string(&log)?.contains("credentials differ").then_some(()))
+            Ok(fs::read_to_string(&log)?.contains("from another cluster").then_some(()))
         })?;
         load.wait_for_service()?;
         eventually("server3 to be missed", || Ok((!cluster.status()?.healthy).then_some(())))?;

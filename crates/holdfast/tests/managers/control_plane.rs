@@ -34,6 +34,7 @@ impl ControlPlane {
             drive_dir: None,
             sim_latency: None,
             rebuild_grace: None,
+            encryption: Default::default(),
             rack_addresses: Default::default(),
             rack_prefixes: Default::default(),
             role_prefixes: Default::default(),

@@ -12,6 +12,7 @@ use anyhow::{Result, ensure};
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Endpoint, GroupRecord, ManagerId, Proposal, Route, ServerId, ShardId};
 use holdfast_runtime::{ClusterFile, Incoming, Reactor};
+use holdfast_trust::Role;
 use holdfast_wire::control::*;
 use holdfast_wire::{Message, Outgoing};
 
@@ -53,10 +54,11 @@ impl Fleet {
             let id = ShardId { server: ServerId::named(&format!("server{number}")), index: 0 };
             let drives: Vec<_> =
                 (0..drives).map(|bay| DriveId(number as u64 * 256 + bay)).collect();
+            let keyring = file.keyring(Role::Server, &format!("server{number}"))?;
             let stand_in = StandIn {
                 number,
                 shared: Arc::clone(&fleet.0),
-                reactor: Reactor::new(Endpoint::Shard(id), file, None)?,
+                reactor: Reactor::new(Endpoint::Shard(id), file, &keyring, None)?,
                 unenrolled: drives.iter().copied().collect(),
                 drives,
                 routes: BTreeMap::new(),

@@ -11,6 +11,7 @@ mod status;
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_map::{CacheMode, RateLimits};
+use holdfast_wire::notice::Serial;
 use serde::{Deserialize, Serialize};
 
 pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
@@ -145,6 +146,10 @@ pub enum Request {
     PauseBalancer {
         paused: bool,
     },
+    /// Has every process refuse these certificates and authorities for ever.
+    Revoke {
+        serials: Vec<Serial>,
+    },
     /// Lets a group that has lost its vote go on with the best copy that is left.
     AcceptLoss {
         group: GroupId,
@@ -263,6 +268,8 @@ pub struct Error {
 pub enum ErrorKind {
     Invalid,
     Unauthorized,
+    /// The caller's role does not allow it.
+    Forbidden,
     NotFound,
     Conflict,
     /// Try again, here or at another manager. The request may or may not have taken effect.

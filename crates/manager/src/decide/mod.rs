@@ -11,6 +11,7 @@ pub mod loss;
 pub mod notices;
 pub mod placement;
 pub mod rebuild;
+pub mod revocations;
 pub mod snapshots;
 pub mod starts;
 pub mod visits;

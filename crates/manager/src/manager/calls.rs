@@ -12,7 +12,7 @@ use holdfast_wire::Message;
 use super::{Job, Manager};
 use crate::api::{CallId, Error, ErrorKind, Request, Response, ScrubRound};
 use crate::backup;
-use crate::decide::{Step, clones, loss, notices, snapshots, visits, volumes};
+use crate::decide::{Step, clones, loss, notices, revocations, snapshots, visits, volumes};
 use crate::fleet::View;
 use crate::mirror::{Edit, Record, VolumeRecord, Window, shuffle};
 
@@ -212,6 +212,7 @@ impl Manager {
                 notices::end_maintenance(view, place)?.map(Response::Place)
             }
             Request::PauseBalancer { paused } => notices::pause_balancer(map, *paused).map(done),
+            Request::Revoke { serials } => revocations::revoke(map, serials)?.map(done),
             Request::AcceptLoss { group } => {
                 loss::accept(view, *group, &mut call.first_config)?.map(done)
             }

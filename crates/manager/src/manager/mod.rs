@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, ShardId};
 use holdfast_wire::control::{Chore, FromManager, Orders, ToManager};
+use holdfast_wire::notice::{Culprit, Refusal, Refusals, Serial};
 use holdfast_wire::{Message, Node, Outgoing};
 
 use self::calls::Call;
@@ -47,6 +48,8 @@ pub struct Manager {
     granting: BTreeMap<LaneId, BTreeSet<GroupId>>,
     /// What groups have done for each volume, until a task has recorded it.
     chores_done: BTreeMap<VolumeId, BTreeSet<(Chore, GroupId)>>,
+    refusals: Refusals,
+    refused: VecDeque<Refusal>,
     messages: VecDeque<Outgoing>,
     responses: VecDeque<(api::CallId, Result<api::Response, api::Error>)>,
 }
@@ -76,6 +79,8 @@ impl Manager {
             orders: BTreeMap::new(),
             granting: BTreeMap::new(),
             chores_done: BTreeMap::new(),
+            refusals: Refusals::default(),
+            refused: VecDeque::new(),
             messages: VecDeque::new(),
             responses: VecDeque::new(),
             config,
@@ -110,6 +115,19 @@ impl Manager {
 
     pub fn groups(&self) -> impl Iterator<Item = &GroupRecord> {
         self.map.groups.values()
+    }
+
+    pub fn revoked(&self) -> &BTreeSet<Serial> {
+        &self.map.revoked
+    }
+
+    pub fn gateway_name(&self, gateway: GatewayId) -> Option<&str> {
+        Some(&self.map.gateways.get(&gateway)?.info.name)
+    }
+
+    /// For the audit log.
+    pub fn poll_refusal(&mut self) -> Option<Refusal> {
+        self.refused.pop_front()
     }
 
     /// Why this manager cannot change the map, if it cannot.
@@ -150,8 +168,12 @@ impl Manager {
             {
                 self.begin(now, Job::StartLane(lane, nonce, gateway));
             }
-            _ => {}
+            _ => self.refuse(now, lane, "a message", "no gateway may send that"),
         }
+    }
+
+    fn refuse(&mut self, now: Time, lane: LaneId, what: &str, why: &str) {
+        self.refused.extend(self.refusals.note(now, Culprit::Gateway(lane.gateway), what, why));
     }
 
     fn spread_news(&mut self, now: Time) {

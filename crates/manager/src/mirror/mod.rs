@@ -16,6 +16,7 @@ use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GatewayId, GroupRecord, LaneId, Route, Site};
 use holdfast_plant::planted;
 use holdfast_wire::control::{Chore, Purge};
+use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::Gap;
 
 pub use follow::{News, Refusal};
@@ -37,6 +38,7 @@ pub struct Mirror {
     pub scrub_round: u64,
     pub notices: Notices,
     pub balance_round: u64,
+    pub revoked: BTreeSet<Serial>,
 
     modified: BTreeMap<Key, Revision>,
     summaries: Vec<summaries::Summary>,
@@ -107,6 +109,7 @@ impl Mirror {
             Key::ScrubRound => Record::ScrubRound(self.scrub_round),
             Key::Notices => Record::Notices(self.notices.clone()),
             Key::BalanceRound => Record::BalanceRound(self.balance_round),
+            Key::Revoked => Record::Revoked(self.revoked.clone()),
         })
     }
 

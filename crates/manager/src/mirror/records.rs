@@ -2,13 +2,14 @@
 //!
 //! Invariant: a value that cannot be read in full is an error, never a default.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Visits, VolumeSpec};
 use holdfast_wire::control::GatewayInfo;
+use holdfast_wire::notice::Serial;
 use serde::{Deserialize, Serialize};
 
 use super::{History, Notices};
@@ -28,6 +29,7 @@ pub enum Key {
     ScrubRound,
     Notices,
     BalanceRound,
+    Revoked,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,7 @@ pub enum Record {
     Notices(Notices),
     /// Every batch of moves swaps this, so that managers do not each make their own.
     BalanceRound(u64),
+    Revoked(BTreeSet<Serial>),
 }
 
 /// Never deleted: `starts` must outlive any old image of the drive.
@@ -115,6 +118,7 @@ impl Key {
             ("scrub-round", "") => Self::ScrubRound,
             ("notices", "") => Self::Notices,
             ("balance-round", "") => Self::BalanceRound,
+            ("revoked", "") => Self::Revoked,
             _ => return None,
         })
     }
@@ -132,6 +136,7 @@ impl fmt::Display for Key {
             Self::ScrubRound => write!(f, "{PREFIX}scrub-round"),
             Self::Notices => write!(f, "{PREFIX}notices"),
             Self::BalanceRound => write!(f, "{PREFIX}balance-round"),
+            Self::Revoked => write!(f, "{PREFIX}revoked"),
         }
     }
 }
@@ -148,6 +153,7 @@ impl Record {
             Self::ScrubRound(_) => Key::ScrubRound,
             Self::Notices(_) => Key::Notices,
             Self::BalanceRound(_) => Key::BalanceRound,
+            Self::Revoked(_) => Key::Revoked,
         }
     }
 

@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 use std::{io, process};
 
 use holdfast_map::{Endpoint, GatewayId, LaneId};
+use holdfast_trust::Role;
 use holdfast_volume::{Lane, Limits, Timing};
 use holdfast_wire::control::GatewayInfo;
 use mio::Waker;
@@ -63,6 +64,8 @@ pub enum GatewayError {
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]
     Metrics(io::Error),
+    #[error(transparent)]
+    Credential(#[from] holdfast_trust::Error),
     #[error("cannot start a lane; check the limits on threads and open files")]
     Lane(#[from] io::Error),
 }
@@ -97,6 +100,7 @@ pub struct Gateway {
 impl Gateway {
     /// Returns at once. Guests of the last process can connect already, and wait for their volumes.
     pub fn start(cluster: &ClusterFile, config: GatewayConfig) -> Result<Self, GatewayError> {
+        let keyring = cluster.keyring(Role::Hypervisor, &config.name)?;
         let limits = Limits::default();
         let host = SharedHost::open(&config.retain_dir, cluster.id, limits.retained_bytes)?;
         let directory = Directory::open(&config.socket_dir, config.lanes)?;
@@ -109,7 +113,7 @@ impl Gateway {
         let info = GatewayInfo { name: config.name, lanes: config.lanes, uri_template };
         let (mut doors, mut lanes) = (Vec::new(), Vec::new());
         for id in (0..config.lanes).map(|index| LaneId { gateway, index }) {
-            let mut reactor = Reactor::new(Endpoint::Lane(id), cluster, None)?;
+            let mut reactor = Reactor::new(Endpoint::Lane(id), cluster, &keyring, None)?;
             reactor.poll_for(config.poll);
             let (arrivals, door) = mpsc::sync_channel(lane_thread::MAX_CONNECTIONS);
             doors
@@ -118,8 +122,8 @@ impl Gateway {
         }
         let shared = Arc::new(Shared { directory, doors, stopping: AtomicBool::new(false) });
 
-        let (metrics, boards) =
-            metrics::serve(config.metrics_listen, lanes.len()).map_err(GatewayError::Metrics)?;
+        let (metrics, boards) = metrics::serve(config.metrics_listen, &keyring, lanes.len())
+            .map_err(GatewayError::Metrics)?;
         let mut threads = Vec::new();
         for ((id, reactor, door), board) in lanes.into_iter().zip(boards) {
             let config = holdfast_volume::Config {

@@ -14,14 +14,20 @@ use holdfast_manager::api::{
     VolumeInfo,
 };
 use holdfast_map::{CacheMode, RateLimits};
+use holdfast_trust::{Keyring, distrust_in};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use ureq::Agent;
 use ureq::http::{Method, Request};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{Connector, TcpConnector};
 
+use super::Gathered;
+use super::connector::TlsConnector;
 use super::http::{Detach, Invite, Resize};
-use crate::{ClusterFile, entropy};
+use super::oversight::warn_of_expiry;
+use crate::{ClusterFile, Encryption, entropy, tls};
 
 /// How long to go on trying while no manager can help.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -37,7 +43,9 @@ const LARGEST_RESPONSE_BYTES: u64 = 256 << 20;
 pub struct Client {
     agent: Agent,
     managers: Vec<SocketAddr>,
-    token: String,
+    /// Or why there is none, which every call then fails with.
+    pub(super) keyring: Result<Arc<Keyring>, Error>,
+    pub(super) encryption: Encryption,
     /// This machine's gateway.
     pub(super) gateway: Option<String>,
     chosen: Arc<Mutex<Option<SocketAddr>>>,
@@ -70,10 +78,15 @@ impl Client {
             Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
         let config =
             config.max_idle_connections(MOST_IDLE).max_idle_connections_per_host(MOST_IDLE);
+        let config = config.max_idle_age(READY_TIMEOUT).build();
+        let keyring = cluster.operators_keyring();
+        let keyring = keyring.map_err(|why| ErrorKind::Unauthorized.because(why.to_string()));
+        let connector = TcpConnector::default().chain(TlsConnector(keyring.clone().ok()));
         Self {
-            agent: config.max_idle_age(READY_TIMEOUT).build().new_agent(),
+            agent: Agent::with_parts(config, connector, DefaultResolver::default()),
             managers: cluster.managers.iter().map(|manager| manager.http).collect(),
-            token: cluster.secrets.api_token.clone(),
+            keyring,
+            encryption: cluster.encryption,
             gateway: cluster.gateway.clone(),
             chosen: Arc::default(),
         }
@@ -119,7 +132,9 @@ impl Client {
 
     /// With `fresh`, only reports written after the request count. See [`Status::healthy`].
     pub fn status(&self, fresh: bool) -> Result<Status, Error> {
-        self.call(&Call::get(format!("status?fresh={fresh}")))
+        let mut status = self.call(&Call::get(format!("status?fresh={fresh}")))?;
+        warn_of_expiry(&mut status, [self.keyring.clone()?.certificate()].iter());
+        Ok(status)
     }
 
     pub fn activity(&self) -> Result<Activity, Error> {
@@ -138,12 +153,6 @@ impl Client {
 
     pub(super) fn testimony(&self) -> Result<Testimony, Error> {
         self.call_once(&Call::get("map/testimony"))
-    }
-
-    /// Opens the dashboard of a manager that answers. It holds this client's token.
-    pub fn dashboard_link(&self) -> Result<String, Error> {
-        let token = utf8_percent_encode(&self.token, NON_ALPHANUMERIC);
-        Ok(format!("http://{}/#token={token}", self.choose()?))
     }
 
     pub fn start_scrub(&self) -> Result<u64, Error> {
@@ -215,9 +224,31 @@ impl Client {
         outcome
     }
 
+    /// Fails only if none answers.
+    pub(super) fn ask_all<T: DeserializeOwned + Send>(
+        &self,
+        call: &Call,
+    ) -> Result<Gathered<Vec<T>>, Error> {
+        let (mut found, mut failures) = (Vec::new(), Vec::new());
+        thread::scope(|scope| {
+            let ask = |&manager| scope.spawn(move || self.send(manager, call, CALL_TIMEOUT)?);
+            for asking in self.managers.iter().map(ask).collect::<Vec<_>>() {
+                match asking.join().expect("it does not panic") {
+                    Ok(answer) => found.push(answer),
+                    Err(error) => failures.push(error),
+                }
+            }
+        });
+        if found.is_empty() {
+            Err(failures.swap_remove(0))
+        } else {
+            Ok(Gathered { found, failures })
+        }
+    }
+
     /// Asks all at once, because a frozen manager accepts connections and then says nothing. One
     /// that answers but is not ready is the last resort: it can still say what is wrong.
-    fn choose(&self) -> Result<SocketAddr, Error> {
+    pub(super) fn choose(&self) -> Result<SocketAddr, Error> {
         let (sender, answers) = mpsc::channel();
         for &manager in &self.managers {
             let (client, sender) = (self.clone(), sender.clone());
@@ -232,9 +263,13 @@ impl Client {
             match answer {
                 Ok(Ok(_)) => return Ok(manager),
                 Ok(Err(_)) => unready = Some(manager),
-                Err(error) => failures.push(error.message),
+                Err(error) => failures.push(error),
             }
         }
+        if unready.is_none() && failures.iter().all(|it| it.kind == ErrorKind::Unauthorized) {
+            return Err(failures.swap_remove(0));
+        }
+        let mut failures: Vec<_> = failures.into_iter().map(|error| error.message).collect();
         failures.sort();
         unready.ok_or_else(|| {
             let failures = failures.join("; ");
@@ -249,11 +284,11 @@ impl Client {
         call: &Call,
         timeout: Duration,
     ) -> Result<Result<T, Error>, Error> {
+        let own = self.keyring.clone()?.certificate();
         let exchange = || -> Result<_, Box<dyn std::error::Error>> {
             let request = Request::builder()
                 .method(&call.method)
-                .uri(format!("http://{manager}/v1/{}", call.path))
-                .header("authorization", format!("Bearer {}", self.token))
+                .uri(format!("https://{manager}/v1/{}", call.path))
                 .header("content-type", "application/json")
                 .body(call.body.as_slice())?;
             let request = self.agent.configure_request(request).timeout_global(Some(timeout));
@@ -266,7 +301,19 @@ impl Client {
                 Err(serde_json::from_slice(&body)?)
             })
         };
-        exchange().map_err(|why| ErrorKind::Unavailable.because(format!("{manager}: {why}")))
+        exchange().or_else(|why| {
+            let cause = why.downcast_ref().and_then(|why| match why {
+                ureq::Error::Io(cause) => Some(cause),
+                _ => None,
+            });
+            let complaint = match cause.map(|cause| (tls::is_refusal(cause), distrust_in(cause))) {
+                Some((true, _)) if own.has_expired() => format!("the credential {} has expired; have it rotated", own.identity),
+                Some((true, _)) => format!("{manager} refuses the credential {}, which must have been revoked; have a new one issued", own.identity),
+                Some((_, Some(distrust))) => return Err(ErrorKind::Unauthorized.because(format!("{manager} is not trusted, because {distrust}"))),
+                _ => return Err(ErrorKind::Unavailable.because(format!("{manager}: {why}"))),
+            };
+            Ok(Err(ErrorKind::Unauthorized.because(complaint)))
+        })
     }
 }
 

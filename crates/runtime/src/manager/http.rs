@@ -1,6 +1,6 @@
 //! The HTTP API, as docs/operations.md lists it.
 //!
-//! Invariant: without the token nothing reaches the core, every error is an [`api::Error`] in
+//! Invariant: without a credential nothing reaches the core, every error is an [`api::Error`] in
 //! JSON, and requests are bounded in size and in time.
 
 use std::io;
@@ -11,27 +11,30 @@ use std::time::{Duration, UNIX_EPOCH};
 use axum::body::to_bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
 use axum::http::StatusCode;
-use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use holdfast_block::GroupId;
 use holdfast_manager::api::{
     self, Attach, ErrorKind, NewClone, NewVolume, Place, PlaceKind, Request as Call, SnapshotName,
 };
+use holdfast_trust::Serial;
+use holdfast_wire::notice::Culprit;
 use serde::{Deserialize, Serialize};
-use subtle::ConstantTimeEq;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::access::{self, Access, Caller};
 use super::dashboard;
 use super::inbox::{Input, Sender};
 use crate::http_server::HttpServer;
 
 const MOST_CONNECTIONS: usize = 1024;
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
-const LARGEST_BYTES: usize = 16 << 10;
+const MOST_AUDIT_ENTRIES: usize = 100_000;
+pub(super) const LARGEST_BYTES: usize = 16 << 10;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -76,6 +79,23 @@ pub struct Balancer {
     pub paused: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Revoke {
+    pub serials: Vec<Serial>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewToken {
+    pub seconds: u64,
+}
+
+#[derive(Deserialize)]
+struct AuditQuery {
+    last: usize,
+}
+
 #[derive(Deserialize)]
 struct StatusQuery {
     #[serde(default)]
@@ -95,20 +115,26 @@ struct DeleteQuery<Id> {
 
 type Core = State<Sender>;
 
-pub fn start(listener: TcpListener, token: &str, core: Sender) -> io::Result<HttpServer> {
-    let authorization: Arc<str> = format!("Bearer {token}").into();
+type Gate = Extension<Arc<Access>>;
+
+pub(super) fn start(
+    listener: TcpListener,
+    access: Arc<Access>,
+    core: Sender,
+) -> io::Result<HttpServer> {
     let app = routes()
         .layer(DefaultBodyLimit::max(LARGEST_BYTES))
-        .layer(from_fn_with_state(authorization, guard))
+        .layer(Extension(access.clone()))
+        .layer(from_fn_with_state(access.clone(), access::guard))
+        .layer(from_fn(answer_in_json))
         .with_state(core);
-    HttpServer::start("http", listener, MOST_CONNECTIONS, dashboard::routes().merge(app))
+    let app = dashboard::routes().merge(app);
+    HttpServer::start("http", listener, MOST_CONNECTIONS, Some(access), app)
 }
 
 fn routes() -> Router<Sender> {
     let status = |core, Query(StatusQuery { fresh })| call(core, Call::Status { fresh });
-    let list = |core| call(core, Call::List);
     let create = |core, Json(new): Json<NewVolume>| call(core, Call::Create(new));
-    let show = |core, Path(name)| call(core, Call::Show { name });
     let delete =
         |core, Path(name), Query(DeleteQuery { id })| call(core, Call::Delete { name, id });
     let resize = |core, Path(name), Json(Resize { size_bytes })| {
@@ -129,8 +155,8 @@ fn routes() -> Router<Sender> {
         .route("/v1/activity", get(|core| call(core, Call::Activity)))
         .route("/v1/map", get(|core, Query(MapQuery { after })| call(core, Call::Map { after })))
         .route("/v1/map/testimony", get(|core| call(core, Call::Testimony)))
-        .route("/v1/volumes", get(list).post(create))
-        .route("/v1/volumes/{name}", get(show).delete(delete))
+        .route("/v1/volumes", get(list_volumes).post(create))
+        .route("/v1/volumes/{name}", get(show_volume).delete(delete))
         .route("/v1/volumes/{name}/resize", post(resize))
         .route("/v1/volumes/{name}/limits", post(limit))
         .route("/v1/volumes/{name}/attach", post(attach))
@@ -143,6 +169,16 @@ fn routes() -> Router<Sender> {
         .merge(place_routes(PlaceKind::Server))
         .merge(place_routes(PlaceKind::Rack))
         .merge(snapshot_routes())
+        .merge(credential_routes())
+}
+
+fn credential_routes() -> Router<Sender> {
+    let revoke = |core, Json(Revoke { serials })| call(core, Call::Revoke { serials });
+    Router::new()
+        .route("/v1/credentials", get(credentials))
+        .route("/v1/credentials/revoke", post(revoke))
+        .route("/v1/tokens", post(token))
+        .route("/v1/audit", get(audit))
 }
 
 fn place_routes(kind: PlaceKind) -> Router<Sender> {
@@ -196,14 +232,7 @@ fn snapshot_routes() -> Router<Sender> {
         .route("/v1/volumes/{name}/flatten", post(flatten))
 }
 
-async fn guard(State(expected): State<Arc<str>>, request: Request, next: Next) -> Response {
-    let given = request.headers().get(AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
-    if !bool::from(given.ct_eq(expected.as_bytes())) {
-        let why = "the API token is missing or wrong; send `Authorization: Bearer` and the \
-                   api-token from this cluster's file";
-        let refusal = failure(ErrorKind::Unauthorized.because(why));
-        return ([(CONNECTION, "close")], refusal).into_response();
-    }
+async fn answer_in_json(request: Request, next: Next) -> Response {
     let asked = format!("{} {}", request.method(), request.uri().path());
     let Ok(response) = timeout(CALL_TIMEOUT, next.run(request)).await else {
         return failure(ErrorKind::Unavailable.because("the request took too long; try again"));
@@ -221,14 +250,69 @@ async fn guard(State(expected): State<Arc<str>>, request: Request, next: Next) -
     (status, Json(error)).into_response()
 }
 
-async fn call(State(core): Core, request: Call) -> Response {
+async fn ask(State(core): Core, request: Call) -> Result<api::Response, api::Error> {
     let (reply, response) = oneshot::channel();
     core.send(Input::Call(request, reply)).await;
-    match response.await {
-        Ok(Ok(response)) => Json(response).into_response(),
-        Ok(Err(error)) => failure(error),
-        Err(_) => stopping(),
+    response.await.unwrap_or_else(|_| Err(stopping()))
+}
+
+async fn call(core: Core, request: Call) -> Response {
+    respond(ask(core, request).await)
+}
+
+fn respond(outcome: Result<impl Serialize, api::Error>) -> Response {
+    outcome.map_or_else(failure, |response| Json(response).into_response())
+}
+
+async fn list_volumes(core: Core, Extension(caller): Extension<Caller>) -> Response {
+    let mut outcome = ask(core, Call::List).await;
+    if let Ok(api::Response::Volumes(volumes)) = &mut outcome {
+        volumes.retain(|volume| caller.sees(volume));
     }
+    respond(outcome)
+}
+
+async fn show_volume(
+    core: Core,
+    Extension(access): Gate,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+) -> Response {
+    let outcome = ask(core, Call::Show { name: name.clone() }).await;
+    let is_hidden = match &outcome {
+        Ok(api::Response::Volume(volume)) => !caller.sees(volume),
+        // Nor may it learn which names exist.
+        Err(error) => error.kind == ErrorKind::NotFound && caller.is_confined(),
+        Ok(_) => false,
+    };
+    if !is_hidden {
+        return respond(outcome);
+    }
+    let who = caller.certificate.identity.to_string();
+    let what = format!("to show the volume {name:?}");
+    access.note_refusal(Culprit::Named(who.clone()), &what, "the volume is not granted to it");
+    let why = format!("{name} is not granted to {who}; an administrator must attach it there");
+    failure(ErrorKind::Forbidden.because(why))
+}
+
+async fn credentials(State(core): Core) -> Response {
+    let (reply, credentials) = oneshot::channel();
+    core.send(Input::Credentials(reply)).await;
+    respond(credentials.await.map_err(|_| stopping()))
+}
+
+async fn token(
+    Extension(access): Gate,
+    Extension(caller): Extension<Caller>,
+    Json(NewToken { seconds }): Json<NewToken>,
+) -> Response {
+    let token = access.keyring.trust().token_for(&caller.certificate, Duration::from_secs(seconds));
+    Json(token.expect("a manager has the key")).into_response()
+}
+
+async fn audit(Extension(access): Gate, Query(AuditQuery { last }): Query<AuditQuery>) -> Response {
+    let entries = access.audit.read(last.min(MOST_AUDIT_ENTRIES)).await;
+    respond(entries.ok_or_else(|| ErrorKind::Unavailable.because("the log is busy; try again")))
 }
 
 async fn ready(State(core): Core) -> Response {
@@ -237,21 +321,22 @@ async fn ready(State(core): Core) -> Response {
     match hindrance.await {
         Ok(None) => Json(api::Response::Done {}).into_response(),
         Ok(Some(why)) => failure(ErrorKind::Unavailable.because(why)),
-        Err(_) => stopping(),
+        Err(_) => failure(stopping()),
     }
 }
 
-fn stopping() -> Response {
-    failure(ErrorKind::Unavailable.because("this manager is stopping; ask another"))
+fn stopping() -> api::Error {
+    ErrorKind::Unavailable.because("this manager is stopping; ask another")
 }
 
-fn failure(error: api::Error) -> Response {
+pub(super) fn failure(error: api::Error) -> Response {
     let status = match error.kind {
         ErrorKind::Invalid => StatusCode::BAD_REQUEST,
         ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
+        ErrorKind::Forbidden => StatusCode::FORBIDDEN,
         ErrorKind::NotFound => StatusCode::NOT_FOUND,
         ErrorKind::Conflict => StatusCode::CONFLICT,
         ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
     };
-    (status, Json(error)).into_response()
+    (status, Extension(error.clone()), Json(error)).into_response()
 }

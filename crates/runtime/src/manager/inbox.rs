@@ -18,6 +18,7 @@ pub enum Input {
     Call(api::Request, Reply),
     /// Answered with what hinders the manager, if anything.
     Ready(oneshot::Sender<Option<String>>),
+    Credentials(oneshot::Sender<super::Credentials>),
 }
 
 pub struct Inbox(mpsc::Receiver<Input>);

@@ -3,12 +3,17 @@
 //! Invariant: one thread owns the core and never blocks on etcd or on an HTTP client. Those two
 //! have a thread each, so that a flood of calls cannot delay a failover.
 
+mod access;
+mod audit;
 mod backup;
 mod client;
+mod connector;
+mod credentials;
 mod dashboard;
 mod etcd;
 mod http;
 mod inbox;
+mod oversight;
 mod places;
 mod refill;
 mod snapshots;
@@ -18,15 +23,22 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
+pub use audit::{AuditEntry, AuditKind};
 pub use backup::{Backup, BackupError};
 pub use client::Client;
+pub use credentials::{Credentials, Gathered};
 use holdfast_block::Time;
-use holdfast_manager::api::CallId;
+use holdfast_manager::api::{CallId, Response};
 use holdfast_manager::{Config, Manager};
 use holdfast_map::{Endpoint, ManagerId};
+use holdfast_trust::Role;
 use holdfast_wire::Node;
+use holdfast_wire::notice::Ration;
 
+use self::access::Access;
+use self::audit::AuditLog;
 use self::etcd::Etcd;
 use self::inbox::{Inbox, Input, Reply};
 use crate::http_server::{HttpServer, worker};
@@ -43,12 +55,15 @@ pub enum StartError {
     Credential { path: PathBuf, cause: io::Error },
     #[error("the cluster file's [etcd] section is not usable: {0}")]
     Etcd(String),
+    #[error(transparent)]
+    Keyring(#[from] holdfast_trust::Error),
     #[error("cannot start the manager: {0}")]
     System(#[from] io::Error),
 }
 
 /// A manager that is listening. It needs nothing else to be up, etcd included.
 pub struct Process {
+    id: ManagerId,
     core: Manager,
     reactor: Reactor,
     inbox: Inbox,
@@ -59,6 +74,10 @@ pub struct Process {
     replies: BTreeMap<CallId, Reply>,
     last_call: CallId,
     hindrance: Option<String>,
+    access: Arc<Access>,
+    revocations_spread: usize,
+    /// Of refusals, by who makes them.
+    reports: Ration<String, 256>,
 }
 
 impl Process {
@@ -71,13 +90,18 @@ impl Process {
         let missing = StartError::NoSuchManager { index: id.0, count: cluster.managers.len() };
         let addresses = cluster.managers.get(usize::from(id.0)).ok_or(missing)?;
         let bind = |address| listen(address).map_err(|cause| StartError::Listen { address, cause });
-        let reactor = Reactor::new(Endpoint::Manager(id), cluster, Some(bind(addresses.wire)?))?;
+        let keyring = cluster.keyring(Role::Manager, &id.0.to_string())?;
+        let audit = AuditLog::open(&cluster.state_folder(), id)?;
+        let access = Arc::new(Access::new(keyring.clone(), audit, cluster.encryption));
+        let reactor =
+            Reactor::new(Endpoint::Manager(id), cluster, &keyring, Some(bind(addresses.wire)?))?;
         let (inbox, sender) = Inbox::new(reactor.registry())?;
         let etcd = Etcd::start(&cluster.etcd, worker("etcd")?, sender.clone())?;
-        let (metrics, mut boards) = metrics::serve(metrics_listen, 1)?;
-        let http = http::start(bind(addresses.http)?, &cluster.secrets.api_token, sender)?;
+        let (metrics, mut boards) = metrics::serve(metrics_listen, &keyring, 1)?;
+        let http = http::start(bind(addresses.http)?, access.clone(), sender)?;
         tracing::info!("manager {} is on {}, its API on {}", id.0, addresses.wire, addresses.http);
         Ok(Self {
+            id,
             core: Manager::new(now(), config, entropy()),
             reactor,
             inbox,
@@ -88,6 +112,9 @@ impl Process {
             replies: BTreeMap::new(),
             last_call: 0,
             hindrance: None,
+            access,
+            revocations_spread: 0,
+            reports: Ration::default(),
         })
     }
 
@@ -103,7 +130,11 @@ impl Process {
             self.etcd.send(request);
         }
         self.reactor.dispatch(&mut self.core);
-        while let Some((id, response)) = self.core.poll_response() {
+        self.oversee(now);
+        while let Some((id, mut response)) = self.core.poll_response() {
+            if let Ok(Response::Status(status)) = &mut response {
+                self.warn_of_expiry(status);
+            }
             if let Some(reply) = self.replies.remove(&id) {
                 // A caller that has hung up needs no answer.
                 drop(reply.send(response));
@@ -122,6 +153,7 @@ impl Process {
         match input {
             Input::Etcd(event) => self.core.handle_etcd(now, event),
             Input::Ready(reply) => drop(reply.send(self.core.hindrance(now))),
+            Input::Credentials(reply) => drop(reply.send(self.credentials())),
             Input::Call(request, reply) => {
                 self.last_call += 1;
                 self.replies.insert(self.last_call, reply);

@@ -18,6 +18,7 @@ use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use holdfast_block::Time;
+use holdfast_trust::Keyring;
 
 pub use self::gateway::LaneFigures;
 pub use self::manager::ManagerFigures;
@@ -63,6 +64,7 @@ impl<F> Board<F> {
 /// Serves `/metrics` at `address`, if there is one, until the returned server is dropped.
 pub fn serve<F: Figures>(
     address: Option<SocketAddr>,
+    keyring: &Arc<Keyring>,
     threads: usize,
 ) -> io::Result<(Option<HttpServer>, Vec<Board<F>>)> {
     let slots: Vec<Slot<F>> = (0..threads).map(|_| Slot::default()).collect();
@@ -73,18 +75,21 @@ pub fn serve<F: Figures>(
         io::Error::other(format!("cannot serve metrics on {address}: {cause}; choose another port"))
     })?;
     let (slots, started) = (Arc::new(slots), std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
-    let scrape = async move || ([(CONTENT_TYPE, FORMAT)], render(&slots, started));
+    let keyring = keyring.clone();
+    let scrape = async move || ([(CONTENT_TYPE, FORMAT)], render(&slots, started, &keyring));
     let app = Router::new().route("/metrics", get(scrape));
-    Ok((Some(HttpServer::start("metrics", listener, MOST_CONNECTIONS, app)?), boards))
+    Ok((Some(HttpServer::start("metrics", listener, MOST_CONNECTIONS, None, app)?), boards))
 }
 
-fn render<F: Figures>(slots: &[Slot<F>], started: Duration) -> String {
+fn render<F: Figures>(slots: &[Slot<F>], started: Duration, keyring: &Keyring) -> String {
     let pinned = slots.iter().filter_map(|slot| slot.lock().expect("panics abort").clone());
     let (times, threads): (Vec<_>, Vec<_>) = pinned.unzip();
     let mut page = Page::default();
     let build = vec![("role", F::ROLE.to_owned()), ("version", env!("CARGO_PKG_VERSION").into())];
     page.gauges("build", "Always 1", [(build, 1)]);
     page.gauge("start_time_seconds", "When the process started, since 1970", started.as_secs());
+    let expires = keyring.certificate().expires;
+    page.gauge("credential_expiry_seconds", "When its credential expires, since 1970", expires);
     let age = times.into_iter().map(|at| now() - at).max().unwrap_or_default();
     page.seconds("figures_age_seconds", "Since the stalest thread gave figures", [(vec![], age)]);
     F::describe(&threads, &mut page);

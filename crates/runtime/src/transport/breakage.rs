@@ -8,6 +8,7 @@ use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use holdfast_block::Time;
+use holdfast_trust::{Distrust, distrust_in};
 use holdfast_wire::frame::FrameError;
 use holdfast_wire::handshake::HandshakeError;
 use rustc_hash::FxHashMap;
@@ -25,11 +26,34 @@ pub(super) enum Breakage {
     #[error("the other end takes messages more slowly than they are queued")]
     Overflow,
     #[error(transparent)]
-    Io(#[from] io::Error),
+    Io(io::Error),
+    #[error("{0}")]
+    Distrust(#[from] Distrust),
+    #[error(
+        "the other end refuses this process's credential, which may be revoked, expired or another \
+         cluster's; `holdfast audit` says which"
+    )]
+    Refused,
     #[error(transparent)]
     Handshake(#[from] HandshakeError),
     #[error(transparent)]
     Frame(#[from] FrameError),
+}
+
+impl From<io::Error> for Breakage {
+    fn from(error: io::Error) -> Self {
+        match distrust_in(&error) {
+            Some(why) => Self::Distrust(why),
+            None if crate::tls::is_refusal(&error) => Self::Refused,
+            None => Self::Io(error),
+        }
+    }
+}
+
+impl From<tokio::time::error::Elapsed> for Breakage {
+    fn from(_: tokio::time::error::Elapsed) -> Self {
+        Self::TimedOut
+    }
 }
 
 type Kind = (Discriminant<Breakage>, Option<Discriminant<HandshakeError>>);
@@ -56,7 +80,11 @@ impl BreakageLog {
         *quiet_until = now + REPEAT_AFTER;
         let similar = Some(std::mem::take(skipped)).filter(|&count| count > 0);
         match breakage {
-            Breakage::Handshake(_) | Breakage::Frame(_) | Breakage::Overflow => {
+            Breakage::Handshake(_)
+            | Breakage::Frame(_)
+            | Breakage::Overflow
+            | Breakage::Distrust(_)
+            | Breakage::Refused => {
                 tracing::warn!(similar, "closed the connection {connection}: {breakage}");
             }
             _ => tracing::info!(similar, "connection {connection}: {breakage}"),

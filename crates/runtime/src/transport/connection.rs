@@ -3,7 +3,7 @@
 //! Invariant: it costs one system call to read and one to write. A short transfer proves that the
 //! socket is drained or full, so no second call is made to be told so.
 
-use std::io::{self, IoSlice, Read};
+use std::io::{self, IoSlice, Read, Write};
 
 use holdfast_map::Endpoint;
 use holdfast_wire::Message;
@@ -12,18 +12,25 @@ use holdfast_wire::handshake::Session;
 use mio::event::Event;
 use mio::net::TcpStream;
 use rustix::buffer::spare_capacity;
-use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use smallvec::SmallVec;
 
 use super::Breakage;
 use super::landing::{BUFFER_BYTES, Landing};
+use super::standing::Standing;
+use crate::tls::TlsStream;
 
 const PARTS_PER_WRITE: usize = 128;
 
+enum Stream {
+    Plain(TcpStream),
+    Encrypted(Box<TlsStream>),
+}
+
 pub(super) struct Connection {
     pub peer: Endpoint,
-    stream: TcpStream,
+    pub standing: Standing,
+    stream: Stream,
     sending: FrameKey,
     reader: FrameReader,
     writable: bool,
@@ -32,10 +39,19 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: TcpStream, session: Session) -> Self {
+    pub fn new(
+        stream: TcpStream,
+        tls: Option<rustls::Connection>,
+        session: Session,
+        standing: Standing,
+    ) -> Self {
+        let stream = match tls {
+            Some(tls) => Stream::Encrypted(Box::new(TlsStream::new(stream, tls))),
+            None => Stream::Plain(stream),
+        };
         let Session { peer, sending, receiving } = session;
         let reader = FrameReader::new(receiving);
-        Self { peer, stream, sending, reader, writable: true, closing: false }
+        Self { peer, standing, stream, sending, reader, writable: true, closing: false }
     }
 
     /// Returns whether there is something to read.
@@ -43,6 +59,11 @@ impl Connection {
         self.writable |= event.is_writable();
         self.closing |= event.is_read_closed() || event.is_error();
         event.is_readable() || self.closing
+    }
+
+    /// Whether it holds bytes that it has taken from the outbox.
+    pub fn has_unsent(&self) -> bool {
+        matches!(&self.stream, Stream::Encrypted(stream) if stream.has_unsent())
     }
 
     /// Reads once, so that a busy connection cannot starve the rest. Returns whether there may be
@@ -66,33 +87,49 @@ impl Connection {
         landing: &mut Landing,
         accept: impl FnMut(Message),
     ) -> Result<(usize, usize), Breakage> {
-        if let Some(frame) = self.reader.large_frame() {
+        if let Stream::Plain(stream) = &self.stream
+            && let Some(frame) = self.reader.large_frame()
+        {
             let room = frame.capacity() - frame.len();
-            let bytes =
-                rustix::io::read(&self.stream, spare_capacity(frame)).map_err(io::Error::from)?;
+            let bytes = rustix::io::read(stream, spare_capacity(frame)).map_err(io::Error::from)?;
             self.reader.filled(accept)?;
             return Ok((bytes, room));
         }
-        let landed = landing.read(|room| self.stream.read(room))?;
+        let landed = landing.read(|room| match &mut self.stream {
+            Stream::Plain(stream) => stream.read(room),
+            Stream::Encrypted(stream) => stream.read(room),
+        })?;
         self.reader.feed(landed.bytes(), landed.keeper(), accept)?;
         Ok((landed.bytes().len(), BUFFER_BYTES))
     }
 
     pub fn write(&mut self, outbox: &mut FrameWriter) -> Result<(), Breakage> {
-        while self.writable && outbox.unsent_bytes() > 0 {
+        while self.writable && (outbox.unsent_bytes() > 0 || self.has_unsent()) {
             let parts = outbox.seal(&mut self.sending).take(PARTS_PER_WRITE);
             let parts: SmallVec<[_; PARTS_PER_WRITE]> = parts.map(IoSlice::new).collect();
             let offered: usize = parts.iter().map(|part| part.len()).sum();
-            let mut control = SendAncillaryBuffer::default();
-            let sent = match sendmsg(&self.stream, &parts, &mut control, SendFlags::NOSIGNAL) {
-                Ok(bytes) => bytes,
-                Err(Errno::AGAIN) => 0,
-                Err(error) => return Err(io::Error::from(error).into()),
+            let sent = match self.stream.send(&parts) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+                sent => sent?,
             };
             drop(parts);
             outbox.mark_sent(sent);
-            self.writable = sent == offered;
+            self.writable = sent == offered && !self.has_unsent();
         }
         Ok(())
+    }
+}
+
+impl Stream {
+    fn send(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        match self {
+            Self::Plain(stream) => Ok(sendmsg(
+                stream,
+                parts,
+                &mut SendAncillaryBuffer::default(),
+                SendFlags::NOSIGNAL,
+            )?),
+            Self::Encrypted(stream) => stream.write_vectored(parts),
+        }
     }
 }

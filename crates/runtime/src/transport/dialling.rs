@@ -4,27 +4,22 @@
 //! reports a link down. No message is sent on a connection until both have chosen it.
 
 use std::io;
-use std::net::SocketAddr;
-use std::time::Duration;
 
-use holdfast_block::Time;
 use holdfast_map::Endpoint;
 use holdfast_wire::handshake::Session;
-use mio::net::TcpStream;
 use mio::{Interest, Token};
 
+use super::handshakes::{Outcome, STEP_LIMIT, Secured};
 use super::opening::Opening;
-use super::{Breakage, Connection, State, Timer, Transport, socket};
+use super::{Breakage, State, Timer, Transport};
 use crate::now;
 
-/// Beyond this the oldest caller is dropped, so that idle strangers cannot lock peers out.
-const MAX_OPENINGS: usize = 2048;
-/// A flood of callers must not keep the thread from its connections.
-const ACCEPTS_PER_TURN: usize = 32;
-const RETRY_ACCEPT_AFTER: Duration = Duration::from_millis(100);
+/// A crowd of callers must not keep the thread from its connections.
+const OUTCOMES_PER_TURN: usize = 4;
 
 impl Transport {
     pub(super) fn dial(&mut self, peer: Endpoint) {
+        let token = self.new_token();
         let link = self.links.entry(peer).or_default();
         let dial_from = link.dial_from;
         if now() < dial_from {
@@ -32,11 +27,8 @@ impl Transport {
             return self.set_timer(dial_from, Timer::Dial(peer));
         }
         let address = link.take_address().expect("nothing is queued without an address");
-        match TcpStream::connect(address).and_then(|stream| self.open(stream, address, Some(peer)))
-        {
-            Ok(token) => self.links.entry(peer).or_default().state = State::Dialling(token),
-            Err(error) => self.break_link(peer, error.into()),
-        }
+        link.state = State::Dialling(token);
+        link.dial = Some(self.handshakes.dial(peer, address, token));
     }
 
     pub(super) fn end_pause(&mut self, peer: Endpoint) {
@@ -45,60 +37,47 @@ impl Transport {
         }
     }
 
-    pub(super) fn accept(&mut self) {
-        let mut pause = Duration::ZERO;
-        for _ in 0..ACCEPTS_PER_TURN {
-            let Some(listener) = &self.listener else { return };
-            match listener.accept().and_then(|(stream, from)| self.open(stream, from, None)) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                Err(error) => {
-                    self.log.record(now(), "from a new caller", &error.into());
-                    pause = RETRY_ACCEPT_AFTER;
-                    break;
+    fn new_token(&mut self) -> Token {
+        self.last_token.0 += 1;
+        self.last_token
+    }
+
+    pub(super) fn take_outcomes(&mut self) {
+        for _ in 0..OUTCOMES_PER_TURN {
+            match self.handshakes.next() {
+                None => return self.has_outcomes = false,
+                Some(Outcome::Refused(refusal)) => self.report(refusal),
+                Some(Outcome::Answered(called_at, secured)) => {
+                    // As in `establish`, for a rival that was still on its way from another thread.
+                    let state = self.links.get(&secured.challenge.claimed()).map(|it| it.state);
+                    if !matches!(state, Some(State::Up { since, .. }) if since >= called_at) {
+                        let token = self.new_token();
+                        self.open(token, *secured).ok();
+                    }
                 }
-                Ok(_) if self.openings.len() > MAX_OPENINGS => self.drop_oldest_caller(),
-                Ok(_) => {}
+                Some(Outcome::Dialled(peer, token, secured)) => {
+                    if self.links.get(&peer).is_some_and(|it| it.state == State::Dialling(token))
+                        && let Err(breakage) = secured.and_then(|it| Ok(self.open(token, *it)?))
+                    {
+                        self.break_link(peer, breakage);
+                    }
+                }
             }
         }
-        // Callers may still be waiting, and no new event will say so.
-        if !self.timers.iter().any(|timer| timer.0.1 == Timer::Accept) {
-            self.set_timer(now() + pause, Timer::Accept);
-        }
     }
 
-    fn drop_oldest_caller(&mut self) {
-        if let Some((&token, _)) = self.openings.iter().find(|(_, other)| other.dialled.is_none()) {
-            self.abandon(token, Breakage::TimedOut);
-        }
-    }
-
-    fn open(
-        &mut self,
-        mut stream: TcpStream,
-        address: SocketAddr,
-        dialled: Option<Endpoint>,
-    ) -> io::Result<Token> {
-        self.last_token.0 += 1;
-        let token = self.last_token;
-        socket::tune(&stream)?;
-        self.registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        let opening = Opening::new(now(), &self.own, stream, address, dialled);
-        self.set_timer(opening.deadline(), Timer::GiveUp(token));
+    fn open(&mut self, token: Token, secured: Secured) -> io::Result<()> {
+        let mut opening = Opening::new(secured)?;
+        let both = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut opening.stream, token, both)?;
+        self.set_timer(now() + STEP_LIMIT, Timer::GiveUp(token));
         self.openings.insert(token, opening);
-        Ok(token)
-    }
-
-    pub(super) fn check_deadline(&mut self, now: Time, token: Token) {
-        match self.openings.get(&token).map(Opening::deadline) {
-            Some(deadline) if deadline <= now => self.abandon(token, Breakage::TimedOut),
-            Some(deadline) => self.set_timer(deadline, Timer::GiveUp(token)),
-            None => {}
-        }
+        Ok(())
     }
 
     pub(super) fn continue_opening(&mut self, token: Token) {
         let Some(opening) = self.openings.get_mut(&token) else { return };
-        match opening.step(&self.own) {
+        match opening.step() {
             Ok(Some(session)) if !self.own_dial_wins(token, session.peer) => {
                 self.establish(token, session);
             }
@@ -114,32 +93,27 @@ impl Transport {
         let Some(State::Dialling(own)) = self.links.get(&peer).map(|link| link.state) else {
             return false;
         };
-        own != proved && self.openings[&own].greeted().is_some() && self.own.endpoint < peer
+        own != proved && self.openings.contains_key(&own) && self.own < peer
     }
 
     fn establish(&mut self, token: Token, session: Session) {
         let peer = session.peer;
-        let mut opening = self.openings.remove(&token).expect("it has just been stepped");
-        if opening.welcome().is_err() {
-            return;
-        }
+        let opening = self.openings.remove(&token).expect("it has just been stepped");
+        let Ok(connection) = opening.welcome(session) else { return };
         if self.links.get(&peer).is_some_and(|link| matches!(link.state, State::Up { .. })) {
             self.break_link(peer, Breakage::Replaced);
         }
         // A rival whose proof arrived later would otherwise look like a restart of the peer.
-        self.openings.retain(|_, rival| rival.dialled.or(rival.greeted()) != Some(peer));
-        self.links.entry(peer).or_default().state = State::Up { token, since: now() };
-        self.connections.insert(token, Connection::new(opening.stream, session));
+        self.openings.retain(|_, rival| rival.peer() != peer);
+        let link = self.links.entry(peer).or_default();
+        (link.state, link.dial) = (State::Up { token, since: now() }, None);
+        self.connections.insert(token, connection);
+        self.review(token);
     }
 
-    fn abandon(&mut self, token: Token, breakage: Breakage) {
-        let Some(opening) = self.openings.remove(&token) else { return };
-        match (opening.dialled, breakage) {
-            (Some(peer), breakage) => self.break_link(peer, breakage),
-            (None, Breakage::Closed | Breakage::Io(_)) => {}
-            (None, breakage) => {
-                self.log.record(now(), format_args!("from {}", opening.address), &breakage);
-            }
+    pub(super) fn abandon(&mut self, token: Token, breakage: Breakage) {
+        if let Some(opening) = self.openings.remove(&token).filter(Opening::is_ours) {
+            self.break_link(opening.peer(), breakage);
         }
     }
 }

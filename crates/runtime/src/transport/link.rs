@@ -9,6 +9,8 @@ use holdfast_block::Time;
 use holdfast_wire::frame::FrameWriter;
 use mio::Token;
 
+use crate::tls::Task;
+
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// A connection that breaks sooner than this counts as a failed dial, so that it cannot churn.
@@ -33,6 +35,8 @@ pub(super) struct Link {
     pub outbox: FrameWriter,
     /// It is in the list for the next flush.
     pub listed: bool,
+    /// The part of a dial that runs on another thread.
+    pub dial: Option<Task>,
     pub dial_from: Time,
     pause: Duration,
     address: Option<SocketAddr>,
@@ -69,7 +73,7 @@ impl Link {
             _ => (self.pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE),
         };
         self.dial_from = now + self.pause;
-        self.state = State::Idle;
+        (self.state, self.dial) = (State::Idle, None);
         self.outbox = FrameWriter::default();
     }
 }

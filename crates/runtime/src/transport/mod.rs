@@ -6,28 +6,33 @@
 mod breakage;
 mod connection;
 mod dialling;
+mod handshakes;
 mod landing;
 mod link;
 mod opening;
 mod socket;
+mod standing;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
 use holdfast_block::Time;
 use holdfast_map::Endpoint;
-use holdfast_wire::handshake::Credentials;
+use holdfast_trust::Keyring;
+use holdfast_wire::handshake::Member;
+use holdfast_wire::notice::{Refusal, Refusals};
 use holdfast_wire::{Message, Outgoing};
 use mio::event::Event;
-use mio::net::TcpListener;
-use mio::{Interest, Registry, Token};
+use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 
 use self::breakage::{Breakage, BreakageLog};
 use self::connection::Connection;
+use self::handshakes::Handshakes;
 use self::landing::Landing;
 use self::link::{Link, State};
 use self::opening::Opening;
@@ -50,20 +55,21 @@ pub enum Incoming {
 enum Timer {
     Dial(Endpoint),
     GiveUp(Token),
-    Accept,
+    Review,
     Tidy,
 }
 
 pub(crate) struct Transport {
-    own: Credentials,
+    own: Endpoint,
+    keyring: Arc<Keyring>,
     managers: Vec<SocketAddr>,
     registry: Registry,
-    listener: Option<TcpListener>,
-    listener_token: Token,
+    handshakes: Handshakes,
+    handshakes_token: Token,
+    has_outcomes: bool,
     /// Tokens are never reused, so a late event or timer finds nothing.
     last_token: Token,
     links: FxHashMap<Endpoint, Link>,
-    /// Oldest first.
     openings: BTreeMap<Token, Opening>,
     connections: FxHashMap<Token, Connection>,
     to_read: Vec<Token>,
@@ -72,6 +78,12 @@ pub(crate) struct Transport {
     timers: BinaryHeap<Reverse<(Time, Timer)>>,
     landing: Landing,
     log: BreakageLog,
+    /// Of the keyring.
+    changes_seen: u64,
+    to_review: Vec<Token>,
+    own_refusals: Refusals,
+    /// For a manager's audit log, with who has refused.
+    pub refusals: Vec<(Endpoint, Refusal)>,
 }
 
 impl Transport {
@@ -79,21 +91,20 @@ impl Transport {
     pub fn new(
         endpoint: Endpoint,
         cluster: &ClusterFile,
+        keyring: &Arc<Keyring>,
         listener: Option<std::net::TcpListener>,
         registry: Registry,
         first_token: Token,
     ) -> io::Result<Self> {
-        let register = |listener: std::net::TcpListener| {
-            listener.set_nonblocking(true)?;
-            let mut listener = TcpListener::from_std(listener);
-            registry.register(&mut listener, first_token, Interest::READABLE).map(|()| listener)
-        };
+        let own = (Member { cluster: cluster.id, endpoint }, keyring.clone(), cluster.encryption);
         Ok(Self {
-            own: Credentials { cluster: cluster.id, secret: cluster.secrets.wire, endpoint },
+            own: endpoint,
+            keyring: keyring.clone(),
             managers: cluster.managers.iter().map(|manager| manager.wire).collect(),
-            listener: listener.map(register).transpose()?,
+            handshakes: Handshakes::start(own, listener, &registry, first_token)?,
             registry,
-            listener_token: first_token,
+            handshakes_token: first_token,
+            has_outcomes: false,
             last_token: first_token,
             links: FxHashMap::default(),
             openings: BTreeMap::new(),
@@ -104,11 +115,17 @@ impl Transport {
             timers: [Reverse((now() + TIDY_EVERY, Timer::Tidy))].into(),
             landing: Landing::default(),
             log: BreakageLog::default(),
+            changes_seen: keyring.changes(),
+            to_review: Vec::new(),
+            own_refusals: Refusals::default(),
+            refusals: Vec::new(),
         })
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        if self.inbox.is_empty() && self.to_read.is_empty() && self.to_flush.is_empty() {
+        let has_news = self.has_outcomes || self.keyring.changes() != self.changes_seen;
+        if !has_news && self.inbox.is_empty() && self.to_read.is_empty() && self.to_flush.is_empty()
+        {
             return self.timers.peek().map(|&Reverse((at, _))| at);
         }
         Some(Time(0))
@@ -116,8 +133,8 @@ impl Transport {
 
     pub fn handle_event(&mut self, event: &Event) {
         let token = event.token();
-        if token == self.listener_token {
-            return self.accept();
+        if token == self.handshakes_token {
+            return self.has_outcomes = true;
         }
         if self.openings.contains_key(&token) {
             self.continue_opening(token);
@@ -127,6 +144,9 @@ impl Transport {
             self.to_read.push(token);
         }
         let peer = connection.peer;
+        if connection.has_unsent() {
+            self.write(peer);
+        }
         self.list_for_flush(peer);
     }
 
@@ -135,14 +155,18 @@ impl Transport {
         let mut to_read = mem::take(&mut self.to_read);
         to_read.retain(|&token| self.read(token));
         self.to_read = to_read;
+        if self.has_outcomes {
+            self.take_outcomes();
+        }
+        self.notice_changes(now);
         while let Some(&Reverse((at, timer))) = self.timers.peek()
             && at <= now
         {
             self.timers.pop();
             match timer {
                 Timer::Dial(peer) => self.end_pause(peer),
-                Timer::GiveUp(token) => self.check_deadline(now, token),
-                Timer::Accept => self.accept(),
+                Timer::GiveUp(token) => self.abandon(token, Breakage::TimedOut),
+                Timer::Review => self.review_next(now),
                 Timer::Tidy => self.tidy(now),
             }
         }
@@ -154,7 +178,7 @@ impl Transport {
     }
 
     pub fn send(&mut self, Outgoing { to, address, message }: Outgoing) {
-        if to == self.own.endpoint {
+        if to == self.own {
             return self.inbox.push_back(Incoming::Message(to, message));
         }
         let address = match to {
@@ -216,11 +240,18 @@ impl Transport {
     fn read(&mut self, token: Token) -> bool {
         let Some(connection) = self.connections.get_mut(&token) else { return false };
         let peer = connection.peer;
-        let accept = |message| self.inbox.push_back(Incoming::Message(peer, message));
-        connection.read(&mut self.landing, accept).unwrap_or_else(|breakage| {
+        let mut notices = Vec::new();
+        let accept = |message| match message {
+            Message::Notice(notice) => notices.push(notice),
+            message => self.inbox.push_back(Incoming::Message(peer, message)),
+        };
+        let read = connection.read(&mut self.landing, accept);
+        let has_more = read.unwrap_or_else(|breakage| {
             self.break_link(peer, breakage);
             false
-        })
+        });
+        notices.into_iter().for_each(|notice| self.handle_notice(peer, notice));
+        has_more
     }
 
     fn break_link(&mut self, peer: Endpoint, breakage: Breakage) {
@@ -242,6 +273,7 @@ impl Transport {
 
     /// Forgets the peers that have gone, and frees the buffers that bursts have grown.
     fn tidy(&mut self, now: Time) {
+        self.expel_expired();
         self.landing.shrink();
         self.links.retain(|_, link| {
             link.outbox.shrink();

@@ -7,8 +7,8 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
-use mio::net::TcpStream;
 use rustix::net::sockopt;
+use tokio::net::TcpStream;
 
 /// Just past the third retransmission, which comes 1.4 s after the data.
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 1500;

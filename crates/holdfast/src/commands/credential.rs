@@ -1,0 +1,294 @@
+//! `holdfast credential` and `holdfast audit`.
+//!
+//! Invariant: nothing is revoked by surprise. A credential that a running process still uses goes
+//! only when it is named, and the caller's own never does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{ArgGroup, Args, Subcommand};
+use holdfast_runtime::ClusterFile;
+use holdfast_runtime::manager::{AuditKind, Client, Credentials, Gathered};
+use holdfast_trust::{Certificate, Identity, Role, Serial, Terms};
+use humantime::{format_rfc3339_seconds, parse_duration};
+use serde::Serialize;
+
+use crate::listing::{print, print_json, print_table};
+
+#[derive(Subcommand)]
+pub enum Credential {
+    /// Sign credentials, and print where each was written. It needs the authority, not a cluster.
+    Issue(Issue),
+    /// List what has been issued, and what is in use, replaced, revoked or expired.
+    List {
+        #[arg(long)]
+        json: bool,
+    },
+    /// Replace credentials' files. A process takes up its new one when it is copied into place.
+    Rotate(Rotate),
+    /// Refuse credentials for ever, and end their connections.
+    Revoke(Revoke),
+    /// Print a read-only token for the HTTP API, which is revoked with your credential.
+    Token {
+        #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration)]
+        valid_for: Duration,
+    },
+}
+
+#[derive(Args)]
+pub struct Issue {
+    /// admin, read-only, manager, server, hypervisor or nbd-client.
+    role: Role,
+    /// A server's or a gateway's --name, a manager's --index, or anything for the others.
+    #[arg(required = true)]
+    names: Vec<String>,
+    #[arg(long, value_name = "DURATION", default_value = "730d", value_parser = parse_duration)]
+    valid_for: Duration,
+    /// A name or address by which browsers reach a manager, or NBD clients a hypervisor.
+    #[arg(long = "host", value_name = "HOST")]
+    hosts: Vec<String>,
+    /// A volume that an nbd-client may open; repeat for each. The cluster must be running.
+    #[arg(long = "volume", value_name = "NAME")]
+    volumes: Vec<String>,
+}
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("which").required(true))]
+pub struct Rotate {
+    #[arg(group = "which", value_name = "ROLE-NAME")]
+    identities: Vec<Identity>,
+    /// Every credential that is neither revoked nor expired.
+    #[arg(long, group = "which")]
+    all: bool,
+    /// Make a new authority first, and then do as --all does.
+    #[arg(long, group = "which")]
+    authority: bool,
+    #[arg(long, value_name = "DURATION", default_value = "730d", value_parser = parse_duration)]
+    valid_for: Duration,
+}
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("which").required(true))]
+pub struct Revoke {
+    /// One credential by its serial number, or all that a ROLE-NAME has had so far.
+    #[arg(group = "which", value_name = "SERIAL|ROLE-NAME")]
+    named: Vec<String>,
+    /// All that have been replaced, earlier authorities included. Refused while one is in use.
+    #[arg(long, group = "which")]
+    superseded: bool,
+}
+
+#[derive(Args)]
+pub struct Audit {
+    /// Only what was refused.
+    #[arg(long, conflicts_with = "changes")]
+    refusals: bool,
+    /// Only the changes that were asked for.
+    #[arg(long)]
+    changes: bool,
+    /// How many entries to show, counting back from the newest.
+    #[arg(long, value_name = "N", default_value_t = 200)]
+    last: usize,
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Listed {
+    #[serde(flatten)]
+    certificate: Certificate,
+    in_use: bool,
+    replaced: bool,
+    revoked: bool,
+    expired: bool,
+}
+
+impl Credential {
+    pub fn run(self, cluster: Option<&Path>) -> Result<()> {
+        let cluster = ClusterFile::find(cluster)?;
+        match self {
+            Self::Issue(issue) => issue.run(&cluster),
+            Self::List { json } => list(&cluster, json),
+            Self::Rotate(rotate) => rotate.run(&cluster),
+            Self::Revoke(revoke) => revoke.run(&cluster),
+            Self::Token { valid_for } => {
+                print(&(Client::new(&cluster).token(valid_for)?.token + "\n"))
+            }
+        }
+    }
+}
+
+impl Issue {
+    fn run(self, cluster: &ClusterFile) -> Result<()> {
+        let is_client = self.role == Role::NbdClient;
+        ensure!(is_client != self.volumes.is_empty(), "an nbd-client needs --volume; no other may");
+        let (authority, client) = (cluster.authority()?, Client::new(cluster));
+        let volumes = self.volumes.iter().map(|name| Ok(client.show(name)?.id));
+        let volumes = volumes.collect::<Result<_>>()?;
+        let terms = Terms { valid_for: self.valid_for, hosts: self.hosts, volumes };
+        let named = self.names.iter().map(|name| Identity::new(self.role, name));
+        for identity in named.collect::<Result<Vec<_>, _>>().map_err(anyhow::Error::msg)? {
+            cluster.issue(&authority, &identity, terms.clone())?;
+            print(&format!("{}\n", cluster.credential_path(&identity).display()))?;
+        }
+        Ok(())
+    }
+}
+
+impl Rotate {
+    fn run(self, cluster: &ClusterFile) -> Result<()> {
+        let mut authority = cluster.authority()?;
+        let is_sweeping = self.all || self.authority;
+        // Only the managers know who has been revoked, and so must not be let back in.
+        let asked = is_sweeping.then(|| Client::new(cluster).credentials()).transpose()?;
+        let known = asked.map(|it| it.found).unwrap_or_default();
+        let mut chosen = survey(authority.issued()?, &known);
+        chosen.retain(|it| match is_sweeping {
+            true => !it.replaced && !it.revoked && !it.expired,
+            false => !it.replaced && self.identities.contains(&it.certificate.identity),
+        });
+        for identity in &self.identities {
+            let is_known = chosen.iter().any(|it| it.certificate.identity == *identity);
+            ensure!(is_known, "{identity} has never been issued; see `holdfast credential list`");
+        }
+        if self.authority {
+            authority = authority.rotate()?;
+        }
+        for Listed { certificate: Certificate { identity, hosts, volumes, .. }, .. } in chosen {
+            let terms = Terms { valid_for: self.valid_for, hosts, volumes };
+            cluster.issue(&authority, &identity, terms)?;
+            print(&format!("{}\n", cluster.credential_path(&identity).display()))?;
+        }
+        eprintln!(
+            "Copy each to its machine, in any order. The old ones work until you run `holdfast \
+             credential revoke --superseded`."
+        );
+        Ok(())
+    }
+}
+
+impl Revoke {
+    fn run(self, cluster: &ClusterFile) -> Result<()> {
+        let client = Client::new(cluster);
+        let Gathered { found: known, failures } = client.credentials()?;
+        let all = survey(issued(cluster)?, &known);
+        let mut serials = BTreeSet::new();
+        for name in &self.named {
+            if let Ok(serial) = name.parse::<Serial>() {
+                serials.insert(serial);
+                continue;
+            }
+            let identity: Identity = name.parse().map_err(anyhow::Error::msg)?;
+            let mut theirs = all.iter().filter(|it| it.certificate.identity == identity).peekable();
+            theirs.peek().with_context(|| format!("no credential of {identity} is known here"))?;
+            serials.extend(theirs.map(|it| it.certificate.serial));
+        }
+        let is_hit = |serials: &BTreeSet<Serial>, it: &Certificate| {
+            serials.contains(&it.serial) || serials.contains(&it.authority)
+        };
+        if self.superseded {
+            serials.extend(cluster.authority()?.predecessors());
+            let replaced = all.iter().filter(|it| it.replaced && !it.expired);
+            serials.extend(replaced.map(|it| it.certificate.serial));
+            if let Some(failure) = failures.first() {
+                bail!("what is in use is not known while a manager is away ({failure})");
+            }
+            let late = known.in_use.iter().filter(|it| is_hit(&serials, it));
+            let late: Vec<_> = late.map(|it| it.identity.to_string()).collect();
+            ensure!(late.is_empty(), "still in use by {}; copy their new files", late.join(", "));
+        }
+        let own = cluster.operators_keyring()?.certificate();
+        ensure!(!is_hit(&serials, &own), "that would lock you out; use another administrator's");
+        let serials: Vec<_> = serials.difference(&known.revoked).copied().collect();
+        client.revoke(&serials)?;
+        eprintln!("Revoked {} for ever.", serials.len());
+        Ok(())
+    }
+}
+
+impl Audit {
+    pub fn run(self, cluster: Option<&Path>) -> Result<()> {
+        let Gathered { mut found, failures } =
+            Client::new(&ClusterFile::find(cluster)?).audit(self.last)?;
+        failures.iter().for_each(|why| eprintln!("One manager's entries are missing: {why}"));
+        found
+            .retain(|it| if it.kind == AuditKind::Change { !self.refusals } else { !self.changes });
+        found.drain(..found.len().saturating_sub(self.last));
+        if self.json {
+            return print_json(&found);
+        }
+        let rows = found.into_iter().map(|it| {
+            let refused = if it.kind == AuditKind::Refusal { "refused: " } else { "" };
+            [
+                date(it.unix_millis / 1000),
+                it.who,
+                it.by,
+                format!("{} => {refused}{}", it.what, it.outcome),
+            ]
+        });
+        print_table([["WHEN", "WHO", "AT", "WHAT"].map(String::from)].into_iter().chain(rows))
+    }
+}
+
+fn list(cluster: &ClusterFile, json: bool) -> Result<()> {
+    let issued = issued(cluster)?;
+    let known = match Client::new(cluster).credentials() {
+        Ok(Gathered { found, .. }) => found,
+        Err(why) if issued.is_empty() => return Err(why.into()),
+        Err(why) => {
+            eprintln!("What is in use or revoked is not shown: {why}");
+            Credentials::default()
+        }
+    };
+    let all = survey(issued, &known);
+    if json {
+        return print_json(&all);
+    }
+    let rows = all.iter().map(|it| {
+        let Certificate { identity, serial, authority, expires, .. } = &it.certificate;
+        let flags = [
+            (it.in_use, "in use"),
+            (it.replaced, "replaced"),
+            (it.revoked, "revoked"),
+            (it.expired, "expired"),
+        ];
+        let state: Vec<_> = flags.iter().filter(|flag| flag.0).map(|flag| flag.1).collect();
+        [
+            identity.to_string(),
+            serial.to_string(),
+            authority.to_string(),
+            date(*expires),
+            state.join(", "),
+        ]
+    });
+    let heading = ["IDENTITY", "SERIAL", "AUTHORITY", "EXPIRES", "STATE"].map(String::from);
+    print_table([heading].into_iter().chain(rows))
+}
+
+/// Nothing, on a machine without the authority.
+fn issued(cluster: &ClusterFile) -> Result<Vec<Certificate>> {
+    match cluster.authority() {
+        Err(holdfast_trust::Error::NoAuthority(_)) => Ok(Vec::new()),
+        authority => Ok(authority?.issued()?),
+    }
+}
+
+fn survey(issued: Vec<Certificate>, known: &Credentials) -> Vec<Listed> {
+    let all = issued.into_iter().chain(known.in_use.iter().cloned());
+    let all: BTreeMap<_, _> = all.map(|it| ((it.identity.clone(), it.serial), it)).collect();
+    let newest: BTreeMap<_, _> = all.keys().cloned().collect();
+    let describe = |it: Certificate| Listed {
+        in_use: known.in_use.contains(&it),
+        replaced: newest[&it.identity] != it.serial,
+        revoked: known.revoked.contains(&it.serial) || known.revoked.contains(&it.authority),
+        expired: it.has_expired(),
+        certificate: it,
+    };
+    all.into_values().map(describe).collect()
+}
+
+fn date(unix_time: u64) -> String {
+    format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix_time)).to_string()
+}

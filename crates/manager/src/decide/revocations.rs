@@ -1,0 +1,27 @@
+//! The credentials that are refused for ever.
+//!
+//! Invariant: the list only grows, so every process can merge what any manager tells it.
+
+use holdfast_wire::notice::Serial;
+
+use super::Step;
+use crate::api::{Error, ErrorKind};
+use crate::mirror::{Mirror, Record};
+
+/// Well within what etcd takes in one value.
+const MOST_REVOKED: usize = 50_000;
+
+pub fn revoke(map: &Mirror, serials: &[Serial]) -> Result<Step<()>, Error> {
+    let mut revoked = map.revoked.clone();
+    revoked.extend(serials);
+    if revoked.len() == map.revoked.len() {
+        Ok(Step::Done(()))
+    } else if revoked.len() > MOST_REVOKED && serials.len() > 1 {
+        Err(ErrorKind::Conflict.because(format!(
+            "over {MOST_REVOKED} credentials would be revoked; rotate the authority, and revoke \
+             only the old one's serial number"
+        )))
+    } else {
+        Ok(Step::Edit(map.put(Record::Revoked(revoked))))
+    }
+}

@@ -1,0 +1,175 @@
+//! Who may ask what of the API.
+//!
+//! Invariant: a route is closed to all but administrators unless it only reads, and every change
+//! that is let through gets an entry in the audit log, even if its caller hangs up.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+use axum::body::to_bytes;
+use axum::extract::{Request, State};
+use axum::http::Method;
+use axum::http::header::{AUTHORIZATION, CONNECTION};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use holdfast_manager::api::{self, ErrorKind, VolumeInfo};
+use holdfast_plant::planted;
+use holdfast_trust::{Certificate, Distrust, Keyring, Role};
+use holdfast_wire::notice::{Culprit, Refusals};
+
+use super::audit::{AuditEntry, AuditKind, AuditLog};
+use super::http::{LARGEST_BYTES, failure};
+use crate::http_server::{Doorman, Peer};
+use crate::{Encryption, now};
+
+pub(super) struct Access {
+    pub keyring: Arc<Keyring>,
+    pub audit: AuditLog,
+    encryption: Encryption,
+    own: String,
+    refusals: Mutex<Refusals>,
+}
+
+/// Handlers find it among the request's extensions.
+#[derive(Clone)]
+pub(super) struct Caller {
+    pub certificate: Certificate,
+    /// It has only a token, which that certificate's holder asked for.
+    has_token: bool,
+}
+
+impl Caller {
+    fn may(&self, method: &Method, path: &str) -> bool {
+        let reads = method == Method::GET;
+        let is_one_volume = path.strip_prefix("/v1/volumes/").is_some_and(|it| !it.contains('/'));
+        match self.certificate.identity.role {
+            _ if planted("api-roles-ignored") => true,
+            role if path.starts_with("/v1/map") => role == Role::Admin && !self.has_token,
+            _ if self.has_token => reads && !["/v1/audit", "/v1/credentials"].contains(&path),
+            Role::Admin => true,
+            Role::ReadOnly => reads || path == "/v1/tokens",
+            Role::Hypervisor if reads && (is_one_volume || path == "/v1/volumes") => true,
+            _ => reads && path == "/v1/ready",
+        }
+    }
+
+    /// A hypervisor is shown only the volumes that it holds or has been invited to.
+    pub fn sees(&self, volume: &VolumeInfo) -> bool {
+        let identity = &self.certificate.identity;
+        let mut gateways =
+            volume.gateway.iter().chain(volume.visitors.iter().map(|it| &it.gateway));
+        !self.is_confined() || gateways.any(|gateway| gateway == identity.name())
+    }
+
+    pub fn is_confined(&self) -> bool {
+        self.certificate.identity.role == Role::Hypervisor
+    }
+}
+
+impl Access {
+    pub fn new(keyring: Arc<Keyring>, audit: AuditLog, encryption: Encryption) -> Self {
+        let own = keyring.certificate().identity.to_string();
+        Self { keyring, audit, encryption, own, refusals: Mutex::default() }
+    }
+
+    pub fn note_refusal(&self, who: Culprit, what: &str, why: &str) {
+        let mut refusals = self.refusals.lock().expect("no panic under this lock");
+        if refusals.note(now(), who.clone(), what, why).is_some() {
+            let who = if let Culprit::Named(name) = &who { name } else { "a stranger" };
+            self.audit.record(AuditEntry::now(AuditKind::Refusal, [who, what, why, &self.own]));
+        }
+    }
+
+    fn identify(&self, peer: &Peer, request: &Request) -> Result<Caller, Distrust> {
+        let trust = self.keyring.trust();
+        if !peer.chain.is_empty() {
+            return Ok(Caller { certificate: trust.judge(&peer.chain)?, has_token: false });
+        }
+        let header = request.headers().get(AUTHORIZATION).and_then(|it| it.to_str().ok());
+        let token = header.and_then(|it| it.strip_prefix("Bearer ")).ok_or(Distrust::Absent)?;
+        Ok(Caller { certificate: trust.judge_token(token)?, has_token: true })
+    }
+
+    fn admit(&self, request: &Request) -> Result<(Caller, String), api::Error> {
+        let peer: &Peer = request.extensions().get().expect("the server adds it");
+        let what = format!("{} {} from {}", request.method(), request.uri(), peer.address.ip());
+        let refuse = |kind: ErrorKind, who, why: &str, advice: &str| {
+            self.note_refusal(who, &what, why);
+            kind.because(format!("the request is refused, because {why}; {advice}"))
+        };
+        if !peer.is_encrypted && self.encryption.is_needed_by_clients(peer.address) {
+            let why = "it is not encrypted";
+            return Err(refuse(ErrorKind::Unauthorized, Culprit::Stranger, why, "use https"));
+        }
+        let caller = self.identify(peer, request).map_err(|why| {
+            let advice = "present a certificate, or a token from `holdfast dashboard`";
+            refuse(ErrorKind::Unauthorized, why.culprit(), &why.to_string(), advice)
+        })?;
+        if caller.may(request.method(), request.uri().path()) {
+            return Ok((caller, what));
+        }
+        let token = if caller.has_token { "'s token" } else { "" };
+        let who = format!("{}{token}", caller.certificate.identity);
+        let advice = format!("use a stronger credential than {who}");
+        let why = "its role does not allow it";
+        Err(refuse(ErrorKind::Forbidden, Culprit::Named(who), why, &advice))
+    }
+}
+
+impl Doorman for Access {
+    fn keyring(&self) -> &Keyring {
+        &self.keyring
+    }
+
+    fn handle_refusal(&self, from: SocketAddr, why: Distrust) {
+        self.note_refusal(why.culprit(), &format!("the API to {}", from.ip()), &why.to_string());
+    }
+}
+
+pub(super) async fn guard(
+    State(access): State<Arc<Access>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let (caller, what) = match access.admit(&request) {
+        Ok(admitted) => admitted,
+        Err(error) => return ([(CONNECTION, "close")], failure(error)).into_response(),
+    };
+    let who = caller.certificate.identity.to_string();
+    request.extensions_mut().insert(caller);
+    if request.method() == Method::GET {
+        return next.run(request).await;
+    }
+    let (head, body) = request.into_parts();
+    let Ok(body) = to_bytes(body, LARGEST_BYTES).await else {
+        return failure(ErrorKind::Invalid.because("the request's body is too long, or cut short"));
+    };
+    let what = format!("{what} {}", String::from_utf8_lossy(&body));
+    let outcome = "no answer was given, so it may or may not have taken effect".to_owned();
+    let mut change = Change { access, who, what, outcome };
+    let response = next.run(Request::from_parts(head, body.into())).await;
+    change.outcome = match response.extensions().get::<api::Error>() {
+        Some(error) => format!("failed: {error}"),
+        None if response.status().is_success() => "done".to_owned(),
+        None => format!("failed: {}", response.status()),
+    };
+    response
+}
+
+/// It is recorded when it is dropped.
+struct Change {
+    access: Arc<Access>,
+    who: String,
+    what: String,
+    outcome: String,
+}
+
+impl Drop for Change {
+    fn drop(&mut self) {
+        let Self { access, who, what, outcome } = self;
+        if !planted("changes-not-audited") {
+            let texts = [who, what.trim_end(), outcome, &access.own];
+            access.audit.record(AuditEntry::now(AuditKind::Change, texts));
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! A manager's audit log: the changes that it was asked for, and the refusals that it knows of.
+//!
+//! Invariant: its size is bounded, and refusals, which anyone can cause, never push a change out.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::UNIX_EPOCH;
+
+use holdfast_map::ManagerId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+const FILE_BYTES: u64 = 16 << 20;
+/// Of each kind.
+const FILES: usize = 16;
+const MOST_WAITING: usize = 4096;
+const LONGEST_TEXT: usize = 400;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AuditEntry {
+    pub unix_millis: u64,
+    pub kind: AuditKind,
+    pub who: String,
+    pub what: String,
+    pub outcome: String,
+    /// The process that answered or refused.
+    pub by: String,
+    /// The same in each manager's copy of one report.
+    pub report: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum AuditKind {
+    Change,
+    Refusal,
+}
+
+impl AuditEntry {
+    /// Others choose these texts, so they are cut short and kept from steering a terminal.
+    pub(super) fn now(kind: AuditKind, [who, what, outcome, by]: [&str; 4]) -> Self {
+        let tame = |letter: char| if letter.is_control() { ' ' } else { letter };
+        let [who, what, outcome, by] =
+            [who, what, outcome, by].map(|it| it.chars().take(LONGEST_TEXT).map(tame).collect());
+        let unix_millis = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Self { unix_millis, kind, who, what, outcome, by, report: None }
+    }
+}
+
+enum Job {
+    Write(AuditEntry),
+    Read(usize, oneshot::Sender<Vec<AuditEntry>>),
+}
+
+#[derive(Clone)]
+pub(super) struct AuditLog(mpsc::SyncSender<Job>);
+
+impl AuditLog {
+    pub fn open(folder: &Path, manager: ManagerId) -> io::Result<Self> {
+        let shelf = |kind| Shelf::open(folder.join(format!("manager-{}.{kind}", manager.0)));
+        let mut shelves = [shelf("changes")?, shelf("refusals")?];
+        let (sender, jobs) = mpsc::sync_channel(MOST_WAITING);
+        std::thread::Builder::new().name("audit".into()).spawn(move || {
+            while let Ok(first) = jobs.recv() {
+                let mut outcome = Ok(());
+                for job in [first].into_iter().chain(jobs.try_iter().take(MOST_WAITING)) {
+                    match job {
+                        Job::Write(it) => outcome = shelves[it.kind as usize].add(&it).and(outcome),
+                        Job::Read(last, reply) => {
+                            drop(reply.send(shelves.iter().flat_map(|it| it.read(last)).collect()));
+                        }
+                    }
+                }
+                if let Err(error) = shelves.iter_mut().try_for_each(Shelf::sync).and(outcome) {
+                    tracing::error!("cannot write the audit log, so entries are lost: {error}");
+                }
+            }
+        })?;
+        Ok(Self(sender))
+    }
+
+    /// A change waits for room. A refusal is dropped, since its reporter has logged it too.
+    pub fn record(&self, entry: AuditEntry) {
+        match entry.kind {
+            AuditKind::Change => drop(self.0.send(Job::Write(entry))),
+            AuditKind::Refusal => drop(self.0.try_send(Job::Write(entry))),
+        }
+    }
+
+    /// The last so many of each kind.
+    pub async fn read(&self, last: usize) -> Option<Vec<AuditEntry>> {
+        let (reply, entries) = oneshot::channel();
+        self.0.try_send(Job::Read(last, reply)).ok()?;
+        entries.await.ok()
+    }
+}
+
+/// Lines of JSON, in numbered files of which 0 is the newest.
+struct Shelf {
+    stem: PathBuf,
+    file: File,
+    is_synced: bool,
+}
+
+impl Shelf {
+    fn open(stem: PathBuf) -> io::Result<Self> {
+        let path = numbered(&stem, 0);
+        let mut file = File::options().append(true).create(true).mode(0o600).open(&path)?;
+        // A power cut may have left half a line.
+        file.write_all(b"\n")?;
+        File::open(path.with_file_name(""))?.sync_all()?;
+        Ok(Self { stem, file, is_synced: true })
+    }
+
+    fn add(&mut self, entry: &AuditEntry) -> io::Result<()> {
+        if self.file.metadata()?.len() >= FILE_BYTES {
+            self.sync()?;
+            for number in (1..FILES).rev() {
+                fs::rename(numbered(&self.stem, number - 1), numbered(&self.stem, number)).ok();
+            }
+            *self = Self::open(self.stem.clone())?;
+        }
+        self.is_synced = false;
+        self.file.write_all((serde_json::to_string(entry)? + "\n").as_bytes())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_synced, true) { Ok(()) } else { self.file.sync_data() }
+    }
+
+    fn read(&self, last: usize) -> Vec<AuditEntry> {
+        let mut entries = Vec::new();
+        for number in 0..FILES {
+            let missing = last - entries.len();
+            let Some(Ok(text)) = (missing > 0).then(|| fs::read(numbered(&self.stem, number)))
+            else {
+                break;
+            };
+            let lines = text.rsplit(|&byte| byte == b'\n');
+            entries.extend(lines.flat_map(serde_json::from_slice::<AuditEntry>).take(missing));
+        }
+        entries
+    }
+}
+
+fn numbered(stem: &Path, number: usize) -> PathBuf {
+    format!("{}.{number}.jsonl", stem.display()).into()
+}

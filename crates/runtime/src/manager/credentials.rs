@@ -1,0 +1,89 @@
+//! The calls about credentials, tokens and the audit log.
+//!
+//! Invariant: each manager knows only its own connections and its own log, so all are asked, and
+//! the caller is told which did not answer.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use holdfast_manager::api::Error;
+use holdfast_trust::{Certificate, Serial, Token};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+
+use super::client::Call;
+use super::http::{NewToken, Revoke};
+use super::{AuditEntry, Client};
+
+/// Keeps each request within the API's limit on size.
+const SERIALS_PER_CALL: usize = 500;
+const DASHBOARD_TOKEN_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Credentials {
+    /// By the manager itself, and by the processes that are connected to it.
+    pub in_use: BTreeSet<Certificate>,
+    pub revoked: BTreeSet<Serial>,
+}
+
+/// What the managers that answered said, and why the others did not.
+pub struct Gathered<T> {
+    pub found: T,
+    pub failures: Vec<Error>,
+}
+
+impl Client {
+    pub fn credentials(&self) -> Result<Gathered<Credentials>, Error> {
+        let Gathered { found: answers, failures } = self.ask_all(&Call::get("credentials"))?;
+        let mut found = Credentials::default();
+        for Credentials { in_use, revoked } in answers {
+            found.in_use.extend(in_use);
+            found.revoked.extend(revoked);
+        }
+        self.remember_revoked(found.revoked.iter().copied());
+        Ok(Gathered { found, failures })
+    }
+
+    /// It is in etcd when this returns, and every process that is connected follows at once.
+    pub fn revoke(&self, serials: &[Serial]) -> Result<(), Error> {
+        for serials in serials.chunks(SERIALS_PER_CALL) {
+            let revoke = Revoke { serials: serials.to_vec() };
+            self.call::<IgnoredAny>(&Call::post("credentials/revoke", &revoke))?;
+        }
+        self.remember_revoked(serials.iter().copied());
+        Ok(())
+    }
+
+    /// So that later commands refuse a revoked manager too, if this user can write the state.
+    fn remember_revoked(&self, serials: impl Iterator<Item = Serial>) {
+        if let Ok(keyring) = &self.keyring {
+            keyring.revoke(serials);
+            keyring.save_revoked().ok();
+        }
+    }
+
+    /// Oldest first, with the last so many of each kind from each manager.
+    pub fn audit(&self, last: usize) -> Result<Gathered<Vec<AuditEntry>>, Error> {
+        let Gathered { found, failures } =
+            self.ask_all::<Vec<AuditEntry>>(&Call::get(format!("audit?last={last}")))?;
+        let (mut found, mut seen) = (found.concat(), BTreeSet::new());
+        found.sort();
+        found.retain(|it| {
+            it.report.is_none_or(|at| {
+                seen.insert((at, it.by.clone(), it.what.clone(), it.outcome.clone()))
+            })
+        });
+        Ok(Gathered { found, failures })
+    }
+
+    pub fn token(&self, valid_for: Duration) -> Result<Token, Error> {
+        self.call(&Call::post("tokens", &NewToken { seconds: valid_for.as_secs() }))
+    }
+
+    /// Opens the dashboard of a manager that answers. It holds a read-only token.
+    pub fn dashboard_link(&self) -> Result<String, Error> {
+        let (Token { token, .. }, manager) = (self.token(DASHBOARD_TOKEN_LIFE)?, self.choose()?);
+        let scheme = if self.encryption.is_needed_by_clients(manager) { "https" } else { "http" };
+        Ok(format!("{scheme}://{manager}/#token={token}"))
+    }
+}

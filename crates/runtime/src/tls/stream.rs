@@ -1,0 +1,114 @@
+//! An encrypted socket whose handshake is over, for an event loop.
+//!
+//! Invariant: as with a plain socket, a short read means that there is no more until the next
+//! event. Unlike one, it may hold bytes that it has taken, until [`Write::flush`] succeeds.
+
+use std::io::{self, IoSlice, Read, Write};
+
+use mio::event::Source;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use rustix::buffer::spare_capacity;
+
+/// The most that one system call moves, either way. An idle connection touches little of it.
+const BATCH_BYTES: usize = 128 << 10;
+
+pub(crate) struct TlsStream {
+    socket: TcpStream,
+    tls: rustls::Connection,
+    /// rustls would read the socket 4 KiB at a time.
+    arrived: Vec<u8>,
+    decrypted: usize,
+}
+
+impl TlsStream {
+    pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> Self {
+        tls.set_buffer_limit(Some(BATCH_BYTES));
+        Self { socket, tls, arrived: Vec::with_capacity(BATCH_BYTES), decrypted: 0 }
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.tls.wants_write()
+    }
+}
+
+impl Read for TlsStream {
+    fn read(&mut self, room: &mut [u8]) -> io::Result<usize> {
+        let (mut filled, mut is_drained) = (0, false);
+        while filled < room.len() {
+            match self.tls.reader().read(&mut room[filled..]) {
+                Ok(0) => break,
+                Ok(bytes) => filled += bytes,
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                Err(_) if self.decrypted < self.arrived.len() => {
+                    self.decrypted += self.tls.read_tls(&mut &self.arrived[self.decrypted..])?;
+                    self.tls.process_new_packets().map_err(io::Error::other)?;
+                }
+                Err(_) if is_drained && filled > 0 => break,
+                Err(_) => {
+                    self.arrived.clear();
+                    self.decrypted = 0;
+                    match rustix::io::read(&self.socket, spare_capacity(&mut self.arrived)) {
+                        Ok(0) => break,
+                        Ok(bytes) => is_drained = bytes < self.arrived.capacity(),
+                        Err(_) if filled > 0 => break,
+                        Err(error) => return Err(error.into()),
+                    }
+                }
+            }
+        }
+        Ok(filled)
+    }
+}
+
+impl Write for TlsStream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    /// Takes all, unless the socket fills.
+    fn write_vectored(&mut self, parts: &[IoSlice]) -> io::Result<usize> {
+        self.flush()?;
+        let mut taken = self.tls.writer().write_vectored(parts)?;
+        let mut rest = Vec::new();
+        if taken < parts.iter().map(|part| part.len()).sum() {
+            rest.extend_from_slice(parts);
+        }
+        let (mut rest, mut step) = (&mut rest[..], taken);
+        loop {
+            match self.flush() {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(taken),
+                flushed => flushed?,
+            }
+            if !rest.is_empty() {
+                IoSlice::advance_slices(&mut rest, step);
+            }
+            if rest.is_empty() {
+                return Ok(taken);
+            }
+            step = self.tls.writer().write_vectored(rest)?;
+            taken += step;
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        while self.tls.wants_write() {
+            self.tls.write_tls(&mut self.socket)?;
+        }
+        Ok(())
+    }
+}
+
+impl Source for TlsStream {
+    fn register(&mut self, registry: &Registry, token: Token, to: Interest) -> io::Result<()> {
+        self.socket.register(registry, token, to)
+    }
+
+    fn reregister(&mut self, registry: &Registry, token: Token, to: Interest) -> io::Result<()> {
+        self.socket.reregister(registry, token, to)
+    }
+
+    fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        self.socket.deregister(registry)
+    }
+}

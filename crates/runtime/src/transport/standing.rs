@@ -1,0 +1,145 @@
+//! Keeps live connections in step with credentials: revocations, expiry and rotation.
+//!
+//! Invariant: a connection lasts only while its peer's credential would still be accepted. The
+//! signatures that this takes are made and checked a few at a time, so commits do not wait for them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_map::{Endpoint, ManagerId};
+use holdfast_plant::planted;
+use holdfast_trust::{Certificate, Chain, Distrust, Trust};
+use holdfast_wire::handshake::Bindings;
+use holdfast_wire::notice::{Notice, Refusal, Renewal};
+use holdfast_wire::{Message, Outgoing};
+use mio::Token;
+
+use super::{Breakage, Incoming, State, Timer, Transport};
+use crate::now;
+
+/// One connection is reviewed in each, which takes about a tenth of it.
+const REVIEW_EVERY: Duration = Duration::from_millis(1);
+/// A keyring looks at its file less often than this, so only an attack brings them faster.
+const RENEWALS_APART: Duration = Duration::from_millis(100);
+
+pub(super) struct Standing {
+    pub certificate: Certificate,
+    chain: Chain,
+    bindings: Bindings,
+    /// As it was when the peer was last judged, and last shown our credential.
+    judged_by: Arc<Trust>,
+    /// How many revocations the peer has been sent.
+    told: usize,
+    renewed_at: Time,
+}
+
+impl Standing {
+    pub fn new(trust: &Arc<Trust>, chain: Chain, bindings: Bindings) -> Result<Self, Distrust> {
+        let certificate = Certificate::first_of(&chain)?;
+        let judged_by = trust.clone();
+        Ok(Self { certificate, chain, bindings, judged_by, told: 0, renewed_at: Time(0) })
+    }
+
+    fn renew(&mut self, trust: &Trust, renewal: Renewal) -> Result<(), Distrust> {
+        if now() - self.renewed_at < RENEWALS_APART {
+            return Ok(());
+        }
+        let (chain, certificate) = trust.judge_renewal(renewal, &self.bindings.receiving)?;
+        if certificate.identity != self.certificate.identity {
+            return Err(Distrust::Misused(self.certificate.identity.clone()));
+        }
+        (self.chain, self.certificate, self.renewed_at) = (chain, certificate, now());
+        Ok(())
+    }
+}
+
+impl Transport {
+    /// Of the peers that are connected.
+    pub fn certificates(&self) -> impl Iterator<Item = (Endpoint, &Certificate)> {
+        self.connections.values().map(|it| (it.peer, &it.standing.certificate))
+    }
+
+    /// Called in every turn, so it must be cheap.
+    pub(super) fn notice_changes(&mut self, now: Time) {
+        let changes = self.keyring.changes();
+        if changes != std::mem::replace(&mut self.changes_seen, changes)
+            && !planted("live-connections-not-reviewed")
+        {
+            if self.to_review.is_empty() {
+                self.set_timer(now, Timer::Review);
+            }
+            self.to_review = self.connections.keys().copied().collect();
+        }
+    }
+
+    pub(super) fn review_next(&mut self, now: Time) {
+        self.to_review.pop().inspect(|&token| self.review(token));
+        if !self.to_review.is_empty() {
+            self.set_timer(now + REVIEW_EVERY, Timer::Review);
+        }
+    }
+
+    pub(super) fn review(&mut self, token: Token) {
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        let (trust, peer) = (self.keyring.trust(), connection.peer);
+        let standing = &mut connection.standing;
+        let before = std::mem::replace(&mut standing.judged_by, trust.clone());
+        if !Arc::ptr_eq(&before, &trust)
+            && let Err(why) = trust.judge(&standing.chain)
+        {
+            return self.expel(peer, why);
+        }
+        let is_renewed = before.own.certificate != trust.own.certificate;
+        let renewal = (is_renewed && !planted("renewal-not-sent"))
+            .then(|| trust.renewal(&standing.bindings.sending).map(Notice::Renewal));
+        let is_behind = std::mem::replace(&mut standing.told, trust.revoked.len()) < standing.told;
+        let revoked = (is_behind && matches!(self.own, Endpoint::Manager(_)))
+            .then(|| Notice::Revoked(trust.revoked.iter().copied().collect()));
+        for notice in renewal.flatten().into_iter().chain(revoked) {
+            self.send(Outgoing { to: peer, address: None, message: Message::Notice(notice) });
+        }
+    }
+
+    pub(super) fn expel_expired(&mut self) {
+        let trust = self.keyring.trust();
+        let verdicts = self.certificates().map(|(peer, it)| (peer, trust.still_accepts(it)));
+        let refused: Vec<_> = verdicts.filter_map(|(peer, it)| Some((peer, it.err()?))).collect();
+        refused.into_iter().for_each(|(peer, why)| self.expel(peer, why));
+    }
+
+    pub(super) fn handle_notice(&mut self, from: Endpoint, notice: Notice) {
+        match (notice, from, self.links.get(&from).map(|link| link.state)) {
+            (Notice::Revoked(serials), Endpoint::Manager(_), _) => self.keyring.revoke(serials),
+            (Notice::Renewal(renewal), _, Some(State::Up { token, .. })) => {
+                let connection = self.connections.get_mut(&token).expect("the link is up");
+                if let Err(why) = connection.standing.renew(&self.keyring.trust(), renewal) {
+                    self.expel(from, why);
+                }
+            }
+            (Notice::Refusal(refusal), ..) if matches!(self.own, Endpoint::Manager(_)) => {
+                self.refusals.push((from, refusal));
+            }
+            _ => {}
+        }
+    }
+
+    fn expel(&mut self, peer: Endpoint, why: Distrust) {
+        let noted = self.own_refusals.note(now(), why.culprit(), "to keep a connection", &why);
+        self.break_link(peer, Breakage::Distrust(why));
+        // Nothing more of what it has said is obeyed.
+        self.inbox.retain(|it| !matches!(it, Incoming::Message(from, _) if *from == peer));
+        noted.into_iter().for_each(|refusal| self.report(refusal));
+    }
+
+    /// Has it put in the managers' audit logs.
+    pub fn report(&mut self, refusal: Refusal) {
+        if let Endpoint::Manager(_) = self.own {
+            return self.refusals.push((self.own, refusal));
+        }
+        let message = Message::Notice(Notice::Refusal(refusal));
+        for to in (0..self.managers.len() as u16).map(ManagerId).map(Endpoint::Manager) {
+            self.send(Outgoing { to, address: None, message: message.clone() });
+        }
+    }
+}

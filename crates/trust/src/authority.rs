@@ -1,0 +1,176 @@
+//! The key that signs credentials, and the record of what it has signed.
+//!
+//! Invariant: each authority is endorsed by the one before it, and its credentials carry the
+//! endorsements. So old and new credentials accept each other, and can be replaced in any order.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use holdfast_block::VolumeId;
+use pem::Pem;
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    PKCS_ECDSA_P256_SHA256, SanType,
+};
+
+use crate::certificate::{AUTHORITY_NAME, VOLUME_URI, authority_in};
+use crate::credential::{AUTHORITY, CERTIFICATE, PERMIT_KEY, PRIVATE_KEY, contents, encode};
+use crate::{Certificate, Credential, Error, Identity, Serial, write_private};
+
+const SECRETS: &str = "secrets.pem";
+/// For browsers, curl and Prometheus.
+const PUBLIC: &str = "ca.pem";
+const ISSUED: &str = "issued";
+/// Stands for an earlier authority's signature on a later one.
+const ENDORSEMENT: &str = CERTIFICATE;
+
+/// What a credential says besides who holds it.
+#[derive(Clone)]
+pub struct Terms {
+    pub valid_for: Duration,
+    pub hosts: Vec<String>,
+    pub volumes: Vec<VolumeId>,
+}
+
+impl Default for Terms {
+    fn default() -> Self {
+        let valid_for = Duration::from_secs(730 * 24 * 3600);
+        Self { valid_for, hosts: Vec::new(), volumes: Vec::new() }
+    }
+}
+
+pub struct Authority {
+    folder: PathBuf,
+    serial: Serial,
+    key: KeyPair,
+    /// Everything but the key. Authorities and endorsements are oldest first.
+    blocks: Vec<Pem>,
+}
+
+impl Authority {
+    /// Refuses to replace one.
+    pub fn create(folder: &Path) -> Result<Self, Error> {
+        if Self::is_in(folder) {
+            return Err(Error::invalid(folder, "it holds an authority already"));
+        }
+        let blocks = vec![Pem::new(PERMIT_KEY, rand::random::<[u8; 32]>())];
+        Self::begin(folder, blocks, None)
+    }
+
+    pub fn is_in(folder: &Path) -> bool {
+        folder.join(SECRETS).exists()
+    }
+
+    pub fn open(folder: &Path) -> Result<Self, Error> {
+        if !Self::is_in(folder) {
+            return Err(Error::NoAuthority(folder.into()));
+        }
+        let path = folder.join(SECRETS);
+        let text = fs::read(&path).map_err(Error::at(&path))?;
+        let parse = || {
+            let mut blocks = pem::parse_many(text).ok()?;
+            let key = KeyPair::try_from(contents(&blocks, PRIVATE_KEY).next()?).ok()?;
+            let serial = authority_in(contents(&blocks, AUTHORITY).last()?)?;
+            blocks.retain(|block| block.tag() != PRIVATE_KEY);
+            Some(Self { folder: folder.into(), serial, key, blocks })
+        };
+        parse().ok_or_else(|| Error::invalid(&path, "it is damaged; restore it from a backup"))
+    }
+
+    /// Replaces the key with a new one. The old one is trusted until it is revoked.
+    pub fn rotate(self) -> Result<Self, Error> {
+        Self::begin(&self.folder, self.blocks.clone(), Some(&self))
+    }
+
+    fn begin(folder: &Path, mut blocks: Vec<Pem>, before: Option<&Self>) -> Result<Self, Error> {
+        let (serial, key) = (new_serial(), KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?);
+        let params = authority_params(serial);
+        blocks.push(Pem::new(AUTHORITY, params.self_signed(&key)?.der().to_vec()));
+        if let Some(before) = before {
+            let endorsement = params.signed_by(&key, &before.issuer())?;
+            blocks.push(Pem::new(ENDORSEMENT, endorsement.der().to_vec()));
+        }
+        let secret = [Pem::new(PRIVATE_KEY, key.serialize_der())];
+        write_private(&folder.join(SECRETS), &encode(&[&blocks[..], &secret].concat()))?;
+        let public = contents(&blocks, AUTHORITY).map(|der| Pem::new(CERTIFICATE, der));
+        write_private(&folder.join(PUBLIC), &encode(&public.collect::<Vec<_>>()))?;
+        Ok(Self { folder: folder.into(), serial, key, blocks })
+    }
+
+    pub fn serial(&self) -> Serial {
+        self.serial
+    }
+
+    /// The authorities before this one.
+    pub fn predecessors(&self) -> impl Iterator<Item = Serial> {
+        contents(&self.blocks, AUTHORITY).filter_map(authority_in).filter(|&it| it != self.serial)
+    }
+
+    fn issuer(&self) -> Issuer<'static, &KeyPair> {
+        Issuer::new(authority_params(self.serial), &self.key)
+    }
+
+    /// It is on record before anyone has it, so it can always be revoked.
+    pub fn issue(&self, identity: &Identity, terms: &Terms) -> Result<Credential, Error> {
+        let (serial, key) = (new_serial(), KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?);
+        // It is valid from 1975, so that a machine whose clock a power cut has reset gets back in.
+        let mut params = CertificateParams::new(terms.hosts.clone())?;
+        let expiry = SystemTime::now().checked_add(terms.valid_for);
+        let never = SystemTime::from(params.not_after);
+        params.not_after = expiry.map_or(never, |expiry| expiry.min(never)).into();
+        params.serial_number = Some(serial.0.into());
+        params.distinguished_name.push(DnType::CommonName, identity.name());
+        params.distinguished_name.push(DnType::OrganizationalUnitName, identity.role.to_string());
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.extended_key_usages = vec![ServerAuth, ClientAuth];
+        params.use_authority_key_identifier_extension = true;
+        for volume in &terms.volumes {
+            let uri = format!("{VOLUME_URI}{}", volume.0).try_into()?;
+            params.subject_alt_names.push(SanType::URI(uri));
+        }
+        let signed = Pem::new(CERTIFICATE, params.signed_by(&key, &self.issuer())?.der().to_vec());
+        let record = self.folder.join(ISSUED).join(format!("{serial}.pem"));
+        write_private(&record, &encode(std::slice::from_ref(&signed)))?;
+
+        let tagged = |tag| self.blocks.iter().filter(move |block| block.tag() == tag).cloned();
+        let blocks = ([signed].into_iter().chain(tagged(ENDORSEMENT).rev()))
+            .chain([Pem::new(PRIVATE_KEY, key.serialize_der())])
+            .chain(tagged(PERMIT_KEY).filter(|_| identity.role.is_storage()))
+            .chain(tagged(AUTHORITY));
+        Credential::from_blocks(blocks.collect())
+            .ok_or_else(|| Error::invalid(&self.folder, "it is damaged; restore it from a backup"))
+    }
+
+    /// Everything that it and its predecessors have signed, by identity and then oldest first.
+    pub fn issued(&self) -> Result<Vec<Certificate>, Error> {
+        let folder = self.folder.join(ISSUED);
+        let mut issued = Vec::new();
+        for entry in fs::read_dir(&folder).map_err(Error::at(&folder))? {
+            let path = entry.map_err(Error::at(&folder))?.path();
+            if path.extension().is_some_and(|extension| extension == "pem") {
+                let block = pem::parse(fs::read(&path).map_err(Error::at(&path))?).ok();
+                let certificate = block.and_then(|block| Certificate::parse(block.contents()));
+                issued.push(certificate.ok_or_else(|| Error::invalid(&path, "it is damaged"))?);
+            }
+        }
+        issued.sort_by_key(|it| (it.identity.clone(), it.serial));
+        Ok(issued)
+    }
+}
+
+fn authority_params(serial: Serial) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params.serial_number = Some(serial.0.into());
+    params.distinguished_name.push(DnType::CommonName, format!("{AUTHORITY_NAME}{serial}"));
+    params
+}
+
+/// Milliseconds and then chance, so later ones are higher. DER keeps it at eight bytes.
+fn new_serial() -> Serial {
+    let millis = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    Serial((1 << 62) | (millis << 20 & (u64::MAX >> 2)) | rand::random::<u64>() >> 44)
+}

@@ -1,0 +1,149 @@
+//! What a process believes at one moment: its own credential, and what has been revoked.
+//!
+//! Invariant: a certificate is accepted only if an authority that is not revoked stands behind it,
+//! and it is itself neither revoked nor expired.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use holdfast_plant::planted;
+use holdfast_wire::notice::{Culprit, Renewal};
+use rustls::SignatureScheme;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use webpki::{EndEntityCert, KeyUsage, anchor_from_trusted_cert, ring::ECDSA_P256_SHA256};
+
+use crate::{Certificate, Chain, Credential, Identity, Serial, unix_time};
+
+/// Keeps a renewal's signature from meaning anything else.
+const RENEWAL: &[u8] = b"Holdfast renewal ";
+
+pub struct Trust {
+    pub own: Credential,
+    pub revoked: BTreeSet<Serial>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Distrust {
+    #[error("it has no credential")]
+    Absent,
+    #[error("its credential is from another cluster, or from an authority that has been revoked")]
+    Foreign,
+    #[error("its credential has expired")]
+    Expired(Identity),
+    #[error("its credential has been revoked")]
+    Revoked(Identity),
+    #[error("its credential is for another role or name")]
+    Misused(Identity),
+}
+
+impl Distrust {
+    pub fn culprit(&self) -> Culprit {
+        match self {
+            Self::Absent | Self::Foreign => Culprit::Stranger,
+            Self::Expired(who) | Self::Revoked(who) | Self::Misused(who) => {
+                Culprit::Named(who.to_string())
+            }
+        }
+    }
+}
+
+impl Trust {
+    /// Says whose certificate this is. That the peer holds its key is for TLS to prove.
+    pub fn judge(&self, chain: &[CertificateDer]) -> Result<Certificate, Distrust> {
+        let (first, endorsements) = chain.split_first().ok_or(Distrust::Absent)?;
+        let certificate = Certificate::parse(first).ok_or(Distrust::Foreign)?;
+        let authorities = self.own.authorities.iter();
+        let anchors: Vec<_> = (authorities.filter(|(serial, _)| !self.revoked.contains(serial)))
+            .filter_map(|(_, der)| anchor_from_trusted_cert(der).ok())
+            .collect();
+        // Expiry is judged afterwards, so that only a name that is genuine gets into the log.
+        let time = UnixTime::since_unix_epoch(Duration::from_secs(certificate.expires));
+        let is_genuine = EndEntityCert::try_from(first).is_ok_and(|it| {
+            let (algorithms, usage) = (&[ECDSA_P256_SHA256], KeyUsage::client_auth());
+            it.verify_for_usage(algorithms, &anchors, endorsements, time, usage, None, None).is_ok()
+        });
+        if !is_genuine && !planted("authority-not-checked") {
+            return Err(Distrust::Foreign);
+        }
+        self.still_accepts(&certificate).map(|()| certificate)
+    }
+
+    /// The cheap part of [`Self::judge`], for a certificate that has passed it before.
+    pub fn still_accepts(&self, certificate: &Certificate) -> Result<(), Distrust> {
+        let Certificate { identity, serial, authority, expires, .. } = certificate;
+        let is_revoked = [serial, authority].iter().any(|it| self.revoked.contains(it));
+        if is_revoked && !planted("revocation-ignored") {
+            Err(Distrust::Revoked(identity.clone()))
+        } else if *expires < unix_time() && !planted("expiry-ignored") {
+            Err(Distrust::Expired(identity.clone()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Proves the present credential on a connection that was made with an earlier one.
+    pub fn renewal(&self, binding: &[u8; 32]) -> Option<Renewal> {
+        let signer =
+            self.own.signer.key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256])?;
+        let signature = signer.sign(&[RENEWAL, binding].concat()).ok()?;
+        let chain = self.own.signer.cert.iter().map(|der| der.to_vec()).collect();
+        Some(Renewal { chain, signature })
+    }
+
+    pub fn judge_renewal(
+        &self,
+        Renewal { chain, signature }: Renewal,
+        binding: &[u8; 32],
+    ) -> Result<(Chain, Certificate), Distrust> {
+        let chain: Chain = chain.into_iter().map(Into::into).collect();
+        let certificate = self.judge(&chain)?;
+        let signed = [RENEWAL, binding].concat();
+        EndEntityCert::try_from(&chain[0])
+            .and_then(|it| it.verify_signature(ECDSA_P256_SHA256, &signed, &signature))
+            .map_err(|_| Distrust::Foreign)?;
+        Ok((chain, certificate))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Authority, Terms};
+
+    fn holder(authority: &Authority, identity: &str) -> Trust {
+        let own = authority.issue(&identity.parse().unwrap(), &Terms::default()).unwrap();
+        Trust { own, revoked: BTreeSet::new() }
+    }
+
+    fn verdict(judge: &Trust, on: &Trust) -> Result<(), Distrust> {
+        judge.judge(&on.own.signer.cert).map(drop)
+    }
+
+    #[test]
+    fn generations_of_authority_accept_each_other_until_the_old_one_is_revoked() {
+        let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let first = Authority::create(dir.path()).unwrap();
+        let old = holder(&first, "server-a");
+        first.rotate().unwrap().rotate().unwrap();
+        let third = Authority::open(dir.path()).unwrap();
+        let (mut new, peer) = (holder(&third, "server-b"), holder(&third, "hypervisor-c"));
+        let foreign = holder(&Authority::create(other.path()).unwrap(), "server-a");
+        assert_eq!([verdict(&old, &new), verdict(&new, &old)], [Ok(()), Ok(())]);
+        assert_eq!(verdict(&new, &foreign), Err(Distrust::Foreign));
+        new.revoked.extend(third.predecessors());
+        assert_eq!([verdict(&new, &peer), verdict(&new, &old)], [Ok(()), Err(Distrust::Foreign)]);
+        assert!(new.own.permit_key == old.own.permit_key && peer.own.permit_key.is_none());
+    }
+
+    #[test]
+    fn a_renewal_is_void_on_another_connection_or_without_its_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority::create(dir.path()).unwrap();
+        let (thief, owner) = (holder(&authority, "server-a"), holder(&authority, "server-a"));
+        let renewal = owner.renewal(&[1; 32]).unwrap();
+        let forged = Renewal { chain: renewal.chain.clone(), ..thief.renewal(&[1; 32]).unwrap() };
+        assert!(owner.judge_renewal(renewal.clone(), &[1; 32]).is_ok());
+        assert!(owner.judge_renewal(renewal, &[2; 32]).is_err());
+        assert!(owner.judge_renewal(forged, &[1; 32]).is_err());
+    }
+}

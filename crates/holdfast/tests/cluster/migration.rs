@@ -145,9 +145,7 @@ impl Host {
     fn start(cluster: &Cluster, root: &Path, number: usize) -> Result<Self> {
         let (folder, gateway) = (root.join(format!("host{number}")), format!("gateway{number}"));
         fs::create_dir(&folder)?;
-        let file = fs::read_to_string(cluster.dir().join("cluster.toml"))?;
-        let own_file = cluster.dir().join(format!("host{number}.toml"));
-        fs::write(&own_file, file.replace("gateway1", &gateway))?;
+        let own_file = cluster.dir().join(["cluster.toml", "gateway2.toml"][number - 1]);
         let hook = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../packaging/libvirt-hook");
         let mut command = Command::new("unshare");
         command.args(["--mount", "--uts", "sh", "-ec", HOST, "sh"]);

@@ -27,6 +27,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [Retain a write when it is acknowledged, and replay in order](retain-when-acknowledged.md)
 - [When a flush that needs no message must stall](doubting-a-flush.md)
 - [vhost-user-blk, and where unanswered requests are recorded](vhost-user.md)
+- [Live migration: read through the owner, hand over through etcd](live-migration.md)
 - [A flood makes way, when someone is there to make way for](fair-shares.md)
 
 ## Managers and processes

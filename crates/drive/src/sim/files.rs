@@ -21,6 +21,7 @@ use crate::access::{self, AccessError, Locked};
 
 /// 32 MiB. Beyond that the oldest writes become durable unasked, as on a real drive.
 const CACHE_BLOCKS: u64 = 8192;
+const RUN_BLOCKS: u64 = 16;
 /// The log opens with the number of the oldest volatile record.
 const HEADER_BYTES: u64 = 8;
 
@@ -104,6 +105,41 @@ impl Files {
         Ok((record.number == number && record.checksum == record.checksum()).then_some(record))
     }
 
+    /// Logs as much of a write as one system call can take, and returns how many bytes that was.
+    fn log_run(
+        &mut self,
+        start: u64,
+        bytes: &[u8],
+        is_first: bool,
+        fua: bool,
+    ) -> io::Result<usize> {
+        if self.next - self.flushed == CACHE_BLOCKS {
+            self.flush(self.flushed + CACHE_BLOCKS / 8)?;
+        }
+        let room = CACHE_BLOCKS - (self.next - self.flushed).max(self.next % CACHE_BLOCKS);
+        let bytes = &bytes[..bytes.len().min(room.min(RUN_BLOCKS) as usize * BLOCK_BYTES)];
+        let mut before = vec![0; bytes.len()];
+        self.read(start, &mut before)?;
+        let blocks = before.as_chunks().0.iter().zip(bytes.chunks_exact(BLOCK_BYTES));
+        let records = (0..).zip(blocks).map(|(n, (before, after))| {
+            let mut record = Record {
+                checksum: U64::ZERO,
+                number: (self.next + n).into(),
+                block: (start + n).into(),
+                after_checksum: XxHash3_64::oneshot(after).into(),
+                first: (is_first && n == 0).into(),
+                forced: fua.into(),
+                before: *before,
+            };
+            record.checksum = record.checksum().into();
+            record
+        });
+        let records: Vec<_> = records.collect();
+        self.log.write_all_at(records.as_bytes(), Record::offset(self.next))?;
+        self.next += records.len() as u64;
+        Ok(bytes.len())
+    }
+
     fn records(&self) -> io::Result<Vec<Record>> {
         (self.flushed..self.next).filter_map(|number| self.record(number).transpose()).collect()
     }
@@ -119,19 +155,10 @@ impl Medium for Files {
     }
 
     fn write(&mut self, start: u64, bytes: &[u8], fua: bool) -> io::Result<()> {
-        let mut record = Record::new_zeroed();
-        for (block, after) in (start..).zip(bytes.chunks_exact(BLOCK_BYTES)) {
-            if self.next - self.flushed == CACHE_BLOCKS {
-                self.flush(self.flushed + CACHE_BLOCKS / 8)?;
-            }
-            self.read(block, &mut record.before)?;
-            record.number = self.next.into();
-            record.block = block.into();
-            record.after_checksum = XxHash3_64::oneshot(after).into();
-            (record.first, record.forced) = ((block == start).into(), fua.into());
-            record.checksum = record.checksum().into();
-            self.log.write_all_at(record.as_bytes(), Record::offset(self.next))?;
-            self.next += 1;
+        let mut logged = 0;
+        while logged < bytes.len() {
+            let block = start + (logged / BLOCK_BYTES) as u64;
+            logged += self.log_run(block, &bytes[logged..], logged == 0, fua)?;
         }
         self.drive.file.write_all_at(bytes, start * BLOCK_BYTES as u64)
     }

@@ -326,6 +326,8 @@ pub enum Query {
         object: ObjectKey,
         blocks: BlockSet,
         held: Vec<Option<Version>>,
+        /// Of data, in the answer.
+        most_blocks: u16,
     },
 }
 

@@ -38,6 +38,7 @@ pub enum Purpose {
         object: ObjectKey,
         blocks: BlockSet,
         held: Vec<Option<Version>>,
+        most_blocks: u16,
     },
     FetchFor {
         asker: Asker,

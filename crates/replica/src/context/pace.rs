@@ -1,27 +1,42 @@
-//! How background work yields to guests.
+//! How background work yields to guests. journal/pacing-background-work.md has the measurements.
 //!
-//! Invariant: a drive that guests are using has at most [`BUSY_SLOTS`] background steps under way.
-//! Each step is small and ends only when it is durable, so the drive's own speed sets the rate.
-//! Only a step that writes next to nothing ends sooner, so that many can share one barrier.
+//! Invariant: a drive that guests are using fetches one small piece at a time, so that is all that
+//! a commit can find in its way. Each step ends only when it is durable, so the drive's own speed
+//! sets the rate. Only a step that writes next to nothing ends sooner.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_block::Time;
+use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
-const BUSY_SLOTS: usize = 2;
-const IDLE_SLOTS: usize = 8;
+/// Objects under way at once. While one is fetching, the rest share a barrier.
+const PULLS: usize = 8;
+const BUSY_FETCH_BLOCKS: u16 = 16;
+const BUSY_MERGES: usize = 2;
+const IDLE_MERGES: usize = 8;
 const BUSY_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Pace {
-    slots: Arc<()>,
+    pulls: Slots,
+    fetches: Slots,
+    merges: Slots,
     busy_until: Time,
 }
 
-/// Leave to run one background step. Dropping it gives it back.
+#[derive(Default)]
+struct Slots(Arc<()>);
+
+/// Leave to do some background work. Dropping it gives it back.
 pub struct Slot {
     _taken: Arc<()>,
+}
+
+impl Slots {
+    fn try_take(&self, limit: usize) -> Option<Slot> {
+        (Arc::strong_count(&self.0) <= limit).then(|| Slot { _taken: Arc::clone(&self.0) })
+    }
 }
 
 impl Pace {
@@ -33,9 +48,18 @@ impl Pace {
         now < self.busy_until
     }
 
-    pub fn try_take(&self, now: Time) -> Option<Slot> {
-        let taken = Arc::strong_count(&self.slots) - 1;
-        let limit = if self.is_busy(now) { BUSY_SLOTS } else { IDLE_SLOTS };
-        (taken < limit).then(|| Slot { _taken: Arc::clone(&self.slots) })
+    pub fn try_pull(&self) -> Option<Slot> {
+        self.pulls.try_take(PULLS)
+    }
+
+    /// Also says for how many blocks of data it may ask.
+    pub fn try_fetch(&self, now: Time) -> Option<(Slot, u16)> {
+        let (limit, blocks) =
+            if self.is_busy(now) { (1, BUSY_FETCH_BLOCKS) } else { (PULLS, MAX_WRITE_BLOCKS) };
+        Some((self.fetches.try_take(limit)?, blocks))
+    }
+
+    pub fn try_merge(&self, now: Time) -> Option<Slot> {
+        self.merges.try_take(if self.is_busy(now) { BUSY_MERGES } else { IDLE_MERGES })
     }
 }

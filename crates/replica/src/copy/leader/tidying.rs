@@ -144,7 +144,7 @@ impl Tidying {
             if matches!(self.tidy, Tidy::Drop(_)) || planted("merge-drops-data") {
                 return Some(Step::Pruning { after: 0 });
             }
-            self.slot = Some(cx.local.pace.try_take(cx.shared.now)?);
+            self.slot = Some(cx.local.pace.try_merge(cx.shared.now)?);
             return Some(self.read(cx, false));
         }
         if !self.pass.is_listed {

@@ -12,9 +12,10 @@ use holdfast_block::{
 use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
 use holdfast_wire::peer::{Body, Pulled, Query};
+use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::damage::Damage;
-use crate::context::{Context, Purpose, Rare};
+use crate::context::{Context, Purpose, Rare, Slot};
 use crate::copy::{fence_notes, other_counted};
 
 /// An object with no more data than this costs a drive less than the barrier after it.
@@ -95,11 +96,14 @@ enum Step {
     Inspecting {
         id: u64,
     },
-    /// Ready to ask, once the last restore, if any, is durable.
+    /// Ready to ask, once the last restore, if any, is durable and the drive has a turn for it.
     Between(Option<Ticket>),
     Asking {
         asking: Asking,
         since: Time,
+        most_blocks: u16,
+        /// The drive's turn to fetch, which background work needs.
+        turn: Option<Slot>,
     },
     /// It goes no further, and waits for the primary to choose another source.
     Objecting,
@@ -228,7 +232,8 @@ impl Pull {
     }
 
     fn retry_soon(&mut self, cx: &Context) {
-        if let Step::Asking { asking, .. } = &mut self.step {
+        if let Step::Asking { asking, turn, .. } = &mut self.step {
+            *turn = None;
             asking.ask_again_soon(cx);
         }
     }
@@ -295,17 +300,32 @@ impl Pull {
                 }
                 self.wanted = std::mem::take(&mut self.doubtful);
             }
-            self.step = Step::Asking { asking: Asking::new(cx), since: cx.now() };
+            self.step = self.begin_asking(cx);
         }
-        if let (Step::Asking { asking, .. }, Some(&source)) = (&mut self.step, self.sources.last())
+        if let Step::Asking { asking, since, most_blocks, turn } = &mut self.step
+            && let Some(&source) = self.sources.last()
         {
+            // A slow or silent source must not hold up the drive's other pulls.
+            turn.take_if(|_| cx.now() - *since >= cx.timing().tick());
             asking.send_if_due(cx, position, source, || Query::Blocks {
                 object: self.object,
                 blocks: self.wanted,
                 held: self.wanted.iter().map(|index| self.own[usize::from(index)]).collect(),
+                most_blocks: *most_blocks,
             });
         }
         Ok(None)
+    }
+
+    fn begin_asking(&self, cx: &mut Context) -> Step {
+        let (turn, most_blocks) = match self.goal {
+            Goal::Sync { background: true, .. } => match cx.local.pace.try_fetch(cx.now()) {
+                Some((turn, blocks)) => (Some(turn), blocks),
+                None => return Step::Between(None),
+            },
+            _ => (None, MAX_WRITE_BLOCKS),
+        };
+        Step::Asking { asking: Asking::new(cx), since: cx.now(), most_blocks, turn }
     }
 
     /// It brought next to nothing, and only waits for that to be durable.

@@ -24,8 +24,8 @@ pub fn answer(cx: &mut Context, asker: Asker, query: Query) {
         Query::Objects { after, newer_than } => {
             cx.local.list(group, after, newer_than, Purpose::ListFor(asker));
         }
-        Query::Blocks { object, blocks, held } if held.len() == blocks.len() => {
-            let purpose = Purpose::CompareFor { asker, object, blocks, held };
+        Query::Blocks { object, blocks, held, most_blocks } if held.len() == blocks.len() => {
+            let purpose = Purpose::CompareFor { asker, object, blocks, held, most_blocks };
             cx.local.read(group, object, blocks, false, purpose);
         }
         Query::Blocks { .. } => {}
@@ -38,10 +38,11 @@ pub fn resume(cx: &mut Context, pledge: u64, purpose: Purpose, found: Found, dam
         (Purpose::ListFor(asker), Found::Objects { objects, more }) if asker.pledge == pledge => {
             send(cx, asker, Pulled::Objects { objects, more });
         }
-        (Purpose::CompareFor { asker, object, blocks, held }, Found::Blocks(found))
-            if asker.pledge == pledge =>
-        {
-            fetch_differences(cx, asker, object, blocks.iter().zip(found).zip(held));
+        (
+            Purpose::CompareFor { asker, object, blocks, held, most_blocks },
+            Found::Blocks(found),
+        ) if asker.pledge == pledge => {
+            fetch_differences(cx, asker, object, most_blocks, blocks.iter().zip(found).zip(held));
         }
         (Purpose::FetchFor { asker, object, blocks, rest }, Found::Blocks(found))
             if asker.pledge == pledge =>
@@ -59,12 +60,14 @@ fn fetch_differences(
     cx: &mut Context,
     asker: Asker,
     object: ObjectKey,
+    most_blocks: u16,
     compared: impl Iterator<Item = ((u16, Block), Option<Version>)>,
 ) {
+    let most_blocks = most_blocks.clamp(1, MAX_WRITE_BLOCKS);
     let (mut blocks, mut rest, mut data_blocks) = (BlockSet::EMPTY, BlockSet::EMPTY, 0);
     for ((index, block), _) in compared.filter(|((_, block), held)| Some(block.version) != *held) {
         data_blocks += u16::from(matches!(block.content, Content::Data { .. }));
-        if data_blocks <= MAX_WRITE_BLOCKS { &mut blocks } else { &mut rest }.insert(index);
+        if data_blocks <= most_blocks { &mut blocks } else { &mut rest }.insert(index);
     }
     if blocks.is_empty() {
         send(cx, asker, Pulled::Blocks { blocks: Vec::new(), rest });

@@ -211,7 +211,7 @@ impl Sync {
     /// On a full drive, one pull at a time may still free space, by bringing trims.
     fn background_slot(&self, cx: &Context) -> Option<Slot> {
         let is_tight = cx.local.reservations.room(cx.local.store.space()) != Room::Plenty;
-        cx.local.pace.try_take(cx.now()).filter(|_| !is_tight || self.pulls.is_empty())
+        cx.local.pace.try_pull().filter(|_| !is_tight || self.pulls.is_empty())
     }
 
     fn ask(&mut self, cx: &mut Context, position: Position) {

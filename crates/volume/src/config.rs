@@ -99,22 +99,19 @@ impl Default for Limits {
 pub struct Fairness {
     /// How often a volume is judged.
     pub period: Duration,
-    /// The least window. A volume that keeps eight times as much in flight is heavy.
+    /// The least window.
     pub floor_blocks: u32,
-    /// Any volume may write a block this often, whatever its window. One that writes more, and keeps
-    /// the floor in flight, is heavy too.
+    /// Any volume may write a block this often, whatever its window. Each request counts as three
+    /// blocks more.
     pub assured_block_gap: Duration,
-    /// How much longer a restrained volume may make writes take than they do at the floor.
-    pub delay_percent: u32,
 }
 
 impl Default for Fairness {
     fn default() -> Self {
         Self {
             period: Duration::from_millis(25),
-            floor_blocks: 16,
+            floor_blocks: 4,
             assured_block_gap: Duration::from_micros(50),
-            delay_percent: 25,
         }
     }
 }

@@ -12,6 +12,9 @@ use crate::Request;
 use crate::context::{Context, Rare, Sleeper};
 use crate::stream::Stream;
 
+/// Smaller pieces would cost the servers more than they spare other tenants.
+const LEAST_PIECE_BLOCKS: u32 = 8;
+
 impl Volume {
     /// Whether its guests' next requests should stay unread for now.
     pub fn must_wait(&self, now: Time) -> bool {
@@ -19,6 +22,7 @@ impl Volume {
     }
 
     pub(super) fn charge(&mut self, cx: &mut Context, request: &Request) {
+        self.ledger.share.note_request(request);
         self.throttle.charge(cx.now, self.grant.volume.limits, request);
         if cx.now < self.throttle.opens_at() {
             self.wake_when_open(cx);
@@ -47,14 +51,14 @@ impl Volume {
     /// A restrained volume's writes are cut smaller, or one piece would overshoot its window.
     pub(super) fn piece_blocks(&self, cx: &Context) -> u16 {
         let half = self.ledger.share.window(cx.now).map_or(u32::MAX, |window| window.div_ceil(2));
-        half.min(MAX_WRITE_BLOCKS.into()) as u16
+        half.clamp(LEAST_PIECE_BLOCKS, MAX_WRITE_BLOCKS.into()) as u16
     }
 
     /// Hands the streams all that may go now.
     pub(super) fn admit(&mut self, cx: &mut Context) {
         let share = &mut self.ledger.share;
         if share.review(cx.now) {
-            self.streams.iter_mut().for_each(|stream| stream.set_heavy(share.is_heavy()));
+            self.streams.iter_mut().for_each(|stream| stream.set_heavy(!share.is_light()));
         }
         let window = share.window(cx.now).filter(|_| !planted("flood-unrestrained"));
         let is_full = |streams: &[Stream]| {
@@ -70,6 +74,7 @@ impl Volume {
             self.streams[self.grant.volume.stripe_of(piece.extent.object.index)].enqueue(cx, piece);
         }
         if !self.held_back.is_empty() {
+            share.note_held_back();
             cx.rare.count(Rare::FloodRestrained);
         }
     }

@@ -76,7 +76,8 @@ fn flood(rig: &mut Rig, rounds: u32, pause: impl Fn(u64) -> u64) -> u64 {
 
 /// These tests' drives are too slow for a flood to exceed the usual assured rate.
 fn stingy() -> Rig {
-    let fairness = Fairness { assured_block_gap: Duration::from_millis(1), ..Fairness::default() };
+    let fairness =
+        Fairness { assured_block_gap: Duration::from_micros(250), ..Fairness::default() };
     Rig::with_limits(Limits { fairness, ..Limits::default() })
 }
 
@@ -95,7 +96,7 @@ fn a_flood_makes_way_only_while_others_are_served() {
     assert_eq!(flood(&mut rig, 10, queueing), 256);
     assert!(rig.groups[0].last_was_heavy);
     crowd(&mut rig, true);
-    assert!((floor..=2 * floor).contains(&flood(&mut rig, 200, queueing)));
+    assert!((floor..=24).contains(&flood(&mut rig, 200, queueing)));
     crowd(&mut rig, false);
     assert_eq!(flood(&mut rig, 40, queueing), 256);
 
@@ -115,8 +116,23 @@ fn a_flood_that_delays_nobody_keeps_its_depth() {
 fn a_deep_queue_within_the_assured_rate_is_never_held_back() {
     let mut rig = Rig::new();
     crowd(&mut rig, true);
-    assert_eq!(flood(&mut rig, 50, queueing), 256);
+    assert_eq!(flood(&mut rig, 50, |writes| writes.div_ceil(4)), 256);
     assert!(rig.groups[0].last_was_heavy);
+}
+
+#[test]
+fn a_busy_committer_is_no_flood() {
+    let mut rig = stingy();
+    crowd(&mut rig, true);
+    for _ in 0..100 {
+        for block in 0..64 {
+            assert_eq!(rig.ask(write(block, 1)), DONE);
+            rig.submit_as(CLIENT, Request::Flush);
+        }
+        rig.pass(queueing(64));
+        rig.save();
+        assert!(!rig.groups[0].last_was_heavy);
+    }
 }
 
 #[test]

@@ -162,13 +162,17 @@ impl ShardLoop {
     }
 
     fn run(mut self) -> io::Result<Infallible> {
-        let mut now = now();
+        let (mut now, mut has_waited_for_drive) = (now(), false);
         loop {
             // Writes for followers go first, since they have the longest way to go. The drives come
             // next, and answers last: what a quick drive has finished by then shares their packets.
             for round in 1.. {
                 self.shard.advance(now);
                 self.reactor.dispatch_urgent(&mut self.shard, is_order);
+                // Answers that have already waited for a drive do not wait for its next batch too.
+                if std::mem::take(&mut has_waited_for_drive) {
+                    self.reactor.flush();
+                }
                 self.start_io(now);
                 if round == ROUNDS_PER_TURN || !self.finish_io(now) {
                     break;
@@ -184,7 +188,7 @@ impl ShardLoop {
             let drives_due = self.drives.iter().flatten().filter_map(|drive| drive.wake_at());
             now = self.reactor.wait(drives_due.chain(self.shard.wake_at()).min())?;
             self.reactor.deliver(now, &mut self.shard);
-            self.finish_io(now);
+            has_waited_for_drive = self.finish_io(now);
         }
     }
 

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 
 pub use barriers::{BarrierNumber, Barriers};
 use bytes::Bytes;
+use holdfast_block::Time;
 use holdfast_drive::Buffer;
 use holdfast_plant::planted;
 use rustc_hash::FxHashMap;
@@ -168,18 +169,20 @@ impl Journal {
         durable < self.end() && durable.saturating_sub(1) / ring < (self.end() - 1) / ring
     }
 
-    pub fn poll(&mut self, io: &mut Io, throttle: bool) {
+    pub fn poll(&mut self, now: Time, io: &mut Io, throttle: bool) {
         if !self.records.is_empty() && self.may_start_batch() {
             self.close_batch(io, throttle);
         }
         let is_landing = self.batches_writing > 0 && !self.is_blocked();
-        self.barriers.poll(io, self.written, self.closed, is_landing);
+        self.barriers.poll(now, io, self.written, self.closed, is_landing);
     }
 
     /// A batch costs two requests and a journal block however small it is, so a small one gathers
-    /// more until those ahead of it are durable.
+    /// more until those ahead of it are durable. Where flushes are slow it does not wait for them,
+    /// so that it is written by the time that the next can start.
     fn may_start_batch(&self) -> bool {
-        let is_behind_another = self.batches_writing > 0 || self.written > self.barriers.durable();
+        let is_flushing = self.written > self.barriers.durable() && !self.barriers.are_slow();
+        let is_behind_another = self.batches_writing > 0 || is_flushing;
         let small = (self.layout.blocks / DRIVE_BLOCKS_PER_GATHERED).min(MAX_GATHERED_BLOCKS);
         let gathers = is_behind_another && (self.data.len() as u64) < small;
         !gathers && self.batches_writing < MAX_BATCHES_WRITING
@@ -245,8 +248,8 @@ impl Journal {
         }
     }
 
-    pub fn finish_barrier(&mut self) {
-        self.barriers.finish(self.written);
+    pub fn finish_barrier(&mut self, now: Time) {
+        self.barriers.finish(now, self.written);
     }
 
     fn batch(&mut self, number: u64) -> &mut Batch {

@@ -232,15 +232,15 @@ impl Store {
         let state = &mut *self.state;
         state.io.pop().or_else(|| {
             let throttle = self.background.must_throttle(state);
-            state.journal.poll(&mut state.io, throttle);
+            state.journal.poll(now, &mut state.io, throttle);
             self.background.poll(now, state, &mut self.room);
             // A checkpoint may just have asked for a barrier.
-            state.journal.poll(&mut state.io, throttle);
+            state.journal.poll(now, &mut state.io, throttle);
             state.io.pop()
         })
     }
 
-    pub fn handle_completion(&mut self, _now: Time, completion: Completion) {
+    pub fn handle_completion(&mut self, now: Time, completion: Completion) {
         if self.state.has_failed {
             return;
         }
@@ -250,7 +250,7 @@ impl Store {
             Err(failure) => return state.fail(failure),
         };
         match finished.purpose {
-            Purpose::Barrier => state.journal.finish_barrier(),
+            Purpose::Barrier => state.journal.finish_barrier(now),
             Purpose::WriteData | Purpose::WriteJournal => state.journal.finish_write(finished.id),
             Purpose::ReadForCaller => reader::finish(state, finished),
             _ => self.background.finish(state, finished),

@@ -20,6 +20,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [When the copy with the longest history is damaged](damaged-authority.md)
 - [Failure detection and failover](failure-detection.md)
 - [Room as allowances](room-as-allowances.md)
+- [A rebuild fetches one small piece at a time](pacing-background-work.md)
 - [Deleted volumes as gaps between ids](deleted-volumes-as-gaps.md)
 
 ## The gateway
@@ -52,6 +53,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [Polling while busy](polling.md)
 - [Fewer packets, requests and copies](fewer-packets-and-requests.md)
 - [Four choices on the commit path, built both ways](commit-trade-offs.md)
+- [Where a database's commit waits](database-commits.md)
 
 ## Evidence
 

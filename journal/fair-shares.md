@@ -13,7 +13,7 @@ tenants' commits. At 5,000 commits a second on tmpfs, a neighbour writing 1 MiB 
   tenant that has the cluster to itself.
 - **Keep the queue at the source**, in the flooding guest's own socket. Chosen.
 
-## What we built
+## What we built first
 
 1. The gateway calls a volume **heavy** when, for 75 ms, it has kept 512 KiB in flight, or 64 KiB at over 78 MiB/s.
 2. Each write says whether its volume is heavy. A shard that has had a light write in the last 250 ms tells other volumes
@@ -31,8 +31,7 @@ and before the assured rate. p99 is the other tenants'; rates are the flood's, i
 | 32 KiB, 10% | 2.1 ms | 3.8 ms | 190, 334 | 1.8 ms | 181, 700 |
 
 A lone flood lost nothing that we can see. Beside others it loses a third to two thirds, and on a busy fleet there are
-always others. The tighter setting bought little against small writes, so we kept the looser. On a real disk neither the
-floods nor background work stay within twice the usual p99 yet: see [latency.md](../docs/latency.md).
+always others. The tighter setting bought little against small writes, so we kept the looser.
 
 ## A wrong guess
 
@@ -41,12 +40,43 @@ We thought that 75 ms would tell a flood from a database's checkpoint. With 2 ms
 there to look heavy, the window then delays the log, group commit makes the next append larger, and the volume never looks
 light again.
 
-So every volume now has an **assured rate** of 78 MiB/s, with 100 ms of it saved up, and no window binds below that. A test
-shows the rule; the benchmark has not been repeated on a quiet machine. The price is that drives slower than that get no
+So every volume now has an **assured rate** of 78 MiB/s, with 100 ms of it saved up, and no window binds below that. The
+price is that drives slower than that get no
 protection except from an operator's limit.
+
+## The window did not bind
+
+On eight cores, 128 small writes in flight still took a neighbour's p99 from 0.6 to 5.9 ms, and kept 82% of their rate. A log of
+the window showed it at its largest, 8 MiB, nearly all the time. Three things were wrong.
+
+- **It grew although it was not full.** The queue was in the gateway's thread, before a write is timed, so delays looked fine.
+- **The probe measured the flood.** With 64 KiB of small writes in flight, a write took 0.7 ms, where a whole commit alone took 0.3.
+- **Small writes were too cheap.** The assured 78 MiB/s was 20,000 of them a second.
+
+Now the window grows only when it has held something back. It shrinks when the mean write takes longer than **two of the
+quickest** in the last second or two, which is what drives that flush back to back give anyone. The least time is proof against
+background work, and the mean was not. Each request is charged three blocks more, and the floor is 16 KiB.
+
+`scripts/bench-latency --rate 3000` on a quiet 8-core virtual machine, single runs; after the first row, of 2 s on 1 GiB drives.
+Each cell is the neighbours' p99 without and with the flood in ms, and the flood's MiB/s.
+
+| Floor, charge | tmpfs, 4 KiB flood | tmpfs, 1 MiB | Disk, 4 KiB | Disk, 1 MiB |
+|---|--:|--:|--:|--:|
+| The first design | 0.6, 5.9; 283 | 0.6, 2.3; 372 | 2.1, 8.0; 195 | 2.1, 2.4; 216 |
+| 64 KiB, none | 0.8, 2.4; 158 | 0.8, 1.1; 375 | 1.7, 6.1; 103 | 1.7, 3.4; 177 |
+| 32 KiB, one block | 0.8, 1.8; 134 | 0.8, 0.9; 313 | 1.9, 3.3; 89 | 1.9, 2.7; 165 |
+| **16 KiB, three** | 0.8, 1.4; 107 | 0.8, 0.9; 260 | 2.8, 3.9; 60 | 2.8, 2.6; 156 |
+
+**The flood pays**: beside others it keeps a fifth to a third of its rate. So it matters more whom the rule catches.
+
+- A volume that flushes after every few writes is **committing**. It is heavy only with 1 MiB in flight. Otherwise the busiest
+  database would be throttled at the very peak that we are judged by.
+- A volume that writes deeply and never waits makes no crowd, even if it is not heavy. Otherwise, of sixteen equal floods, the
+  slower would restrain the faster.
 
 ## Not covered
 
+- A flood that flushes after every few writes, and keeps under 1 MiB in flight, is not restrained. It takes an operator's limit.
 - Floods of reads are not restrained, and readers do not make a shard crowded.
 - Only a primary's shard reports a crowd, so a tenant that shares nothing but a follower's drive is not seen.
 - Floods on different hypervisors do not probe at the same moment, so each may take the others' queues for the drives' own

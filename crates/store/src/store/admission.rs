@@ -221,7 +221,10 @@ fn stream_for(state: &mut State, blocks: u64) -> Stream {
         1 if state.journal.expects_lone_block() => Stream::Lone,
         ..LARGE_WRITE_BLOCKS => Stream::Crowd,
         _ => {
-            state.io.stats.large_write_blocks += blocks;
+            // A database's log reaches 64 KiB when it is being delayed. Compaction would add to that.
+            if blocks >= 2 * LARGE_WRITE_BLOCKS {
+                state.io.stats.large_write_blocks += blocks;
+            }
             Stream::Large
         }
     }

@@ -71,7 +71,29 @@ At ba40125, with QEMU 10.0.2, Linux 6.1, PostgreSQL 15 and simulated drives, on 
 | Confirmed transactions | 4,657 | 4,121 | 4,010 | 4,187 | 4,417 | 21,392 |
 
 None was lost, no guest saw an error, and `e2fsck -fn` and `pg_amcheck` were clean all 150 times. With the planted bug
-`vhost-flush-dropped`, the suite's three cuts fail.
+`vhost-flush-dropped`, the suite's test fails: in one run, at its first cut, where a client had been told of 19 transactions and the
+database had 17.
+
+## Speed
+
+`scripts/bench-frontends --rounds 5` at ba40125, with drives on tmpfs. **The 32 cores were crowded (load average 70 to 81), at which polling
+turns itself off.** Times are medians in µs. A ratio is vhost-user's over NBD's: the median, and range, of the five rounds' own ratios.
+
+| Load | | NBD | vhost-user | Ratio |
+|---|---|--:|--:|--:|
+| One volume, 1,000 commits/s | Commit p50 | 477 | 487 | 1.02 (0.83–1.17) |
+| | Commit p99 | 7,807 | 7,583 | 0.99 (0.63–1.49) |
+| | Gateway's CPU per write | 98 | 98 | 1.00 (0.91–1.19) |
+| 16 volumes, skewed, 20,000/s | Commit p50 | 1,863 | 1,871 | 0.90 (0.54–1.30) |
+| | Commit p99 | 17,407 | 13,759 | 0.85 (0.47–1.02) |
+| | Gateway's CPU per write | 38 | 37 | 0.99 (0.92–1.12) |
+| 16 volumes, database, 5,000/s | Commit p50 | 1,311 | 1,439 | 0.99 (0.85–1.25) |
+| | Commit p99 | 15,231 | 11,071 | 0.78 (0.58–0.91) |
+| | Gateway's CPU per write | 103 | 96 | 0.95 (0.83–1.14) |
+
+**We expected a clear gain, and this shows none** but in the database's p99. A lane that sleeps must be woken, by an event descriptor just as by
+a socket, and a profile of the gateway was led by scheduling and by sends, with either kind of client. Two savings are not in these figures,
+and are so far unmeasured: a polling lane needs no kick, and a real guest's NBD requests also cross QEMU, which the benchmark's do not.
 
 ## What we got wrong in the tests
 

@@ -97,7 +97,8 @@ impl FrameWriter {
             self.bulks.push_back((start, part));
         });
         self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
-        postcard::to_io(&message, &mut self.bytes).expect("a vector takes any message");
+        self.bytes = postcard::to_extend(&message, mem::take(&mut self.bytes))
+            .expect("a vector takes any message");
         let body_bytes = self.bytes.len() - start - HEADER_BYTES;
         if body_bytes + bulk_bytes > MAX_BODY_BYTES {
             self.bytes.truncate(start);

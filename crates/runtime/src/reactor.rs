@@ -25,6 +25,8 @@ use crate::{ClusterFile, Incoming};
 pub const FIRST_RESERVED_TOKEN: usize = 1 << 62;
 const ALARM: Token = Token(FIRST_RESERVED_TOKEN);
 const EVENTS_PER_TURN: usize = 1024;
+/// Merely asking for events can take this long.
+const NO_WAIT: Duration = Duration::from_micros(10);
 
 /// Work that appears in memory, such as a guest's ring, and brings an event only if that is asked for.
 pub trait Watched {
@@ -53,6 +55,8 @@ pub struct Reactor {
     polling: Polling,
     transport: Transport,
     urgent: Vec<Endpoint>,
+    /// Several sources were ready before the last wait began.
+    is_behind: bool,
 }
 
 impl Reactor {
@@ -69,7 +73,7 @@ impl Reactor {
             Transport::new(own, cluster, keyring, listener, registry, Token(ALARM.0 + 1))?;
         let (events, polling) =
             (Events::with_capacity(EVENTS_PER_TURN), Polling::new(Duration::ZERO));
-        Ok(Self { poll, events, alarm, polling, transport, urgent: Vec::new() })
+        Ok(Self { poll, events, alarm, polling, transport, urgent: Vec::new(), is_behind: false })
     }
 
     /// Lets a busy loop look for more work for this long before it sleeps.
@@ -119,6 +123,7 @@ impl Reactor {
             self.polling.record_wait(ended - began);
             self.polling.begin_turn(ended);
         }
+        self.is_behind = now() - began < NO_WAIT && self.events.iter().nth(1).is_some();
         for event in &self.events {
             match event.token() {
                 ALARM => self.alarm.handle_ring(),
@@ -203,10 +208,14 @@ impl Reactor {
     }
 
     /// Like [`dispatch`](Self::dispatch), but connections that have no message for which
-    /// `is_urgent` holds wait for the next flush.
+    /// `is_urgent` holds wait for the next flush. So do all while the thread is behind with its
+    /// work: one packet for each peer in place of two then shortens every wait.
     pub fn dispatch_urgent(&mut self, node: &mut impl Node, is_urgent: impl Fn(&Message) -> bool) {
         while let Some(outgoing) = node.poll_message() {
-            if is_urgent(&outgoing.message) && !self.urgent.contains(&outgoing.to) {
+            if !self.is_behind
+                && is_urgent(&outgoing.message)
+                && !self.urgent.contains(&outgoing.to)
+            {
                 self.urgent.push(outgoing.to);
             }
             self.send(outgoing);

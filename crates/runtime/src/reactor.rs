@@ -25,8 +25,6 @@ use crate::{ClusterFile, Incoming};
 pub const FIRST_RESERVED_TOKEN: usize = 1 << 62;
 const ALARM: Token = Token(FIRST_RESERVED_TOKEN);
 const EVENTS_PER_TURN: usize = 1024;
-/// Merely asking for events can take this long.
-const NO_WAIT: Duration = Duration::from_micros(10);
 
 /// Work that appears in memory, such as a guest's ring, and brings an event only if that is asked for.
 pub trait Watched {
@@ -55,8 +53,6 @@ pub struct Reactor {
     polling: Polling,
     transport: Transport,
     urgent: Vec<Endpoint>,
-    /// Several sources were ready before the last wait began.
-    is_behind: bool,
 }
 
 impl Reactor {
@@ -73,7 +69,7 @@ impl Reactor {
             Transport::new(own, cluster, keyring, listener, registry, Token(ALARM.0 + 1))?;
         let (events, polling) =
             (Events::with_capacity(EVENTS_PER_TURN), Polling::new(Duration::ZERO));
-        Ok(Self { poll, events, alarm, polling, transport, urgent: Vec::new(), is_behind: false })
+        Ok(Self { poll, events, alarm, polling, transport, urgent: Vec::new() })
     }
 
     /// Lets a busy loop look for more work for this long before it sleeps.
@@ -123,7 +119,6 @@ impl Reactor {
             self.polling.record_wait(ended - began);
             self.polling.begin_turn(ended);
         }
-        self.is_behind = now() - began < NO_WAIT && self.events.iter().nth(1).is_some();
         for event in &self.events {
             match event.token() {
                 ALARM => self.alarm.handle_ring(),
@@ -208,14 +203,10 @@ impl Reactor {
     }
 
     /// Like [`dispatch`](Self::dispatch), but connections that have no message for which
-    /// `is_urgent` holds wait for the next flush. So do all while the thread is behind with its
-    /// work: one packet for each peer in place of two then shortens every wait.
+    /// `is_urgent` holds wait for the next flush.
     pub fn dispatch_urgent(&mut self, node: &mut impl Node, is_urgent: impl Fn(&Message) -> bool) {
         while let Some(outgoing) = node.poll_message() {
-            if !self.is_behind
-                && is_urgent(&outgoing.message)
-                && !self.urgent.contains(&outgoing.to)
-            {
+            if is_urgent(&outgoing.message) && !self.urgent.contains(&outgoing.to) {
                 self.urgent.push(outgoing.to);
             }
             self.send(outgoing);

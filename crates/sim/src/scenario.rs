@@ -46,10 +46,12 @@ pub enum Profile {
     Reshape,
     /// Growth, a drain and a rolling restart with the shipped timers, which guests must not notice.
     Rolling,
+    /// The network flips bits in guests' data. Only on request.
+    Garbled,
 }
 
 impl Profile {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -66,8 +68,9 @@ impl Profile {
         Self::Migrations,
         Self::Reshape,
         Self::Rolling,
+        Self::Garbled,
     ];
-    const WEIGHTS: [u32; 16] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1];
+    const WEIGHTS: [u32; 17] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1, 0];
 }
 
 impl fmt::Display for Profile {

@@ -144,6 +144,14 @@ fn volume_churn() {
 }
 
 #[test]
+fn garbled_data_is_noticed_on_every_hop() {
+    let tally = run(Some(Profile::Garbled), 0..60);
+    for kind in ["garbled-to-primary", "garbled-to-follower", "garbled-to-gateway"] {
+        assert!(count(&tally, "network", kind) >= 20, "too seldom {kind}");
+    }
+}
+
+#[test]
 fn vast_discards() {
     let tally = run(Some(Profile::Discards), 0..20);
     assert!(count(&tally, "judged", "others-wrote-beside-refused-trims") >= 5);

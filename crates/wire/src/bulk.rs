@@ -19,7 +19,7 @@ enum Place<'a> {
 
 impl Message {
     /// Moves the data out, part by part.
-    pub(crate) fn take_bulk(&mut self, mut take: impl FnMut(Bytes)) {
+    pub fn take_bulk(&mut self, mut take: impl FnMut(Bytes)) {
         match self.place() {
             Some(Place::Write(bytes)) if !bytes.is_empty() => take(mem::take(bytes)),
             Some(Place::Read(blocks)) => {
@@ -31,7 +31,7 @@ impl Message {
     }
 
     /// Puts back what [`Self::take_bulk`] took. Returns whether it fits the message.
-    pub(crate) fn put_bulk(&mut self, mut bulk: Bytes) -> bool {
+    pub fn put_bulk(&mut self, mut bulk: Bytes) -> bool {
         match self.place() {
             Some(Place::Write(bytes)) => mem::replace(bytes, bulk).is_empty(),
             Some(Place::Read(blocks)) => {

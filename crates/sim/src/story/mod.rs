@@ -10,6 +10,7 @@ mod copies;
 mod dangers;
 mod disaster;
 mod discards;
+mod garbling;
 mod measures;
 mod migrations;
 mod operator;
@@ -59,6 +60,7 @@ impl World<'_> {
             Profile::Flushes => self.cut_under_load(Danger::FlushStorm),
             Profile::Compaction => self.cut_under_load(Danger::Compaction),
             Profile::Churn => self.churn(),
+            Profile::Garbled => self.garble(),
             Profile::Discards => self.discard_vastly(),
             Profile::Migrations => self.migration_storms(),
             Profile::Rebuild => self.cut_during_recovery(),

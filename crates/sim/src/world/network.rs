@@ -29,6 +29,8 @@ pub struct Network {
     pub walls: Vec<Wall>,
     /// The chance that a message is lost, and that it is repeated, and that it is held back.
     pub mischief: f64,
+    /// The chance that a message's data has a bit flipped.
+    pub garbling: f64,
     /// Without a word, against this module's invariant: the next message that this picks.
     pub loses_next: Option<fn(&Message) -> bool>,
     recording: Option<Vec<Event>>,
@@ -81,7 +83,7 @@ pub enum Event {
 }
 
 impl World<'_> {
-    pub(super) fn send(&mut self, from: Pid, Outgoing { to, address, message }: Outgoing) {
+    pub(super) fn send(&mut self, from: Pid, Outgoing { to, address, mut message }: Outgoing) {
         let Some(&to) = self.pids.get(&to) else {
             return self.fail("a message to nobody", format!("{to:?} does not exist"));
         };
@@ -108,6 +110,9 @@ impl World<'_> {
         if self.network.loses_next.take_if(|picks| picks(&message)).is_some() {
             return;
         }
+        if self.network.garbling > 0.0 && self.dice.chance(self.network.garbling) {
+            self.flip_a_bit(&mut message);
+        }
         let mischief = self.network.mischief;
         let patience = self.scenario.physics.link_timeout;
         if self.dice.chance(mischief) {
@@ -126,6 +131,22 @@ impl World<'_> {
             self.tally.add("network", "message-overtaken", 1);
             let delay = self.dice.span(micros(10), patience);
             self.later(delay, Event::Stray { from, to, message });
+        }
+    }
+
+    fn flip_a_bit(&mut self, message: &mut Message) {
+        let mut bulk = Vec::new();
+        message.take_bulk(|part| bulk.extend(part));
+        if !bulk.is_empty() {
+            let bit = self.dice.within(0..=bulk.len() as u64 * 8 - 1) as usize;
+            bulk[bit / 8] ^= 1 << (bit % 8);
+            assert!(message.put_bulk(bulk.into()));
+            let kind = match message {
+                Message::ToPrimary(_) => "garbled-to-primary",
+                Message::Peer(_) => "garbled-to-follower",
+                _ => "garbled-to-gateway",
+            };
+            self.tally.add("network", kind, 1);
         }
     }
 

@@ -29,9 +29,9 @@ pub struct Config {
 
 #[derive(Clone, Debug)]
 pub struct Timing {
-    /// Between pings to each shard that shares a group with this one.
+    /// Between pings to a shard that owes an answer.
     pub heartbeat: Duration,
-    /// How long a peer may leave pings unanswered, or alone hold up writes, before it is dropped.
+    /// How long a peer may leave messages unanswered, or alone hold up writes, before it is dropped.
     pub silence: Duration,
     /// How long the background scrub takes to read a whole drive.
     pub scrub_period: Duration,
@@ -56,6 +56,12 @@ impl Timing {
     /// How long a broken connection may take to come back before its peer is taken for dead.
     pub(crate) fn redial(&self) -> Duration {
         self.tick() * 3
+    }
+
+    /// How old a follower's last echo may be before a gateway's challenge makes it be pinged.
+    /// Gateways need a recent one, whatever the heartbeat.
+    pub(crate) fn fresh(&self) -> Duration {
+        (self.heartbeat * 2).min(Duration::from_millis(200))
     }
 
     /// Between repeats of an unanswered request.

@@ -284,7 +284,7 @@ impl Timers {
         }
         let lane = holdfast_volume::Timing::default();
         let lane = holdfast_volume::Timing {
-            ping: lane.ping / haste,
+            renewal: lane.renewal / haste,
             doubt: lane.doubt / haste,
             silence: lane.silence / haste,
             give_up: lane.give_up / haste,

@@ -30,20 +30,20 @@ impl Config {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
-    /// How often each primary's shard is pinged.
-    pub ping: Duration,
+    /// How long before a shard's voucher runs out it is asked for the next.
+    pub renewal: Duration,
     /// A stream that owes an answer and gives none for this long holds up flushes, and its
     /// group's other copies are asked who leads.
     pub doubt: Duration,
-    /// A flush waits until every primary has echoed a ping sent at most this long before it. A
-    /// primary can itself take 550 ms to notice that its followers are gone, and fall silent just
-    /// before it says so. The two together must stay under the second that promise 5 allows.
+    /// A flush waits until every primary has vouched that it and its followers were there at most
+    /// this long before it. It must stay under the second that promise 5 allows.
     pub silence: Duration,
     /// A stream or link that gives no answer for this long is started afresh.
     pub give_up: Duration,
     /// How often managers hear from the lane when nothing changes.
     pub report: Duration,
-    /// A volume unused for this long gives back its memory.
+    /// A volume unused for this long gives back its memory. A shard that no flush has needed for
+    /// this long is asked for no more vouchers, and is pinged only this often.
     pub idle: Duration,
     /// A visit ends when it has had no client for this long.
     pub visit: Duration,
@@ -52,9 +52,9 @@ pub struct Timing {
 impl Default for Timing {
     fn default() -> Self {
         Self {
-            ping: Duration::from_millis(200),
+            renewal: Duration::from_millis(200),
             doubt: Duration::from_millis(50),
-            silence: Duration::from_millis(400),
+            silence: Duration::from_millis(900),
             give_up: Duration::from_secs(2),
             report: Duration::from_secs(1),
             idle: Duration::from_secs(10),

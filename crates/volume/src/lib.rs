@@ -11,6 +11,7 @@ mod context;
 mod guest;
 mod host;
 mod lane;
+mod link;
 mod meter;
 mod migration;
 mod retention;

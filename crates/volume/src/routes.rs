@@ -4,18 +4,17 @@
 //! exactly for each shard that leads some group in use.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use holdfast_block::{Epoch, GroupId, Time, Version, VolumeId};
-use holdfast_map::{Claim, Endpoint, Route, ShardId, Site};
+use holdfast_map::{Claim, Route, ShardId, Site};
 use holdfast_wire::stream::{Request, StreamId};
-use holdfast_wire::{Message, Outgoing};
 use rustc_hash::FxHashMap;
 
 use crate::Timing;
 use crate::config::pause_after;
-use crate::context::{Agenda, Alarm, RouteUser, Sleeper};
+use crate::context::{Agenda, RouteUser};
+use crate::link::Link;
 
 /// After this long, the copies that the lane knows of may all be gone, so managers are asked too.
 const LOST_AFTER: Duration = Duration::from_secs(1);
@@ -52,21 +51,6 @@ impl Group {
     }
 }
 
-struct Link {
-    address: SocketAddr,
-    groups: BTreeSet<GroupId>,
-    /// While it is down, streams wait and only pings are sent.
-    down_since: Option<Time>,
-    /// When the latest ping that has been echoed was sent. Unlike the time of a message's arrival,
-    /// this cannot flatter a shard whose words sat in a queue or in a paused gateway.
-    echoed: Option<Time>,
-    /// When the first ping since the last echo was sent.
-    owed_since: Option<Time>,
-    /// Volumes with a flush that waits for the next echo.
-    listeners: BTreeSet<VolumeId>,
-    alarm: Alarm,
-}
-
 impl Routes {
     pub fn join(&mut self, group: GroupId, stream: RouteUser, asker: (VolumeId, Claim)) {
         let group = self.groups.entry(group).or_default();
@@ -92,7 +76,7 @@ impl Routes {
     /// Where to open a stream, unless it is known to be pointless.
     pub fn reachable_primary(&self, id: GroupId) -> Option<Site> {
         let site = self.groups.get(&id)?.primary()?;
-        self.links[&site.shard].down_since.is_none().then_some(site)
+        (!self.links[&site.shard].is_down()).then_some(site)
     }
 
     /// Takes the route if it is news. Returns the streams that must move to another primary.
@@ -111,10 +95,10 @@ impl Routes {
         let Some(new) = group.primary().filter(|&new| Some(new) != old) else { return Vec::new() };
         let streams = group.streams.iter().copied().collect();
         self.unlink(id, old);
-        let link = self.links.entry(new.shard).or_insert_with(|| Link::new(new.address));
+        let link = self.links.entry(new.shard).or_insert_with(|| Link::new(new.shard, new.address));
         link.address = new.address;
         link.groups.insert(id);
-        agenda.wake_by(now, Sleeper::Link(new.shard), &mut link.alarm);
+        link.wake_by(now, agenda);
         streams
     }
 
@@ -132,8 +116,8 @@ impl Routes {
         if trouble >= LOST_AFTER {
             self.lost.insert(id);
         }
-        let link = self.groups[&id].primary().map(|site| &self.links[&site.shard]);
-        let unheard_for = link.and_then(|link| link.trouble(now)).unwrap_or_default();
+        let link = self.groups[&id].primary().and_then(|site| self.links.get_mut(&site.shard));
+        let unheard_for = link.map(|link| link.doubt(now, trouble, agenda)).unwrap_or_default();
         let group = self.group(id);
         let (Some(route), Some((volume, claim))) = (&group.route, group.asker) else { return };
         if group.searched_at.is_some_and(|at| now - at < pause_after(trouble)) {
@@ -159,41 +143,40 @@ impl Routes {
         std::mem::take(&mut self.lost).into_iter().collect()
     }
 
-    /// Whether the shard was alive within `span` before `at`. If that is not yet known, `volume`
-    /// will be among those returned by the next [`Self::echo`].
+    /// Whether the shard's groups were in touch with their copies shortly before `at`. If that is not
+    /// yet known, `volume` will be among those returned by the next [`Self::echo`].
     pub fn was_alive(
         &mut self,
-        shard: ShardId,
-        at: Time,
-        span: Duration,
+        (shard, at): (ShardId, Time),
         volume: VolumeId,
+        timing: &Timing,
+        agenda: &mut Agenda,
     ) -> bool {
-        let Some(link) = self.links.get_mut(&shard) else { return false };
-        let alive = link.echoed.is_some_and(|sent| at - sent <= span);
-        if !alive {
-            link.listeners.insert(volume);
-        }
-        alive
+        self.links.get_mut(&shard).is_some_and(|link| link.was_alive(at, volume, timing, agenda))
     }
 
-    /// Records a pong. Returns the streams that can now open, and the volumes that waited for it.
-    pub fn echo(&mut self, shard: ShardId, sent: Time) -> (Vec<RouteUser>, BTreeSet<VolumeId>) {
+    /// Records a pong, or a voucher for some time. Returns the streams that can now open, and the
+    /// volumes that waited for it.
+    pub fn echo(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        vouched: Option<Time>,
+        timing: &Timing,
+        agenda: &mut Agenda,
+    ) -> (Vec<RouteUser>, BTreeSet<VolumeId>) {
         let Some(link) = self.links.get_mut(&shard) else { return Default::default() };
-        link.echoed = link.echoed.max(Some(sent));
-        link.owed_since = None;
-        let listeners = std::mem::take(&mut link.listeners);
-        let was_down = link.down_since.take().is_some();
+        let was_down = link.is_down();
+        let listeners = link.handle_echo(now, vouched, timing, agenda);
         (if was_down { self.streams_at(shard) } else { Vec::new() }, listeners)
     }
 
     /// Returns the streams that have just been cut.
     pub fn link_down(&mut self, now: Time, shard: ShardId, agenda: &mut Agenda) -> Vec<RouteUser> {
-        let Some(link) = self.links.get_mut(&shard).filter(|link| link.down_since.is_none()) else {
+        let Some(link) = self.links.get_mut(&shard).filter(|link| !link.is_down()) else {
             return Vec::new();
         };
-        link.down_since = Some(now);
-        // Not at once: a peer that answers a ping and then hangs up must not make the lane spin.
-        agenda.wake_by(now + Duration::from_millis(1), Sleeper::Link(shard), &mut link.alarm);
+        link.handle_down(now, agenda);
         self.streams_at(shard)
     }
 
@@ -202,8 +185,8 @@ impl Routes {
         groups.flat_map(|id| self.groups[id].streams.iter().copied()).collect()
     }
 
-    /// Pings the shard, and looks for its successors if it is in trouble. Returns whether it has
-    /// been silent for so long that it should be taken for down.
+    /// Pings the shard if that is due, and looks for its successors if it is in trouble. Returns
+    /// whether it has been silent for so long that it should be taken for down.
     pub fn ring(
         &mut self,
         (now, at): (Time, Time),
@@ -212,43 +195,11 @@ impl Routes {
         agenda: &mut Agenda,
     ) -> bool {
         let Some(link) = self.links.get_mut(&shard) else { return false };
-        if !link.alarm.take(at) {
-            return false;
-        }
-        let unanswered = link.owed_since.map(|since| now - since).filter(|&d| d >= timing.doubt);
-        let trouble = unanswered.max(link.down_since.map(|since| now - since));
-        let hopeless = link.down_since.is_none() && unanswered >= Some(timing.give_up);
-
-        link.owed_since.get_or_insert(now);
-        let (to, address) = (Endpoint::Shard(shard), Some(link.address));
-        agenda.messages.push_back(Outgoing { to, address, message: Message::ping(now) });
-        let pause = trouble.map_or(timing.ping, pause_after);
-        agenda.wake_by(now + pause, Sleeper::Link(shard), &mut link.alarm);
-
-        if let Some(trouble) = trouble {
-            for id in link.groups.clone() {
-                self.search(now, id, trouble, agenda);
-            }
+        let Some(trouble) = link.ring(now, at, timing, agenda) else { return false };
+        let hopeless = !link.is_down() && trouble >= timing.give_up;
+        for id in link.groups.clone() {
+            self.search(now, id, trouble, agenda);
         }
         hopeless
-    }
-}
-
-impl Link {
-    /// How long it has been down or owed an echo.
-    fn trouble(&self, now: Time) -> Option<Duration> {
-        self.owed_since.into_iter().chain(self.down_since).min().map(|since| now - since)
-    }
-
-    fn new(address: SocketAddr) -> Self {
-        Self {
-            address,
-            groups: BTreeSet::new(),
-            down_since: None,
-            echoed: None,
-            owed_since: None,
-            listeners: BTreeSet::new(),
-            alarm: Alarm::default(),
-        }
     }
 }

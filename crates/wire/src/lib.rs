@@ -13,6 +13,8 @@ pub mod relay;
 pub mod stream;
 pub mod traffic;
 
+use std::time::Duration;
+
 use holdfast_block::Time;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +39,16 @@ pub enum Message {
     FromManager(control::FromManager),
     Relay(relay::Relay),
     Notice(notice::Notice),
+    /// A ping from a lane that has flushes to answer. The shard replies with a `Voucher`.
+    Challenge {
+        sent: u64,
+    },
+    /// Each group that the shard has not closed streams of was in touch with all its counted copies
+    /// at most `age` before the challenge arrived.
+    Voucher {
+        sent: u64,
+        age: Duration,
+    },
 }
 
 impl Message {

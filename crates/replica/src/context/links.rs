@@ -1,52 +1,100 @@
-//! Failure detection between shards.
+//! Failure detection between shards. Only a peer that owes an answer is pinged, so the cost follows
+//! the work and not the number of peers.
 //!
-//! Invariant: a peer is trusted only on answers to our own pings, so a one-way cut is noticed at
-//! both ends; and time that we spent stopped ourselves is never held against anyone.
+//! Invariant: a peer is trusted only on answers to our own messages, so a one-way cut is noticed by
+//! whoever waits; and time that we spent stopped ourselves is never held against anyone.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{Endpoint, ShardId};
+use holdfast_plant::planted;
 use holdfast_wire::Message;
+use holdfast_wire::peer::Body;
+use rustc_hash::FxHashMap;
 
 use super::Post;
 use crate::config::Timing;
 
 #[derive(Default)]
 pub struct Links {
-    peers: BTreeMap<ShardId, Link>,
-    next_round: Time,
+    peers: FxHashMap<ShardId, Link>,
     /// A route has changed, so the set of peers may have.
     pub are_outdated: bool,
 }
 
+/// A shard that shares a group with this one.
+pub struct Peer {
+    pub address: SocketAddr,
+    /// It has a counted copy of a group that is led from here.
+    pub is_follower: bool,
+}
+
 struct Link {
-    address: SocketAddr,
-    answered: Time,
+    peer: Peer,
+    /// When the latest message that it has echoed was sent.
+    echoed: Time,
+    /// When the first question since its last answer was sent.
+    owed_since: Option<Time>,
     down_since: Option<Time>,
+    pinged: Time,
+    /// It was a suspect at the last tick, so no group that counts it has served since.
+    is_given_up: bool,
 }
 
 impl Links {
     /// Watches exactly these shards from now on.
-    pub fn watch(&mut self, now: Time, peers: BTreeMap<ShardId, SocketAddr>) {
+    pub fn watch(&mut self, now: Time, peers: FxHashMap<ShardId, Peer>) {
         self.peers.retain(|shard, _| peers.contains_key(shard));
-        for (shard, address) in peers {
-            let fresh = Link { address, answered: now, down_since: None };
-            self.peers.entry(shard).or_insert(fresh).address = address;
+        for (shard, peer) in peers {
+            let link = self.peers.entry(shard).or_insert_with(|| Link::new(peer.address));
+            // A new follower means a new epoch, which serves only on answers that are yet to come.
+            if peer.is_follower && !link.peer.is_follower {
+                link.echoed = now;
+            }
+            link.peer = peer;
         }
     }
 
-    pub fn handle_pong(&mut self, now: Time, shard: ShardId) {
+    pub fn note_sent(&mut self, now: Time, shard: ShardId, body: &Body) {
+        if let Body::Prepare { .. } | Body::Poll { .. } | Body::Order { .. } | Body::Pull { .. } =
+            body
+            && let Some(link) = self.peers.get_mut(&shard)
+        {
+            link.owed_since.get_or_insert(now);
+        }
+    }
+
+    pub fn note_received(&mut self, now: Time, shard: ShardId, body: &Body) {
+        match body {
+            Body::Ack { ack, .. } => self.handle_answer(now, shard, ack.echo.map(Time)),
+            Body::Answer { .. } | Body::Pulled { .. } => self.handle_answer(now, shard, None),
+            _ => {}
+        }
+    }
+
+    pub fn handle_answer(&mut self, now: Time, shard: ShardId, echo: Option<Time>) {
         if let Some(link) = self.peers.get_mut(&shard) {
-            (link.answered, link.down_since) = (now, None);
+            (link.owed_since, link.down_since, link.is_given_up) = (None, None, false);
+            // An echo from the future was meant for an earlier process.
+            link.echoed = echo.filter(|&sent| sent <= now).unwrap_or_default().max(link.echoed);
         }
     }
 
     /// A peer that was given up for dead has spoken, so find out at once whether it hears us.
-    pub fn handle_sign_of_life(&self, now: Time, shard: ShardId, timing: &Timing, post: &mut Post) {
-        if self.suspects(shard, now, timing) {
-            self.peers[&shard].ping(now, shard, post);
+    pub fn handle_sign_of_life(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        timing: &Timing,
+        post: &mut Post,
+    ) {
+        if let Some(link) = self.peers.get_mut(&shard)
+            && link.is_suspect(now, timing)
+            && now - link.pinged >= timing.tick()
+        {
+            link.ping(now, shard, post);
         }
     }
 
@@ -57,10 +105,25 @@ impl Links {
         }
     }
 
+    /// How long ago every follower of a serving group was last known to hear us. Those that have not
+    /// shown it lately are pinged, so that the next to ask gets a better answer.
+    pub fn vouch(&mut self, now: Time, timing: &Timing, post: &mut Post) -> Duration {
+        let mut oldest = now;
+        for (&shard, link) in &mut self.peers {
+            if link.peer.is_follower && !link.is_given_up {
+                oldest = oldest.min(link.echoed);
+                if now - link.echoed.max(link.pinged) >= timing.fresh() {
+                    link.ping(now, shard, post);
+                }
+            }
+        }
+        if planted("vouches-for-unheard-followers") { Duration::ZERO } else { now - oldest }
+    }
+
     /// This thread did not run for `span`, so answers may be waiting unread.
-    pub fn excuse(&mut self, span: std::time::Duration) {
+    pub fn excuse(&mut self, span: Duration) {
         for link in self.peers.values_mut() {
-            link.answered = link.answered + span;
+            link.owed_since = link.owed_since.map(|since| since + span);
             link.down_since = link.down_since.map(|since| since + span);
         }
     }
@@ -72,35 +135,50 @@ impl Links {
     /// Whether some peer is late, but not yet given up. A failover may be about to start.
     pub fn in_doubt(&self, now: Time, timing: &Timing) -> bool {
         self.peers.values().any(|link| {
-            let late = link.down_since.is_some() || now - link.answered > timing.heartbeat * 2;
-            late && now - link.answered <= timing.silence * 2
+            let owed = link.owed_for(now);
+            (link.down_since.is_some() || owed >= timing.heartbeat) && owed <= timing.silence * 2
         })
     }
 
+    /// The copies must be ticked straight afterwards, so that they act on what is given up.
     pub fn tick(&mut self, now: Time, timing: &Timing, post: &mut Post) {
-        let round = now >= self.next_round;
-        if round {
-            self.next_round = now + timing.heartbeat;
-        }
-        for (&shard, link) in &self.peers {
-            if round || (link.down_since.is_some() && !link.is_suspect(now, timing)) {
+        for (&shard, link) in &mut self.peers {
+            link.is_given_up = link.is_suspect(now, timing);
+            let owed = link.owed_for(now);
+            let pause = (owed / 8).clamp(timing.heartbeat, timing.silence);
+            let is_late = owed >= timing.retry() && now - link.pinged >= pause;
+            if is_late || (link.down_since.is_some() && !link.is_given_up) {
                 link.ping(now, shard, post);
             }
         }
     }
-
-    pub fn next_round(&self) -> Time {
-        self.next_round
-    }
 }
 
 impl Link {
+    fn new(address: SocketAddr) -> Self {
+        Self {
+            peer: Peer { address, is_follower: false },
+            echoed: Time::default(),
+            owed_since: None,
+            down_since: None,
+            pinged: Time::default(),
+            is_given_up: false,
+        }
+    }
+
+    fn owed_for(&self, now: Time) -> Duration {
+        self.owed_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// A follower asks after its primary only once a gateway has waited for one retry already.
     fn is_suspect(&self, now: Time, timing: &Timing) -> bool {
-        now - self.answered > timing.silence
+        self.owed_for(now) + timing.retry() > timing.silence
             || self.down_since.is_some_and(|since| now - since >= timing.redial())
     }
 
-    fn ping(&self, now: Time, shard: ShardId, post: &mut Post) {
-        post.send(Endpoint::Shard(shard), Some(self.address), Message::ping(now));
+    fn ping(&mut self, now: Time, shard: ShardId, post: &mut Post) {
+        self.pinged = now;
+        self.owed_since.get_or_insert(now);
+        post.send(Endpoint::Shard(shard), Some(self.peer.address), Message::ping(now));
     }
 }

@@ -21,7 +21,7 @@ use holdfast_wire::peer::{Body, Envelope, FenceRoom};
 use holdfast_wire::stream::{Reply, StreamId};
 
 pub use crowd::Crowd;
-pub use links::Links;
+pub use links::{Links, Peer};
 pub use lookups::{Asker, Found, Lookups, Purpose, before_volume, lost_among};
 pub use pace::{Pace, Slot};
 pub use post::Post;
@@ -103,6 +103,7 @@ impl Context<'_> {
 
     pub fn send(&mut self, to: DriveId, epoch: Epoch, body: Body) {
         if let Some(site) = self.route.site(to) {
+            self.shared.links.note_sent(self.shared.now, site.shard, &body);
             let envelope = Envelope { group: self.group(), from: self.me(), to, epoch, body };
             self.shared.post.tell_peer(site.shard, Some(site.address), envelope);
         }

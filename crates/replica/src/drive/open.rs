@@ -22,7 +22,7 @@ use super::enrolment::Enrolment;
 use super::scrub::Scrub;
 use super::witness;
 use crate::config::Config;
-use crate::context::{Found, Local, Purpose, Rare, Shared};
+use crate::context::{Found, Local, Peer, Purpose, Rare, Shared};
 
 const MAX_REPORTED_LOSSES: usize = 1024;
 
@@ -106,9 +106,14 @@ impl OpenDrive {
         self.copies.local.store.poll_io(now)
     }
 
-    pub fn peers(&self) -> impl Iterator<Item = (ShardId, SocketAddr, u64)> {
-        self.copies.iter().flat_map(|(route, _)| {
-            route.sites.iter().map(|site| (site.shard, site.address, route.sites_revision))
+    /// Each with the revision that gave its address.
+    pub fn peers(&self) -> impl Iterator<Item = (ShardId, Peer, u64)> {
+        self.copies.iter().flat_map(move |(route, _)| {
+            route.sites.iter().map(move |site| {
+                let record = &route.record;
+                let is_follower = record.primary == self.id() && record.counts(site.drive);
+                (site.shard, Peer { address: site.address, is_follower }, route.sites_revision)
+            })
         })
     }
 

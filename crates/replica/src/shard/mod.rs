@@ -5,7 +5,7 @@
 
 mod managers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use holdfast_block::{DriveId, Time};
 use holdfast_drive::{Completion, Request};
@@ -17,9 +17,11 @@ use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::stream::{Closure, Reply};
 use holdfast_wire::{Message, Node, Outgoing};
 
+use rustc_hash::FxHashMap;
+
 use self::managers::Managers;
 use crate::config::Config;
-use crate::context::{Links, Post, RarePaths, Shared};
+use crate::context::{Links, Peer, Post, RarePaths, Shared};
 use crate::drive::{Drive, OpenDrive};
 
 /// A drive's position in its shard.
@@ -155,7 +157,7 @@ impl Shard {
         for drive in &mut self.drives {
             is_busy |= drive.tick(shared);
         }
-        self.tick_at = shared.links.next_round();
+        self.tick_at = shared.now + shared.timing.heartbeat;
         if self.managers.is_report_due(shared) {
             let report = self.report();
             self.managers.report(&mut self.shared, report);
@@ -195,8 +197,11 @@ impl Shard {
             let open = self.drives.iter_mut().filter_map(Drive::open);
             let mut sites: Vec<_> = open.flat_map(|drive| drive.peers()).collect();
             sites.sort_by_key(|&(.., revision)| revision);
-            let mut peers: BTreeMap<_, _> =
-                sites.into_iter().map(|(shard, address, _)| (shard, address)).collect();
+            let mut peers = FxHashMap::<_, Peer>::default();
+            for (shard, mut peer, _) in sites {
+                peer.is_follower |= peers.get(&shard).is_some_and(|it| it.is_follower);
+                peers.insert(shard, peer);
+            }
             peers.remove(&self.config.id);
             self.shared.links.watch(self.shared.now, peers);
         }
@@ -221,12 +226,20 @@ impl Node for Shard {
                     Endpoint::Lane(_) => {}
                 }
             }
-            (Endpoint::Shard(shard), Message::Pong { .. }) => links.handle_pong(now, shard),
+            (Endpoint::Shard(shard), Message::Pong { sent }) => {
+                links.handle_answer(now, shard, Some(Time(sent)));
+            }
+            (Endpoint::Lane(_), Message::Challenge { sent }) => {
+                let age = links.vouch(now, timing, post);
+                post.send(from, None, Message::Voucher { sent, age });
+            }
             (Endpoint::Manager(id), Message::Pong { sent }) => {
                 self.managers.handle_pong(id, Time(sent))
             }
             (Endpoint::Manager(_), Message::FromManager(message)) => self.handle_manager(message),
             (Endpoint::Shard(shard), Message::Peer(envelope)) => {
+                links.note_received(now, shard, &envelope.body);
+                links.handle_sign_of_life(now, shard, timing, post);
                 self.handle_peer(shard, envelope);
                 self.tick_soon();
             }

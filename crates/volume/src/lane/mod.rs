@@ -9,6 +9,7 @@ mod outlook;
 mod steering;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, Time, VolumeId};
 use holdfast_map::{Endpoint, Route, ShardId, VolumeSpec};
@@ -199,10 +200,12 @@ impl Lane {
         });
     }
 
-    fn handle_pong(&mut self, shard: ShardId, sent: Time) {
+    fn handle_pong(&mut self, shard: ShardId, sent: Time, age: Option<Duration>) {
         // An echo from the future was meant for an earlier process.
         if sent <= self.cx.now {
-            let (streams, listeners) = self.cx.routes.echo(shard, sent);
+            let Context { now, routes, config, agenda, .. } = &mut self.cx;
+            let vouched = age.map(|age| sent.earlier_by(age));
+            let (streams, listeners) = routes.echo(*now, shard, vouched, &config.timing, agenda);
             self.reopen(streams);
             for id in listeners {
                 self.with_volume(id, Volume::answer_flushes);
@@ -221,7 +224,12 @@ impl Node for Lane {
         self.cx.now = now;
         match (from, message) {
             (Endpoint::Shard(_), Message::ToLane(reply)) => self.handle_reply(reply),
-            (Endpoint::Shard(shard), Message::Pong { sent }) => self.handle_pong(shard, Time(sent)),
+            (Endpoint::Shard(shard), Message::Pong { sent }) => {
+                self.handle_pong(shard, Time(sent), None)
+            }
+            (Endpoint::Shard(shard), Message::Voucher { sent, age }) => {
+                self.handle_pong(shard, Time(sent), Some(age))
+            }
             (Endpoint::Shard(shard), Message::Relay(relay)) => self.handle_relay(shard, relay),
             (Endpoint::Manager(_), Message::FromManager(message)) => self.handle_manager(message),
             _ => {}

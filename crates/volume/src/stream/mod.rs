@@ -314,7 +314,12 @@ impl Stream {
             .chain(stuck_since)
             .any(|since| asked_at - since >= timing.doubt);
         !overdue
-            && cx.routes.was_alive(channel.site.shard, asked_at, timing.silence, self.key.volume)
+            && cx.routes.was_alive(
+                (channel.site.shard, asked_at),
+                self.key.volume,
+                timing,
+                &mut cx.agenda,
+            )
     }
 
     pub fn is_open(&self) -> bool {

@@ -230,6 +230,10 @@ impl Rig {
                 self.lane.handle_message(self.now, to, Message::Pong { sent });
             }
             Message::Relay(relay) => self.relayed.push(relay),
+            Message::Challenge { sent } if self.groups.iter().any(|g| leads(g) && !g.frozen) => {
+                let age = Duration::ZERO;
+                self.lane.handle_message(self.now, to, Message::Voucher { sent, age });
+            }
             Message::ToPrimary(message) => {
                 self.messages += 1;
                 let group = &mut self.groups[message.stream.group.0 as usize];

@@ -1,0 +1,167 @@
+//! What a lane knows of one shard that leads some of its groups, and when to ask it again.
+//!
+//! Invariant: a voucher is dated from when its challenge was sent. Unlike the time of its arrival,
+//! this cannot flatter a shard whose words sat in a queue or in a paused gateway.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_map::{Endpoint, ShardId};
+use holdfast_wire::{Message, Outgoing};
+
+use crate::Timing;
+use crate::config::pause_after;
+use crate::context::{Agenda, Alarm, Sleeper};
+
+/// A shard whose voucher was old has just pinged its followers, and hears from them in about this.
+const SOONEST_REPEAT: Duration = Duration::from_micros(200);
+
+pub struct Link {
+    shard: ShardId,
+    pub address: SocketAddr,
+    pub groups: BTreeSet<GroupId>,
+    /// While it is down, streams wait and only pings are sent.
+    down_since: Option<Time>,
+    /// The latest time that it has vouched for.
+    vouched: Option<Time>,
+    /// Since when its vouchers have been due for renewal as they arrived.
+    stale_since: Option<Time>,
+    /// When a flush last needed a voucher.
+    needed: Option<Time>,
+    asked: Option<Time>,
+    /// When the first ping since the last echo was sent.
+    owed_since: Option<Time>,
+    /// Volumes with a flush that waits for the next echo.
+    listeners: BTreeSet<VolumeId>,
+    alarm: Alarm,
+}
+
+impl Link {
+    pub fn new(shard: ShardId, address: SocketAddr) -> Self {
+        Self {
+            shard,
+            address,
+            groups: BTreeSet::new(),
+            down_since: None,
+            vouched: None,
+            stale_since: None,
+            needed: None,
+            asked: None,
+            owed_since: None,
+            listeners: BTreeSet::new(),
+            alarm: Alarm::default(),
+        }
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.down_since.is_some()
+    }
+
+    pub fn wake_by(&mut self, at: Time, agenda: &mut Agenda) {
+        agenda.wake_by(at, Sleeper::Link(self.shard), &mut self.alarm);
+    }
+
+    pub fn was_alive(
+        &mut self,
+        at: Time,
+        volume: VolumeId,
+        timing: &Timing,
+        agenda: &mut Agenda,
+    ) -> bool {
+        if self.needed.is_none() {
+            self.wake_by(at, agenda);
+        }
+        self.needed = self.needed.max(Some(at));
+        let alive = self.vouched.is_some_and(|vouched| at - vouched <= timing.silence);
+        if !alive {
+            self.listeners.insert(volume);
+        }
+        alive
+    }
+
+    /// Returns the volumes that waited for it.
+    pub fn handle_echo(
+        &mut self,
+        now: Time,
+        vouched: Option<Time>,
+        timing: &Timing,
+        agenda: &mut Agenda,
+    ) -> BTreeSet<VolumeId> {
+        self.vouched = self.vouched.max(vouched);
+        (self.owed_since, self.down_since) = (None, None);
+        let is_stale = vouched.is_some() && self.renew_at(timing) <= now;
+        self.stale_since = self.stale_since.or(Some(now)).filter(|_| is_stale);
+        self.wake_by(self.ask_at(timing).max(now), agenda);
+        std::mem::take(&mut self.listeners)
+    }
+
+    pub fn handle_down(&mut self, now: Time, agenda: &mut Agenda) {
+        self.down_since = Some(now);
+        // Not at once: a peer that answers a ping and then hangs up must not make the lane spin.
+        self.wake_by(now + Duration::from_millis(1), agenda);
+    }
+
+    /// One of its groups has been in trouble for so long, so find out whether the shard is heard at
+    /// all. Returns how long it has been down or owed an echo.
+    pub fn doubt(&mut self, now: Time, trouble: Duration, agenda: &mut Agenda) -> Duration {
+        let since = self.owed_since.into_iter().chain(self.down_since).min();
+        if since.is_none() && self.asked.is_none_or(|at| now - at >= pause_after(trouble)) {
+            self.ask(now, agenda);
+            self.wake_by(now + pause_after(trouble), agenda);
+        }
+        since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// If the shard is in trouble, returns for how long.
+    pub fn ring(
+        &mut self,
+        now: Time,
+        at: Time,
+        timing: &Timing,
+        agenda: &mut Agenda,
+    ) -> Option<Duration> {
+        if !self.alarm.take(at) {
+            return None;
+        }
+        self.needed.take_if(|needed| now - *needed > timing.idle && self.listeners.is_empty());
+        let unanswered = self.owed_since.map(|since| now - since).filter(|&d| d >= timing.doubt);
+        let trouble = unanswered.max(self.down_since.map(|since| now - since));
+        if trouble.is_some() || (self.owed_since.is_none() && self.ask_at(timing) <= now) {
+            self.ask(now, agenda);
+        }
+        let next = match (trouble, self.owed_since) {
+            (Some(trouble), _) => now + pause_after(trouble),
+            (None, Some(since)) => since + timing.doubt,
+            (None, None) => self.ask_at(timing),
+        };
+        self.wake_by(next, agenda);
+        trouble
+    }
+
+    fn renew_at(&self, timing: &Timing) -> Time {
+        self.vouched.map_or(Time(0), |at| at + timing.silence.saturating_sub(timing.renewal))
+    }
+
+    fn ask_at(&self, timing: &Timing) -> Time {
+        let Some(asked) = self.asked else { return Time(0) };
+        if self.needed.is_none() {
+            return asked + timing.idle;
+        }
+        let stale_for = self.stale_since.map_or(Duration::ZERO, |since| asked - since);
+        self.renew_at(timing).max(asked + stale_for.min(timing.doubt).max(SOONEST_REPEAT))
+    }
+
+    /// A challenge may make the shard ping all its followers, so idle volumes make do with a ping.
+    fn ask(&mut self, now: Time, agenda: &mut Agenda) {
+        self.asked = Some(now);
+        self.owed_since.get_or_insert(now);
+        let message = match self.needed {
+            Some(_) => Message::Challenge { sent: now.0 },
+            None => Message::ping(now),
+        };
+        let (to, address) = (Endpoint::Shard(self.shard), Some(self.address));
+        agenda.messages.push_back(Outgoing { to, address, message });
+    }
+}

@@ -65,15 +65,15 @@ impl Link {
 
     pub fn was_alive(
         &mut self,
-        at: Time,
+        (now, at): (Time, Time),
         volume: VolumeId,
         timing: &Timing,
         agenda: &mut Agenda,
     ) -> bool {
-        if self.needed.is_none() {
-            self.wake_by(at, agenda);
+        if self.needed.replace(now).is_none() {
+            self.ask(now, agenda);
+            self.wake_by(now + timing.doubt, agenda);
         }
-        self.needed = self.needed.max(Some(at));
         let alive = self.vouched.is_some_and(|vouched| at - vouched <= timing.silence);
         if !alive {
             self.listeners.insert(volume);

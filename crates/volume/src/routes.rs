@@ -147,12 +147,15 @@ impl Routes {
     /// yet known, `volume` will be among those returned by the next [`Self::echo`].
     pub fn was_alive(
         &mut self,
-        (shard, at): (ShardId, Time),
+        shard: ShardId,
+        (now, at): (Time, Time),
         volume: VolumeId,
         timing: &Timing,
         agenda: &mut Agenda,
     ) -> bool {
-        self.links.get_mut(&shard).is_some_and(|link| link.was_alive(at, volume, timing, agenda))
+        self.links
+            .get_mut(&shard)
+            .is_some_and(|link| link.was_alive((now, at), volume, timing, agenda))
     }
 
     /// Records a pong, or a voucher for some time. Returns the streams that can now open, and the

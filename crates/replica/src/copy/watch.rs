@@ -51,7 +51,8 @@ impl Watch {
     pub fn handle_complaint(&mut self, cx: &mut Context, unheard_for: Duration, adrift: bool) {
         self.handle_rumour(cx, adrift);
         let (now, timing) = (cx.now(), cx.timing());
-        if unheard_for < timing.heartbeat * 2 {
+        // After a power cut, gateways find the servers again in no particular order.
+        if unheard_for < timing.heartbeat * 2 || now < cx.local.patient_until {
             return;
         }
         self.complained.take_if(|since| now - *since > unheard_for);

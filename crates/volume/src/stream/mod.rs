@@ -315,7 +315,8 @@ impl Stream {
             .any(|since| asked_at - since >= timing.doubt);
         !overdue
             && cx.routes.was_alive(
-                (channel.site.shard, asked_at),
+                channel.site.shard,
+                (cx.now, asked_at),
                 self.key.volume,
                 timing,
                 &mut cx.agenda,

@@ -9,6 +9,7 @@
 mod auditor;
 mod campaign;
 mod dice;
+mod fleet;
 mod guest;
 mod nemesis;
 mod opened;
@@ -19,6 +20,7 @@ mod trace;
 mod world;
 
 pub use campaign::{Campaign, Summary, simulate};
+pub use fleet::{Costs, Fleet, FleetReport};
 pub use outcome::{Failure, Outcome, Tally};
 pub use scenario::Profile;
 pub use trace::Trace;

@@ -20,6 +20,7 @@ mod pull_test;
 mod repair;
 mod server;
 mod simulate;
+mod simulate_fleet;
 mod snapshot;
 mod status;
 mod top;
@@ -108,6 +109,8 @@ pub enum Command {
     Fleet(fleet::Fleet),
     /// Run whole clusters through faults in virtual time, each from one seed.
     Simulate(simulate::Simulate),
+    /// Count what idling and power cuts cost a fleet of hundreds of servers, in virtual time.
+    SimulateFleet(simulate_fleet::SimulateFleet),
 }
 
 impl Command {
@@ -144,6 +147,7 @@ impl Command {
             Self::Stall(stall) => stall.run(),
             Self::Fleet(fleet) => fleet.run(),
             Self::Simulate(simulate) => simulate.run(),
+            Self::SimulateFleet(simulate) => simulate.run(),
         }
     }
 }

@@ -43,7 +43,7 @@ impl Contents {
     }
 
     /// An empty etcd is at revision 1.
-    fn revision(&self) -> Revision {
+    pub fn revision(&self) -> Revision {
         self.changes + 1
     }
 
@@ -52,7 +52,7 @@ impl Contents {
         swap.guards.iter().all(|(key, revision)| modified(key) == *revision)
     }
 
-    fn transact(&mut self, swaps: Vec<Swap>) -> Vec<etcd::Change> {
+    pub fn transact(&mut self, swaps: Vec<Swap>) -> Vec<etcd::Change> {
         let winners = swaps.into_iter().filter(|swap| self.holds(swap));
         let mut changes: Vec<_> = winners.flat_map(|swap| swap.writes).collect();
         changes.retain(|change| change.value.is_some() || self.keys.contains_key(&change.key));
@@ -68,7 +68,7 @@ impl Contents {
         changes
     }
 
-    fn entries(&self) -> Vec<Entry> {
+    pub fn entries(&self) -> Vec<Entry> {
         let entry = |(key, (value, modified)): (&String, &(Vec<u8>, Revision))| Entry {
             key: key.clone(),
             value: value.clone(),

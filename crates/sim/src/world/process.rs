@@ -32,7 +32,18 @@ pub enum Core {
 }
 
 impl Core {
-    fn node(&mut self) -> &mut dyn Node {
+    /// `endpoint` names the process that a message or a broken link is from.
+    pub fn take(&mut self, now: Time, input: Input, endpoint: impl Fn(Pid) -> Endpoint) {
+        match (input, self) {
+            (Input::Message(from, it), core) => core.node().handle_message(now, endpoint(from), it),
+            (Input::LinkDown(peer), core) => core.node().handle_link_down(now, endpoint(peer)),
+            (Input::Etcd(event), Self::Manager(manager)) => manager.handle_etcd(now, event),
+            (Input::Call(id, call), Self::Manager(manager)) => manager.handle_call(now, id, call),
+            _ => unreachable!("only managers take calls and hear from etcd"),
+        }
+    }
+
+    pub fn node(&mut self) -> &mut dyn Node {
         match self {
             Self::Shard(shard) => &mut **shard,
             Self::Lane(lane) => &mut **lane,
@@ -254,23 +265,15 @@ impl World<'_> {
         let mut inbox = std::mem::take(&mut self.processes[pid].inbox);
         let any = !inbox.is_empty();
         for input in inbox.drain(..) {
-            match (input, &mut *core) {
-                (Input::Message(from, message), core) => {
-                    let (own, from) = (&self.processes[pid], &self.processes[from]);
-                    trace!(self, own.name, "<- {} {message:?}", from.name);
-                    core.node().handle_message(now, from.endpoint, message);
+            let name = |pid: Pid| &self.processes[pid].name;
+            match &input {
+                Input::Message(from, message) => {
+                    trace!(self, name(pid), "<- {} {message:?}", name(*from));
                 }
-                (Input::LinkDown(peer), core) => {
-                    let (own, peer) = (&self.processes[pid], &self.processes[peer]);
-                    trace!(self, own.name, "link to {} down", peer.name);
-                    core.node().handle_link_down(now, peer.endpoint);
-                }
-                (Input::Etcd(event), Core::Manager(manager)) => manager.handle_etcd(now, event),
-                (Input::Call(id, request), Core::Manager(manager)) => {
-                    manager.handle_call(now, id, request);
-                }
-                _ => unreachable!("only managers take calls and hear from etcd"),
+                Input::LinkDown(peer) => trace!(self, name(pid), "link to {} down", name(*peer)),
+                Input::Etcd(_) | Input::Call(..) => {}
             }
+            core.take(now, input, |pid| self.processes[pid].endpoint);
         }
         self.processes[pid].inbox = inbox;
         any

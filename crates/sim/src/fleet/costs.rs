@@ -1,0 +1,95 @@
+//! What a stretch of a fleet's life cost. Invariant: every message sent is counted exactly once,
+//! whether or not it arrives.
+
+use std::time::Duration;
+
+use holdfast_wire::Message;
+use holdfast_wire::control::ToManager;
+use holdfast_wire::peer::{Body, Order};
+use holdfast_wire::stream::{Reply, Request};
+use serde::Serialize;
+
+const FRAME_HEADER_BYTES: u64 = 20;
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Count {
+    pub messages: u64,
+    /// Frames, without TCP's or TLS's own.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Costs {
+    pub name: &'static str,
+    pub seconds: f64,
+    /// Pings, challenges and their answers.
+    pub heartbeats: Count,
+    /// Reads, writes, acknowledgements, and idle groups' confirmations.
+    pub replication: Count,
+    /// Polls, promises, syncs and catching up.
+    pub peering: Count,
+    /// Gateways finding primaries and opening streams.
+    pub searching: Count,
+    pub reports: Count,
+    /// Proposals, enrolments, routes and grants.
+    pub map: Count,
+    /// Those that changed something.
+    pub etcd_transactions: u64,
+    pub etcd_written_bytes: u64,
+    /// By managers that load the whole map.
+    pub etcd_loaded_bytes: u64,
+    pub dials: u64,
+    /// At the end.
+    pub connections: usize,
+    pub longest_wait: Duration,
+}
+
+impl Costs {
+    pub fn kinds(&self) -> [(&'static str, Count); 6] {
+        [
+            ("heartbeats", self.heartbeats),
+            ("replication", self.replication),
+            ("peering", self.peering),
+            ("searching", self.searching),
+            ("reports", self.reports),
+            ("map", self.map),
+        ]
+    }
+
+    pub fn total(&self) -> Count {
+        self.kinds().into_iter().fold(Count::default(), |sum, (_, count)| Count {
+            messages: sum.messages + count.messages,
+            bytes: sum.bytes + count.bytes,
+        })
+    }
+
+    pub(super) fn count(&mut self, message: &Message) {
+        let count = match message {
+            Message::Ping { .. }
+            | Message::Pong { .. }
+            | Message::Challenge { .. }
+            | Message::Voucher { .. } => &mut self.heartbeats,
+            Message::ToPrimary(it) => match it.request {
+                Request::Open { .. } | Request::Locate { .. } => &mut self.searching,
+                _ => &mut self.replication,
+            },
+            Message::ToLane(it) => match it.reply {
+                Reply::Opened { .. } | Reply::Closed(_) | Reply::Located(_) => &mut self.searching,
+                _ => &mut self.replication,
+            },
+            Message::Peer(it) => match it.body {
+                Body::Order { order: Order::Follow(_), .. } => &mut self.peering,
+                Body::Order { .. } | Body::Ack { .. } => &mut self.replication,
+                _ => &mut self.peering,
+            },
+            Message::Relay(_) => &mut self.replication,
+            Message::ToManager(ToManager::Report(_) | ToManager::LaneReport(_)) => {
+                &mut self.reports
+            }
+            Message::ToManager(_) | Message::FromManager(_) => &mut self.map,
+        };
+        let body = postcard::experimental::serialized_size(message).expect("messages encode");
+        count.messages += 1;
+        count.bytes += FRAME_HEADER_BYTES + body as u64;
+    }
+}

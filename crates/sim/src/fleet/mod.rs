@@ -1,0 +1,245 @@
+//! A whole fleet, idle and through two power cuts, to count what each costs. docs/scale.md has the
+//! results. It has none of the small world's mischief, and so gets by with far less work per event.
+//!
+//! Invariant: the cores are the ones that ship, with their default settings, and they take no time.
+//! So a run counts messages and shows how long the protocol waits, but says nothing of CPU.
+
+mod costs;
+mod etcd;
+mod guests;
+mod network;
+mod world;
+
+use std::time::Duration;
+
+use holdfast_checker::{Limits, Scope, Verdict, judge};
+use holdfast_manager::api::{Attach, NewVolume, Request, Status};
+
+pub use self::costs::Costs;
+use self::guests::{Guest, Mood};
+use self::world::{MANAGERS, World};
+use crate::dice::millis;
+use crate::world::{Core, Input};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const STALL_BUDGET: Duration = Duration::from_secs(1);
+const RESTART_BUDGET: Duration = Duration::from_secs(30);
+const CALLS_AT_ONCE: usize = 256;
+
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub struct Fleet {
+    pub racks: usize,
+    pub servers: usize,
+    /// In each server.
+    pub drives: u16,
+    pub gateways: usize,
+    pub volumes: usize,
+    pub seed: u64,
+}
+
+pub struct FleetReport {
+    pub groups: usize,
+    /// Writes that drives' caches dropped or tore in the cuts.
+    pub lost_from_caches: u64,
+    /// From the power's return until every guest has had a flush answered.
+    pub restart: Duration,
+    pub verdict: Verdict,
+}
+
+struct Story<'a> {
+    fleet: Fleet,
+    world: World,
+    tell: &'a mut dyn FnMut(&Costs),
+}
+
+impl Fleet {
+    /// Tells the costs of each stretch as it ends. Fails if a promise or a budget is broken.
+    pub fn simulate(self, tell: &mut dyn FnMut(&Costs)) -> Result<FleetReport, String> {
+        Story { fleet: self, world: World::new(&self), tell }.run()
+    }
+}
+
+impl Story<'_> {
+    fn run(mut self) -> Result<FleetReport, String> {
+        self.stretch("first start", |story| {
+            story.power_on();
+            story.until("the groups are founded", |story| story.status().balanced)
+        })?;
+        self.stretch("creating and attaching", Self::make_volumes)?;
+        self.pass("idle", Mood::Resting, millis(10_000))?;
+        self.pass("first flushes", Mood::Flushing, millis(1000))?;
+        self.pass("flushing", Mood::Flushing, millis(2000))?;
+        self.pass("working", Mood::Working, millis(1000))?;
+
+        let mut lost_from_caches = 0;
+        let stall = self.stretch("a rack's cut", |story| {
+            lost_from_caches += story.cut(|rack| rack == 0);
+            story.world.run_for(STALL_BUDGET * 2);
+            story.until_all_have_flushed()
+        })?;
+        if stall > STALL_BUDGET {
+            return Err(format!("a guest waited {stall:?} after a rack's cut"));
+        }
+        self.stretch("its return", |story| {
+            story.power_on();
+            story.until("the rack has caught up", |story| story.status().balanced)
+        })?;
+
+        self.stretch("everything dark", |story| {
+            lost_from_caches += story.cut(|_| true);
+            let now = story.world.now - Default::default();
+            let begin = |guest: &mut Guest| guest.history.outage_began(now, Scope::Volume);
+            let outages: Vec<_> = story.guests().map(begin).collect();
+            story.world.run_for(millis(2500));
+            story.guests().zip(outages).for_each(|(guest, id)| guest.history.outage_ended(id));
+            Ok(())
+        })?;
+        let returned = self.world.now;
+        self.stretch("its return", |story| {
+            story.power_on();
+            story.until_all_have_flushed()
+        })?;
+        let restart = self.world.now - returned;
+        if restart > RESTART_BUDGET {
+            return Err(format!("guests waited {restart:?} after the power had returned"));
+        }
+        self.stretch("reading back", |story| {
+            story.set_mood(Mood::ReadingBack);
+            story.until("all is read", |story| story.guests().all(|it| it.has_read_all_back()))?;
+            story.until("the cluster is healthy", |story| story.status().healthy)
+        })?;
+
+        let mut verdict = Verdict::default();
+        self.guests().for_each(|guest| verdict.merge(judge(&guest.history, &Limits::default())));
+        match self.guests().map(|guest| guest.errors).sum::<u64>() {
+            _ if !verdict.is_clean() => Err(format!("a promise was broken: {verdict}")),
+            0 => {
+                let groups = self.status().groups.total;
+                Ok(FleetReport { groups, lost_from_caches, restart, verdict })
+            }
+            errors => Err(format!("guests got {errors} errors")),
+        }
+    }
+
+    /// Returns the longest wait of a guest in it.
+    fn stretch(
+        &mut self,
+        name: &'static str,
+        act: impl FnOnce(&mut Self) -> Result<(), String>,
+    ) -> Result<Duration, String> {
+        let began = self.world.now;
+        let outcome = act(self);
+        let now = self.world.now;
+        let wait = |guest: &mut Guest| {
+            std::mem::take(&mut guest.longest_wait).max(now - guest.waiting_since().unwrap_or(now))
+        };
+        let longest_wait = self.guests().map(wait).max().unwrap_or_default();
+        let (seconds, connections) = ((now - began).as_secs_f64(), self.world.connections.len());
+        let costs = std::mem::take(&mut self.world.costs);
+        (self.tell)(&Costs { name, seconds, connections, longest_wait, ..costs });
+        outcome.map(|()| longest_wait)
+    }
+
+    fn pass(&mut self, name: &'static str, mood: Mood, span: Duration) -> Result<Duration, String> {
+        self.stretch(name, |story| {
+            story.set_mood(mood);
+            story.world.run_for(span);
+            Ok(())
+        })
+    }
+
+    fn until(&mut self, what: &str, done: impl Fn(&mut Self) -> bool) -> Result<(), String> {
+        let end = self.world.now + PATIENCE;
+        while self.world.now < end {
+            self.world.run_for(millis(100));
+            if done(self) {
+                return Ok(());
+            }
+        }
+        Err(format!("waited in vain until {what}: {:?}", self.status().problems.first()))
+    }
+
+    fn until_all_have_flushed(&mut self) -> Result<(), String> {
+        let since = self.world.now;
+        self.until("all guests are served", |story| story.guests().all(|it| it.flushed > since))
+    }
+
+    /// As the last manager sees it, whose rack is not the one that is cut.
+    fn status(&self) -> Status {
+        match &self.world.processes[MANAGERS - 1].core {
+            Some(Core::Manager(manager)) => manager.status(self.world.now),
+            _ => Status::default(),
+        }
+    }
+
+    fn guests(&mut self) -> impl Iterator<Item = &mut Guest> {
+        self.world.processes.iter_mut().flat_map(|process| &mut process.guests)
+    }
+
+    fn set_mood(&mut self, mood: Mood) {
+        self.world.mood = mood;
+        (0..self.world.processes.len()).for_each(|pid| self.world.prod(pid));
+    }
+
+    /// One after another within half a second, so that timers are not in step.
+    fn power_on(&mut self) {
+        let mut off: Vec<_> = (0..self.world.processes.len()).collect();
+        off.retain(|&pid| self.world.processes[pid].core.is_none());
+        for batch in off.chunks(off.len().div_ceil(100)) {
+            batch.iter().for_each(|&pid| self.world.start(pid));
+            self.world.run_for(millis(5));
+        }
+    }
+
+    /// Every guest begins a commit first, so that the cut finds some saved and some in caches.
+    fn cut(&mut self, picks: impl Fn(usize) -> bool) -> u64 {
+        let now = self.world.now;
+        self.guests().for_each(|guest| (guest.must_write, guest.due) = (true, now));
+        self.set_mood(Mood::Working);
+        self.world.run_for(millis(3));
+        let mut victims: Vec<_> = (0..self.world.processes.len()).collect();
+        victims.retain(|&pid| self.world.processes[pid].rack.is_some_and(&picks));
+        victims.into_iter().map(|pid| self.world.cut_power(pid)).sum()
+    }
+
+    /// Of 50 to 500 GB.
+    fn make_volumes(&mut self) -> Result<(), String> {
+        let Fleet { volumes, gateways, .. } = self.fleet;
+        self.call_for_each(|number| {
+            Request::Create(NewVolume {
+                name: format!("v{number}"),
+                size_bytes: (50 + number as u64 * 7919 % 451) << 30,
+                cache: Default::default(),
+                limits: Default::default(),
+                token: None,
+            })
+        })?;
+        self.call_for_each(|number| {
+            let gateway = Some(format!("gw{}", number * gateways / volumes));
+            Request::Attach {
+                name: format!("v{number}"),
+                how: Attach { gateway, ..<_>::default() },
+            }
+        })?;
+        self.until("all are attached", |story| story.guests().count() == volumes)?;
+        self.until("the cluster has settled", |story| story.status().balanced)?;
+        self.world.run_for(millis(2000));
+        Ok(())
+    }
+
+    fn call_for_each(&mut self, request: impl Fn(usize) -> Request) -> Result<(), String> {
+        let (mut asked, mut answered) = (0, 0);
+        while answered < self.fleet.volumes {
+            while asked < self.fleet.volumes.min(answered + CALLS_AT_ONCE) {
+                self.world.give(0, Input::Call(asked as u64, request(asked)));
+                asked += 1;
+            }
+            self.world.run_for(millis(1));
+            for (number, response) in self.world.responses.drain(..) {
+                response.map_err(|error| format!("volume {number}: {error}"))?;
+                answered += 1;
+            }
+        }
+        Ok(())
+    }
+}

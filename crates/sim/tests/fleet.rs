@@ -1,0 +1,18 @@
+//! The fleet's story, at a fiftieth of its size.
+
+use holdfast_sim::{Costs, Fleet};
+
+#[test]
+fn a_fleet_is_quiet_when_idle_and_keeps_its_promises_through_cuts() {
+    let fleet = Fleet { racks: 5, servers: 15, drives: 4, gateways: 20, volumes: 800, seed: 0 };
+    let mut stretches = Vec::new();
+    let report = fleet.simulate(&mut |costs| stretches.push(costs.clone())).unwrap();
+    assert!(report.lost_from_caches > 0);
+
+    let stretch = |name| stretches.iter().find(|costs| costs.name == name).unwrap();
+    let for_each_drive = |costs: &Costs| costs.total().messages as f64 / costs.seconds / 60.0;
+    assert!(for_each_drive(stretch("idle")) < 40.0, "{:?}", stretch("idle"));
+    assert!(for_each_drive(stretch("flushing")) < 300.0, "{:?}", stretch("flushing"));
+    assert_eq!(stretch("idle").etcd_transactions + stretch("working").etcd_transactions, 0);
+    assert!(stretch("a rack's cut").etcd_transactions > 0);
+}

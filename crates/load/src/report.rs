@@ -59,6 +59,9 @@ pub struct Interval {
     pub commits_ended: u64,
     /// The waits of the commits that were due in this interval.
     pub commit: Waits,
+    /// The same as pairs of a wait and a count. Unlike percentiles, they add up over machines.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub histogram_us: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -27,6 +27,10 @@ impl Histogram {
         self.0.add(&other.0).expect("the histogram grows to fit");
     }
 
+    fn buckets(&self) -> Vec<(u64, u64)> {
+        self.0.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value())).collect()
+    }
+
     pub fn summary(&self) -> Waits {
         let [p50_us, p99_us, p999_us] =
             [0.5, 0.99, 0.999].map(|part| self.0.value_at_quantile(part));
@@ -152,6 +156,7 @@ impl Tally {
             start_s: (index as u64 * self.interval) as f64 / 1e9,
             commits_ended: slice.commits_ended,
             commit: slice.commit_waits.summary(),
+            histogram_us: slice.commit_waits.buckets(),
         };
         self.slices.iter().enumerate().map(point).collect()
     }

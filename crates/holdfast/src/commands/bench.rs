@@ -1,7 +1,7 @@
 //! `holdfast bench`. Invariant: figures are printed only after the read-back has passed.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use holdfast_load::{
@@ -71,6 +71,12 @@ pub struct Args {
     /// How long to run before measuring.
     #[arg(long, default_value = "1s", value_parser = parse_duration, help_heading = "Measuring")]
     warmup: Duration,
+    /// Begin the warm-up at this Unix time, so that several machines measure together.
+    #[arg(long, value_name = "SECONDS", value_parser = parse_moment, help_heading = "Measuring")]
+    start_at: Option<SystemTime>,
+    /// Add each point's histogram to the time series, so that machines' results can be merged.
+    #[arg(long, requires = "json", help_heading = "Measuring")]
+    histograms: bool,
     /// Search for the highest rate whose commit p99 is within this, such as 1ms.
     #[arg(long, value_name = "WAIT", value_parser = parse_duration, help_heading = "Measuring")]
     max_p99: Option<Duration>,
@@ -166,6 +172,9 @@ fn measure(args: &Args, uris: Vec<Uri>, span: u64) -> anyhow::Result<()> {
     if !args.no_fill {
         bench.fill(progress("filling", bench.span()))?;
     }
+    if let Some(wait) = args.start_at.and_then(|at| at.duration_since(SystemTime::now()).ok()) {
+        std::thread::sleep(wait);
+    }
     let mut trials = Vec::new();
     let report = match args.max_p99 {
         Some(p99) => search(&mut bench, args, p99, &mut trials)?,
@@ -175,7 +184,10 @@ fn measure(args: &Args, uris: Vec<Uri>, span: u64) -> anyhow::Result<()> {
         }
     };
     let checked = bench.read_back(progress("reading back", bench.span()))?;
-    let report = report.context("no rate that was tried met the bound; raise --max-p99")?;
+    let mut report = report.context("no rate that was tried met the bound; raise --max-p99")?;
+    if !args.histograms {
+        report.series.iter_mut().for_each(|point| point.histogram_us.clear());
+    }
     if args.json {
         let mut json = serde_json::to_value(&report)?;
         json["read_back_bytes"] = checked.into();
@@ -247,6 +259,11 @@ impl Args {
             seed: self.seed,
         }
     }
+}
+
+fn parse_moment(text: &str) -> Result<SystemTime, &'static str> {
+    let since = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    since.and_then(|it| SystemTime::UNIX_EPOCH.checked_add(it)).ok_or("give what `date +%s` prints")
 }
 
 fn progress(doing: &'static str, bytes: u64) -> impl FnMut(u64) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, value_parser};
 use holdfast_block::{BLOCK_BYTES, DriveId};
-use holdfast_drive::Kind;
+use holdfast_drive::{Kind, sim};
 use holdfast_offline::Summary;
 use holdfast_offline::bench::{self, Load, Plan, Report, Timings};
 use holdfast_runtime::{ClusterFile, entropy};
@@ -50,6 +50,11 @@ enum Action {
         /// Read only the maps, not the data.
         #[arg(long)]
         quick: bool,
+    },
+    /// Keep, drop or tear what is in the caches of simulated drives, whose server has been killed.
+    PowerCut {
+        #[arg(required = true)]
+        paths: Vec<PathBuf>,
     },
     /// Measure the store alone, in steady state, on a scratch file.
     Bench(Bench),
@@ -97,6 +102,15 @@ impl Drive {
                 show(self.json, json!(summary), || print_summary(&summary));
             }
             Action::Check { path, quick } => check(&path, !quick, self.json)?,
+            Action::PowerCut { paths } => {
+                let mut report = sim::CutReport::default();
+                for path in paths {
+                    report += sim::power_cut(&path, entropy())?;
+                }
+                let sim::CutReport { kept, dropped, torn } = report;
+                let print = || println!("writes kept {kept}, dropped {dropped}, torn {torn}");
+                show(self.json, json!(report), print);
+            }
             Action::PullTest(step) => step.run(self.json)?,
             Action::Bench(bench) => {
                 let report = bench.run()?;

@@ -216,8 +216,12 @@ impl<'a> World<'a> {
         let before = self.slots[damaged].drive.image().clone();
         self.work()?;
         let saved = self.blocks_written_since(damaged, &before);
-        // Until a later batch vouches for it, a damaged batch is just a torn tail to its store.
-        self.work()?;
+        // Until a later batch vouches for it, a damaged batch is just a torn tail to its store. A short
+        // spell of work may be all reads.
+        let unvouched = self.slots[damaged].drive.image().clone();
+        while self.blocks_written_since(damaged, &unvouched).is_empty() {
+            self.work()?;
+        }
         self.list_as_harmed(damaged, self.drive_in(damaged).expect("its server runs"));
         self.roll_back(&[old], None);
         // Most of those blocks are dead by now, so half of the seeds look for one that is not.

@@ -17,6 +17,7 @@ use crate::context::{Agenda, Alarm, Sleeper};
 
 /// A shard whose voucher was old has just pinged its followers, and hears from them in about this.
 const SOONEST_REPEAT: Duration = Duration::from_micros(200);
+const FIRST_NEED: Duration = Duration::from_millis(100);
 
 pub struct Link {
     shard: ShardId,
@@ -28,7 +29,7 @@ pub struct Link {
     vouched: Option<Time>,
     /// Since when its vouchers have been due for renewal as they arrived.
     stale_since: Option<Time>,
-    /// When a flush last needed a voucher.
+    /// Until when flushes are expected, so that vouchers are fetched before they are needed.
     needed: Option<Time>,
     asked: Option<Time>,
     /// When the first ping since the last echo was sent.
@@ -39,7 +40,8 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(shard: ShardId, address: SocketAddr) -> Self {
+    /// It fetches one voucher unasked, since a flush is likely to follow an attach or a failover.
+    pub fn new(now: Time, shard: ShardId, address: SocketAddr) -> Self {
         Self {
             shard,
             address,
@@ -47,7 +49,7 @@ impl Link {
             down_since: None,
             vouched: None,
             stale_since: None,
-            needed: None,
+            needed: Some(now + FIRST_NEED),
             asked: None,
             owed_since: None,
             listeners: BTreeSet::new(),
@@ -70,7 +72,7 @@ impl Link {
         timing: &Timing,
         agenda: &mut Agenda,
     ) -> bool {
-        if self.needed.replace(now).is_none() {
+        if self.needed.replace(now + timing.idle).is_none() {
             self.ask(now, agenda);
             self.wake_by(now + timing.doubt, agenda);
         }
@@ -125,7 +127,7 @@ impl Link {
         if !self.alarm.take(at) {
             return None;
         }
-        self.needed.take_if(|needed| now - *needed > timing.idle && self.listeners.is_empty());
+        self.needed.take_if(|until| now > *until && self.listeners.is_empty());
         let unanswered = self.owed_since.map(|since| now - since).filter(|&d| d >= timing.doubt);
         let trouble = unanswered.max(self.down_since.map(|since| now - since));
         if trouble.is_some() || (self.owed_since.is_none() && self.ask_at(timing) <= now) {

@@ -95,7 +95,8 @@ impl Routes {
         let Some(new) = group.primary().filter(|&new| Some(new) != old) else { return Vec::new() };
         let streams = group.streams.iter().copied().collect();
         self.unlink(id, old);
-        let link = self.links.entry(new.shard).or_insert_with(|| Link::new(new.shard, new.address));
+        let link =
+            self.links.entry(new.shard).or_insert_with(|| Link::new(now, new.shard, new.address));
         link.address = new.address;
         link.groups.insert(id);
         link.wake_by(now, agenda);

@@ -204,7 +204,10 @@ impl Lane {
         // An echo from the future was meant for an earlier process.
         if sent <= self.cx.now {
             let Context { now, routes, config, agenda, .. } = &mut self.cx;
-            let vouched = age.map(|age| sent.earlier_by(age));
+            let vouched =
+                age.map(
+                    |age| if planted("voucher-age-ignored") { sent } else { sent.earlier_by(age) },
+                );
             let (streams, listeners) = routes.echo(*now, shard, vouched, &config.timing, agenda);
             self.reopen(streams);
             for id in listeners {

@@ -1,5 +1,7 @@
 //! When writes and flushes are answered, and when they are not.
 
+use std::time::Duration;
+
 use holdfast_map::{CacheMode, Endpoint};
 use holdfast_volume::{ClientId, Limits, Origin, Request};
 use holdfast_wire::Node;
@@ -73,15 +75,23 @@ fn a_write_that_cannot_be_retained_waits_until_durable() {
 
 #[test]
 fn a_flush_stalls_on_silence() {
-    let mut rig = Rig::new();
-    rig.groups[1].frozen = true;
-    rig.pass(401);
-    let flush = rig.begin(Request::Flush);
-    rig.pass(10_000);
-    assert_eq!(rig.answer(flush), None);
-    rig.groups[1].frozen = false;
-    rig.pass(600);
-    assert_eq!(rig.answer(flush), DONE);
+    // What the followers' silence has used of promise 5's second, the primary's may not.
+    for followers_unheard in [0, 200, 550] {
+        let mut rig = Rig::new();
+        rig.voucher_age = Duration::from_millis(followers_unheard);
+        for _ in 0..100 {
+            rig.pass(10);
+            assert_eq!(rig.ask(Request::Flush), DONE);
+        }
+        rig.groups[1].frozen = true;
+        rig.pass(901 - followers_unheard);
+        let flush = rig.begin(Request::Flush);
+        rig.pass(10_000);
+        assert_eq!(rig.answer(flush), None);
+        rig.groups[1].frozen = false;
+        rig.pass(600);
+        assert_eq!(rig.answer(flush), DONE);
+    }
 }
 
 #[test]

@@ -63,7 +63,7 @@ impl Story<'_> {
     fn run(mut self) -> Result<FleetReport, String> {
         self.stretch("first start", |story| {
             story.power_on();
-            story.until("the groups are founded", |story| story.status().balanced)
+            story.until_status("the groups are founded", |status| status.balanced)
         })?;
         self.stretch("creating and attaching", Self::make_volumes)?;
         self.pass("idle", Mood::Resting, millis(10_000))?;
@@ -82,7 +82,7 @@ impl Story<'_> {
         }
         self.stretch("its return", |story| {
             story.power_on();
-            story.until("the rack has caught up", |story| story.status().balanced)
+            story.until_status("the rack has caught up", |status| status.balanced)
         })?;
 
         self.stretch("everything dark", |story| {
@@ -106,7 +106,7 @@ impl Story<'_> {
         self.stretch("reading back", |story| {
             story.set_mood(Mood::ReadingBack);
             story.until("all is read", |story| story.guests().all(|it| it.has_read_all_back()))?;
-            story.until("the cluster is healthy", |story| story.status().healthy)
+            story.until_status("the cluster is healthy", |status| status.healthy)
         })?;
 
         let mut verdict = Verdict::default();
@@ -157,6 +157,14 @@ impl Story<'_> {
             }
         }
         Err(format!("waited in vain until {what}: {:?}", self.status().problems.first()))
+    }
+
+    /// A status takes far longer to work out than a tenth of a second takes to simulate.
+    fn until_status(&mut self, what: &str, done: fn(&Status) -> bool) -> Result<(), String> {
+        self.until(what, |story| {
+            story.world.run_for(millis(900));
+            done(&story.status())
+        })
     }
 
     fn until_all_have_flushed(&mut self) -> Result<(), String> {
@@ -222,7 +230,7 @@ impl Story<'_> {
             }
         })?;
         self.until("all are attached", |story| story.guests().count() == volumes)?;
-        self.until("the cluster has settled", |story| story.status().balanced)?;
+        self.until_status("the cluster has settled", |status| status.balanced)?;
         self.world.run_for(millis(2000));
         Ok(())
     }

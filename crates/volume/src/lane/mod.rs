@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, Time, VolumeId};
 use holdfast_map::{Endpoint, Route, ShardId, VolumeSpec};
+use holdfast_plant::planted;
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
 use rustc_hash::FxHashMap;

@@ -12,6 +12,7 @@ mod rare;
 mod room;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, GroupId, Time, Version};
 use holdfast_map::{LaneId, Proposal, Route};
@@ -119,9 +120,21 @@ impl Context<'_> {
         self.route.site(drive).is_none_or(|site| links.suspects(site.shard, *now, timing))
     }
 
-    pub fn propose(&mut self, primary: DriveId, counted: Vec<DriveId>, close_vote: bool) {
+    /// All that is proposed for a group goes to one manager, which makes one swap of it. Only after
+    /// a long wait is the next tried.
+    pub fn propose(
+        &mut self,
+        primary: DriveId,
+        counted: Vec<DriveId>,
+        close_vote: bool,
+        waited: Duration,
+    ) {
         let (group, config) = (self.group(), self.route.record.config);
-        self.shared.post.propose(Proposal { group, config, primary, counted, close_vote });
+        let turn = group.0 as usize + waited.div_duration_f64(self.timing().silence) as usize;
+        self.shared
+            .post
+            .proposals
+            .push((turn, Proposal { group, config, primary, counted, close_vote }));
     }
 
     /// Submits a change to the store. The copy is woken when it is durable.

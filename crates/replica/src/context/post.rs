@@ -15,8 +15,8 @@ pub struct Post {
     pub me: ShardId,
     pub outgoing: VecDeque<Outgoing>,
     pub local: VecDeque<Envelope>,
-    /// Collected, so that one failure makes one message.
-    pub proposals: Vec<Proposal>,
+    /// Collected, so that one failure makes one message for each manager. Each with its turn.
+    pub proposals: Vec<(usize, Proposal)>,
     /// For whichever manager answers best.
     pub for_manager: Vec<ToManager>,
     /// The next report to the managers should not wait its usual turn.
@@ -50,9 +50,5 @@ impl Post {
 
     pub fn tell_lane(&mut self, lane: LaneId, stream: StreamId, reply: Reply) {
         self.send(Endpoint::Lane(lane), None, Message::ToLane(ToLane { stream, reply }));
-    }
-
-    pub fn propose(&mut self, proposal: Proposal) {
-        self.proposals.push(proposal);
     }
 }

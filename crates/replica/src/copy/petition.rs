@@ -58,8 +58,8 @@ impl Petition {
             let (group, config) = (cx.group(), cx.route.record.config);
             tracing::info!(%group, config, drive = %cx.me(), %primary, ?counted, ?why, "proposing");
         }
-        self.first.get_or_insert(cx.now());
+        let waited = cx.now() - *self.first.get_or_insert(cx.now());
         self.again_at = cx.now() + cx.timing().heartbeat;
-        cx.propose(primary, counted, close_vote);
+        cx.propose(primary, counted, close_vote, waited);
     }
 }

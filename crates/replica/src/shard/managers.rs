@@ -3,6 +3,8 @@
 //! Invariant: nothing here is on the I/O path. Requests go to the managers that seem alive in
 //! turn, so one that is repeated finds another.
 
+use std::mem::take;
+
 use holdfast_block::Time;
 use holdfast_map::{Endpoint, ManagerId};
 use holdfast_wire::Message;
@@ -69,16 +71,12 @@ impl Managers {
         self.to_all(shared, &Message::ToManager(ToManager::Report(report)));
     }
 
-    /// Sends what the copies have asked for to one of the managers that answered most recently.
+    /// Sends what the copies have asked for to the managers that answered most recently.
     pub fn flush(&mut self, shared: &mut Shared) {
         let post = &mut shared.post;
-        if !post.proposals.is_empty() {
-            post.for_manager.push(ToManager::Propose(std::mem::take(&mut post.proposals)));
-        }
-        if post.for_manager.is_empty() {
+        if post.proposals.is_empty() && post.for_manager.is_empty() {
             return;
         }
-        let requests = std::mem::take(&mut post.for_manager);
         let latest = self.known.iter().filter_map(|&(_, answered)| answered).max();
         let is_alive = |answered: Option<Time>| match (answered, latest) {
             (Some(answered), Some(latest)) => latest - answered < shared.timing.heartbeat * 2,
@@ -86,8 +84,15 @@ impl Managers {
         };
         let alive: Vec<_> = self.known.iter().filter(|(_, answered)| is_alive(*answered)).collect();
         self.turn += 1;
-        if let Some(&&(manager, _)) = alive.get(self.turn % alive.len().max(1)) {
-            for request in requests {
+        let (mut requests, mut proposals) =
+            (take(&mut post.for_manager), take(&mut post.proposals));
+        for (place, &&(manager, _)) in alive.iter().enumerate() {
+            let is_its = |turn: usize| turn % alive.len() == place;
+            let its: Vec<_> = proposals.extract_if(.., |it| is_its(it.0)).map(|it| it.1).collect();
+            let others = if is_its(self.turn) { take(&mut requests) } else { Vec::new() };
+            for request in
+                others.into_iter().chain((!its.is_empty()).then_some(ToManager::Propose(its)))
+            {
                 post.send(Endpoint::Manager(manager), None, Message::ToManager(request));
             }
         }

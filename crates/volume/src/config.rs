@@ -63,6 +63,14 @@ impl Default for Timing {
     }
 }
 
+impl Timing {
+    /// Between repeats of a question that has been sent, and will be answered when there is news. If
+    /// the trouble is an overloaded network, asking sooner makes it worse.
+    pub(crate) fn reminder(&self, trouble: Duration) -> Duration {
+        pause_after(trouble).max(self.doubt * 2)
+    }
+}
+
 /// How long to wait before trying again, when the trouble began `elapsed` ago. Retrying thus adds
 /// at most an eighth to any stall, and a long outage causes little traffic.
 pub(crate) fn pause_after(elapsed: Duration) -> Duration {

@@ -107,11 +107,19 @@ impl Link {
 
     /// One of its groups has been in trouble for so long, so find out whether the shard is heard at
     /// all. Returns how long it has been down or owed an echo.
-    pub fn doubt(&mut self, now: Time, trouble: Duration, agenda: &mut Agenda) -> Duration {
+    pub fn doubt(
+        &mut self,
+        now: Time,
+        trouble: Duration,
+        timing: &Timing,
+        agenda: &mut Agenda,
+    ) -> Duration {
         let since = self.owed_since.into_iter().chain(self.down_since).min();
-        if since.is_none() && self.asked.is_none_or(|at| now - at >= pause_after(trouble)) {
+        if since.is_none()
+            && self.asked.is_none_or(|at| now - at >= pause_after(trouble).max(timing.doubt))
+        {
             self.ask(now, agenda);
-            self.wake_by(now + pause_after(trouble), agenda);
+            self.wake_by(now + timing.doubt, agenda);
         }
         since.map_or(Duration::ZERO, |since| now - since)
     }
@@ -134,7 +142,8 @@ impl Link {
             self.ask(now, agenda);
         }
         let next = match (trouble, self.owed_since) {
-            (Some(trouble), _) => now + pause_after(trouble),
+            (Some(trouble), _) if self.is_down() => now + pause_after(trouble),
+            (Some(trouble), _) => now + timing.reminder(trouble),
             (None, Some(since)) => since + timing.doubt,
             (None, None) => self.ask_at(timing),
         };

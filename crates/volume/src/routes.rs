@@ -12,7 +12,6 @@ use holdfast_wire::stream::{Request, StreamId};
 use rustc_hash::FxHashMap;
 
 use crate::Timing;
-use crate::config::pause_after;
 use crate::context::{Agenda, RouteUser};
 use crate::link::Link;
 
@@ -91,7 +90,7 @@ impl Routes {
             group.saved = Version::ZERO;
         }
         let old = group.primary();
-        group.route = Some(route);
+        (group.route, group.searched_at) = (Some(route), None);
         let Some(new) = group.primary().filter(|&new| Some(new) != old) else { return Vec::new() };
         let streams = group.streams.iter().copied().collect();
         self.unlink(id, old);
@@ -113,15 +112,23 @@ impl Routes {
     }
 
     /// Asks the other copies who leads, unless they were asked a moment ago.
-    pub fn search(&mut self, now: Time, id: GroupId, trouble: Duration, agenda: &mut Agenda) {
+    pub fn search(
+        &mut self,
+        now: Time,
+        id: GroupId,
+        trouble: Duration,
+        timing: &Timing,
+        agenda: &mut Agenda,
+    ) {
         if trouble >= LOST_AFTER {
             self.lost.insert(id);
         }
         let link = self.groups[&id].primary().and_then(|site| self.links.get_mut(&site.shard));
-        let unheard_for = link.map(|link| link.doubt(now, trouble, agenda)).unwrap_or_default();
+        let unheard_for =
+            link.map(|link| link.doubt(now, trouble, timing, agenda)).unwrap_or_default();
         let group = self.group(id);
         let (Some(route), Some((volume, claim))) = (&group.route, group.asker) else { return };
-        if group.searched_at.is_some_and(|at| now - at < pause_after(trouble)) {
+        if group.searched_at.is_some_and(|at| now - at < timing.reminder(trouble)) {
             return;
         }
         group.searched_at = Some(now);
@@ -202,7 +209,7 @@ impl Routes {
         let Some(trouble) = link.ring(now, at, timing, agenda) else { return false };
         let hopeless = !link.is_down() && trouble >= timing.give_up;
         for id in link.groups.clone() {
-            self.search(now, id, trouble, agenda);
+            self.search(now, id, trouble, timing, agenda);
         }
         hopeless
     }

@@ -141,9 +141,13 @@ impl Roles {
                 if let Office::Watch(watch) = office {
                     watch.handle_complaint(cx, unheard_for, self.member.is_adrift());
                 }
-                let until = cx.now() + cx.timing().heartbeat;
-                let waiting = self.locating.entry(stream.volume).or_insert((lane, stream, until));
-                (waiting.0, waiting.1) = (lane, stream);
+                // Until after the lane has asked again, so that it always has a question waiting.
+                let until = cx.now() + cx.timing().heartbeat * 2;
+                if let Some((lane, stream, _)) =
+                    self.locating.insert(stream.volume, (lane, stream, until))
+                {
+                    cx.reply(lane, stream, Reply::Located(cx.route.clone()));
+                }
             }
             (request, Office::Leader(leader)) => leader.handle_request(cx, lane, stream, request),
             _ => cx.reply(lane, stream, Reply::Closed(not_primary(cx.route))),

@@ -195,7 +195,13 @@ impl Visit {
         if let Some(overdue) = askings.find(|asking| asking.again_at <= now) {
             cx.rare.count(Rare::OwnerAskedAgain);
             // After a while this also fetches a new grant, in case the owner's lanes have changed.
-            cx.routes.search(now, groups[self.carrier], now - overdue.since, &mut cx.agenda);
+            cx.routes.search(
+                now,
+                groups[self.carrier],
+                now - overdue.since,
+                &cx.config.timing,
+                &mut cx.agenda,
+            );
             self.carrier = (self.carrier + 1) % groups.len();
         }
         self.ask(cx, |asking| asking.again_at <= now);

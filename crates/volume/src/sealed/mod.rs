@@ -183,7 +183,7 @@ impl Reader {
                 descent.bad_answers += u8::from(matches!(refusal, Reply::Blocks { .. }));
                 let trouble = cx.now - self.quiet_since;
                 cx.rare.count(Rare::SealedReadRepeated);
-                cx.routes.search(cx.now, self.group, trouble, &mut cx.agenda);
+                cx.routes.search(cx.now, self.group, trouble, &cx.config.timing, &mut cx.agenda);
                 self.rewind(cx.now + pause_after(trouble));
                 self.dispatch(cx);
                 return None;
@@ -200,7 +200,7 @@ impl Reader {
         let (timing, trouble) = (cx.config.timing, cx.now - self.quiet_since);
         let oldest = self.asked.values().next().map(|&(asked_at, _)| asked_at);
         if trouble >= timing.doubt && (oldest.is_some() || !self.waiting.is_empty()) {
-            cx.routes.search(cx.now, self.group, trouble, &mut cx.agenda);
+            cx.routes.search(cx.now, self.group, trouble, &cx.config.timing, &mut cx.agenda);
         }
         if oldest.is_some_and(|at| cx.now - at >= timing.give_up * (1 << self.strikes)) {
             cx.rare.count(Rare::GaveUp);

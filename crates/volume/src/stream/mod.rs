@@ -164,7 +164,7 @@ impl Stream {
     fn retry(&mut self, cx: &mut Context) {
         let Some(since) = self.troubled_since else { return self.reopen(cx) };
         self.close(cx);
-        cx.routes.search(cx.now, self.id.group, cx.now - since, &mut cx.agenda);
+        cx.routes.search(cx.now, self.id.group, cx.now - since, &cx.config.timing, &mut cx.agenda);
         self.wake_by(cx, cx.now + pause_after(cx.now - since));
     }
 
@@ -296,7 +296,7 @@ impl Stream {
         if trouble < timing.doubt {
             return self.wake_by(cx, since + timing.doubt);
         }
-        cx.routes.search(cx.now, self.id.group, trouble, &mut cx.agenda);
+        cx.routes.search(cx.now, self.id.group, trouble, &cx.config.timing, &mut cx.agenda);
         self.wake_by(cx, cx.now + pause_after(trouble));
     }
 

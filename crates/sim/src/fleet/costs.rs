@@ -86,7 +86,7 @@ impl Costs {
             Message::ToManager(ToManager::Report(_) | ToManager::LaneReport(_)) => {
                 &mut self.reports
             }
-            Message::ToManager(_) | Message::FromManager(_) => &mut self.map,
+            Message::ToManager(_) | Message::FromManager(_) | Message::Notice(_) => &mut self.map,
         };
         let body = postcard::experimental::serialized_size(message).expect("messages encode");
         count.messages += 1;

@@ -19,6 +19,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [Peering and catch-up without a log](peering-without-a-log.md)
 - [When the copy with the longest history is damaged](damaged-authority.md)
 - [Failure detection and failover](failure-detection.md)
+- [Heartbeats on demand](heartbeats-on-demand.md)
 - [Room as allowances](room-as-allowances.md)
 - [A rebuild fetches one small piece at a time](pacing-background-work.md)
 - [Deleted volumes as gaps between ids](deleted-volumes-as-gaps.md)

@@ -25,6 +25,8 @@ The followers freeze; the primary needs up to 550 ms to notice; it freezes just 
 for 900 ms more. No test had caught this: they struck all their victims at one moment. The limit is now 400 ms. The price is that a shard which stalls for over 200 ms can hold up flushes on
 idle volumes too, until it answers.
 
+[Later](heartbeats-on-demand.md) the shard came to say how much of the second its followers had used, and the limit went back to 900 ms.
+
 ## What a request costs
 
 fio's NBD engine on one volume of a local cluster with drives on tmpfs, 4 s a run, gateway CPU from `/proc/PID/stat`. The machine was

@@ -17,6 +17,8 @@ Managers only batch the swaps, so any of them will do and none holds a lock.
 
 ## What counts as failed
 
+The pings below ran all the time at first. [Now](heartbeats-on-demand.md) only a peer that owes an answer gets them.
+
 | Sign | Rule | Why |
 |---|---|---|
 | Connection reset | Dead if not back in 30 ms | One reset must not move a primary; and in a power cut, survivors of the first few milliseconds should not evict anyone. |

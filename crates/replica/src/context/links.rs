@@ -182,3 +182,38 @@ impl Link {
         post.send(Endpoint::Shard(shard), Some(self.peer.address), Message::ping(now));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_map::ServerId;
+
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time(0) + Duration::from_millis(millis)
+    }
+
+    #[test]
+    fn a_voucher_ages_with_an_unheard_follower_until_that_is_given_up() {
+        let [own, follower, primary] =
+            [0, 1, 2].map(|index| ShardId { server: ServerId(1), index });
+        let (timing, post) = (&Timing::default(), &mut Post::new(own));
+        let peer = |is_follower| Peer { address: ([127, 0, 0, 1], 1).into(), is_follower };
+        let mut links = Links::default();
+        links.watch(at(0), [(follower, peer(true)), (primary, peer(false))].into_iter().collect());
+
+        links.tick(at(5000), timing, post);
+        assert!(post.outgoing.is_empty(), "nobody owes an answer");
+        assert_eq!(links.vouch(at(5000), timing, post), Duration::from_secs(5));
+        let pinged: Vec<_> = post.outgoing.drain(..).map(|it| it.to).collect();
+        assert_eq!(pinged, [Endpoint::Shard(follower)]);
+
+        links.handle_answer(at(5100), follower, Some(at(5000)));
+        assert_eq!(links.vouch(at(5300), timing, post), Duration::from_millis(300));
+        // Its groups still serve until the tick.
+        assert!(links.suspects(follower, at(5710), timing));
+        assert_eq!(links.vouch(at(5710), timing, post), Duration::from_millis(710));
+        links.tick(at(5710), timing, post);
+        assert_eq!(links.vouch(at(5710), timing, post), Duration::ZERO);
+    }
+}

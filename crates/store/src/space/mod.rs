@@ -281,8 +281,10 @@ impl Allocator {
         let listed_free = |at| if self.is_being_filled(at) { 0 } else { !self.busy[at] };
         let from = self.cursors[stream as usize].search_from;
         let segment = self.holes.next(from, classes.clone(), listed_free);
-        // Shorter holes are left to grow, as their neighbours die.
-        let chosen = Blocks { segment, mask: runs_of(!self.busy[segment], *classes.start()) };
+        // Shorter holes are left to grow, as their neighbours die. Maps leave none, or lasting data
+        // would settle among them, in segments that otherwise empty at every checkpoint.
+        let least = if stream == Stream::Maps { 0 } else { *classes.start() };
+        let chosen = Blocks { segment, mask: runs_of(!self.busy[segment], least) };
         self.holes.unlist(segment, !self.busy[segment]);
         self.cursors[stream as usize] = Cursor { filling: Some(chosen), search_from: segment + 1 };
         chosen

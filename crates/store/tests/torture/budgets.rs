@@ -144,7 +144,7 @@ fn a_lone_commit_is_two_writes_and_one_barrier() {
 #[test]
 fn small_writes_without_a_pause_fill_the_longest_holes_and_move_nothing() {
     let cost = Aged::new().cost_of(|aged| aged.scatter(BLOCKS, 64));
-    assert!(cost.moved == 0.0 && cost.blocks <= 1.7 && cost.requests <= 0.65, "{cost:?}");
+    assert!(cost.moved == 0.0 && cost.blocks <= 1.5 && cost.requests <= 0.56, "{cost:?}");
 }
 
 #[test]

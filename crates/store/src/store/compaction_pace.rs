@@ -12,7 +12,7 @@ use super::background::Turn;
 use crate::disk::layout::SEGMENT_BLOCKS;
 
 /// A gap this long between the caller's requests shows that the load is light.
-const GAP: Duration = Duration::from_millis(5);
+const GAP: Duration = Duration::from_millis(10);
 /// Between copies in such gaps, so that few requests meet one.
 const TRICKLE_PAUSE: Duration = Duration::from_millis(20);
 /// After this long, one copy follows another.

@@ -3,6 +3,7 @@
 //! Invariant: every barrier reaches the kernel as an fdatasync of its own, whatever the drive says
 //! about its cache, and a failed one is reported and never retried.
 
+mod flusher;
 mod inline;
 mod ring;
 mod syscalls;

@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, Time};
 use io_uring::{IoUring, opcode, types};
+use rustix::event::PollFlags;
 use rustix::io::{Errno, ReadWriteFlags};
 
+use super::flusher::Flusher;
 use crate::access::Locked;
 use crate::{Completion, Drive, DriveError, Operation, Request};
 
@@ -21,6 +23,8 @@ const DEPTH: u32 = 256;
 const LONGEST_TRANSFER_BYTES: usize = 1 << 30;
 /// How soon to try again when the kernel would not take entries, as when it is short of memory.
 const RESUBMIT_AFTER: Duration = Duration::from_millis(1);
+/// With more requests than this for each barrier, the caller may be too busy to share its core.
+const MOST_REQUESTS_TO_SHARE_CORE: u32 = 4;
 
 pub(super) fn set_up() -> io::Result<IoUring> {
     // Cooperative completions (Linux 5.19) spare a running thread an interrupt for each one.
@@ -45,6 +49,11 @@ pub(super) struct Ring {
     ring: IoUring,
     drive: Locked,
     trust_fua: bool,
+    /// `None` if no thread was to be had.
+    flusher: Option<Flusher>,
+    /// The slot whose barrier the flusher is making.
+    flushing: Option<usize>,
+    requests_since_barrier: u32,
     slots: Vec<Option<Slot>>,
     free: Vec<usize>,
     /// Waiting for a slot. The caller bounds what it has outstanding.
@@ -59,6 +68,9 @@ impl Ring {
     pub fn new(ring: IoUring, drive: Locked, trust_fua: bool) -> Self {
         Self {
             ring,
+            flusher: drive.file.try_clone().and_then(Flusher::start).ok(),
+            flushing: None,
+            requests_since_barrier: 0,
             drive,
             trust_fua,
             slots: (0..DEPTH).map(|_| None).collect(),
@@ -72,6 +84,18 @@ impl Ring {
 
     fn start(&mut self, index: usize, request: Request) {
         let syncing = matches!(request.operation, Operation::Barrier);
+        let is_light = self.requests_since_barrier <= MOST_REQUESTS_TO_SHARE_CORE;
+        self.requests_since_barrier =
+            if syncing { 0 } else { self.requests_since_barrier.saturating_add(1) };
+        if syncing
+            && is_light
+            && self.flushing.is_none()
+            && !holdfast_plant::planted("barrier-not-sent")
+            && let Some(flusher) = &mut self.flusher
+        {
+            flusher.request();
+            self.flushing = Some(index);
+        }
         self.slots[index] = Some(Slot { request, done_bytes: 0, syncing });
         self.push(index);
     }
@@ -95,11 +119,17 @@ impl Ring {
                 write.offset(offset).rw_flags(flags as i32).build()
             }
             _ if holdfast_plant::planted("barrier-not-sent") => opcode::Nop::new().build(),
-            _ => opcode::Fsync::new(fd).flags(types::FsyncFlags::DATASYNC).build(),
+            _ => match self.flusher.as_ref().filter(|_| self.flushing == Some(index)) {
+                Some(flusher) => {
+                    let readable = PollFlags::IN.bits().into();
+                    opcode::PollAdd::new(types::Fd(flusher.wake_fd()), readable).build()
+                }
+                None => opcode::Fsync::new(fd).flags(types::FsyncFlags::DATASYNC).build(),
+            },
         };
         // SAFETY: the entry covers only the slot's own buffer, whose heap memory stays in place
         // and is not accessed until `reap` sees this entry complete; `drop` leaks it otherwise.
-        // The descriptor is open as long as `self`, and entries are submitted only through `self`.
+        // The descriptors are open as long as `self`, and entries are submitted only through `self`.
         let pushed = unsafe { self.ring.submission().push(&entry.user_data(index as u64)) };
         pushed.expect("the queue has an entry for every slot");
         self.unsubmitted = true;
@@ -110,10 +140,15 @@ impl Ring {
             let entry = self.ring.completion().next()?;
             let index = entry.user_data() as usize;
             let slot = self.slots[index].as_mut().expect("a completion names an occupied slot");
-            let Some(result) = slot.advance(entry.result(), self.trust_fua) else {
+            let result = match self.flusher.as_mut().filter(|_| self.flushing == Some(index)) {
+                Some(flusher) => flusher.take_outcome(),
+                None => slot.advance(entry.result(), self.trust_fua),
+            };
+            let Some(result) = result else {
                 self.push(index);
                 continue;
             };
+            self.flushing.take_if(|flushing| *flushing == index);
             let completion = self.slots[index].take().map(|slot| slot.request.complete(result));
             match self.backlog.pop_front() {
                 Some(request) => self.start(index, request),

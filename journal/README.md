@@ -13,6 +13,8 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [Three ways to reach a drive](drive-engines.md)
 - [The store's layout](store-layout.md)
 - [Compaction without a reverse map](store-compaction.md)
+- [Where writes go on an aged drive](store-placement.md)
+- [A lone commit's barrier, on the caller's own core](barriers-on-the-callers-core.md)
 
 ## Replication
 

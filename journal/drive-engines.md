@@ -45,6 +45,8 @@ step and our thread is woken once. This disk's flush is nearly free, though. On 
 native FUA each such write is a flush of its own, and on a slow-flushing drive that would cost far
 more than it saves. It is worth trying for a lone commit on an idle drive that reports `queue/fua`.
 
+A lone commit's barrier has since moved [to a thread on the caller's core](barriers-on-the-callers-core.md).
+
 ## Checked by hand
 
 With nbdkit's log filter under nbdfuse, three FUA writes and four barriers arrived as seven flushes

@@ -1,5 +1,7 @@
 # Compaction without a reverse map
 
+The mechanism here still stands. When it runs, and where its copies go, [changed later](store-placement.md).
+
 ## The problem
 
 At 80% full, random overwrites leave free space in holes of one or two blocks, and a batch of 64 writes becomes dozens of
@@ -58,8 +60,7 @@ A quiet 8-core virtual machine agreed, at 1f2da3d (`holdfast drive bench DIR --s
 | Depth 1 | 6,098 / 6,703 | 352 / 307 | 73.9 / 64.5 | 4.71 / 2.56 |
 | 1,670 a second | | 615 / 518 | 150 / 160 | 6.53 / 2.46 |
 
-The bare drive's write and flush had a p99 of 243 and 228 µs in those runs. Compaction is still on, because nobody has yet measured
-large writes on an aged drive without it. The next step is to let only writes of several blocks earn its allowance.
+The bare drive's write and flush had a p99 of 243 and 228 µs in those runs. So small writes [no longer drive it](store-placement.md).
 
 ## What we got wrong
 

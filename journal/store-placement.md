@@ -32,7 +32,7 @@ to do worse. It can only move work to a better time, or serve writes that will s
 | Compaction's copies | The smallest holes | 48 blocks copied gain 64 of empty segment. Copied to another empty segment, they gain 16. |
 
 **Compaction runs when nobody wants the drive**: flat out after 200 ms without a read or a change, and one segment every 20 ms
-in gaps of 10 ms. It stops when 17% of the drive is in empty segments. Under load only large writes earn it, and only while
+in gaps of 10 ms. It stops when 17% of the drive is in empty segments. Under load only writes of 128 KiB or more earn it, and only while
 less than 4% is empty. Its budget of 2.2 background blocks for each guest block stays.
 
 **A checkpoint keeps step with the writes**, and is spread over half the time until the next.
@@ -81,6 +81,17 @@ than the times. The old version's first run was cut short, which also spoilt the
 | p99 at 20,000 commits/s, ms | 45, 68, 17 | 5.2, 6.5, 168 |
 | After 3 s of rest: fleet | 13,300, 13,800 | 36,300, 29,400, 16,100 |
 | p99 at 20,000 commits/s, ms | 68, 24 | 2.5, 2.5, 8.0 |
+
+On the 8-core machine, the final version against the one we began from, in the suite's order on fresh drives, three times each:
+
+| | Before | After |
+|---|--:|--:|
+| fleet | 24,500, 22,900, 22,400 | 24,100, 16,300, 17,200 |
+| deep | 82,100, 84,600, 87,700 | 98,400, 82,100, 84,700 |
+| flood | 64,300, 62,600, 67,600 | 73,500, 68,100, 70,200 |
+| read | 93,900, 80,800, 94,200 | 133,500, 115,400, 129,800 |
+| stream, MiB | 649, 664, 679 | 600, 498, 570 |
+| stream again | 699, 624, 674 | 864, 684, 775 |
 
 `budgets.rs` among the store's tests holds the counts: 1.30 blocks and 0.52 requests for a steady small write, and 0.08
 requests in a burst after a rest.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use holdfast_block::{ChecksumKey, ClusterId};
-use holdfast_map::{ManagerId, ShardId};
+use holdfast_map::{ManagerId, PermitKey, ShardId};
 
 /// How long a primary serves reads on the strength of one round of acknowledgements.
 pub const LEASE: Duration = Duration::from_millis(1000);
@@ -21,6 +21,7 @@ pub struct Config {
     pub address: SocketAddr,
     pub cluster: ClusterId,
     pub key: ChecksumKey,
+    pub permits: PermitKey,
     pub managers: Vec<ManagerId>,
     pub timing: Timing,
     /// Fresh randomness for each start.

@@ -134,5 +134,10 @@ fn write_of(count: u16) -> Message {
         heavy: false,
     };
     let stream = StreamId { group: GroupId(1), volume, claim: Claim::default(), number: 1 };
-    Message::ToPrimary(ToPrimary { drive: DriveId(1), stream, request: Request::Write(write) })
+    Message::ToPrimary(ToPrimary {
+        drive: DriveId(1),
+        stream,
+        request: Request::Write(write),
+        permit: None,
+    })
 }

@@ -6,11 +6,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::{env, fs, io};
 
+use holdfast_map::PermitKey;
 use holdfast_trust::{Authority, Certificate, Error, Identity, Keyring, Role, Terms};
 
 use crate::ClusterFile;
 
 const CHOSEN: &str = "HOLDFAST_CREDENTIAL";
+
+pub(crate) fn permit_key(keyring: &Keyring) -> PermitKey {
+    PermitKey::new(keyring.trust().own.permit_key.expect("managers and servers have it"))
+}
 
 impl ClusterFile {
     pub fn authority(&self) -> Result<Authority, Error> {

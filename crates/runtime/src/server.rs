@@ -21,6 +21,7 @@ use holdfast_wire::{Message, Node};
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
+use crate::credentials::permit_key;
 use crate::http_server::HttpServer;
 use crate::metrics::{self, BarrierClock, Board, ShardFigures};
 use crate::{ClusterFile, Reactor, entropy, listen, now};
@@ -129,6 +130,7 @@ impl ShardLoop {
             address,
             cluster: cluster.id,
             key: cluster.checksum_key(),
+            permits: permit_key(keyring),
             managers: cluster.manager_ids(),
             timing: config.timing.clone(),
             entropy: entropy(),

@@ -7,11 +7,12 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use holdfast_block::{GroupId, Time, VolumeId};
-use holdfast_map::{Endpoint, ShardId, Site};
+use holdfast_map::{Endpoint, ShardId, Signed, Site};
 use holdfast_wire::stream::{Request, StreamId, ToPrimary};
 use holdfast_wire::{Message, Outgoing};
 
 use crate::meter::Meter;
+use crate::permits::Permits;
 use crate::routes::Routes;
 use crate::sealed::Descent;
 use crate::{Answer, Completion, Config, Error, Host};
@@ -81,15 +82,32 @@ impl Alarm {
 #[derive(Default)]
 pub struct Agenda {
     pub messages: VecDeque<Outgoing>,
+    pub permits: Permits,
     alarms: BinaryHeap<Reverse<(Time, Sleeper)>>,
 }
 
 impl Agenda {
-    pub fn ask(&mut self, site: &Site, stream: StreamId, request: Request) {
+    pub fn ask(&mut self, site: &Site, mut stream: StreamId, request: Request) {
+        let permit = match request {
+            Request::Open { .. } => self.permits.of((stream.volume, stream.volume)),
+            Request::Locate { .. } => self.permits.in_group(stream.group),
+            _ => None,
+        };
+        stream.volume = permit.as_ref().map_or(stream.volume, |it| it.permit.volume);
+        self.ask_with(site, stream, request, permit);
+    }
+
+    pub fn ask_with(
+        &mut self,
+        site: &Site,
+        stream: StreamId,
+        request: Request,
+        permit: Option<Box<Signed>>,
+    ) {
         self.messages.push_back(Outgoing {
             to: Endpoint::Shard(site.shard),
             address: Some(site.address),
-            message: Message::ToPrimary(ToPrimary { drive: site.drive, stream, request }),
+            message: Message::ToPrimary(ToPrimary { drive: site.drive, stream, request, permit }),
         });
     }
 

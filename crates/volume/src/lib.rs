@@ -14,6 +14,7 @@ mod lane;
 mod link;
 mod meter;
 mod migration;
+mod permits;
 mod retention;
 mod routes;
 mod sealed;

@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{Grant, Move, Proposal, Route};
+use holdfast_map::{Grant, Move, Proposal, Route, Signed, Tag};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Gap;
@@ -63,7 +63,11 @@ pub enum FromManager {
     /// Only a higher `revision` replaces an earlier list.
     Grants {
         revision: u64,
+        /// For the revision.
+        receipt: Tag,
         grants: Vec<Grant>,
+        /// Each with the granted volume that needs it.
+        permits: Vec<(VolumeId, Signed)>,
         routes: Vec<Route>,
     },
 }
@@ -254,6 +258,8 @@ pub struct GatewayInfo {
 pub struct LaneReport {
     /// Of the last `Grants` applied; 0 before the first.
     pub revision: u64,
+    /// Without it, any gateway could make the managers believe that etcd had gone backwards.
+    pub receipt: Tag,
     pub volumes: Vec<VolumeReport>,
     /// Groups that the lane cannot find. Answered with `Grants`, for the routes in it.
     pub lost_groups: Vec<GroupId>,

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use holdfast_block::{Checksum, VolumeId};
-use holdfast_map::LaneId;
+use holdfast_map::{LaneId, Signed};
 use serde::{Deserialize, Serialize};
 
 /// The most that one question may read, since other tenants' writes queue behind its answer.
@@ -17,6 +17,8 @@ pub struct Relay {
     pub peer: LaneId,
     pub id: QuestionId,
     pub body: Body,
+    /// On the way to the shard only.
+    pub permit: Option<Box<Signed>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

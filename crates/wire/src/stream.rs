@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Payload, Version, VolumeId};
-use holdfast_map::{Claim, Route};
+use holdfast_map::{Claim, Route, Signed};
 use serde::{Deserialize, Serialize};
 
 /// The most blocks of data in one write. Zeroes and reads may span a whole object.
@@ -30,13 +30,15 @@ pub struct ToPrimary {
     pub drive: DriveId,
     pub stream: StreamId,
     pub request: Request,
+    /// For every request that needs no open stream.
+    pub permit: Option<Box<Signed>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// Answered with `Opened` once the claim is durably fenced in, which can take over a second
     /// after a failover. A primary that is still peering keeps the request and answers when it can;
-    /// any other copy answers `Closed`. Repeating it is harmless.
+    /// any other copy answers `Closed`. Repeating it is harmless, and renews the stream's permit.
     Open {
         /// The highest version that the lane was ever told is durable in this group. A group whose
         /// history is shorter has lost data, and refuses.
@@ -175,4 +177,6 @@ pub enum Closure {
     TooManyVolumes,
     /// The group holds less than `saved`. Keep trying: a better copy or an operator may come.
     Behind,
+    /// The lane has shown no permit for that.
+    Forbidden,
 }

@@ -14,7 +14,7 @@ mod upkeep;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{GroupId, Time, VolumeId};
-use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, ShardId};
+use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, PermitKey, ShardId};
 use holdfast_wire::control::{Chore, FromManager, Orders, ToManager};
 use holdfast_wire::notice::{Culprit, Refusal, Refusals, Serial};
 use holdfast_wire::{Message, Node, Outgoing};
@@ -30,8 +30,13 @@ use crate::fleet::{Fleet, View};
 use crate::mirror::Mirror;
 use crate::{Config, api, backup, diagnosis, etcd};
 
+/// With these, no gateway can make its record too large for etcd.
+const MOST_LANES: u16 = 256;
+const LONGEST_URI: usize = 512;
+
 pub struct Manager {
     config: Config,
+    key: PermitKey,
     entropy: u64,
     map: Mirror,
     fleet: Fleet,
@@ -64,8 +69,9 @@ struct PendingOrders {
 
 impl Manager {
     /// `entropy` is fresh for each start, so that late answers to an earlier one are ignored.
-    pub fn new(now: Time, config: Config, entropy: u64) -> Self {
+    pub fn new(now: Time, config: Config, key: PermitKey, entropy: u64) -> Self {
         Self {
+            key,
             entropy,
             map: Mirror::default(),
             fleet: Fleet::default(),
@@ -164,7 +170,9 @@ impl Manager {
             ToManager::LaneReport(report) => self.handle_lane_report(now, lane, report),
             ToManager::StartLane { nonce, gateway }
                 if GatewayId::named(&gateway.name) == lane.gateway
-                    && lane.index < gateway.lanes =>
+                    && lane.index < gateway.lanes
+                    && gateway.lanes <= MOST_LANES
+                    && gateway.uri_template.len() <= LONGEST_URI =>
             {
                 self.begin(now, Job::StartLane(lane, nonce, gateway));
             }

@@ -5,6 +5,7 @@
 
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Endpoint, LaneId, ShardId};
+use holdfast_plant::planted;
 use holdfast_wire::control::{
     CopyState, DriveReport, LaneReport, Report, Stall, VolumeReport, VolumeState,
 };
@@ -90,6 +91,11 @@ impl Manager {
 
     pub(super) fn handle_lane_report(&mut self, now: Time, lane: LaneId, mut report: LaneReport) {
         if report.revision > self.map.revision {
+            if !self.key.has_given(report.receipt, report.revision)
+                && !planted("any-revision-believed")
+            {
+                return self.refuse(now, lane, "a report", "it names a map that never was");
+            }
             self.begin(now, Job::DoubtRevision(report.revision));
         }
         if report.revision < self.map.grants_changed(lane) || !report.lost_groups.is_empty() {

@@ -52,7 +52,9 @@ pub enum Job {
 impl Manager {
     pub(super) fn begin(&mut self, now: Time, job: Job) {
         let task = Task { job, deadline: now + TASK_LIFE, current: false };
-        if self.session.tasks_held() < MOST_TASKS {
+        // No flood from gateways may leave a failover without room.
+        let is_spared = matches!(task.job, Job::Propose(..) | Job::Enrol(..) | Job::Call(_));
+        if self.session.tasks_held() < if is_spared { MOST_TASKS } else { MOST_TASKS / 2 } {
             self.step(now, task);
         } else {
             self.abandon(now, task.job);
@@ -167,10 +169,15 @@ impl Manager {
             groups.extend(&grant.volume.groups);
             groups.extend(grant.backing.sources.iter().flat_map(|source| &source.groups));
         }
+        let permits = grants.iter().flat_map(|grant| {
+            let permits = self.map.permits(lane.gateway, grant).into_iter();
+            permits.map(|permit| (grant.volume.id, self.key.sign(permit)))
+        });
+        let (permits, receipt) = (permits.collect(), self.key.receipt(self.map.revision));
         let (revision, routes) = (self.map.revision, self.map.routes(groups));
         self.answer(
             Endpoint::Lane(lane),
-            Step::Done(FromManager::Grants { revision, grants, routes }),
+            Step::Done(FromManager::Grants { revision, receipt, grants, permits, routes }),
         )
     }
 

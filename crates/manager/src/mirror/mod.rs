@@ -7,6 +7,7 @@ mod follow;
 mod grants;
 mod history;
 mod notices;
+mod permits;
 mod records;
 mod summaries;
 

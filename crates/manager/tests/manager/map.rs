@@ -3,7 +3,7 @@
 use holdfast_block::GroupId;
 use holdfast_manager::api::{ErrorKind, Request, Response};
 use holdfast_manager::etcd::{Change, Swap};
-use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, Proposal};
+use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, PermitKey, Proposal};
 use holdfast_wire::control::{LaneReport, ToManager};
 use holdfast_wire::{Message, Node};
 
@@ -123,7 +123,11 @@ fn an_old_map_is_refused_on_a_gateways_word() {
     world.managers.fill_with(|| Seat::new(world.now));
     world.run(1);
     let lane = Endpoint::Lane(LaneId { gateway: GatewayId(1), index: 0 });
-    let report = LaneReport { revision, volumes: Vec::new(), ..LaneReport::default() };
+    let report = LaneReport {
+        revision,
+        receipt: PermitKey::new([7; 32]).receipt(revision),
+        ..LaneReport::default()
+    };
     world.tell(0, lane, ToManager::LaneReport(report));
     world.run(10);
     assert_says(&world.status(0), "gone backwards");

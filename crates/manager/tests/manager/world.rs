@@ -7,7 +7,7 @@ use holdfast_block::{DriveId, Time};
 use holdfast_manager::api::{self, NewVolume, Request, Response, Status, VolumeInfo};
 use holdfast_manager::etcd::{self, Event, Revision};
 use holdfast_manager::{Config, Manager};
-use holdfast_map::{Endpoint, GroupRecord, LaneId};
+use holdfast_map::{Endpoint, GroupRecord, LaneId, PermitKey};
 use holdfast_wire::control::{FromManager, ToManager};
 use holdfast_wire::{Message, Node};
 
@@ -48,7 +48,7 @@ impl Seat {
     pub fn new(now: Time) -> Self {
         let config = Config { rebuild_grace: Duration::from_secs(GRACE_S), ..Config::default() };
         Self {
-            core: Manager::new(now, config, now.0),
+            core: Manager::new(now, config, PermitKey::new([7; 32]), now.0),
             watched: None,
             watch_stalled: false,
             cut_from_etcd: false,

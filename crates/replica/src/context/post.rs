@@ -5,8 +5,10 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use holdfast_block::{Time, VolumeId};
 use holdfast_map::{Endpoint, LaneId, Proposal, ShardId};
 use holdfast_wire::control::ToManager;
+use holdfast_wire::notice::{Culprit, Refusal, Refusals};
 use holdfast_wire::peer::Envelope;
 use holdfast_wire::stream::{Reply, StreamId, ToLane};
 use holdfast_wire::{Message, Outgoing};
@@ -21,6 +23,9 @@ pub struct Post {
     pub for_manager: Vec<ToManager>,
     /// The next report to the managers should not wait its usual turn.
     pub has_news: bool,
+    /// For every manager's audit log.
+    pub refused: Vec<Refusal>,
+    refusals: Refusals,
 }
 
 impl Post {
@@ -33,6 +38,8 @@ impl Post {
             proposals: Vec::new(),
             for_manager: Vec::new(),
             has_news: false,
+            refused: Vec::new(),
+            refusals: Refusals::default(),
         }
     }
 
@@ -50,5 +57,11 @@ impl Post {
 
     pub fn tell_lane(&mut self, lane: LaneId, stream: StreamId, reply: Reply) {
         self.send(Endpoint::Lane(lane), None, Message::ToLane(ToLane { stream, reply }));
+    }
+
+    pub fn note_refusal(&mut self, now: Time, lane: LaneId, volume: VolumeId, why: &str) {
+        let (who, what) =
+            (Culprit::Gateway(lane.gateway), format_args!("access to volume {volume}"));
+        self.refused.extend(self.refusals.note(now, who, what, why));
     }
 }

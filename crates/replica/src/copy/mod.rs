@@ -18,7 +18,7 @@ use holdfast_block::{BlockSet, DriveId, ObjectKey, Time, VolumeId};
 use holdfast_map::{LaneId, Route, ShardId};
 use holdfast_wire::control::{Chore, CopyState, Loss, Purge};
 use holdfast_wire::peer::{Body, Envelope};
-use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
+use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToPrimary};
 
 use self::canvass::Answer;
 use self::leader::Leader;
@@ -126,15 +126,10 @@ impl Roles {
         }
     }
 
-    pub fn handle_request(
-        &mut self,
-        cx: &mut Context,
-        lane: LaneId,
-        stream: StreamId,
-        request: Request,
-    ) {
-        match (request, &mut self.office) {
-            (Request::Locate { known_config, unheard_for }, office) => {
+    pub fn handle_request(&mut self, cx: &mut Context, lane: LaneId, message: ToPrimary) {
+        let stream = message.stream;
+        match (&message.request, &mut self.office) {
+            (&Request::Locate { known_config, unheard_for }, office) => {
                 if known_config < cx.route.record.config || matches!(office, Office::Leader(_)) {
                     return cx.reply(lane, stream, Reply::Located(cx.route.clone()));
                 }
@@ -149,7 +144,7 @@ impl Roles {
                     cx.reply(lane, stream, Reply::Located(cx.route.clone()));
                 }
             }
-            (request, Office::Leader(leader)) => leader.handle_request(cx, lane, stream, request),
+            (_, Office::Leader(leader)) => leader.handle_request(cx, lane, message),
             _ => cx.reply(lane, stream, Reply::Closed(not_primary(cx.route))),
         }
     }

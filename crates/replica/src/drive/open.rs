@@ -187,13 +187,11 @@ impl OpenDrive {
     }
 
     pub fn handle_request(&mut self, shared: &mut Shared, lane: LaneId, message: ToPrimary) {
-        let ToPrimary { stream, request, .. } = message;
+        let stream = message.stream;
         if self.copies.route(stream.group).is_none() {
             return shared.post.tell_lane(lane, stream, Reply::Closed(Closure::NotPrimary(None)));
         }
-        self.copies.with(shared, stream.group, |roles, cx| {
-            roles.handle_request(cx, lane, stream, request)
-        });
+        self.copies.with(shared, stream.group, |roles, cx| roles.handle_request(cx, lane, message));
     }
 
     /// Tells the others that its copies are out of service.

@@ -9,6 +9,7 @@ use holdfast_block::Time;
 use holdfast_map::{Endpoint, ManagerId};
 use holdfast_wire::Message;
 use holdfast_wire::control::{Report, ToManager};
+use holdfast_wire::notice::Notice;
 
 use crate::context::Shared;
 
@@ -73,6 +74,9 @@ impl Managers {
 
     /// Sends what the copies have asked for to the managers that answered most recently.
     pub fn flush(&mut self, shared: &mut Shared) {
+        for refusal in std::mem::take(&mut shared.post.refused) {
+            self.to_all(shared, &Message::Notice(Notice::Refusal(refusal)));
+        }
         let post = &mut shared.post;
         if post.proposals.is_empty() && post.for_manager.is_empty() {
             return;

@@ -3,6 +3,7 @@
 //! Invariant: when `advance` returns, nothing more can be done without a new input or a timer.
 //! Drives are given their work only once all of a batch is known, so it shares a barrier.
 
+mod gate;
 mod managers;
 
 use std::collections::VecDeque;
@@ -19,6 +20,7 @@ use holdfast_wire::{Message, Node, Outgoing};
 
 use rustc_hash::FxHashMap;
 
+use self::gate::Denial;
 use self::managers::Managers;
 use crate::config::Config;
 use crate::context::{Links, Peer, Post, RarePaths, Shared};
@@ -243,7 +245,17 @@ impl Node for Shard {
                 self.handle_peer(shard, envelope);
                 self.tick_soon();
             }
-            (Endpoint::Lane(lane), Message::ToPrimary(message)) => {
+            (Endpoint::Lane(lane), Message::ToPrimary(mut message)) => {
+                if let Err(denial) = gate::admit(&self.config.permits, lane, &mut message) {
+                    let closure = match denial {
+                        Denial::Outdated(closure) => closure,
+                        Denial::Forbidden(why) => {
+                            post.note_refusal(now, lane, message.stream.volume, why);
+                            Closure::Forbidden
+                        }
+                    };
+                    return post.tell_lane(lane, message.stream, Reply::Closed(closure));
+                }
                 match find_up(&mut self.drives, message.drive) {
                     Some(drive) => drive.handle_request(&mut self.shared, lane, message),
                     None => post.tell_lane(
@@ -255,6 +267,11 @@ impl Node for Shard {
                 self.tick_soon();
             }
             (Endpoint::Lane(lane), Message::Relay(mut relay)) => {
+                if let Err(Denial::Forbidden(why)) =
+                    gate::admit_relay(&self.config.permits, lane, &mut relay)
+                {
+                    return post.note_refusal(now, lane, relay.id.volume, why);
+                }
                 let to = Endpoint::Lane(std::mem::replace(&mut relay.peer, lane));
                 post.send(to, None, Message::Relay(relay));
             }

@@ -6,7 +6,7 @@ mod twins;
 use holdfast_block::{ChecksumKey, ClusterId, DriveId, Time};
 use holdfast_drive::sim::{SimConfig, SimDrive};
 use holdfast_drive::{Drive, blocking};
-use holdfast_map::{ManagerId, ServerId, ShardId};
+use holdfast_map::{ManagerId, PermitKey, ServerId, ShardId};
 use holdfast_replica::{Bay, Config, Shard, Timing};
 use holdfast_store::{Format, Identity};
 use holdfast_wire::Node;
@@ -52,6 +52,7 @@ fn new_shard() -> Shard {
         address: ([127, 0, 0, 1], 7400).into(),
         cluster: CLUSTER,
         key: key(),
+        permits: PermitKey::new([7; 32]),
         managers: vec![ManagerId(0)],
         timing: Timing::default(),
         entropy: 1,

@@ -41,6 +41,7 @@ use self::access::Access;
 use self::audit::AuditLog;
 use self::etcd::Etcd;
 use self::inbox::{Inbox, Input, Reply};
+use crate::credentials::permit_key;
 use crate::http_server::{HttpServer, worker};
 use crate::metrics::{self, Board, ManagerFigures};
 use crate::{ClusterFile, Reactor, entropy, listen, now};
@@ -102,7 +103,7 @@ impl Process {
         tracing::info!("manager {} is on {}, its API on {}", id.0, addresses.wire, addresses.http);
         Ok(Self {
             id,
-            core: Manager::new(now(), config, entropy()),
+            core: Manager::new(now(), config, permit_key(&keyring), entropy()),
             reactor,
             inbox,
             etcd,

@@ -9,7 +9,7 @@ use std::ops::Range;
 use holdfast_block::Time;
 use holdfast_drive::Drive;
 use holdfast_manager::{Manager, api, etcd};
-use holdfast_map::{Endpoint, ManagerId};
+use holdfast_map::{Endpoint, ManagerId, PermitKey};
 use holdfast_replica::{Bay, Shard};
 use holdfast_volume::Lane;
 use holdfast_wire::control::{GatewayInfo, ToManager};
@@ -112,6 +112,7 @@ impl World<'_> {
         let core = match process.endpoint {
             Endpoint::Shard(id) => {
                 let config = holdfast_replica::Config {
+                    permits: PermitKey::new([7; 32]),
                     id,
                     server: machine.name.clone(),
                     rack: format!("r{}", machine.rack.expect("servers stand in racks")),
@@ -151,7 +152,7 @@ impl World<'_> {
                     swaps_per_transaction: self.dice.pick(&[2, usual.swaps_per_transaction]),
                     ..usual
                 };
-                Core::Manager(Box::new(Manager::new(now, config, entropy)))
+                Core::Manager(Box::new(Manager::new(now, config, PermitKey::new([7; 32]), entropy)))
             }
         };
         self.processes[pid].core = Some(core);

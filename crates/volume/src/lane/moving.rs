@@ -16,7 +16,7 @@ use crate::volume::Volume;
 use crate::{Origin, Resident};
 
 impl Lane {
-    pub(super) fn handle_relay(&mut self, via: ShardId, Relay { peer, id, body }: Relay) {
+    pub(super) fn handle_relay(&mut self, via: ShardId, Relay { peer, id, body, .. }: Relay) {
         match body {
             Body::Answer(answer) => {
                 if let Some(visit) = self.visits.get_mut(&id.volume)

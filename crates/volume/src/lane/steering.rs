@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, OBJECT_BYTES, Time, VolumeId};
-use holdfast_map::{Backing, Endpoint, Grant, ManagerId};
+use holdfast_map::{Backing, Endpoint, Grant, ManagerId, Tag};
 use holdfast_plant::planted;
 use holdfast_wire::control::{FromManager, LaneReport, ToManager, VolumeReport};
 use holdfast_wire::{Message, Outgoing};
@@ -35,6 +35,7 @@ pub struct Steering {
     least_revision: u64,
     /// Of the grants in force.
     revision: Option<u64>,
+    receipt: Tag,
     /// What earlier processes left. The first grants decide its fate.
     remains: BTreeMap<VolumeId, Remains>,
     starts_asked: usize,
@@ -53,6 +54,7 @@ impl Steering {
             start: None,
             least_revision: 0,
             revision: None,
+            receipt: Tag::default(),
             remains: mine.into_iter().map(|volume| (volume, Remains::read(cx, volume))).collect(),
             starts_asked: 0,
             spoke_at: None,
@@ -98,7 +100,8 @@ impl Lane {
         volumes.sort_unstable_by_key(|report| report.volume);
         let lost_groups = self.steering.lost_groups.clone();
         let traffic = self.cx.meter.last_window().clone();
-        LaneReport { revision: self.steering.revision.unwrap_or(0), volumes, lost_groups, traffic }
+        let (revision, receipt) = (self.steering.revision.unwrap_or(0), self.steering.receipt);
+        LaneReport { revision, receipt, volumes, lost_groups, traffic }
     }
 
     pub(super) fn steer_at(&self) -> Time {
@@ -179,8 +182,11 @@ impl Lane {
                 self.steering.least_revision = revision;
                 self.steering.speak_at = self.cx.now;
             }
-            (FromManager::Grants { revision, grants, routes }, Some(start)) => {
+            (FromManager::Grants { revision, receipt, grants, permits, routes }, Some(start)) => {
                 if revision >= self.steering.least_revision || planted("stale-grants-obeyed") {
+                    let granted: BTreeSet<_> = grants.iter().map(|it| it.volume.id).collect();
+                    self.cx.agenda.permits.renew(permits, |id| granted.contains(&id));
+                    self.steering.receipt = receipt;
                     self.apply_grants(start, revision, grants);
                 }
                 for route in routes {

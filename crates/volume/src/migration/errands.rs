@@ -72,8 +72,14 @@ impl Errands {
                 Err(Error::Damaged) => relay::Answer::Damaged,
                 Err(_) => continue,
             };
+            let permit = cx.agenda.permits.to_relay(errand.id.volume, errand.visitor);
+            if permit.is_none() {
+                // The visitor has left meanwhile.
+                continue;
+            }
             cx.rare.count(Rare::VisitorServed);
-            let relay = Relay { peer: errand.visitor, id: errand.id, body: Body::Answer(answer) };
+            let relay =
+                Relay { peer: errand.visitor, id: errand.id, body: Body::Answer(answer), permit };
             let (to, message) = (Endpoint::Shard(errand.via), Message::Relay(relay));
             cx.agenda.messages.push_back(Outgoing { to, address: None, message });
         }

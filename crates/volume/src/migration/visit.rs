@@ -170,6 +170,7 @@ impl Visit {
                             peer,
                             id,
                             body: Body::Question(relayed.question()),
+                            permit: cx.agenda.permits.to_relay(volume, peer),
                         }),
                     });
                 }

@@ -146,7 +146,8 @@ impl Reader {
             let (number, volume) = (cx.next_number(), descent.parties().1);
             let proven = self.proven_shapes.get(&descent.parties()).copied().unwrap_or(0);
             let id = StreamId { group: self.group, volume, claim: self.claim, number };
-            cx.agenda.ask(&site, id, descent.question(number, proven));
+            let permit = cx.agenda.permits.of(descent.parties());
+            cx.agenda.ask_with(&site, id, descent.question(number, proven), permit);
             self.asked_blocks += descent.window_blocks();
             self.asked.insert(number, (cx.now, descent));
         }

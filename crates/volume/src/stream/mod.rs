@@ -160,6 +160,14 @@ impl Stream {
         self.wake_by(cx, cx.now + cx.config.timing.doubt);
     }
 
+    /// Goes ahead of the writes that need it. If it is lost, they are refused and the stream reopens.
+    pub fn show_new_permit(&mut self, cx: &mut Context) {
+        if let State::Open(Channel { site, .. }) | State::Opening { site, .. } = &self.state {
+            let saved = cx.routes.group(self.id.group).saved;
+            cx.agenda.ask(site, self.id, Request::Open { saved, handed_over: self.handed_over });
+        }
+    }
+
     /// Reopens at once the first time, and after a pause when that has not helped.
     fn retry(&mut self, cx: &mut Context) {
         let Some(since) = self.troubled_since else { return self.reopen(cx) };

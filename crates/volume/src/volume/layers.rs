@@ -52,6 +52,10 @@ impl Volume {
         if grant.volume.layer > old.layer && !self.ledger.requests.is_empty() {
             cx.rare.count(Rare::LayerLeftUnderLoad);
         }
+        let scope = |it: &Grant| (it.volume.size_bytes, it.volume.layer, it.backing.flatten);
+        if scope(&grant) != scope(&self.grant) {
+            self.streams.iter_mut().for_each(|stream| stream.show_new_permit(cx));
+        }
         // A clone's sources can only end.
         let parents = self.sources().filter(|_| !grant.volume.is_export());
         self.beneath = match parents {

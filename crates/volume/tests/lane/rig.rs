@@ -140,7 +140,13 @@ impl Rig {
 
     pub fn push_grants(&mut self, revision: u64, grant: Option<Grant>) {
         let routes = self.groups.iter().map(|group| group.route.clone()).collect();
-        self.hear_manager(FromManager::Grants { revision, grants: Vec::from_iter(grant), routes });
+        self.hear_manager(FromManager::Grants {
+            revision,
+            receipt: Default::default(),
+            grants: Vec::from_iter(grant),
+            permits: Vec::new(),
+            routes,
+        });
     }
 
     pub fn hear_manager(&mut self, message: FromManager) {

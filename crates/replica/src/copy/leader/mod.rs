@@ -20,7 +20,7 @@ use holdfast_block::{Block, BlockSet, DriveId, Epoch, ObjectKey, VolumeId};
 use holdfast_map::LaneId;
 use holdfast_wire::control::{Chore, CopyState, Purge, Stall};
 use holdfast_wire::peer::Ack;
-use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
+use holdfast_wire::stream::{Closure, Reply, Request, ToPrimary};
 
 use self::chores::Chores;
 use self::fences::Fences;
@@ -141,20 +141,19 @@ impl Leader {
         }
     }
 
-    pub fn handle_request(
-        &mut self,
-        cx: &mut Context,
-        lane: LaneId,
-        id: StreamId,
-        request: Request,
-    ) {
-        match (&mut self.phase, request) {
-            (Phase::Serving(serving), request) => serving.handle_request(cx, lane, id, request),
-            (Phase::Peering(_), Request::Open { saved, handed_over }) => {
-                let opening = Opening { lane, id, saved, handed_over };
+    pub fn handle_request(&mut self, cx: &mut Context, lane: LaneId, message: ToPrimary) {
+        let id = message.stream;
+        match (&mut self.phase, Opening::asked(lane, &message)) {
+            (Phase::Serving(serving), Some(opening)) => {
+                serving.streams.open(cx, &serving.sequencer, &serving.fences, opening);
+            }
+            (Phase::Serving(serving), None) => serving.handle_request(cx, lane, message),
+            (Phase::Peering(_), Some(opening)) => {
                 let highest = self.waiting.entry(id.volume).or_insert(opening);
                 if (id.claim, id.number) > (highest.id.claim, highest.id.number) {
                     *highest = opening;
+                } else if id == highest.id {
+                    highest.scope.widen(opening.scope);
                 }
             }
             (Phase::Peering(_), _) => cx.reply(lane, id, Reply::Closed(Closure::Reset)),
@@ -257,19 +256,11 @@ impl Leader {
 }
 
 impl Serving {
-    fn handle_request(
-        &mut self,
-        cx: &mut Context,
-        lane: LaneId,
-        stream: StreamId,
-        request: Request,
-    ) {
+    fn handle_request(&mut self, cx: &mut Context, lane: LaneId, message: ToPrimary) {
         let Self { sequencer, streams, fences, reads, .. } = self;
-        let (right, read) = match request {
-            Request::Open { saved, handed_over } => {
-                let opening = Opening { lane, id: stream, saved, handed_over };
-                return streams.open(cx, sequencer, fences, opening);
-            }
+        let stream = message.stream;
+        let (right, read) = match message.request {
+            Request::Open { .. } => return,
             Request::Write(write) => return streams.write(cx, lane, stream, write),
             Request::Locate { .. } => {
                 return cx.reply(lane, stream, Reply::Located(cx.route.clone()));

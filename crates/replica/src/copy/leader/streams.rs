@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::{Epoch, LayerId, Version, VolumeId};
-use holdfast_map::LaneId;
+use holdfast_map::{LaneId, Right, Scope};
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Holder, Operation, Room};
 use holdfast_wire::stream::{
-    Closure, Footing, MAX_WRITE_BLOCKS, Progress, Reply, StreamId, WINDOW_BLOCKS, Write,
+    Closure, Footing, MAX_WRITE_BLOCKS, Progress, Reply, Request, StreamId, ToPrimary,
+    WINDOW_BLOCKS, Write,
 };
 
 use super::fences::Fences;
@@ -27,6 +28,19 @@ pub struct Opening {
     pub id: StreamId,
     pub saved: Version,
     pub handed_over: bool,
+    pub scope: Scope,
+}
+
+impl Opening {
+    /// The shard has checked the permit.
+    pub fn asked(lane: LaneId, message: &ToPrimary) -> Option<Self> {
+        match (&message.request, &message.permit.as_ref()?.permit.right) {
+            (&Request::Open { saved, handed_over }, &Right::Attachment { scope, .. }) => {
+                Some(Self { lane, id: message.stream, saved, handed_over, scope })
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -48,6 +62,7 @@ pub struct Stream {
     /// Tells it from the volume's earlier streams.
     serial: u64,
     handed_over: bool,
+    scope: Scope,
     state: State,
     queue: VecDeque<Write>,
     received: u64,
@@ -123,7 +138,18 @@ impl Streams {
         let is_current = |stream: &&mut Stream| {
             stream.progress.epoch == epoch || planted("stream-ignores-epoch")
         };
-        let found = self.get(id).filter(is_current);
+        let mut found = self.get(id).filter(is_current);
+        if found
+            .take_if(|it| it.lane.gateway != lane.gateway && !planted("stream-obeys-anyone"))
+            .is_some()
+        {
+            cx.shared.post.note_refusal(
+                cx.shared.now,
+                lane,
+                id.volume,
+                "the stream is another gateway's",
+            );
+        }
         if found.is_none() {
             cx.reply(lane, id, Reply::Closed(Closure::Reset));
         }
@@ -138,6 +164,9 @@ impl Streams {
         opening: Opening,
     ) {
         let Opening { lane, id, saved, .. } = opening;
+        if let Some(stream) = self.streams.get_mut(&id.volume).filter(|it| it.id == id) {
+            stream.scope.widen(opening.scope);
+        }
         let current = self.streams.get(&id.volume);
         let asking = current.map_or(Holder::Unclaimed, |stream| Holder::Gateway(stream.id.claim));
         let highest = fences.get(cx, id.volume).holder.max(asking);
@@ -159,6 +188,8 @@ impl Streams {
             }
             _ if !is_forgiven && !sequencer.lineage().contains(saved) => {
                 self.is_behind = true;
+                let why = "it says that the group has lost saved writes";
+                cx.shared.post.note_refusal(cx.shared.now, lane, id.volume, why);
                 Closure::Behind
             }
             _ => return self.replace(cx, sequencer.epoch, opening),
@@ -167,12 +198,13 @@ impl Streams {
     }
 
     fn replace(&mut self, cx: &mut Context, epoch: Epoch, opening: Opening) {
-        let Opening { lane, id, handed_over, .. } = opening;
+        let Opening { lane, id, handed_over, scope, .. } = opening;
         let stream = Stream {
             lane,
             id,
             serial: cx.shared.nonce(),
             handed_over,
+            scope,
             state: State::Fencing,
             queue: VecDeque::new(),
             received: 0,
@@ -210,6 +242,12 @@ impl Streams {
         }
         if !is_sound(cx, id, &write) || stream.write_blocks + window_cost(&write) > WINDOW_BLOCKS {
             tracing::warn!(?lane, volume = %id.volume, "refusing a malformed or damaged write");
+            return stream.close(cx, Closure::Reset);
+        }
+        let is_underlay = write.footing == Footing::Underlay;
+        if !stream.scope.covers(write.extent.object, is_underlay) && !planted("scope-ignored") {
+            let why = "it wrote beyond its permit";
+            cx.shared.post.note_refusal(cx.shared.now, lane, id.volume, why);
             return stream.close(cx, Closure::Reset);
         }
         if !write.heavy {

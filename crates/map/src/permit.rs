@@ -1,0 +1,111 @@
+//! A manager's word, which a gateway shows to servers, of what it may do with one volume.
+//!
+//! Invariant: only managers and servers have the key, and a server needs nothing else to judge a
+//! permit, so it works while managers are away. docs/security.md says what it leaves open.
+
+use std::fmt;
+
+use hmac::{Hmac, KeyInit, Mac};
+use holdfast_block::{GroupId, LayerId, Layers, OBJECT_BYTES, ObjectKey, VolumeId};
+use holdfast_plant::planted;
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+
+use crate::GatewayId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permit {
+    pub gateway: GatewayId,
+    pub volume: VolumeId,
+    pub groups: Vec<GroupId>,
+    pub right: Right,
+    /// The other ends of the volume's migration, to which servers will relay.
+    pub peers: Vec<GatewayId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Right {
+    /// To open streams in this generation, and so to fence out every earlier one.
+    Attachment { generation: u64, scope: Scope },
+    /// To follow the volume's groups, and ask its owner.
+    Visit,
+    /// To read the sealed layers beneath a clone.
+    Parent { layers: Layers },
+    /// To read a snapshot until the volume's shape changes, and see where others differ from it.
+    Export { layers: Layers, shape: u64 },
+}
+
+/// Where an attachment may write. It bounds the space that a hypervisor can take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    pub size_bytes: u64,
+    pub top_layer: LayerId,
+    /// It is flattening a clone, and so may write in layer 0 although that is sealed.
+    pub may_underlay: bool,
+}
+
+impl Scope {
+    pub fn covers(&self, object: ObjectKey, is_underlay: bool) -> bool {
+        u64::from(object.index) * (OBJECT_BYTES as u64) < self.size_bytes
+            && object.layer <= self.top_layer
+            && (!is_underlay || (self.may_underlay && object.layer == LayerId(0)))
+    }
+
+    /// Permits may arrive out of order, and a late one must not refuse what is on its way.
+    pub fn widen(&mut self, other: Self) {
+        self.size_bytes = self.size_bytes.max(other.size_bytes);
+        self.top_layer = self.top_layer.max(other.top_layer);
+        self.may_underlay |= other.may_underlay;
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tag([u8; 16]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed {
+    pub permit: Permit,
+    tag: Tag,
+}
+
+#[derive(Clone)]
+pub struct PermitKey(Hmac<Sha256>);
+
+impl PermitKey {
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self(Hmac::new_from_slice(&secret).expect("HMAC takes a key of any length"))
+    }
+
+    pub fn sign(&self, permit: Permit) -> Signed {
+        Signed { tag: tag_of(self.mac("permit", &permit)), permit }
+    }
+
+    pub fn verify<'a>(&self, Signed { permit, tag }: &'a Signed) -> Option<&'a Permit> {
+        let is_genuine = self.mac("permit", permit).verify_truncated_left(&tag.0).is_ok();
+        (is_genuine || planted("permit-not-verified")).then_some(permit)
+    }
+
+    /// Lets a gateway prove later that the map has reached this revision.
+    pub fn receipt(&self, revision: u64) -> Tag {
+        tag_of(self.mac("revision", &revision))
+    }
+
+    pub fn has_given(&self, receipt: Tag, revision: u64) -> bool {
+        self.mac("revision", &revision).verify_truncated_left(&receipt.0).is_ok()
+    }
+
+    fn mac(&self, purpose: &str, value: &impl Serialize) -> Hmac<Sha256> {
+        let bytes = postcard::to_extend(&(purpose, value), Vec::with_capacity(128));
+        self.0.clone().chain_update(bytes.expect("it is plain data"))
+    }
+}
+
+fn tag_of(mac: Hmac<Sha256>) -> Tag {
+    Tag(*mac.finalize().into_bytes().first_chunk().expect("SHA-256 is longer"))
+}
+
+impl fmt::Debug for PermitKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("PermitKey(secret)")
+    }
+}

@@ -1,0 +1,74 @@
+//! Checks a gateway's permit, before anything else sees its request.
+//!
+//! Invariant: what passes here without a permit can act only on a stream that the same lane has
+//! opened with one. So a stream's reads and writes cost nothing here.
+
+use holdfast_map::{LaneId, Permit, PermitKey, Right, Signed};
+use holdfast_plant::planted;
+use holdfast_wire::relay::Relay;
+use holdfast_wire::stream::{Closure, Request, ToPrimary};
+
+pub enum Denial {
+    /// With why, for the audit log.
+    Forbidden(&'static str),
+    /// An honest gateway can earn this.
+    Outdated(Closure),
+}
+
+use Denial::Forbidden;
+
+pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(), Denial> {
+    let ToPrimary { stream, request, permit, .. } = message;
+    if let Request::Write(_) | Request::Read { .. } = request {
+        return Ok(());
+    }
+    let permit = genuine(key, lane, permit.as_deref())?;
+    let is_here = permit.volume == stream.volume && permit.groups.contains(&stream.group);
+    if !is_here && !planted("permit-fits-any-volume") {
+        return Err(Forbidden("its permit is for another volume or group"));
+    }
+    let (read, layers) = match (request, &permit.right) {
+        (Request::Locate { .. }, _) => return Ok(()),
+        (Request::Open { .. }, &Right::Attachment { generation, .. })
+            if generation == stream.claim.generation || planted("permit-fits-any-generation") =>
+        {
+            return Ok(());
+        }
+        (Request::ReadSealed { read, .. }, Right::Parent { layers }) => (read, layers),
+        (Request::ReadSealed { read, shape }, Right::Export { layers, shape: granted }) => {
+            if *shape < *granted {
+                return Err(Denial::Outdated(Closure::Reshaped { shape: *granted }));
+            }
+            *shape = *granted;
+            if !read.with_data {
+                return Ok(());
+            }
+            (read, layers)
+        }
+        _ => return Err(Forbidden("its permit does not give that right")),
+    };
+    let mut asked = read.below.iter().chain([read.extent.object.layer]);
+    if asked.all(|layer| layers.contains(layer)) || planted("permit-fits-any-layer") {
+        return Ok(());
+    }
+    Err(Forbidden("its permit is for another snapshot"))
+}
+
+/// Otherwise one gateway could bury any other in messages, until their link broke.
+pub fn admit_relay(key: &PermitKey, lane: LaneId, relay: &mut Relay) -> Result<(), Denial> {
+    let signed = relay.permit.take();
+    let permit = genuine(key, lane, signed.as_deref())?;
+    let is_peer = permit.volume == relay.id.volume && permit.peers.contains(&relay.peer.gateway);
+    is_peer.then_some(()).ok_or(Forbidden("it is in no migration with that gateway"))
+}
+
+fn genuine<'a>(
+    key: &PermitKey,
+    lane: LaneId,
+    signed: Option<&'a Signed>,
+) -> Result<&'a Permit, Denial> {
+    let signed = signed.ok_or(Forbidden("it has no permit"))?;
+    let permit = key.verify(signed).ok_or(Forbidden("its permit is forged"))?;
+    let is_own = permit.gateway == lane.gateway || planted("permit-fits-any-gateway");
+    is_own.then_some(permit).ok_or(Forbidden("its permit is another gateway's"))
+}

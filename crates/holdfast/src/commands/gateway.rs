@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use holdfast_runtime::gateway::{Gateway, GatewayConfig};
+use holdfast_runtime::gateway::{Gateway, GatewayConfig, NbdAccess};
 use holdfast_runtime::{ClusterFile, become_daemon};
 
 /// Each lane has its own connections, so fewer lanes mean larger batches.
@@ -37,16 +37,22 @@ pub struct Args {
     #[arg(default_value = "1ms")]
     poll: Duration,
 
-    /// Also serve every attached volume over TCP, write-through. NBD has no authentication, so
-    /// anyone who can reach this address can read and write them all.
+    /// Also serve attached volumes over TCP, write-through. A client needs TLS, and a certificate
+    /// from `holdfast credential issue nbd-client` that names its volume.
     #[arg(long, value_name = "ADDRESS:PORT")]
     nbd_listen: Option<SocketAddr>,
+
+    /// Do without TLS there, so that anyone on this machine can use every volume. Loopback only.
+    #[arg(long, requires = "nbd_listen")]
+    nbd_plain: bool,
 
     #[command(flatten)]
     metrics: super::Metrics,
 }
 
 pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
+    let is_loopback = args.nbd_listen.is_some_and(|address| address.ip().is_loopback());
+    anyhow::ensure!(is_loopback || !args.nbd_plain, "--nbd-plain needs a loopback address");
     let cluster = ClusterFile::find(cluster)?;
     let name = args.name.or_else(|| cluster.gateway.clone());
     let name = name.context("the gateway has no name; give it one with --name")?;
@@ -58,6 +64,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
         poll: args.poll,
         socket_dir: args.socket_dir,
         nbd_listen: args.nbd_listen,
+        nbd_access: if args.nbd_plain { NbdAccess::Plain } else { NbdAccess::Certificates },
         metrics_listen: args.metrics.metrics_listen,
         name,
     };

@@ -81,7 +81,8 @@ fn it_stops_cleanly_and_an_early_guest_waits_for_its_successor() -> Result<()> {
 fn over_tcp_every_lane_is_reached_and_nothing_depends_on_the_gateways_memory() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
-    let _gateway = replace_gateway(&mut cluster, &format!("--lanes 3 --nbd-listen {address}"))?;
+    let _gateway =
+        replace_gateway(&mut cluster, &format!("--lanes 3 --nbd-plain --nbd-listen {address}"))?;
     for seed in 0..3 {
         let local = cluster.volume(&format!("disk{seed}"), "--size 64M")?;
         let mut remote = connect(&format!("nbd://{address}/disk{seed}").parse()?)?;

@@ -45,7 +45,7 @@ fn over_vhost_user_postgresql_only_pauses() -> Result<()> {
 fn the_kernels_nbd_client_mounts_xfs_and_fstrim_frees_the_space() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
-    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-listen {address}"))?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
     cluster.volume("disk", "--size 512M")?;
     let network = ["-nic".into(), "user,model=virtio-net-pci,ipv6=off".into()];
     let mut guest = Machine::boot(&image()?, &cluster, &network)?;

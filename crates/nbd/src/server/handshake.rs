@@ -27,11 +27,14 @@ pub enum Outcome {
 enum Stage {
     ClientFlags,
     Options,
+    AwaitingTls,
     SkippingOption { option: u32, remaining: usize },
 }
 
 pub struct Handshake {
     stage: Stage,
+    /// Until it has begun, nothing is told or opened.
+    pub needs_tls: bool,
     no_zeroes: bool,
     structured: bool,
     /// An export's name, and the contexts that were selected for it.
@@ -51,7 +54,21 @@ impl Handshake {
         out.put_u64(GREETING_MAGIC);
         out.put_u64(OPTION_MAGIC);
         out.put_u16(FLAGS);
-        Self { stage: Stage::ClientFlags, no_zeroes: false, structured: false, selected: None }
+        Self {
+            stage: Stage::ClientFlags,
+            needs_tls: false,
+            no_zeroes: false,
+            structured: false,
+            selected: None,
+        }
+    }
+
+    pub fn awaits_tls(&self) -> bool {
+        matches!(self.stage, Stage::AwaitingTls)
+    }
+
+    pub fn resume_in_tls(&mut self) {
+        (self.stage, self.needs_tls) = (Stage::Options, false);
     }
 
     pub fn terms_for(self, export: &Export) -> Terms {
@@ -80,6 +97,7 @@ impl Handshake {
                 self.no_zeroes = flags & u32::from(handshake_flag::NO_ZEROES) != 0;
                 self.stage = Stage::Options;
             }
+            Stage::AwaitingTls => return Ok(Outcome::NeedsInput),
             Stage::Options => return self.next_option(inbox, outbox, exports),
             Stage::SkippingOption { option, remaining } => {
                 let remaining = remaining - inbox.skip(remaining);
@@ -107,6 +125,9 @@ impl Handshake {
         let length = length as usize;
         if magic != OPTION_MAGIC {
             return Err(ProtocolError::OptionMagic(magic));
+        }
+        if option == option::EXPORT_NAME && self.needs_tls {
+            return Err(ProtocolError::NoTls);
         }
         if option == option::EXPORT_NAME && length > MAXIMUM_STRING_BYTES {
             return Err(ProtocolError::UnknownExport(format!("({length} bytes)")));
@@ -159,6 +180,11 @@ impl Handshake {
     ) -> Result<Outcome, Rejection> {
         match replies.option {
             option::ABORT => return Ok(Outcome::Aborted),
+            option::STARTTLS if self.needs_tls && !body.is_empty() => Err(malformed(()))?,
+            option::STARTTLS if self.needs_tls => self.stage = Stage::AwaitingTls,
+            _ if self.needs_tls => {
+                Err(Rejection(reply::TLS_REQUIRED, "use TLS, with a client certificate".into()))?;
+            }
             option::GO => return describe(body, replies, exports).map(Outcome::Opened),
             option::INFO => drop(describe(body, replies, exports)?),
             option::LIST | option::STRUCTURED_REPLY if !body.is_empty() => Err(malformed(()))?,

@@ -81,6 +81,8 @@ pub enum ProtocolError {
     RequestMagic(u32),
     #[error("the client asked for the export {0:?}, which is not served here")]
     UnknownExport(String),
+    #[error("the client has sent in the clear what needs TLS")]
+    NoTls,
 }
 
 enum State {
@@ -127,6 +129,31 @@ impl Session {
             outbox,
             requests_in_flight: 0,
             bytes_in_flight: 0,
+        }
+    }
+
+    /// Refuses everything until the client has asked for TLS. Once [`Self::awaits_tls`] holds, send
+    /// the output, shake hands, and call [`Self::resume_in_tls`].
+    pub fn requiring_tls(limits: Limits) -> Self {
+        let mut session = Self::new(limits);
+        if let State::Negotiating(handshake) = &mut session.state {
+            handshake.needs_tls = true;
+        }
+        session
+    }
+
+    pub fn awaits_tls(&self) -> bool {
+        matches!(&self.state, State::Negotiating(handshake) if handshake.awaits_tls())
+    }
+
+    /// Fails if bytes came between the request and the handshake, since anyone could have sent them.
+    pub fn resume_in_tls(&mut self) -> Result<(), ProtocolError> {
+        match &mut self.state {
+            State::Negotiating(handshake) if self.inbox.peek(1).is_none() => {
+                handshake.resume_in_tls();
+                Ok(())
+            }
+            _ => Err(ProtocolError::NoTls),
         }
     }
 

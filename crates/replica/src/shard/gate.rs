@@ -6,13 +6,13 @@
 use holdfast_map::{LaneId, Permit, PermitKey, Right, Signed};
 use holdfast_plant::planted;
 use holdfast_wire::relay::Relay;
-use holdfast_wire::stream::{Closure, Request, ToPrimary};
+use holdfast_wire::stream::{Request, ToPrimary};
 
 pub enum Denial {
     /// With why, for the audit log.
     Forbidden(&'static str),
     /// An honest gateway can earn this.
-    Outdated(Closure),
+    Reshaped { shape: u64 },
 }
 
 use Denial::Forbidden;
@@ -37,7 +37,7 @@ pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(
         (Request::ReadSealed { read, .. }, Right::Parent { layers }) => (read, layers),
         (Request::ReadSealed { read, shape }, Right::Export { layers, shape: granted }) => {
             if *shape < *granted {
-                return Err(Denial::Outdated(Closure::Reshaped { shape: *granted }));
+                return Err(Denial::Reshaped { shape: *granted });
             }
             *shape = *granted;
             if !read.with_data {

@@ -248,7 +248,7 @@ impl Node for Shard {
             (Endpoint::Lane(lane), Message::ToPrimary(mut message)) => {
                 if let Err(denial) = gate::admit(&self.config.permits, lane, &mut message) {
                     let closure = match denial {
-                        Denial::Outdated(closure) => closure,
+                        Denial::Reshaped { shape } => Closure::Reshaped { shape },
                         Denial::Forbidden(why) => {
                             post.note_refusal(now, lane, message.stream.volume, why);
                             Closure::Forbidden

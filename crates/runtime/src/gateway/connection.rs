@@ -3,23 +3,49 @@
 //! Invariant: one turn takes a bounded amount from it and never waits for it, so a client that
 //! floods, dribbles or reads nothing slows only its own volume.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 
 use holdfast_block::VolumeId;
 use holdfast_nbd::server::{Event, Exports, Limits, Session};
+use holdfast_trust::Certificate;
 use holdfast_volume::{Answer, ClientId, Error, Lane, Origin, Request};
 use mio::event::Source;
+use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
 use super::translate::{self, Unanswered};
 use crate::now;
+use crate::tls::TlsStream;
 
 const REQUESTS_PER_TURN: usize = 128;
 
-pub trait Socket: AsFd + Write + Source + Send {}
-impl<T: AsFd + Write + Source + Send> Socket for T {}
+pub trait Socket: Write + Source + Send {
+    /// Returns how many bytes came, and whether they filled the room that there was.
+    fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)>;
+}
+
+impl Socket for UnixStream {
+    fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
+        session.receive(self.as_fd())
+    }
+}
+
+impl Socket for TcpStream {
+    fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
+        session.receive(self.as_fd())
+    }
+}
+
+impl Socket for TlsStream {
+    fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
+        let room = session.input_room();
+        let (bytes, room) = (self.read(room)?, room.len());
+        session.received(bytes);
+        Ok((bytes, bytes == room))
+    }
+}
 
 pub struct Connection {
     socket: Box<dyn Socket>,
@@ -27,8 +53,9 @@ pub struct Connection {
     /// By the tag that the lane knows the request by.
     tickets: Slab<Unanswered>,
     pub origin: Origin,
-    /// A TCP client has none until it has named one.
-    pub volume: Option<VolumeId>,
+    pub volume: VolumeId,
+    /// Of a client that came over TCP.
+    pub client: Option<Certificate>,
     may_have_input: bool,
     /// The client will send nothing more, but may still be waiting for replies.
     pub half_closed: bool,
@@ -46,15 +73,24 @@ pub enum Pause {
     Idle,
     /// It has had its share, or its volume has no room.
     Unfinished,
-    /// The handshake has chosen this export.
-    Opened(String),
 }
 
 impl Connection {
-    pub fn new(socket: impl Socket + 'static, origin: Origin, volume: Option<VolumeId>) -> Self {
+    pub fn new(socket: impl Socket + 'static, origin: Origin, volume: VolumeId) -> Self {
+        Self::resume(socket, Session::new(Limits::default()), origin, volume)
+    }
+
+    /// With a session that has begun elsewhere.
+    pub fn resume(
+        socket: impl Socket + 'static,
+        session: Session,
+        origin: Origin,
+        volume: VolumeId,
+    ) -> Self {
         Self {
             socket: Box::new(socket),
-            session: Session::new(Limits::default()),
+            session,
+            client: None,
             tickets: Slab::new(),
             origin,
             volume,
@@ -67,12 +103,7 @@ impl Connection {
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        (self.awaits_room, self.listed_to_read, self.listed_to_write) = (false, false, false);
         self.socket.register(registry, token, Interest::READABLE)
-    }
-
-    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        self.socket.deregister(registry)
     }
 
     pub fn handle_readable(&mut self) {
@@ -92,7 +123,7 @@ impl Connection {
                 break;
             }
             match self.session.poll(exports).map_err(io::Error::other)? {
-                Some(Event::Opened(export)) => return Ok(Pause::Opened(export.name)),
+                Some(Event::Opened(_)) => {}
                 Some(Event::Request(request)) => {
                     let (ticket, request) =
                         translate::request(&self.session, request.command, request.ticket);
@@ -114,7 +145,7 @@ impl Connection {
     }
 
     fn read(&mut self) -> io::Result<()> {
-        match self.session.receive(self.socket.as_fd()) {
+        match self.socket.receive(&mut self.session) {
             Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
             // A short read has emptied the socket, and more bytes will bring a new event.
             Ok((_, filled_room)) => self.may_have_input = filled_room || self.half_closed,
@@ -133,7 +164,12 @@ impl Connection {
     }
 
     pub fn write(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        let is_full = !self.session.write_to(&mut self.socket)?;
+        // An encrypted socket may have taken bytes that it could not yet send.
+        let is_full = !self.session.write_to(&mut self.socket)?
+            || match self.socket.flush() {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => true,
+                flushed => flushed.map(|()| false)?,
+            };
         if is_full != std::mem::replace(&mut self.awaits_room, is_full) {
             let both = Interest::READABLE | Interest::WRITABLE;
             self.socket.reregister(
@@ -152,12 +188,12 @@ impl Connection {
     }
 
     pub fn has_output(&self) -> bool {
-        self.session.has_output()
+        self.session.has_output() || self.awaits_room
     }
 
     /// The client has said goodbye, and has had every reply.
     pub fn is_finished(&self) -> bool {
-        self.session.is_finished()
+        self.session.is_finished() && !self.awaits_room
     }
 
     pub fn grow(&mut self, size_bytes: u64) {

@@ -9,6 +9,7 @@ mod directory;
 mod guest_process;
 mod lane_thread;
 mod mapped_region;
+mod remote;
 mod shared_host;
 mod translate;
 
@@ -22,17 +23,19 @@ use std::time::{Duration, Instant};
 use std::{io, process};
 
 use holdfast_map::{Endpoint, GatewayId, LaneId};
-use holdfast_trust::Role;
+use holdfast_trust::{Keyring, Role};
 use holdfast_volume::{Lane, Limits, Timing};
 use holdfast_wire::control::GatewayInfo;
 use mio::Waker;
 
-use self::connection::Connection;
 use self::directory::Directory;
 pub use self::directory::volume_at;
 use self::lane_thread::LaneThread;
+use self::remote::Knock;
+pub use self::remote::NbdAccess;
 use self::shared_host::SharedHost;
 use crate::http_server::HttpServer;
+use crate::tls::Task;
 use crate::{ClusterFile, Reactor, entropy, listen, metrics, now};
 
 /// A killed predecessor keeps its locks until the kernel has torn it down.
@@ -47,8 +50,9 @@ pub struct GatewayConfig {
     pub socket_dir: PathBuf,
     /// For writes that are acknowledged and not yet durable. It should be on a tmpfs.
     pub retain_dir: PathBuf,
-    /// Where to offer every volume over TCP as well, unauthenticated and write-through.
+    /// Where to offer the volumes over TCP as well, write-through.
     pub nbd_listen: Option<SocketAddr>,
+    pub nbd_access: NbdAccess,
     pub metrics_listen: Option<SocketAddr>,
 }
 
@@ -79,6 +83,7 @@ impl GatewayError {
 /// What the lanes share.
 struct Shared {
     directory: Directory,
+    keyring: Arc<Keyring>,
     /// One for each lane.
     doors: Vec<Door>,
     stopping: AtomicBool,
@@ -86,7 +91,7 @@ struct Shared {
 
 /// The way to a lane for a TCP client, whose volume is known only after its handshake.
 struct Door {
-    arrivals: mpsc::SyncSender<Connection>,
+    arrivals: mpsc::SyncSender<Knock>,
     waker: Waker,
 }
 
@@ -94,6 +99,7 @@ pub struct Gateway {
     shared: Arc<Shared>,
     host: SharedHost,
     threads: Vec<JoinHandle<()>>,
+    _remote: Option<Task>,
     _metrics: Option<HttpServer>,
 }
 
@@ -106,7 +112,7 @@ impl Gateway {
         let directory = Directory::open(&config.socket_dir, config.lanes)?;
         let listen =
             |address| listen(address).map_err(|source| GatewayError::Listen { address, source });
-        let mut tcp = config.nbd_listen.map(listen).transpose()?;
+        let tcp = config.nbd_listen.map(listen).transpose()?;
 
         let gateway = GatewayId::named(&config.name);
         let uri_template = directory.uri_template();
@@ -120,7 +126,14 @@ impl Gateway {
                 .push(Door { arrivals, waker: Waker::new(reactor.registry(), lane_thread::DOOR)? });
             lanes.push((id, reactor, door));
         }
-        let shared = Arc::new(Shared { directory, doors, stopping: AtomicBool::new(false) });
+        let shared = Arc::new(Shared {
+            directory,
+            keyring: keyring.clone(),
+            doors,
+            stopping: AtomicBool::new(false),
+        });
+        let _remote =
+            tcp.map(|tcp| remote::offer(tcp, config.nbd_access, shared.clone())).transpose()?;
 
         let (metrics, boards) = metrics::serve(config.metrics_listen, &keyring, lanes.len())
             .map_err(GatewayError::Metrics)?;
@@ -135,11 +148,11 @@ impl Gateway {
                 limits,
                 entropy: entropy(),
             };
-            let (shared, host, tcp) = (shared.clone(), host.clone(), tcp.take());
+            let (shared, host) = (shared.clone(), host.clone());
             let run = move || {
                 let lane = Lane::new(now(), config, Box::new(host));
                 let thread = LaneThread::new(lane, reactor, shared, door);
-                if let Err(error) = thread.and_then(|thread| thread.run(tcp, board)) {
+                if let Err(error) = thread.and_then(|thread| thread.run(board)) {
                     tracing::error!("lane {} cannot go on: {error}. Restart the gateway", id.index);
                     process::exit(1);
                 }
@@ -147,7 +160,7 @@ impl Gateway {
             threads.push(thread::Builder::new().name(format!("lane-{}", id.index)).spawn(run)?);
         }
         tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri_template);
-        Ok(Self { shared, host, threads, _metrics: metrics })
+        Ok(Self { shared, host, threads, _remote, _metrics: metrics })
     }
 
     /// Takes no more requests, and gives those in progress a moment to finish. Writes that are

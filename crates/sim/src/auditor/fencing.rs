@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use holdfast_block::{Epoch, GroupId, VolumeId};
 use holdfast_map::Claim;
 use holdfast_wire::Message;
-use holdfast_wire::stream::{Reply, Request, StreamId, ToLane, ToPrimary};
+use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToLane, ToPrimary};
 use rustc_hash::FxHashSet;
 
 #[derive(Default)]
@@ -51,6 +51,9 @@ impl Fencing {
                 // A deposed primary knows no better, and can do no harm.
                 let is_breach = stream.claim < *highest && epoch >= *since;
                 is_breach.then_some(Breach { what: "an old claim is let in", stream })
+            }
+            Message::ToLane(ToLane { stream, reply: Reply::Closed(Closure::Forbidden) }) => {
+                Some(Breach { what: "an honest gateway's permit is refused", stream })
             }
             _ => None,
         }

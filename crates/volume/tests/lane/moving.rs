@@ -40,7 +40,7 @@ fn hand_over(rig: &mut Rig, to: GatewayId) {
 }
 
 fn relay_from(rig: &mut Rig, gateway: GatewayId, id: QuestionId, body: Body) {
-    let relay = Relay { peer: LaneId { gateway, index: 0 }, id, body };
+    let relay = Relay { peer: LaneId { gateway, index: 0 }, id, body, permit: None };
     rig.lane.handle_message(rig.now, Endpoint::Shard(rig.groups[0].shard()), Message::Relay(relay));
     rig.settle();
 }

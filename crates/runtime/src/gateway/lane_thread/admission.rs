@@ -5,18 +5,23 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::time::Duration;
 
-use holdfast_block::VolumeId;
+use holdfast_block::{Time, VolumeId};
 use holdfast_map::VolumeSpec;
 use holdfast_nbd::server::Export;
 use holdfast_volume::{Event, Origin};
-use mio::net::{TcpListener, UnixStream};
+use holdfast_wire::notice::{Refusal, Refusals};
+use mio::net::UnixStream;
 use mio::{Interest, Token};
 
-use super::{DOOR, LaneThread, MAX_CONNECTIONS, TCP, client};
+use super::{DOOR, LaneThread, MAX_CONNECTIONS, client};
 use crate::gateway::connection::Connection;
 use crate::gateway::directory::Frontend;
+use crate::gateway::remote::Knock;
 use crate::gateway::{guest_process, translate};
+
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Exported {
     pub export: Export,
@@ -28,15 +33,10 @@ pub struct Exported {
 enum Arrival {
     Nbd(Box<Connection>),
     VhostUser(UnixStream, VolumeId),
+    Refused(Refusal),
 }
 
 impl LaneThread {
-    pub(super) fn offer_tcp(&mut self, listener: std::net::TcpListener) -> io::Result<()> {
-        listener.set_nonblocking(true)?;
-        let listener = self.tcp.insert(TcpListener::from_std(listener));
-        self.reactor.registry().register(listener, TCP, Interest::READABLE)
-    }
-
     pub(super) fn new_token(&mut self) -> Token {
         self.last_token.0 += 1;
         self.last_token
@@ -118,6 +118,10 @@ impl LaneThread {
                     self.admit_device(socket, volume);
                     None
                 }
+                Ok(Arrival::Refused(refusal)) => {
+                    self.reactor.report(refusal);
+                    None
+                }
                 Err(error) => Some(error.kind() == io::ErrorKind::WouldBlock),
             });
             if is_empty != Some(true) {
@@ -130,15 +134,10 @@ impl LaneThread {
         let nobody = || io::Error::from(io::ErrorKind::WouldBlock);
         let nbd = |connection| Arrival::Nbd(Box::new(connection));
         match token {
-            DOOR => self.door.try_recv().map(nbd).map_err(|_| nobody()),
-            // Until every lane has started, a client would be told that its volume does not exist.
-            TCP if !self.shared.directory.is_complete() => Err(io::ErrorKind::ResourceBusy.into()),
-            TCP => {
-                let (socket, _) = self.tcp.as_ref().ok_or_else(nobody)?.accept()?;
-                socket.set_nodelay(true)?;
-                rustix::net::sockopt::set_socket_keepalive(&socket, true)?;
-                Ok(nbd(Connection::new(socket, Origin::Remote, None)))
-            }
+            DOOR => Ok(match self.door.try_recv().map_err(|_| nobody())? {
+                Knock::Client(connection) => Arrival::Nbd(connection),
+                Knock::Refused(refusal) => Arrival::Refused(refusal),
+            }),
             _ => {
                 let (volume, frontend, listener) = self.listeners.get(&token).ok_or_else(nobody)?;
                 let (socket, _) = listener.accept()?;
@@ -146,7 +145,7 @@ impl LaneThread {
                     Frontend::VhostUser => Arrival::VhostUser(socket, *volume),
                     Frontend::Nbd => {
                         let origin = Origin::Local(guest_process::at_far_end(&socket));
-                        nbd(Connection::new(socket, origin, Some(*volume)))
+                        nbd(Connection::new(socket, origin, *volume))
                     }
                 })
             }
@@ -155,23 +154,17 @@ impl LaneThread {
 
     fn admit(&mut self, mut connection: Connection) {
         let token = self.new_token();
-        let admitted = connection.register(self.reactor.registry(), token).and_then(|()| {
-            match connection.volume {
-                Some(volume) => self.join(token, volume, connection.origin),
-                None => {
-                    self.strangers.insert(token);
-                    Ok(())
-                }
-            }
-        });
+        let admitted = connection
+            .register(self.reactor.registry(), token)
+            .and_then(|()| self.join(token, connection.volume, connection.origin));
         if let Err(error) = admitted {
             return tracing::warn!("turning an NBD client away: {error}");
         }
+        if connection.client.is_some() {
+            self.review_at.get_or_insert_default();
+        }
         self.connections.insert(token, connection);
         self.list_for_work(token);
-        if self.strangers.len() > MAX_CONNECTIONS {
-            self.close(*self.strangers.first().expect("there are many"));
-        }
     }
 
     pub(super) fn join(
@@ -198,19 +191,19 @@ impl LaneThread {
         Ok(())
     }
 
-    /// Passes a TCP client to the lane of the volume that it has named.
-    pub(super) fn hand_over(&mut self, token: Token, name: &str) {
-        self.strangers.remove(&token);
-        let mut connection = self.connections.remove(&token).expect("it has just had a turn");
-        let Some(volume) = self.shared.directory.id_of(name) else { return };
-        connection.volume = Some(volume);
-        let door = &self.shared.doors[volume.0 as usize % self.shared.doors.len()];
-        let passed = connection.deregister(self.reactor.registry()).and_then(|()| {
-            door.arrivals.try_send(connection).map_err(|_| io::ErrorKind::ResourceBusy)?;
-            door.waker.wake()
-        });
-        if let Err(error) = passed {
-            tracing::warn!(volume = name, "turning an NBD client away: {error}");
+    pub(super) fn review_certificates(&mut self, now: Time) {
+        let trust = self.shared.keyring.trust();
+        let clients =
+            self.connections.iter().filter_map(|(&token, it)| Some((token, it.client.as_ref()?)));
+        let verdicts: Vec<_> =
+            clients.map(|(token, it)| (token, trust.still_accepts(it))).collect();
+        self.review_at = (!verdicts.is_empty()).then_some(now + REVIEW_EVERY);
+        let mut refusals = Refusals::default();
+        for (token, why) in verdicts.into_iter().filter_map(|(token, it)| Some((token, it.err()?)))
+        {
+            self.close(token);
+            let noted = refusals.note(now, why.culprit(), "to keep an NBD connection", why);
+            noted.into_iter().for_each(|refusal| self.reactor.report(refusal));
         }
     }
 }

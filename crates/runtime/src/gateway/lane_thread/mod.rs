@@ -13,12 +13,11 @@ use std::time::Duration;
 use std::{io, mem};
 
 use holdfast_block::{Time, VolumeId};
-use holdfast_nbd::server::Exports;
 use holdfast_plant::planted;
 use holdfast_volume::{ClientId, Lane};
 use holdfast_wire::Node;
 use mio::Token;
-use mio::net::{TcpListener, UnixListener};
+use mio::net::UnixListener;
 use rustc_hash::FxHashMap;
 
 use self::admission::Exported;
@@ -26,12 +25,12 @@ use self::devices::Devices;
 use super::Shared;
 use super::connection::{Connection, Pause};
 use super::directory::Frontend;
+use super::remote::Knock;
 use crate::metrics::{Board, LaneFigures};
 use crate::{Reactor, now};
 
 pub const DOOR: Token = Token(0);
-const TCP: Token = Token(1);
-/// For one volume, and for TCP clients that have not yet named theirs.
+/// For one volume.
 pub const MAX_CONNECTIONS: usize = 256;
 /// How long a stopping lane waits for its writes to become durable.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
@@ -40,15 +39,14 @@ pub struct LaneThread {
     lane: Lane,
     reactor: Reactor,
     shared: Arc<Shared>,
-    door: mpsc::Receiver<Connection>,
-    tcp: Option<TcpListener>,
+    door: mpsc::Receiver<Knock>,
     has_started: bool,
     volumes: FxHashMap<VolumeId, Exported>,
     listeners: FxHashMap<Token, (VolumeId, Frontend, UnixListener)>,
     /// Listeners that may have clients waiting.
     to_accept: BTreeSet<Token>,
-    /// TCP clients that have not yet named a volume, oldest first.
-    strangers: BTreeSet<Token>,
+    /// When to look again whether the certificates of TCP clients still hold, if there are any.
+    review_at: Option<Time>,
     /// A connection's token is also its [`ClientId`], and is never used again.
     connections: FxHashMap<Token, Connection>,
     devices: Devices,
@@ -69,7 +67,7 @@ impl LaneThread {
         lane: Lane,
         reactor: Reactor,
         shared: Arc<Shared>,
-        door: mpsc::Receiver<Connection>,
+        door: mpsc::Receiver<Knock>,
     ) -> io::Result<Self> {
         Ok(Self {
             devices: Devices::new(reactor.registry().try_clone()?),
@@ -77,26 +75,20 @@ impl LaneThread {
             reactor,
             shared,
             door,
-            tcp: None,
             has_started: false,
             volumes: FxHashMap::default(),
             listeners: FxHashMap::default(),
             to_accept: BTreeSet::new(),
-            strangers: BTreeSet::new(),
+            review_at: None,
             connections: FxHashMap::default(),
-            last_token: TCP,
+            last_token: DOOR,
             to_read: VecDeque::new(),
             to_write: Vec::new(),
             signals: Vec::new(),
         })
     }
 
-    pub fn run(
-        mut self,
-        tcp: Option<std::net::TcpListener>,
-        mut board: Board<LaneFigures>,
-    ) -> io::Result<()> {
-        tcp.map(|listener| self.offer_tcp(listener)).transpose()?;
+    pub fn run(mut self, mut board: Board<LaneFigures>) -> io::Result<()> {
         while !self.shared.stopping.load(Ordering::Relaxed) {
             let can_read = self.to_read.iter().any(|&token| self.lane.has_room(client(token)));
             self.listen(if can_read { Some(Time(0)) } else { self.lane.wake_at() })?;
@@ -143,6 +135,9 @@ impl LaneThread {
         self.write_answers();
         self.attend_devices(now);
         self.follow_volumes();
+        if self.review_at.is_some_and(|at| now >= at) {
+            self.review_certificates(now);
+        }
         Ok(())
     }
 
@@ -181,12 +176,9 @@ impl LaneThread {
         let Some(connection) = self.connections.get_mut(&token) else {
             return self.take_device_turn(token);
         };
-        let exports: &dyn Exports = match connection.volume {
-            Some(volume) => &self.volumes[&volume].export,
-            None => &self.shared.directory,
-        };
+        let exports = &self.volumes[&connection.volume].export;
         let pause = connection.take_turn(&mut self.lane, client(token), exports);
-        connection.listed_to_read = matches!(pause, Ok(Pause::Unfinished | Pause::Opened(_)));
+        connection.listed_to_read = matches!(pause, Ok(Pause::Unfinished));
         if connection.listed_to_read {
             self.to_read.push_back(token);
         }
@@ -194,7 +186,6 @@ impl LaneThread {
             self.to_write.push(token);
         }
         match pause {
-            Ok(Pause::Opened(name)) if connection.volume.is_none() => self.hand_over(token, &name),
             Ok(_) if connection.is_finished() => self.close(token),
             Ok(_) => {}
             Err(error) => self.abandon(token, &error),
@@ -238,7 +229,7 @@ impl LaneThread {
 
     fn abandon(&mut self, token: Token, error: &io::Error) {
         if error.kind() == io::ErrorKind::Other {
-            let volume = self.connections[&token].volume.map(|id| &self.volumes[&id].export.name);
+            let volume = &self.volumes[&self.connections[&token].volume].export.name;
             tracing::warn!(volume, "closing an NBD connection: {error}");
         }
         self.close(token);
@@ -246,8 +237,7 @@ impl LaneThread {
 
     fn close(&mut self, token: Token) {
         self.lane.disconnect(client(token));
-        self.strangers.remove(&token);
-        let volume = self.connections.remove(&token).and_then(|connection| connection.volume);
+        let volume = self.connections.remove(&token).map(|connection| connection.volume);
         let volume = volume.or_else(|| self.devices.remove(token));
         if let Some(exported) = volume.and_then(|id| self.volumes.get_mut(&id)) {
             exported.connections.remove(&token);

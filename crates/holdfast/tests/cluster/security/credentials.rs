@@ -1,0 +1,144 @@
+//! Credentials through their lives: roles, expiry, rotation and revocation.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use holdfast_campaign::{Cluster, Role, shell};
+
+use super::intruder::{Intruder, shard_of};
+use super::{await_audit, soon};
+use crate::support::{json, loaded, refused, spec, spec_with};
+
+fn acting_as(cluster: &Cluster, who: &str, arguments: &str) -> Command {
+    let mut command = cluster.command(arguments);
+    command.env("HOLDFAST_CREDENTIAL", cluster.dir().join(format!("credentials/{who}.pem")));
+    command
+}
+
+fn curl(link: &str, method: &str) -> Result<String> {
+    let (address, token) = link.trim().split_once("#token=").unwrap_or((link, ""));
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--noproxy", "*", "--insecure", "--request", method]);
+    shell::run(curl.args(["--oauth2-bearer", token, &format!("{address}v1/volumes")]))
+}
+
+#[test]
+fn the_api_refuses_and_logs_strangers_wrong_roles_and_dead_credentials() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.volume("granted", "--size 1M")?;
+    cluster.run("volume create private --size 1M")?;
+    assert_eq!(await_audit(&cluster, "admin-root", r#""name":"private""#)?.outcome, "done");
+    cluster.run("credential issue read-only viewer")?;
+    cluster.run("credential issue admin brief --valid-for 1s")?;
+
+    let api = cluster.process("manager1")?.addresses[1];
+    let mut stranger = Command::new("curl");
+    stranger.args([
+        "--silent",
+        "--noproxy",
+        "*",
+        "--insecure",
+        &format!("https://{api}/v1/status"),
+    ]);
+    assert!(shell::run(&mut stranger)?.contains("unauthorized"));
+    await_audit(&cluster, "a stranger", "no credential")?;
+
+    let (viewer, hypervisor) = ("read-only-viewer", "hypervisor-gateway1");
+    assert!(shell::run(&mut acting_as(&cluster, viewer, "volume list"))?.contains("private"));
+    refused(&mut acting_as(&cluster, viewer, "volume delete private"), "role")?;
+    await_audit(&cluster, viewer, "DELETE /v1/volumes/private")?;
+    let link = shell::run(&mut acting_as(&cluster, viewer, "dashboard"))?;
+    assert!(curl(&link, "GET")?.contains("private") && curl(&link, "POST")?.contains("forbidden"));
+
+    let listed = shell::run(&mut acting_as(&cluster, hypervisor, "volume list"))?;
+    assert!(listed.contains("granted") && !listed.contains("private"), "{listed}");
+    shell::run(&mut acting_as(&cluster, hypervisor, "volume uri granted"))?;
+    refused(&mut acting_as(&cluster, hypervisor, "volume show private"), "not granted")?;
+    refused(&mut acting_as(&cluster, hypervisor, "volume attach private"), "role")?;
+    await_audit(&cluster, hypervisor, "private/attach")?;
+
+    sleep(Duration::from_secs(2));
+    refused(&mut acting_as(&cluster, "admin-brief", "volume list"), "expired")?;
+    await_audit(&cluster, "admin-brief", "expired")?;
+
+    refused(&mut cluster.command("credential revoke admin-root"), "lock you out")?;
+    cluster.run(&format!("credential revoke {viewer}"))?;
+    soon("the revocation", || {
+        Ok(refused(&mut acting_as(&cluster, viewer, "volume list"), "revoked").ok())
+    })?;
+    await_audit(&cluster, viewer, "revoked")?;
+    soon("the token's end", || Ok(curl(&link, "GET")?.contains("revoked").then_some(())))?;
+
+    cluster.run("credential rotate server-server2 --valid-for 10d")?;
+    let is_warned = || anyhow::Ok(cluster.run("status")?.contains("9 days: server-server2"));
+    soon("a warning of expiry", || Ok(is_warned()?.then_some(())))?;
+    cluster.finish()
+}
+
+#[test]
+fn a_server_ends_dead_credentials_connections_and_remembers_without_managers() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let server = shard_of(&cluster, "server1")?;
+    let [mut thief, mut honest] =
+        ["stolen", "honest"].map(|it| Intruder::new(&cluster, it).unwrap());
+    let await_answer = |intruder: &mut Intruder, wanted: bool| {
+        soon("the server's verdict", || Ok((intruder.is_heard_by(server)? == wanted).then_some(())))
+    };
+    await_answer(&mut thief, true)?;
+    cluster.run("credential revoke hypervisor-stolen")?;
+    await_answer(&mut thief, false)?;
+    assert_eq!(await_audit(&cluster, "hypervisor-stolen", "revoked")?.by, "server-server1");
+
+    cluster.run("credential issue hypervisor brief --valid-for 1s")?;
+    await_answer(&mut Intruder::new(&cluster, "brief")?, false)?;
+    await_audit(&cluster, "hypervisor-brief", "expired")?;
+
+    let remembered = cluster.dir().join("state/server-server1.revoked");
+    soon("it to be saved", || Ok((!fs::read(&remembered)?.is_empty()).then_some(())))?;
+    cluster.kill(&[cluster.having(Role::Manager)?, vec!["server1".into()]].concat())?;
+    cluster.start(&["server1"])?;
+    await_answer(&mut honest, true)?;
+    assert!(!Intruder::new(&cluster, "stolen")?.is_heard_by(server)?);
+    cluster.start(&cluster.out_of_action())?;
+    cluster.finish()
+}
+
+#[test]
+fn with_encryption_on_rotation_and_faults_under_load_lose_nothing() -> Result<()> {
+    let (mut cluster, mut load) = loaded(spec_with("--encryption always"))?;
+    let in_use = |cluster: &Cluster| {
+        let listed = json(cluster, "credential list")?;
+        let used = listed.as_array().into_iter().flatten().filter(|it| it["in_use"] == true);
+        anyhow::Ok(used.map(|it| it["serial"].to_string()).collect::<Vec<_>>())
+    };
+    for rotation in ["--all", "--authority"] {
+        let old = in_use(&cluster)?;
+        fs::copy(cluster.dir().join("credentials/admin-root.pem"), cluster.dir().join("old.pem"))?;
+        cluster.run(&format!("credential rotate {rotation}"))?;
+        soon("the new credentials", || Ok(cluster.run("credential revoke --superseded").ok()))?;
+        load.wait_for_service()?;
+        let new = in_use(&cluster)?;
+        assert!(
+            new.len() == old.len() && new.iter().all(|it| !old.contains(it)),
+            "{old:?} {new:?}"
+        );
+    }
+    assert_eq!(cluster.run("audit --refusals --json")?.trim(), "[]");
+    refused(&mut acting_as(&cluster, "../old", "volume list"), "revoked")?;
+
+    cluster.kill(&["server1"])?;
+    load.wait_for_service()?;
+    cluster.start(&["server1"])?;
+    cluster.wait_healthy()?;
+    cluster.freeze(&["server2"])?;
+    load.wait_for_service()?;
+    cluster.start(&["server2"])?;
+    cluster.wait_healthy()?;
+    cluster.cut_servers(1)?;
+    cluster.start(&cluster.out_of_action())?;
+    load.wait_for_service()?;
+    load.conclude(cluster).map(drop)
+}

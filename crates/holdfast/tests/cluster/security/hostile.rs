@@ -1,0 +1,199 @@
+//! A hypervisor with a valid credential, and volumes of its own, goes after another's.
+
+use anyhow::{Context, Result};
+use holdfast_block::{Epoch, Extent, LayerId, Layers, ObjectKey, Payload, Version, VolumeId};
+use holdfast_campaign::{Cluster, eventually};
+use holdfast_map::{Claim, Endpoint, ManagerId, Permit, PermitKey, Right, Route, Signed};
+use holdfast_runtime::manager::Client;
+use holdfast_trust::Role;
+use holdfast_wire::Message;
+use holdfast_wire::control::{FromManager, GatewayInfo, LaneReport, ToManager};
+use holdfast_wire::relay::{Body, Question, QuestionId, Relay};
+use holdfast_wire::stream::{Closure, Footing, Read, Reply, Request, StreamId, ToPrimary, Write};
+
+use super::await_audit;
+use super::intruder::{Intruder, MANAGER, Place, file_of, lane_of, shard_of};
+use crate::support::{BLOCK, MIB, connect, expect_at, noise, save, spec};
+
+const EVIL: &str = "hypervisor-evil";
+const OPEN: Request = Request::Open { saved: Version::ZERO, handed_over: false };
+
+/// Talks to the primary of the group that holds the victim's first object.
+struct Attacker {
+    intruder: Intruder,
+    route: Route,
+    /// For its own clone, and for that clone's parent: the victim's first snapshot.
+    own: Signed,
+    parent: Signed,
+}
+
+impl Attacker {
+    fn join(cluster: &Cluster) -> Result<Self> {
+        let mut intruder = Intruder::new(cluster, "evil")?;
+        let gateway = GatewayInfo { name: "evil".into(), lanes: 1, uri_template: String::new() };
+        let start = Message::ToManager(ToManager::StartLane { nonce: 1, gateway });
+        let (client, report) =
+            (Client::new(&file_of(cluster)?), ToManager::LaneReport(LaneReport::default()));
+        eventually("the gateway to be known", || {
+            intruder.exchange(MANAGER, [start.clone()])?;
+            Ok(client.status(false)?.gateways.iter().any(|it| it.name == "evil").then_some(()))
+        })?;
+        let how =
+            holdfast_manager::api::Attach { gateway: Some("evil".into()), ..Default::default() };
+        // It will not confirm, so waiting for it would be in vain.
+        client.attach("own", how, std::time::Duration::ZERO).ok();
+        let (permits, routes) = eventually("the grant", || {
+            let heard = intruder.exchange(MANAGER, [Message::ToManager(report.clone())])?;
+            Ok(heard.into_iter().flatten().find_map(|message| match message {
+                Message::FromManager(FromManager::Grants { permits, routes, .. }) => {
+                    (!permits.is_empty()).then_some((permits, routes))
+                }
+                _ => None,
+            }))
+        })?;
+        let [(_, parent), (_, own)] = <[_; 2]>::try_from(permits).expect("a clone has two");
+        let route = routes.into_iter().find(|it| it.record.id == parent.permit.groups[0]);
+        Ok(Self { intruder, route: route.context("no route")?, own, parent })
+    }
+
+    fn primary(&self) -> Place {
+        let site = self.route.sites.iter().find(|it| it.drive == self.route.record.primary);
+        site.map(|it| (Endpoint::Shard(it.shard), Some(it.address))).expect("it has one")
+    }
+
+    fn stream(&self, volume: VolumeId, generation: u64, start: u64, number: u64) -> StreamId {
+        StreamId { group: self.route.record.id, volume, claim: Claim { generation, start }, number }
+    }
+
+    fn ask(
+        &mut self,
+        stream: StreamId,
+        request: Request,
+        permit: Option<&Signed>,
+    ) -> Result<Reply> {
+        let (drive, permit) = (self.route.record.primary, permit.cloned().map(Box::new));
+        let mut unsent = Some(Message::ToPrimary(ToPrimary { drive, stream, request, permit }));
+        eventually("an answer", || {
+            let heard = self.intruder.exchange(self.primary(), unsent.take())?;
+            Ok(heard.into_iter().flatten().find_map(|message| match message {
+                Message::ToLane(it) if it.stream == stream => Some(it.reply),
+                _ => None,
+            }))
+        })
+    }
+}
+
+fn first_block(volume: VolumeId, layer: u32, index: u32) -> Extent {
+    Extent { object: ObjectKey { volume, layer: LayerId(layer), index }, first: 0, count: 1 }
+}
+
+fn read(extent: Extent) -> Read {
+    Read { id: 1, extent, below: Layers::default(), with_data: true }
+}
+
+#[test]
+fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let (mut disk, secret) = (connect(&cluster.volume("victim", "--size 64M")?)?, noise(2, MIB));
+    save(&mut disk, &noise(1, MIB))?;
+    cluster.run("snapshot create victim@public")?;
+    save(&mut disk, &secret)?;
+    cluster.run("snapshot create victim@private")?;
+    cluster.run("volume clone victim@public own")?;
+    cluster.run("balancer pause")?;
+    let (file, mut attacker) = (file_of(&cluster)?, Attacker::join(&cluster)?);
+    let (own, parent) = (attacker.own.clone(), attacker.parent.clone());
+    let (mine, victim) = (own.permit.volume, parent.permit.volume);
+    let sealed =
+        |layer| Request::ReadSealed { read: read(first_block(victim, layer, 0)), shape: 0 };
+    let write = |epoch: Epoch, number, extent, footing| {
+        let payload = Some(Payload::seal(&file.checksum_key(), extent, vec![6; BLOCK].into()));
+        let (resend, report_held, heavy) = (false, true, false);
+        Request::Write(Write {
+            epoch,
+            number,
+            extent,
+            payload,
+            footing,
+            resend,
+            report_held,
+            heavy,
+        })
+    };
+
+    // What it has been granted works, so the refusals below are not for some other mistake.
+    let reading = attacker.stream(victim, 0, 1, 1);
+    assert!(matches!(attacker.ask(reading, sealed(0), Some(&parent))?, Reply::Blocks { .. }));
+    let mut epoch = Epoch::ZERO;
+    for (number, extent, footing) in [
+        (1, first_block(mine, 0, 64), Footing::Ground),
+        (2, first_block(mine, 99, 0), Footing::Ground),
+        (3, first_block(mine, 0, 0), Footing::Underlay),
+    ] {
+        let stream = attacker.stream(mine, 1, 1, number);
+        let Reply::Opened { epoch: opened } = attacker.ask(stream, OPEN, Some(&own))? else {
+            panic!("its own volume does not open");
+        };
+        epoch = opened;
+        let reply = attacker.ask(stream, write(epoch, 1, extent, footing), None)?;
+        assert_eq!(reply, Reply::Closed(Closure::Reset), "{extent:?}");
+    }
+    await_audit(&cluster, EVIL, "beyond its permit")?;
+
+    let mut forged = own.clone();
+    forged.permit.volume = victim;
+    let key = file.keyring(Role::Server, "server1")?.trust().own.permit_key.context("no key")?;
+    let gateway = lane_of("gateway1").gateway;
+    let stolen = PermitKey::new(key).sign(Permit { gateway, ..forged.permit.clone() });
+    assert!(matches!(stolen.permit.right, Right::Attachment { generation: 1, .. }));
+    let (usurping, later) = (attacker.stream(victim, 1, 99, 1), attacker.stream(mine, 2, 1, 9));
+    let complaint = Request::Locate { known_config: 1, unheard_for: std::time::Duration::MAX };
+    for (stream, request, permit, why) in [
+        (usurping, OPEN, None, "has no permit"),
+        (usurping, OPEN, Some(&own), "another volume"),
+        (usurping, OPEN, Some(&forged), "forged"),
+        (usurping, OPEN, Some(&stolen), "permit is another gateway's"),
+        (usurping, OPEN, Some(&parent), "does not give that right"),
+        (later, OPEN, Some(&own), "does not give that right"),
+        (usurping, complaint, None, "has no permit"),
+        (reading, sealed(0), None, "has no permit"),
+        (reading, sealed(1), Some(&parent), "another snapshot"),
+    ] {
+        let reply = attacker.ask(stream, request, permit)?;
+        assert_eq!(reply, Reply::Closed(Closure::Forbidden), "{why}");
+        assert!(await_audit(&cluster, EVIL, why)?.by.starts_with("server-"));
+    }
+
+    // The victim's own stream has an id that is easily guessed.
+    for (start, number) in (1..=4).flat_map(|start| (1..=64).map(move |number| (start, number))) {
+        let (stream, at) = (attacker.stream(victim, 1, start, number), first_block(victim, 2, 0));
+        for request in
+            [Request::Read { epoch, read: read(at) }, write(epoch, 999, at, Footing::Ground)]
+        {
+            assert_eq!(attacker.ask(stream, request, None)?, Reply::Closed(Closure::Reset));
+        }
+    }
+    await_audit(&cluster, EVIL, "stream is another gateway's")?;
+
+    let (id, body) =
+        (QuestionId { volume: mine, start: 1, number: 1 }, Body::Question(Question::Flush));
+    let relay = Relay { peer: lane_of("gateway1"), id, body, permit: Some(Box::new(own)) };
+    attacker.intruder.exchange(attacker.primary(), [Message::Relay(relay)])?;
+    await_audit(&cluster, EVIL, "no migration")?;
+
+    let lie = ToManager::LaneReport(LaneReport { revision: u64::MAX, ..LaneReport::default() });
+    attacker.intruder.exchange(MANAGER, [Message::ToManager(lie)])?;
+    await_audit(&cluster, EVIL, "map that never was")?;
+
+    let server = shard_of(&cluster, "server1")?;
+    let gateway = Endpoint::Lane(lane_of("gateway1"));
+    for pose in [shard_of(&cluster, "server2")?.0, Endpoint::Manager(ManagerId(1)), gateway] {
+        assert!(!Intruder::posing_as(&cluster, "evil", pose)?.is_heard_by(server)?, "{pose:?}");
+    }
+    await_audit(&cluster, EVIL, "another role or name")?;
+
+    expect_at(&mut disk, 0, &secret)?;
+    save(&mut disk, &noise(3, 16 * MIB))?;
+    cluster.run("snapshot create victim@afterwards")?;
+    cluster.finish()
+}

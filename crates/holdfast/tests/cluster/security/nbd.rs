@@ -1,0 +1,53 @@
+//! NBD over TCP, with stock QEMU and libnbd.
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::Command;
+
+use anyhow::Result;
+use holdfast_campaign::{Cluster, eventually, shell};
+
+use super::await_audit;
+use crate::gateway::replace_gateway;
+use crate::support::{MIB, connect, expect_at, noise, spec};
+
+#[test]
+fn it_needs_a_certificate_that_names_the_volume() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--lanes 2 --nbd-listen {address}"))?;
+    let mine = cluster.volume("mine", "--size 32M")?;
+    cluster.volume("theirs", "--size 32M")?;
+    let folder = cluster.run("credential issue nbd-client backup --volume mine")?.trim().to_owned();
+    let uri = |volume| format!("nbds://{address}/{volume}?tls-certificates={folder}");
+    let run = |program, arguments: &[&str]| shell::run(Command::new(program).args(arguments));
+    let credentials = format!("tls-creds-x509,id=tls,endpoint=client,dir={folder}");
+    let image =
+        format!("driver=nbd,host=127.0.0.1,port={},export=mine,tls-creds=tls", address.port());
+    let qemu = ["--object", &credentials, "--image-opts", &image];
+
+    let (file, mut data) = (cluster.dir().join("image").display().to_string(), noise(1, 32 * MIB));
+    fs::write(&file, &data)?;
+    run("nbdcopy", &["--flush", &file, &uri("mine")])?;
+    run("qemu-io", &[&qemu[..], &["-c", "write -P 7 1M 3M", "-c", "read -P 7 1M 3M"]].concat())?;
+    data[MIB..4 * MIB].fill(7);
+    expect_at(&mut connect(&mine)?, 0, &data)?;
+    run("nbdcopy", &[&uri("mine"), &file])?;
+    assert!(fs::read(&file)? == data);
+
+    let listed = run("nbdinfo", &["--list", &uri("")])?;
+    assert!(listed.contains("mine") && !listed.contains("theirs"), "{listed}");
+    assert!(run("nbdinfo", &[&uri("theirs")]).is_err());
+    await_audit(&cluster, "nbd-client-backup", "not granted")?;
+    assert!(run("nbdinfo", &[&format!("nbd://{address}/mine")]).is_err());
+    await_audit(&cluster, "a stranger", "does not use TLS")?;
+
+    let mut waiting = Command::new("qemu-io");
+    waiting.args(qemu).args(["-c", "write -P 8 0 4k", "-c", "sleep 600000"]);
+    let _waiting = shell::Running::start(&mut waiting)?;
+    eventually("its write", || Ok(expect_at(&mut connect(&mine)?, 0, &[8; 4096]).ok()))?;
+    cluster.run("credential revoke nbd-client-backup")?;
+    await_audit(&cluster, "nbd-client-backup", "to keep an NBD connection")?;
+    assert!(run("nbdinfo", &[&uri("mine")]).is_err());
+    cluster.finish()
+}

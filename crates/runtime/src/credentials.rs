@@ -11,6 +11,7 @@ use holdfast_trust::{Authority, Certificate, Error, Identity, Keyring, Role, Ter
 
 use crate::ClusterFile;
 
+const FIRST_ADMIN: &str = "root";
 const CHOSEN: &str = "HOLDFAST_CREDENTIAL";
 
 pub(crate) fn permit_key(keyring: &Keyring) -> PermitKey {
@@ -42,7 +43,7 @@ impl ClusterFile {
     pub fn found_authority(&self) -> Result<(), Error> {
         let authority = Authority::create(&self.authority_folder())?;
         let managers = (0..self.managers.len()).map(|index| (Role::Manager, index.to_string()));
-        managers.chain([(Role::Admin, "root".to_owned())]).try_for_each(|(role, name)| {
+        managers.chain([(Role::Admin, FIRST_ADMIN.to_owned())]).try_for_each(|(role, name)| {
             let identity = Identity::new(role, &name).map_err(Error::Name)?;
             self.issue(&authority, &identity, Terms::default()).map(drop)
         })
@@ -98,12 +99,14 @@ impl ClusterFile {
         let rank = |path: PathBuf| {
             let identity: Identity =
                 path.file_name()?.to_str()?.strip_suffix(".pem")?.parse().ok()?;
-            let is_elsewhere = self.gateway.as_deref() != Some(identity.name());
+            // Where credentials are issued, the others' lie beside one's own.
+            let is_anothers =
+                ![self.gateway.as_deref(), Some(FIRST_ADMIN)].contains(&Some(identity.name()));
             let is_usable =
                 matches!(identity.role, Role::Admin | Role::ReadOnly | Role::Hypervisor);
             (is_usable && fs::File::open(&path).is_ok()).then_some((
                 identity.role,
-                is_elsewhere,
+                is_anothers,
                 path,
             ))
         };

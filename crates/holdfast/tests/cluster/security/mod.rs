@@ -8,10 +8,10 @@ mod nbd;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use holdfast_campaign::{Cluster, eventually};
+use holdfast_campaign::{Cluster, Spec, eventually};
 use holdfast_runtime::manager::AuditEntry;
 
-use crate::support::{BLOCK, MIB, connect, expect_at, json, noise, save, spec_with, used_bytes};
+use crate::support::{BLOCK, MIB, connect, expect_at, json, noise, save, spec, used_bytes};
 
 /// For what takes a message or two. A defence that is missing must not cost minutes to show.
 fn soon<T>(what: &str, mut look: impl FnMut() -> Result<Option<T>>) -> Result<T> {
@@ -34,7 +34,7 @@ fn await_audit(cluster: &Cluster, who: &str, words: &str) -> Result<AuditEntry> 
 /// Each tenant takes a third of the room, so the later ones get the blocks of the earlier.
 #[test]
 fn a_new_volume_never_shows_an_earlier_tenants_bytes() -> Result<()> {
-    let cluster = Cluster::up(spec_with("--drives-per-server 1"))?;
+    let cluster = Cluster::up(Spec { drives_per_server: 1, ..spec() })?;
     let capacity = json(&cluster, "status")?["drives"][0]["capacity_bytes"].as_u64();
     let drive_bytes = capacity.context("no drive")? as usize;
     let size = drive_bytes / 3 / MIB * MIB;

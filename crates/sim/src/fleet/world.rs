@@ -10,7 +10,7 @@ use holdfast_block::{ChecksumKey, Time};
 use holdfast_drive::Drive;
 use holdfast_drive::sim::{Latency, SimConfig, SimDrive};
 use holdfast_manager::{Manager, api, etcd};
-use holdfast_map::{Endpoint, GatewayId, LaneId, ManagerId, ServerId, ShardId};
+use holdfast_map::{Endpoint, GatewayId, LaneId, ManagerId, PermitKey, ServerId, ShardId};
 use holdfast_replica::{Bay, Shard};
 use holdfast_volume::{ClientId, Lane, SimulatedHost};
 use holdfast_wire::control::GatewayInfo;
@@ -135,6 +135,7 @@ impl World {
         process.core = Some(match process.endpoint {
             Endpoint::Shard(id) => {
                 let config = holdfast_replica::Config {
+                    permits: PermitKey::new([7; 32]),
                     id,
                     server: process.name.clone(),
                     rack: format!("r{}", process.rack.expect("servers stand in racks")),
@@ -157,9 +158,12 @@ impl World {
                     holdfast_volume::Config { id, gateway, key, managers, timing, limits, entropy };
                 Core::Lane(Box::new(Lane::new(now, config, Box::new(SimulatedHost::default()))))
             }
-            Endpoint::Manager(_) => {
-                Core::Manager(Box::new(Manager::new(now, Default::default(), entropy)))
-            }
+            Endpoint::Manager(_) => Core::Manager(Box::new(Manager::new(
+                now,
+                Default::default(),
+                PermitKey::new([7; 32]),
+                entropy,
+            ))),
         });
         self.prod(pid);
     }

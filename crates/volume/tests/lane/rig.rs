@@ -140,11 +140,19 @@ impl Rig {
 
     pub fn push_grants(&mut self, revision: u64, grant: Option<Grant>) {
         let routes = self.groups.iter().map(|group| group.route.clone()).collect();
+        // The rig's primaries check none, but a lane relays only to the peers that its permit names.
+        let permits = grant.iter().map(|Grant { volume, visits, .. }| {
+            let (gateway, groups) = (GatewayId(0), volume.groups.clone());
+            let peers = visits.visitors.iter().map(|it| it.gateway).collect();
+            let permit = Permit { gateway, volume: volume.id, groups, right: Right::Visit, peers };
+            (volume.id, PermitKey::new([7; 32]).sign(permit))
+        });
+        let permits = permits.collect();
         self.hear_manager(FromManager::Grants {
             revision,
             receipt: Default::default(),
             grants: Vec::from_iter(grant),
-            permits: Vec::new(),
+            permits,
             routes,
         });
     }

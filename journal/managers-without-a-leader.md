@@ -48,7 +48,7 @@ the shared disk, but it needs measuring on machines of its own.
 postponing it while the watch showed progress. That is the last row: no better, in runs alternated with the shipped rule.
 The fourth row had probably met a quiet minute. We kept the simpler rule, because without it one try in five took 3 s.
 
-Also seen: 3,600 drives enrol and 38,400 groups are founded and healthy in 5–8 s. `status` takes 133 ms with 40,000
+Also seen at first: 3,600 drives enrol and 38,400 groups are founded and healthy in 5–8 s. `status` takes 133 ms with 40,000
 volumes, on the thread that also handles proposals. Creating them one at a time took 349 s, and more clients would not
 help, because every creation swaps one counter. Putting several creations in one swap is the obvious cure.
 
@@ -64,3 +64,23 @@ help, because every creation swaps one counter. Putting several creations in one
 - *The worst advice came from status.* With etcd restored from a backup, the copies that knew better reported no route and
   were ignored, so status repeated the stale copy's complaint and suggested accepting a loss. A test on real processes found
   it. Any member's word that the map is old now comes first.
+
+## With 300 real servers
+
+`holdfast fleet` put real servers behind the managers, on a machine far too busy for it. [docs/scale.md](../docs/scale.md) has the
+figures. It changed these things.
+
+- **Creations share a swap.** All that wait, up to 100, are planned together and swap the counter once, without first waiting for the
+  mirror to be current: the swap shows if it was not. 40,000 took 10–31 s from 64 callers, against 349 s from one. Leasing blocks of
+  ids to each manager would let them work in parallel, but names would need a key of their own, and servers rely on ids being created in
+  order.
+- **Checking reports was most of a manager's work.** Each copy cost seven searches in trees, and the profile put 45% of the manager's
+  time there even while it created volumes. Starved of cores, it fell so far behind that calls timed out. Each group now has a
+  summary in an array. Managers that had little else to do then took 11–15% of a core each.
+- **Every attachment sent the lane the routes of all its volumes.** Now it gets those of the volumes that changed, and asks for any other.
+- **Two members' watches could pass revisions on out of order**, which the core takes for a gap, and answers by reading the whole map. We
+  found that by reading, while looking for the timeouts, and do not know that it ever happened.
+
+**Left open.** Attaching thousands of volumes at once to servers that are short of cores feeds on itself: each slow stream asks the other
+copies and the managers for its route, and primaries move for gateways that only seem cut off. The command attaches in waves of 250,
+which is a way round and not a cure. `status` still runs on the thread that handles proposals.

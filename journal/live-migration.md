@@ -81,6 +81,9 @@ a command's output, was full at that moment. We ran it again with that output in
 - QEMU reconnects a disk only when the guest next uses it. So after the destination's gateway had restarted, an idle disk had no
   client there, and stayed with its old host for ever. The real guest found this in its fifth migration; simulated guests always
   reconnect at once. The note that the gateway keeps of each guest now counts as its presence.
-- The simulator found no bug in the handover, and one in its own story: it waited for a source whose volume had been taken by force
-  to reconnect. Of eleven bugs that we planted, it caught six readily, two in one seed of 500, and three never. One of those three
+- A second guest asked for a volume, and everything lost power. The first guest booted again and connected while that handover was
+  still pending, so it was counted in the term that was ending, and the restarted new owner could not tell that nobody had written.
+  The simulator found this in one seed of 3,000. A guest that connects during a handover now stays new until it is decided.
+- The simulator's own story waited for a source whose volume had been taken by force to reconnect.
+- Of eleven bugs that we planted, the simulator caught six readily, two in one seed of 500, and three never. One of those three
   turned out to be harmless. The other four weak ones now have tests of one lane or one manager.

@@ -146,7 +146,8 @@ impl Lane {
             (None, _) => return self.route_visiting(client, waiting),
             (Some(volume), standing) => {
                 let visits = &volume.grant.visits;
-                if standing != Standing::Resident(visits.terms.current) && !is_flush {
+                let is_new = matches!(standing, Standing::New(_));
+                if standing != Standing::Resident(visits.terms.current) && !is_new && !is_flush {
                     Error::Superseded
                 } else if visits.handover.is_some() && !planted("owner-works-on-after-yielding") {
                     return self.park(client.volume, waiting);
@@ -203,7 +204,8 @@ impl Lane {
             return;
         };
         let refused = visits.visitor(self.cx.config.id.gateway).and_then(|it| it.refused);
-        let is_new = matches!(standing, Standing::New(_));
+        // One that connects during a handover has seen nothing, and need not share this term's fate.
+        let is_new = matches!(standing, Standing::New(_)) && visits.handover.is_none();
         let standing = if visiting.is_none() && is_new {
             let term = visits.terms.current;
             if let Origin::Local(guest) = origin {

@@ -185,3 +185,13 @@ fn an_owner_answers_only_its_visitors_and_only_until_it_is_asked_to_yield() {
     change_visits(&mut rig, |grant| grant.visits.handover = None);
     assert!(answers(&mut rig, THERE) && !answers(&mut rig, GatewayId(3)));
 }
+
+#[test]
+fn a_guest_that_connects_during_a_handover_is_still_new_after_it() {
+    let (mut rig, client) = (Rig::new(), ClientId(2));
+    ask_for_volume(&mut rig, Reason::Arrival);
+    rig.lane.connect(client, VOLUME, Origin::Local(GuestId(78))).unwrap();
+    hand_over(&mut rig, THERE);
+    rig.submit_as(client, write(0, 1));
+    assert!(matches!(step(&rig), Some(Move::Ask(Handover { reason: Reason::Arrival, .. }))));
+}

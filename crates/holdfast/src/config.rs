@@ -13,19 +13,22 @@ use toml::Value;
 
 const DAEMONS: [&str; 3] = ["server", "gateway", "manager"];
 
-/// Parses `arguments`, with the settings of any configuration file that they name. A flag on the
-/// command line replaces the file's.
-pub fn parse(command: Command, mut arguments: Vec<OsString>) -> Result<ArgMatches> {
+pub fn with_config_flag(command: Command) -> Command {
     let config = Arg::new("config")
         .long("config")
         .value_name("FILE")
         .value_parser(value_parser!(PathBuf))
         .help("A TOML file of settings, whose keys are the names of these flags");
-    let mut command =
-        command.mut_subcommands(|daemon| match DAEMONS.contains(&daemon.get_name()) {
-            true => daemon.arg(config.clone()),
-            false => daemon,
-        });
+    command.mut_subcommands(|daemon| match DAEMONS.contains(&daemon.get_name()) {
+        true => daemon.arg(config.clone()),
+        false => daemon,
+    })
+}
+
+/// Parses `arguments`, with the settings of any configuration file that they name. A flag on the
+/// command line replaces the file's.
+pub fn parse(command: Command, mut arguments: Vec<OsString>) -> Result<ArgMatches> {
+    let mut command = with_config_flag(command);
     let lenient = command.clone().ignore_errors(true).try_get_matches_from(&arguments).ok();
     let daemon = lenient.as_ref().and_then(ArgMatches::subcommand);
     let daemon = daemon.filter(|(name, _)| DAEMONS.contains(name));

@@ -27,6 +27,7 @@ mod mirror;
 
 pub use config::Config;
 pub use manager::Manager;
+pub use mirror::FORMAT as MAP_FORMAT;
 
 /// The copies of each group, and so the racks that a cluster needs.
 const COPIES: usize = 3;

@@ -29,3 +29,4 @@ pub use guest::{
 pub use host::{Host, Program, Region, Resident, SimulatedHost};
 pub use lane::{Lane, Outlook};
 pub use meter::{Meter, Totals};
+pub use retention::FORMAT as RETENTION_FORMAT;

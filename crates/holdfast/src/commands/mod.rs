@@ -1,5 +1,6 @@
 //! One module for each command. Invariant: a command parses, calls a library and prints.
 
+mod about;
 mod bench;
 mod campaign;
 mod credential;
@@ -111,6 +112,13 @@ pub enum Command {
     Simulate(simulate::Simulate),
     /// Count what idling and power cuts cost a fleet of hundreds of servers, in virtual time.
     SimulateFleet(simulate_fleet::SimulateFleet),
+    /// Print the versions of the formats. Releases that agree on them can run side by side.
+    Formats,
+    /// Print a script that completes these commands in a shell.
+    Completions { shell: clap_complete::Shell },
+    /// Write the man pages into a directory.
+    #[command(hide = true)]
+    Manual { dir: std::path::PathBuf },
 }
 
 impl Command {
@@ -131,6 +139,9 @@ impl Command {
             Self::AcceptLoss(args) => repair::accept_loss(args, cluster),
             Self::Manager(args) => manager::run(args, cluster),
             Self::Map(map) => map.run(cluster),
+            Self::Formats => about::formats(),
+            Self::Completions { shell } => about::completions(shell),
+            Self::Manual { dir } => about::manual(&dir),
             Self::Init(init) => init.run(),
             Self::Credential(credential) => credential.run(cluster),
             Self::Audit(audit) => audit.run(cluster),

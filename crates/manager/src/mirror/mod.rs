@@ -23,7 +23,9 @@ use holdfast_wire::peer::Gap;
 pub use follow::{News, Refusal};
 pub use history::{Errand, History, Snapshot};
 pub use notices::{Notices, Scope, Window};
-pub use records::{Attachment, DriveRecord, GatewayRecord, Key, LaneStart, Record, VolumeRecord};
+pub use records::{
+    Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, Record, VolumeRecord,
+};
 
 use crate::etcd::Revision;
 

@@ -10,7 +10,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::Region;
 
 /// The last byte is the format's version.
-pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\x02");
+pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\0") | (FORMAT as u64) << 56;
+pub const FORMAT: u8 = 2;
 pub const CHUNK_SLOTS: usize = 15;
 pub const CHUNK_BYTES: usize = (CHUNK_SLOTS + 1) * BLOCK_BYTES;
 /// The label comes before the first chunk's descriptors. Other chunks leave that space unused.

@@ -18,6 +18,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::context::{Context, Rare};
 use crate::{GuestId, Region};
+pub use layout::FORMAT;
 use layout::{CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Label, MAGIC, Slot};
 pub use recovery::Remains;
 

@@ -16,6 +16,7 @@ pub mod fleet;
 pub mod guests;
 mod load;
 mod operator;
+pub mod rolling;
 pub mod shell;
 pub mod stall;
 

@@ -5,18 +5,20 @@
 //! which is timed separately.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use holdfast_drive::sim::{Faults, set_faults};
 use holdfast_load::{Bench, Setup, Shape, Workload};
 use serde::Serialize;
 
-use crate::{Cluster, Drives, PATIENCE, Process, Role, Spec};
+use crate::{Cluster, Drives, PATIENCE, Process, Role, Spec, rolling};
 
 const SPAN: u64 = 32 << 20;
 const BEFORE_FAULT: Duration = Duration::from_secs(1);
 const AFTER_FAULT: Duration = Duration::from_secs(3);
+/// Longer than a server takes to hand over, restart and catch up.
+const AFTER_RESTART: Duration = Duration::from_secs(12);
 const SLOW_DRIVE: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -31,10 +33,12 @@ pub enum Failure {
     /// A rack whose etcd member is a follower.
     SilentRack,
     SilentLeaderRack,
+    /// Every process in turn, as in an upgrade.
+    RollingRestart,
 }
 
 impl Failure {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Nothing,
         Self::KilledServer,
         Self::SilentDrive,
@@ -42,6 +46,7 @@ impl Failure {
         Self::SilentServer,
         Self::SilentRack,
         Self::SilentLeaderRack,
+        Self::RollingRestart,
     ];
 
     pub fn name(self) -> &'static str {
@@ -53,12 +58,13 @@ impl Failure {
             Self::SilentServer => "silent-server",
             Self::SilentRack => "silent-rack",
             Self::SilentLeaderRack => "silent-leader-rack",
+            Self::RollingRestart => "rolling-restart",
         }
     }
 
     pub fn budget(self) -> Duration {
         match self {
-            Self::Nothing | Self::KilledServer => Duration::from_millis(250),
+            Self::Nothing | Self::KilledServer | Self::RollingRestart => Duration::from_millis(250),
             _ => Duration::from_secs(1),
         }
     }
@@ -123,6 +129,9 @@ fn try_once(
     failure: Failure,
     turn: usize,
 ) -> Result<(u64, u64)> {
+    if failure == Failure::RollingRestart {
+        return Ok((roll(cluster, bench, plan, turn)?, 0));
+    }
     let processes = cluster.processes()?;
     let servers: Vec<&Process> = processes.iter().filter(|it| it.role == Role::Server).collect();
     let server = servers[turn % servers.len()];
@@ -134,7 +143,7 @@ fn try_once(
     let rack = cluster.names(|process| process.is_in_rack(rack))?;
 
     let on_failure = longest_stall(bench, plan, turn, || match failure {
-        Failure::Nothing => Ok(()),
+        Failure::Nothing | Failure::RollingRestart => Ok(()),
         Failure::KilledServer => cluster.kill(&[&server.name]),
         Failure::SilentDrive => Ok(set_faults(drive, Faults::hung())?),
         Failure::SlowDrive => Ok(set_faults(drive, Faults::slow(SLOW_DRIVE))?),
@@ -151,10 +160,36 @@ fn try_once(
     Ok((on_failure, on_return))
 }
 
+fn roll(cluster: &mut Cluster, bench: &mut Bench, plan: &Plan, turn: usize) -> Result<u64> {
+    let mut longest = 0;
+    for process in rolling::in_order(cluster)? {
+        let after = if process.role == Role::Server { AFTER_RESTART } else { AFTER_RESTART / 2 };
+        let stall = longest_stall_until(bench, plan, turn, after, || {
+            let began = Instant::now();
+            rolling::restart(cluster, &process)?;
+            ensure!(began.elapsed() < after, "{} restarted after the load", process.name);
+            Ok(())
+        })?;
+        eprintln!("  {}: {stall} ms", process.name);
+        longest = longest.max(stall);
+    }
+    Ok(longest)
+}
+
 fn longest_stall(
     bench: &mut Bench,
     plan: &Plan,
     turn: usize,
+    event: impl FnOnce() -> Result<()>,
+) -> Result<u64> {
+    longest_stall_until(bench, plan, turn, AFTER_FAULT, event)
+}
+
+fn longest_stall_until(
+    bench: &mut Bench,
+    plan: &Plan,
+    turn: usize,
+    after: Duration,
     event: impl FnOnce() -> Result<()>,
 ) -> Result<u64> {
     let workload = Workload {
@@ -164,7 +199,7 @@ fn longest_stall(
         clean_flush_rate: 200.0,
         depth: 128,
         warmup: BEFORE_FAULT / 2,
-        duration: BEFORE_FAULT / 2 + AFTER_FAULT,
+        duration: BEFORE_FAULT / 2 + after,
         interval: Duration::from_secs(1),
         seed: turn as u64,
     };

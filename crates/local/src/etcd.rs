@@ -18,7 +18,7 @@ use holdfast_plant::planted;
 use crate::process::{Process, wait_until};
 use crate::{LocalCluster, Member, Role, write_durably};
 
-/// An election has to fit inside a guest's stall. docs/install.md repeats these.
+/// An election has to fit inside a guest's stall. The package's unit repeats these.
 const TUNING: [&str; 7] = [
     "--heartbeat-interval=20",
     "--election-timeout=150",

@@ -6,11 +6,17 @@
 use std::{io, panic, process};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 /// The operator's request to stop, once it comes.
 pub struct Termination(Signals);
+
+#[derive(PartialEq, Eq)]
+pub enum Wish {
+    Stop,
+    Reload,
+}
 
 impl Termination {
     /// From now on SIGTERM and SIGINT no longer end the process by themselves.
@@ -18,8 +24,13 @@ impl Termination {
         Signals::new([SIGTERM, SIGINT]).map(Self)
     }
 
-    pub fn wait(mut self) {
-        self.0.forever().next();
+    pub fn wait(mut self) -> Wish {
+        if self.0.forever().next() == Some(SIGHUP) { Wish::Reload } else { Wish::Stop }
+    }
+
+    /// From now on SIGHUP too ends a wait, as a request to run the newly installed program.
+    pub fn catch_reloads(&self) -> io::Result<()> {
+        self.0.add_signal(SIGHUP)
     }
 
     pub fn requested(&mut self) -> bool {

@@ -1,4 +1,5 @@
 //! `holdfast gateway`. Invariant: it runs in the foreground until SIGTERM or SIGINT.
+//! SIGHUP makes it start afresh, as whatever program is then installed at its path.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -6,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use holdfast_runtime::gateway::{Gateway, GatewayConfig, NbdAccess};
-use holdfast_runtime::{ClusterFile, become_daemon};
+use holdfast_runtime::{ClusterFile, Wish, become_daemon};
 
 /// Each lane has its own connections, so fewer lanes mean larger batches.
 const CORES_PER_LANE: usize = 8;
@@ -69,7 +70,13 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
         name,
     };
     let termination = become_daemon()?;
+    termination.catch_reloads()?;
+    // Asked after an upgrade, the system would name the file that was deleted.
+    let program = std::env::current_exe()?;
     let gateway = Gateway::start(&cluster, config)?;
-    termination.wait();
+    if termination.wait() == Wish::Reload {
+        let Err(error) = gateway.replace_with(&program);
+        anyhow::bail!("cannot run {}: {error}; start the gateway again", program.display());
+    }
     Ok(gateway.stop()?)
 }

@@ -19,6 +19,7 @@ mod map_backup;
 mod migration;
 mod power;
 mod reshaping;
+mod rolling;
 mod security;
 mod snapshots;
 mod space;

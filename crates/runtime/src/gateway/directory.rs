@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::hash::Hasher;
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
@@ -17,7 +18,7 @@ use holdfast_nbd::server::{Export, Exports};
 use mio::net::UnixListener;
 use rustc_hash::FxHasher;
 
-use super::{GatewayError, lock, make_own_dir, translate};
+use super::{GatewayError, lock, make_own_dir, succession, translate};
 
 /// A socket address holds 107 bytes: this, a slash, a name of 48 and `.sock`.
 const MAX_DIR_BYTES: usize = 53;
@@ -60,6 +61,8 @@ struct State {
     /// Not its vhost-user ones: QEMU redials those by itself, and freezes while it awaits a reply.
     unclaimed: BTreeMap<PathBuf, UnixListener>,
     lanes_starting: u16,
+    /// A second handle on each volume's NBD socket, which outlives its lane.
+    spares: BTreeMap<String, OwnedFd>,
 }
 
 impl Directory {
@@ -70,7 +73,12 @@ impl Directory {
         let is_alias = !suits_a_uri(&real);
         let dir = if is_alias { make_alias(&real)? } else { real };
         let unclaimed = listen_again(&dir).map_err(GatewayError::at(configured))?;
-        let state = State { volumes: BTreeMap::new(), unclaimed, lanes_starting: lanes };
+        let state = State {
+            volumes: BTreeMap::new(),
+            unclaimed,
+            lanes_starting: lanes,
+            spares: BTreeMap::new(),
+        };
         Ok(Self { dir, is_alias, state: Mutex::new(state), _lock })
     }
 
@@ -79,6 +87,13 @@ impl Directory {
         if self.is_alias {
             let _ = fs::remove_file(&self.dir);
         }
+    }
+
+    /// For a successor in this same process.
+    pub fn take_nbd_sockets(&self) -> Vec<OwnedFd> {
+        let mut state = self.state();
+        let unclaimed = std::mem::take(&mut state.unclaimed).into_values().map(OwnedFd::from);
+        unclaimed.chain(std::mem::take(&mut state.spares).into_values()).collect()
     }
 
     pub fn uri_template(&self) -> String {
@@ -97,7 +112,11 @@ impl Directory {
         let mut state = self.state();
         state.volumes.insert(volume.name.clone(), (volume.id, translate::export(volume)));
         let path = frontend.socket(&self.dir, &volume.name);
-        state.unclaimed.remove(&path).map_or_else(|| bind(&path), Ok)
+        let listener = state.unclaimed.remove(&path).map_or_else(|| bind(&path), Ok)?;
+        if matches!(frontend, Frontend::Nbd) {
+            state.spares.insert(volume.name.clone(), listener.as_fd().try_clone_to_owned()?);
+        }
+        Ok(listener)
     }
 
     pub fn update(&self, volume: VolumeId, export: &Export) {
@@ -113,6 +132,7 @@ impl Directory {
         let mut state = self.state();
         if state.volumes.get(name).is_some_and(|&(id, _)| id == volume) {
             state.volumes.remove(name);
+            state.spares.remove(name);
             for frontend in Frontend::ALL {
                 let _ = fs::remove_file(frontend.socket(&self.dir, name));
             }
@@ -158,10 +178,15 @@ fn bind(path: &Path) -> io::Result<UnixListener> {
 }
 
 fn listen_again(dir: &Path) -> io::Result<BTreeMap<PathBuf, UnixListener>> {
-    let mut listeners = BTreeMap::new();
+    let inherited = succession::inherit().into_iter().filter_map(|listener| {
+        let path = listener.local_addr().ok()?.as_pathname()?.to_owned();
+        (path.parent() == Some(dir)).then(|| (path, UnixListener::from_std(listener)))
+    });
+    let mut listeners: BTreeMap<_, _> = inherited.collect();
     for entry in fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()? {
         let path = entry.path();
         if path.extension() == Some(Frontend::Nbd.extension().as_ref())
+            && !listeners.contains_key(&path)
             // One that answers is some other program's.
             && std::os::unix::net::UnixStream::connect(&path).is_err()
             && let Ok(listener) = bind(&path)

@@ -11,8 +11,10 @@ mod lane_thread;
 mod mapped_region;
 mod remote;
 mod shared_host;
+mod succession;
 mod translate;
 
+use std::convert::Infallible;
 use std::fs::{File, TryLockError};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -165,14 +167,27 @@ impl Gateway {
 
     /// Takes no more requests, and gives those in progress a moment to finish. Writes that are
     /// still not durable then stay retained for the next process, just as after a kill.
-    pub fn stop(self) -> io::Result<()> {
-        self.shared.stopping.store(true, Ordering::Relaxed);
-        self.shared.doors.iter().try_for_each(|door| door.waker.wake())?;
-        for thread in self.threads {
-            thread.join().map_err(|_| io::Error::other("a lane panicked"))?;
-        }
+    pub fn stop(mut self) -> io::Result<()> {
+        self.stop_lanes()?;
         self.shared.directory.close();
         self.host.close();
+        Ok(())
+    }
+
+    /// Stops likewise, and becomes `program`, with the same arguments.
+    pub fn replace_with(mut self, program: &Path) -> io::Result<Infallible> {
+        self.stop_lanes()?;
+        let mut sockets = self.shared.directory.take_nbd_sockets();
+        sockets.retain(|_| !holdfast_plant::planted("reload-closes-sockets"));
+        Err(succession::exec(program, &sockets))
+    }
+
+    fn stop_lanes(&mut self) -> io::Result<()> {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+        self.shared.doors.iter().try_for_each(|door| door.waker.wake())?;
+        for thread in self.threads.drain(..) {
+            thread.join().map_err(|_| io::Error::other("a lane panicked"))?;
+        }
         Ok(())
     }
 }

@@ -55,6 +55,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [A first profile of the whole commit path](commit-path-profile.md)
 - [Polling while busy](polling.md)
 - [Fewer packets, requests and copies](fewer-packets-and-requests.md)
+- [What a write costs above the store](cost-of-a-write.md)
 - [Four choices on the commit path, built both ways](commit-trade-offs.md)
 - [Where a database's commit waits](database-commits.md)
 

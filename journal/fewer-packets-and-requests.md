@@ -46,7 +46,8 @@ twice. In a profile of the stream workload, `memmove` was the largest item in th
 afterwards. We have no clean timing of this change alone.
 
 Leaving such payloads out of the frame's checksum would save two more passes, since each block has its own. We did not: a
-damaged packet would then end an epoch, where now it costs a connection.
+damaged packet would then end an epoch, where now it costs a connection. ([Later we did](cost-of-a-write.md), and took
+mimalloc too.)
 
 ## The allocator: two settings kept, mimalloc dropped
 

@@ -50,5 +50,53 @@ a floor of 3,465.
 
 ## Not tried
 
-Polling only while an answer is due would cost less at light loads. By argument it saves only half of the wake-ups, since
-a follower never knows that a write is coming. io_uring for sockets saves system calls, which are not where the time is.
+io_uring for sockets saves system calls, which are not where the time is.
+
+## Polling for less
+
+At 4,000 commits a second, nine cores were busy. A server of twelve drives would have spun on twelve. The method is that of
+[the cost of a write](cost-of-a-write.md): tmpfs, single runs of 2 s. This table is from one machine, with eight lanes.
+
+| Who polls | Lone commits/s | 4,000/s: p50, p99 µs | CPU µs per write | 20,000/s: p50, p99 | CPU |
+|---|--:|--:|--:|--:|--:|
+| Everyone, for 1 ms | 5,473 | 301, 687 | 2,217 | 307, 839 | 722 |
+| Lanes only for what is due, or for 100 µs | 4,854 | 333, 795 | 1,679 | 353, 1,039 | 553 |
+| And shards for 500 µs | 4,604 | 345, 743 | 1,196 | 297, 815 | 535 |
+| And shards for 250 µs, or 500 if an ack is due | 2,768 | 527, 1,559 | 862 | 333, 903 | 546 |
+| And shards for 100 µs, or 500 if an ack is due | 2,530 | 509, 1,343 | 745 | 373, 803 | 495 |
+| Nobody | 2,610 | 579, 1,231 | 466 | 675, 1,399 | 306 |
+
+**We hoped that shards could poll only while an answer is due.** They cannot: a follower never knows that a write is coming,
+and with followers asleep the p99 at a light load is no better than with no polling at all. 500 µs looks good here, but it is
+at the edge of a cliff that moves with the drive, and commits on disk take longer than that. Shards keep 1 ms.
+
+**Lanes do know.** A lane keeps a mean wait for each of three cases (`crates/volume/src/lane/outlook.rs`): an answer is owed, a
+write has been answered and its flush should follow, or nothing is under way. For the last two it polls for half the limit.
+At 4,000 commits a second the gateway's CPU per write fell from 817 to 191 µs (with a quarter of the limit, and eight lanes).
+**The price is one wake-up at light loads**: p50 rose from 295 to 343 µs, and p99 from 659 to 915. At 20,000 a second, with the
+shipped settings, lanes poll throughout and the p99 was 0.76–0.85 ms, as before.
+
+**So the way to spin less on servers is to have fewer threads.** With both of a server's drives on one shard:
+
+| | Lone commits/s | 4,000/s: p50, p99 µs | Servers' CPU µs per write | 20,000/s: p50, p99 | CPU |
+|---|--:|--:|--:|--:|--:|
+| A shard for each drive | 4,522 | 343, 915 | 1,352 | 381, 1,119 | 301 |
+| One for two | 4,980 | 323, 891 | 731 | 383, 1,031 | 150 |
+
+The default is now a shard for each drive up to four, and then one for every three drives, so twelve drives spin on four
+cores. We have not measured a server of twelve. A small server keeps a shard for each, because a flood needs them: it spins
+as much as it did. Moving shards between threads as the load changes would cure that too, and we did not build it.
+
+### Floods are gathered
+
+A lane that serves a flood woke, or spun, for nearly every request, and sent nearly every write in a packet of its own. While
+all its guests keep long queues of small requests and none has flushed for 250 ms, it now sleeps out each turn to a third of the
+time that their requests take anyway, at most 1 ms. The first commit after such a spell can wait that long once.
+
+| Eight lanes; a turn lasts | flood, writes/s | Gateway's CPU µs per write | Machine's | deep |
+|---|--:|--:|--:|--:|
+| No longer than its work; no polling | 165,800 | 31.8 | 94 | 97,400 |
+| A quarter of a request's time, at most 0.5 ms | 163,700 | 21.5 | 74 | 95,400 |
+| Half, at most 1 ms | 158,000 | 15.1 | 70 | 88,800 |
+
+A first version napped for 50 µs only when it found nothing to do. That ended the spinning (49 to 31 µs) but made no batches.

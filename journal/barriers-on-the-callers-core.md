@@ -43,6 +43,9 @@ the stall after a crash.
 Whole runs of the cluster varied too much to show the gain: from 600 to 2,300 commits a second on one machine. So a trial build
 switched the flusher on and off every 50 ms. In four runs of 4 s it made **4%, 10%, 10% and 21% more** lone commits while on.
 
+We feared for a crowded machine, so we ran it on those eight cores in four alternating pairs. 64 committers made 19,500 to 24,100
+commits a second with it and 17,300 to 21,100 without. At 4,000 commits a second p99 was 1.5 to 3.3 ms, against 2.4 to 5.3.
+
 ## Left on the table
 
 One write instead of two is worth 25 to 50 µs more, about 6% of a commit on this disk. That needs the payload in the journal,

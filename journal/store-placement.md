@@ -93,6 +93,9 @@ On the 8-core machine, the final version against the one we began from, in the s
 | stream, MiB | 649, 664, 679 | 600, 498, 570 |
 | stream again | 699, 624, 674 | 864, 684, 775 |
 
+The two low fleet figures came with the same counts of requests and blocks. The machine varied that much between runs of one
+version, so we take them for noise, but did not prove it.
+
 `budgets.rs` among the store's tests holds the counts: 1.30 blocks and 0.52 requests for a steady small write, and 0.08
 requests in a burst after a rest.
 

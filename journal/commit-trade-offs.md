@@ -13,8 +13,9 @@
 HOLDFAST_TRIAL=fastest-two HOLDFAST_COMMITS=2ms,1,4,write-back holdfast simulate --profile stall --seed 1
 ```
 
-**All waits here are simulated**: the shipped cores in virtual time, with no model of CPU or bandwidth. No quiet machine was
-free to run these variants as real processes. 64 guests commit 5,000 times a second at random, on six drives, for 2 s. A
+## In virtual time
+
+The first comparison ran the shipped cores in the simulator, with no model of CPU or bandwidth. 64 guests commit 5,000 times a second at random, on six drives, for 2 s. A
 commit is one 4 KiB write, or four in turn, and then a flush. One write of 20 KiB gave much the same as one of 4 KiB. The
 figures are with the fix `cac826b` (see the end) applied to that commit.
 
@@ -28,6 +29,24 @@ figures are with the fix `cac826b` (see the end) applied to that commit.
 
 \* The guests could not keep up, and made only 80% and 60% of the commits.
 
+## As real processes
+
+The same commit and fix, as `HOLDFAST_TRIAL=NAME holdfast local up --drive-size 512M` on a quiet 8-core virtual machine, with 16
+volumes of 32 MiB. Each figure is the median of three alternating runs. The first two in a cell are p99 in ms of `holdfast bench`
+at 3,000 commits a second, skewed and database. The last two are one fio writer's commits a second, of one write and of four.
+
+| | Disk | 2 ms flushes | 0.5-4 ms flushes |
+|---|--:|--:|--:|
+| **As shipped** | 1.6, 2.2; 2,231, 896 | 5.2, 11.1; 381, 198 | 8.0, 14.4; 255, 141 |
+| Write-through | 2.3, 2.4; 1,908, **533** | 5.6, 10.9; 367, **92** | 8.2, 14.6; 249, **61** |
+| Barriers on demand | 1.8, 2.9; **1,715, 669** | 5.3, 10.8; **329, 167** | 8.3, 14.6; **229, 120** |
+| Fastest two | 1.4, 2.0; 2,444, 983 | 4.5, 9.2; 387, 213 | 6.7, 12.0; 320, 172 |
+| Payloads in the journal | 2.0, **3.5**; 2,074, 802 | 5.9, **15.5**; 380, 192 | 8.4, **17.2**; 252, 137 |
+
+Bold marks a clear loss. The disk's figures moved by up to a third between runs, and those of the varying drive by a few percent.
+**No choice changes**, but two beliefs do. Payloads in the journal, which looked harmless, raise a database's p99 by 19 to 58%. And
+barriers on demand lose even for a lone tenant on slow drives, which we had thought their best case.
+
 ## Write-back stays the default
 
 For one write and a flush the two are the same, because barriers are eager. For several writes in turn, write-through pays
@@ -39,11 +58,11 @@ write-through remains for whoever would rather not depend on it.
 Asking costs a further round trip: 42 µs, or 27% of p99, on fast drives. We expected it to win on slow drives, where an eager
 barrier can be in the way of the one that matters. It did not, because with many tenants the drives flush back to back either
 way (0.6 barriers for each commit in both). It does save barriers on fast drives, 6.3 against 10.9 for a commit of four
-writes, but there they are nearly free. We did not measure a lone tenant on slow drives, which is its best case.
+writes, but there they are nearly free.
 
 ## Every counted copy is waited for
 
-The fastest two would take 14% off p99 on fast drives, 3% when flushes are steady and 19% when they vary. It is the only
+The fastest two would take 14% off p99 on fast drives, 3% when flushes are steady and 19% when they vary; real processes gained 9 to 17%. It is the only
 variant that was faster everywhere. But a copy could then lack a saved write without having restarted, and peering lets
 such a copy vote alone. The model checker loses a saved write in twelve steps, with no crash at all: two copies flush it,
 and the third takes over and syncs one of them back.
@@ -55,7 +74,7 @@ that is slow for long is dropped anyway.
 
 ## Payloads are written once
 
-One drive write instead of two gains 5% on fast drives and nothing on slow ones. The cost is in blocks written, which
+One drive write instead of two gains 5% on fast drives in virtual time, and nothing on slow ones. The cost is in blocks written, which
 `holdfast drive bench /dev/shm --size 512M --depth 1,16 --rate 1670` counts on the real store (the machine was too busy for
 its times to mean anything):
 

@@ -10,7 +10,7 @@ use serde::Serialize;
 pub struct Stats {
     /// Data blocks accepted from the caller.
     pub guest_blocks: u64,
-    /// Those of them that came in writes of 64 KiB or more.
+    /// Those of them that came in writes of 128 KiB or more.
     pub large_write_blocks: u64,
     /// Those of them that have been sent to the drive.
     pub data_blocks: u64,

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 macro_rules! identifier {
@@ -10,6 +11,7 @@ macro_rules! identifier {
         #[derive(
             Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
         )]
+        #[derive(JsonSchema)]
         pub struct $name(pub $inner);
 
         impl fmt::Display for $name {

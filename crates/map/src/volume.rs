@@ -5,6 +5,7 @@
 use std::num::NonZeroU64;
 
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{LaneId, Visits};
@@ -38,7 +39,7 @@ impl VolumeSpec {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum CacheMode {
     /// A write is acknowledged once every counted copy holds it; the gateway retains it until it
@@ -50,7 +51,7 @@ pub enum CacheMode {
 }
 
 /// The most that a volume's guests may ask for, reads and writes together. `None` is no limit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct RateLimits {
     /// Requests of any size each second. Flushes are not counted.

@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use holdfast_block::VolumeId;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate, X509Name};
 
@@ -16,7 +17,7 @@ pub(crate) const VOLUME_URI: &str = "urn:holdfast:volume:";
 pub(crate) const AUTHORITY_NAME: &str = "Holdfast authority ";
 const WARNING: Duration = Duration::from_secs(30 * 24 * 3600);
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 pub struct Certificate {
     pub identity: Identity,
     /// In seconds since 1970.

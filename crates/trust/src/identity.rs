@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use holdfast_map::{Endpoint, GatewayId, ServerId};
 use holdfast_plant::planted;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// The most that a certificate's common name may hold.
@@ -55,7 +56,7 @@ impl FromStr for Role {
 }
 
 /// Written `ROLE-NAME`.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(try_from = "String", into = "String")]
 pub struct Identity {
     pub role: Role,

@@ -5,12 +5,13 @@
 use std::time::Duration;
 
 use hmac::{Hmac, KeyInit, Mac};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
 use crate::{Certificate, Distrust, Trust, unix_time};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Token {
     /// For `Authorization: Bearer`. It needs no escaping in a URL.
     pub token: String,

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{Grant, Move, Proposal, Route, Signed, Tag};
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Gap;
@@ -186,7 +187,7 @@ pub enum DriveState {
 }
 
 /// Since the process started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DriveCounters {
     pub reads: u64,
     pub writes: u64,

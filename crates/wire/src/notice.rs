@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::GatewayId;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 const PERIOD: Duration = Duration::from_secs(10);
@@ -49,7 +50,9 @@ pub enum Culprit {
 }
 
 /// Names a certificate or an authority. It is written as 16 hexadecimal digits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(try_from = "String", into = "String")]
 pub struct Serial(pub u64);
 

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::CommandFactory;
 use clap_complete::Shell;
 
-use crate::listing::{print, print_table};
+use crate::listing::{print, print_json, print_table};
 use crate::{Cli, config};
 
 fn command() -> clap::Command {
@@ -23,6 +23,10 @@ pub fn manual(dir: &Path) -> Result<()> {
     let write =
         std::fs::create_dir_all(dir).and_then(|()| clap_mangen::generate_to(command(), dir));
     write.with_context(|| format!("cannot write to {}", dir.display()))
+}
+
+pub fn openapi() -> Result<()> {
+    print_json(&holdfast_runtime::manager::openapi_document())
 }
 
 pub fn formats() -> Result<()> {

@@ -114,6 +114,8 @@ pub enum Command {
     SimulateFleet(simulate_fleet::SimulateFleet),
     /// Print the versions of the formats. Releases that agree on them can run side by side.
     Formats,
+    /// Print the HTTP API's OpenAPI document.
+    Openapi,
     /// Print a script that completes these commands in a shell.
     Completions { shell: clap_complete::Shell },
     /// Write the man pages into a directory.
@@ -139,6 +141,7 @@ impl Command {
             Self::AcceptLoss(args) => repair::accept_loss(args, cluster),
             Self::Manager(args) => manager::run(args, cluster),
             Self::Map(map) => map.run(cluster),
+            Self::Openapi => about::openapi(),
             Self::Formats => about::formats(),
             Self::Completions { shell } => about::completions(shell),
             Self::Manual { dir } => about::manual(&dir),

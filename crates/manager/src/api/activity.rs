@@ -3,9 +3,10 @@
 //! Invariant: it is one manager's view since that manager started, and costs little to ask for.
 
 use holdfast_wire::traffic::Counts;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Activity {
     /// One for each second of the last few minutes, the oldest first.
     pub samples: Vec<Sample>,
@@ -17,7 +18,7 @@ pub struct Activity {
     pub events: Vec<Event>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Sample {
     pub age_ms: u64,
     pub per_second: Counts,
@@ -27,7 +28,7 @@ pub struct Sample {
     pub commit_p999_us: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct BusyVolume {
     pub name: String,
     pub gateway: String,
@@ -37,7 +38,7 @@ pub struct BusyVolume {
     pub stalled_ms: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Rebuild {
     pub copies_left: u64,
     pub bytes_done: u64,
@@ -48,14 +49,16 @@ pub struct Rebuild {
     pub seconds_left: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Event {
     pub age_ms: u64,
     pub tone: Tone,
     pub text: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum Tone {
     Bad,

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// Keys in etcd, and their values in hexadecimal.
 pub type Records = BTreeMap<String, String>;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Excerpt {
     /// 0 if this manager holds no map with any group in it.
     pub revision: u64,
@@ -21,7 +22,7 @@ pub struct Excerpt {
 }
 
 /// What the running processes know of how far the map had got. It needs no etcd.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Testimony {
     /// The newest that this manager holds, or that a drive or gateway reports.
     pub revision: u64,

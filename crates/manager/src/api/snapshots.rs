@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use holdfast_block::VolumeId;
 use holdfast_map::CacheMode;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 /// Written `VOLUME@NAME`.
@@ -32,7 +33,7 @@ impl fmt::Display for SnapshotName {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewClone {
     pub name: String,
@@ -42,7 +43,7 @@ pub struct NewClone {
     pub token: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SnapshotInfo {
     /// Never used for another snapshot.
     pub id: u64,
@@ -57,7 +58,7 @@ pub struct SnapshotInfo {
     pub exports: Vec<ExportInfo>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum SnapshotState {
     /// It waits for the volume's gateway or for one of its groups, and can only be deleted.
@@ -66,7 +67,7 @@ pub enum SnapshotState {
 }
 
 /// A gateway's read-only disk that shows a snapshot.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ExportInfo {
     /// The gateway knows it as a volume with this id.
     pub id: VolumeId,

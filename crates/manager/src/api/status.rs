@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use holdfast_block::GroupId;
 use holdfast_wire::control::DriveCounters;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{DrainStatus, Duty, MaintenanceStatus};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     /// Every group serves with three counted copies in three racks, on drives that are up. It has
     /// no other copy, unless the balancer or a drain is making one.
@@ -53,7 +54,7 @@ impl Status {
 }
 
 /// A run of changes to who counts and leads, as one manager saw it. Copies that return make one too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Failover {
     pub seconds_ago: u64,
     pub changes: usize,
@@ -68,14 +69,14 @@ impl Failover {
     pub const GAP: Duration = Duration::from_secs(2);
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GatewayStatus {
     pub name: String,
     /// Every one of its lanes is reporting.
     pub up: bool,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct GroupCounts {
     pub total: usize,
     pub healthy: usize,
@@ -86,14 +87,16 @@ pub struct GroupCounts {
     pub moving: usize,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Problem {
     pub severity: Severity,
     pub what: String,
     pub remedy: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum Severity {
     /// Guests are stalled or getting errors.
@@ -102,13 +105,13 @@ pub enum Severity {
 }
 
 /// A block that no copy could restore. Reading it gives an error until it is written again.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 pub struct LostBlock {
     pub volume: String,
     pub offset_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DriveStatus {
     /// Absent if the drive could not be opened.
     pub id: Option<String>,
@@ -129,7 +132,7 @@ pub struct DriveStatus {
     pub counters: DriveCounters,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum DriveCondition {
     Up,

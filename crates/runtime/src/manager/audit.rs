@@ -10,6 +10,7 @@ use std::sync::mpsc;
 use std::time::UNIX_EPOCH;
 
 use holdfast_map::ManagerId;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -19,7 +20,7 @@ const FILES: usize = 16;
 const MOST_WAITING: usize = 4096;
 const LONGEST_TEXT: usize = 400;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 pub struct AuditEntry {
     pub unix_millis: u64,
     pub kind: AuditKind,
@@ -32,7 +33,9 @@ pub struct AuditEntry {
     pub report: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum AuditKind {
     Change,

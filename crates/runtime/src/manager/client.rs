@@ -24,8 +24,8 @@ use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{Connector, TcpConnector};
 
 use super::Gathered;
+use super::bodies::{Detach, Invite, Resize};
 use super::connector::TlsConnector;
-use super::http::{Detach, Invite, Resize};
 use super::oversight::warn_of_expiry;
 use crate::{ClusterFile, Encryption, entropy, tls};
 

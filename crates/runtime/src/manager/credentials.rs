@@ -8,18 +8,19 @@ use std::time::Duration;
 
 use holdfast_manager::api::Error;
 use holdfast_trust::{Certificate, Serial, Token};
+use schemars::JsonSchema;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use super::bodies::{NewToken, Revoke};
 use super::client::Call;
-use super::http::{NewToken, Revoke};
 use super::{AuditEntry, Client};
 
 /// Keeps each request within the API's limit on size.
 const SERIALS_PER_CALL: usize = 500;
 const DASHBOARD_TOKEN_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 pub struct Credentials {
     /// By the manager itself, and by the processes that are connected to it.
     pub in_use: BTreeSet<Certificate>,

@@ -6,6 +6,7 @@
 mod access;
 mod audit;
 mod backup;
+mod bodies;
 mod client;
 mod connector;
 mod credentials;
@@ -13,9 +14,11 @@ mod dashboard;
 mod etcd;
 mod http;
 mod inbox;
+mod openapi;
 mod oversight;
 mod places;
 mod refill;
+mod routes;
 mod snapshots;
 mod workflows;
 
@@ -36,6 +39,7 @@ use holdfast_map::{Endpoint, ManagerId};
 use holdfast_trust::Role;
 use holdfast_wire::Node;
 use holdfast_wire::notice::Ration;
+pub use routes::openapi_document;
 
 use self::access::Access;
 use self::audit::AuditLog;

@@ -9,8 +9,8 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::IgnoredAny;
 
 use super::Client;
+use super::bodies::Balancer;
 use super::client::Call;
-use super::http::Balancer;
 use super::workflows::complaints;
 use crate::entropy;
 

@@ -1,0 +1,183 @@
+//! Every operation of docs/openapi.json, on a running cluster.
+//!
+//! Each is asked twice, of different managers, as after a lost answer. Requests and answers must fit
+//! the document, and the repeat must succeed and give the same thing.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use holdfast_campaign::{Cluster, Spec, eventually, shell};
+use serde_json::{Value, json};
+
+use crate::support::spec;
+
+const DOCUMENT: &str = include_str!("../../../../docs/openapi.json");
+/// What a second application of a change would have raised.
+const IDENTIFYING: [&str; 4] = ["id", "generation", "snapshots", "size_bytes"];
+
+struct Api {
+    cluster: Cluster,
+    document: Value,
+    untried: BTreeSet<String>,
+}
+
+impl Api {
+    fn operations(&self) -> impl Iterator<Item = (&str, &str, &Value)> {
+        let paths = self.document["paths"].as_object().into_iter().flatten();
+        paths.flat_map(|(path, methods)| {
+            let methods = methods.as_object().into_iter().flatten();
+            methods.map(move |(method, it)| (method.as_str(), path.as_str(), it))
+        })
+    }
+
+    fn check(&self, described: &Value, value: &Value) -> Result<()> {
+        let mut schema = described["content"]["application/json"]["schema"].clone();
+        if schema == true {
+            return Ok(());
+        }
+        ensure!(schema.is_object(), "the document has no schema for {value}");
+        schema["components"] = self.document["components"].clone();
+        let (mut compiler, mut schemas) = (boon::Compiler::new(), boon::Schemas::new());
+        let fail = |error| anyhow!("{error:#}");
+        compiler.add_resource("urn:schema", schema).map_err(fail)?;
+        let index = compiler.compile("urn:schema", &mut schemas).map_err(fail)?;
+        schemas.validate(value, index).map_err(|error| anyhow!("{value}: {error:#}"))
+    }
+
+    fn exchange(
+        &self,
+        manager: &str,
+        method: &str,
+        path: &str,
+        body: &Value,
+    ) -> Result<(u16, Value)> {
+        let (dir, mut curl) = (self.cluster.dir(), Command::new("curl"));
+        curl.args(["-sS", "--noproxy", "*", "-w", "%{http_code}", "-X", &method.to_uppercase()]);
+        curl.arg("--cacert").arg(dir.join("authority/ca.pem"));
+        curl.arg("--cert").arg(dir.join("credentials/admin-root.pem"));
+        if !body.is_null() {
+            curl.args(["--json", &body.to_string()]);
+        }
+        let address = self.cluster.process(manager)?.addresses[1];
+        let answer = shell::run(curl.arg(format!("https://{address}{path}")))?;
+        let (text, code) = answer.split_at(answer.len() - 3);
+        ensure!(code != "503", answer);
+        Ok((code.parse()?, serde_json::from_str(text)?))
+    }
+
+    /// `arguments` fill the path's parameters, and any further one is the query.
+    fn twice(&mut self, id: &str, arguments: &[&str], body: Value, code: u16) -> Result<Value> {
+        let found = self.operations().find(|(.., it)| it["operationId"] == id);
+        let (method, template, operation) = found.context(id.to_owned())?;
+        let mut arguments = arguments.iter();
+        let fill = |part: &'_ str| match part.starts_with('{') {
+            true => arguments.next().expect("one for each").replace('/', "%2F"),
+            false => part.to_owned(),
+        };
+        let mut path = template.split('/').map(fill).collect::<Vec<_>>().join("/");
+        path.extend(arguments.map(|query| format!("?{query}")));
+        if !body.is_null() {
+            self.check(&operation["requestBody"], &body)?;
+        }
+        let ask =
+            |manager| eventually(id, || self.exchange(manager, method, &path, &body).map(Some));
+        let (first, repeat) = (ask("manager1")?, ask("manager2")?);
+        let failure = &self.document["components"]["responses"]["Failure"];
+        for (found, answer) in [&first, &repeat] {
+            ensure!(*found == code, "{id} gave {found}: {answer}");
+            self.check(if code == 200 { &operation["responses"]["200"] } else { failure }, answer)?;
+        }
+        let differs = |field: &&str| first.1.get(field) != repeat.1.get(field);
+        ensure!(!IDENTIFYING.iter().any(differs), "{id} gave {first:?}, and then {repeat:?}");
+        self.untried.remove(id);
+        Ok(first.1)
+    }
+
+    fn ask(&mut self, id: &str, arguments: &[&str], body: Value) -> Result<Value> {
+        self.twice(id, arguments, body, 200)
+    }
+
+    fn await_state(&mut self, id: &str, arguments: &[&str], state: &str) -> Result<()> {
+        eventually(state, || {
+            Ok((self.ask(id, arguments, Value::Null)?["state"] == state).then_some(()))
+        })
+    }
+}
+
+#[test]
+fn the_committed_document_is_the_programs() -> Result<()> {
+    let printed = shell::run(Command::new(env!("CARGO_BIN_EXE_holdfast")).arg("openapi"))?;
+    ensure!(printed == DOCUMENT, "run `holdfast openapi > docs/openapi.json`");
+    Ok(())
+}
+
+#[test]
+fn every_operation_fits_the_document_and_is_safe_to_repeat() -> Result<()> {
+    let options = vec!["--gateways=2".to_owned()];
+    let cluster = Cluster::up(Spec { racks: 4, drives_per_server: 1, options, ..spec() })?;
+    let mut api =
+        Api { cluster, document: serde_json::from_str(DOCUMENT)?, untried: BTreeSet::new() };
+    api.untried = api
+        .operations()
+        .filter_map(|(.., it)| it["operationId"].as_str())
+        .map(String::from)
+        .collect();
+    volumes_and_snapshots(&mut api)?;
+    places(&mut api)?;
+    api.ask("setBalancer", &[], json!({"paused": true}))?;
+    api.ask("revoke", &[], json!({"serials": ["00000000000000ab"]}))?;
+    api.ask("createToken", &[], json!({"seconds": 60}))?;
+    api.twice("acceptLoss", &["0"], Value::Null, 409)?;
+    for id in "scrub ready openapi status activity map testimony credentials audit".split(' ') {
+        api.ask(id, &[], Value::Null)?;
+    }
+    assert_eq!(api.untried, BTreeSet::new());
+    api.cluster.finish()
+}
+
+fn volumes_and_snapshots(api: &mut Api) -> Result<()> {
+    let (db, then, here) = (&["db"], &["db", "then"], json!({"gateway": "gateway1"}));
+    let volume =
+        api.ask("createVolume", &[], json!({"name": "db", "size_bytes": 4096, "token": 1}))?;
+    api.ask("resizeVolume", db, json!({"size_bytes": 8192}))?;
+    api.ask("limitVolume", db, json!({"iops": 100}))?;
+    api.ask("attachVolume", db, here.clone())?;
+    api.await_state("showVolume", db, "serving")?;
+    api.ask("attachVolume", db, json!({"gateway": "gateway2", "force": true}))?;
+    api.ask("inviteGateway", db, here.clone())?;
+    let snapshot = api.ask("createSnapshot", db, json!({"name": "then", "token": 2}))?;
+    api.await_state("showSnapshot", then, "ready")?;
+    api.ask("exportSnapshot", then, here)?;
+    let clone = api.ask("cloneSnapshot", then, json!({"name": "copy", "token": 3}))?;
+    api.ask("flattenVolume", &["copy"], Value::Null)?;
+    for (id, arguments) in
+        [("listVolumes", &[][..]), ("listAllSnapshots", &[]), ("listSnapshots", db)]
+    {
+        api.ask(id, arguments, Value::Null)?;
+    }
+    api.ask("unexportSnapshot", then, Value::Null)?;
+    api.ask("detachVolume", db, json!({}))?;
+    api.await_state("showVolume", db, "detached")?;
+    api.ask("rollBack", then, json!({"token": 4}))?;
+    let id = |thing: &Value| format!("id={}", thing["id"]);
+    api.ask("deleteVolume", &["copy", &id(&clone)], Value::Null)?;
+    api.ask("deleteSnapshot", &["db", "then", &id(&snapshot)], Value::Null)?;
+    api.ask("deleteVolume", &["db", &id(&volume)], Value::Null)?;
+    api.twice("showVolume", db, Value::Null, 404).map(drop)
+}
+
+fn places(api: &mut Api) -> Result<()> {
+    let drive = format!("server4:{}", api.cluster.process("server4")?.drives[0].display());
+    let places = [("Drive", drive.as_str()), ("Server", "server4"), ("Rack", "rack4")];
+    for (kind, name) in places {
+        api.ask(&format!("startMaintenanceOf{kind}"), &[name], json!({"seconds": 60, "token": 5}))?;
+        api.ask(&format!("endMaintenanceOf{kind}"), &[name], Value::Null)?;
+        api.ask(&format!("drain{kind}"), &[name], Value::Null)?;
+        api.ask(&format!("undrain{kind}"), &[name], Value::Null)?;
+    }
+    api.cluster.run("drain --rack rack4 --wait")?;
+    places.iter().try_for_each(|(kind, name)| {
+        api.ask(&format!("remove{kind}"), &[name], Value::Null).map(drop)
+    })
+}

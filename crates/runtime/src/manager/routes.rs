@@ -1,0 +1,291 @@
+//! Every route of the HTTP API. docs/openapi.json is made from this.
+//!
+//! Invariant: a route only translates. What may be asked is in `access`, and what happens in the core.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use holdfast_block::{GroupId, VolumeId};
+use holdfast_manager::api::{
+    self, Activity, Attach, ErrorKind, Excerpt, Maintenance, NewClone, NewVolume, Place, PlaceKind,
+    Request as Call, ScrubRound, SnapshotInfo, SnapshotName, Status, Testimony, VolumeInfo,
+};
+use holdfast_map::RateLimits;
+use holdfast_trust::Token;
+use holdfast_wire::notice::Culprit;
+use schemars::JsonSchema;
+use serde::Deserialize;
+use serde_json::Value;
+use tokio::sync::oneshot;
+
+use super::access::{Access, Caller};
+use super::bodies::*;
+use super::http::{Core, ask, call, failure, respond, stopping};
+use super::inbox::Input;
+use super::openapi::Routes;
+use super::{AuditEntry, Credentials};
+
+const MOST_AUDIT_ENTRIES: usize = 100_000;
+
+type Gate = Extension<Arc<Access>>;
+
+/// An empty object.
+#[derive(JsonSchema)]
+struct Done {}
+
+#[derive(Deserialize)]
+struct AuditQuery {
+    last: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct StatusQuery {
+    #[serde(default)]
+    fresh: bool,
+}
+
+#[derive(Deserialize)]
+struct MapQuery {
+    #[serde(default)]
+    after: u64,
+}
+
+#[derive(Deserialize)]
+struct DeleteQuery<Id> {
+    id: Option<Id>,
+}
+
+pub fn openapi_document() -> Value {
+    all().document()
+}
+
+pub(super) fn all() -> Routes {
+    let mut api = Routes::new();
+    cluster(&mut api);
+    volumes(&mut api);
+    snapshots(&mut api);
+    for kind in [PlaceKind::Drive, PlaceKind::Server, PlaceKind::Rack] {
+        places(&mut api, kind);
+    }
+    security(&mut api);
+    api
+}
+
+#[rustfmt::skip]
+fn cluster(api: &mut Routes) {
+    api.add("GET /v1/ready", "ready", "Succeeds if this manager can change the map", ready)
+        .gives::<Done>();
+    api.add("GET /v1/openapi.json", "openapi", "This document", async || Json(openapi_document()))
+        .gives::<Value>();
+    let status = |core, Query(StatusQuery { fresh })| call(core, Call::Status { fresh });
+    api.add("GET /v1/status", "status", "What is wrong, and what to do", status)
+        .query::<bool>("fresh", "Count only reports written after this request")
+        .gives::<Status>();
+    let activity = |core| call(core, Call::Activity);
+    api.add("GET /v1/activity", "activity", "Recent traffic and events", activity)
+        .gives::<Activity>();
+    let scrub = |core| call(core, Call::Scrub);
+    api.add("POST /v1/scrub", "scrub", "Have every drive check its data now", scrub)
+        .gives::<ScrubRound>();
+    let balancer = |core, Json(Balancer { paused })| call(core, Call::PauseBalancer { paused });
+    api.add("POST /v1/balancer", "setBalancer", "Pause or resume the balancer", balancer)
+        .takes::<Balancer>().gives::<Done>();
+    let accept = |core, Path(id)| call(core, Call::AcceptLoss { group: GroupId(id) });
+    let summary = "Restart a stalled group, even if saved writes are undone. A conflict if it serves";
+    api.add("POST /v1/groups/{id}/accept-loss", "acceptLoss", summary, accept)
+        .gives::<Done>();
+    let map = |core, Query(MapQuery { after })| call(core, Call::Map { after });
+    api.add("GET /v1/map", "map", "This manager's map, for a backup", map)
+        .query::<u64>("after", "Only records that have changed since this revision")
+        .gives::<Excerpt>();
+    let testimony = |core| call(core, Call::Testimony);
+    api.add("GET /v1/map/testimony", "testimony", "The newest map that anyone has seen", testimony)
+        .gives::<Testimony>();
+}
+
+#[rustfmt::skip]
+fn volumes(api: &mut Routes) {
+    api.add("GET /v1/volumes", "listVolumes", "List the volumes", list_volumes)
+        .gives::<Vec<VolumeInfo>>();
+    let create = |core, Json(new): Json<NewVolume>| call(core, Call::Create(new));
+    api.add("POST /v1/volumes", "createVolume", "Create a volume", create)
+        .takes::<NewVolume>().gives::<VolumeInfo>();
+    api.add("GET /v1/volumes/{volume}", "showVolume", "Show a volume", show_volume)
+        .gives::<VolumeInfo>();
+    let delete = |core, Path(name), Query(DeleteQuery { id })| call(core, Call::Delete { name, id });
+    api.add("DELETE /v1/volumes/{volume}", "deleteVolume", "Delete a detached volume", delete)
+        .query::<VolumeId>("id", "With it a repeat succeeds, and spares a later volume of that name")
+        .gives::<Done>();
+    let resize = |core, Path(name), Json(Resize { size_bytes })| {
+        call(core, Call::Resize { name, size_bytes })
+    };
+    api.add("POST /v1/volumes/{volume}/resize", "resizeVolume", "Grow it", resize)
+        .takes::<Resize>().gives::<VolumeInfo>();
+    let limit = |core, Path(name), Json(limits)| call(core, Call::Limit { name, limits });
+    api.add("POST /v1/volumes/{volume}/limits", "limitVolume", "Replace both its limits", limit)
+        .takes::<RateLimits>().gives::<VolumeInfo>();
+    let attach = |core, Path(name), Json(how): Json<Attach>| call(core, Call::Attach { name, how });
+    let summary = "Give it to a gateway. Guests can connect once it is waiting or serving";
+    api.add("POST /v1/volumes/{volume}/attach", "attachVolume", summary, attach)
+        .takes::<Attach>().gives::<VolumeInfo>();
+    let detach = |core, Path(name), Json(Detach { force })| call(core, Call::Detach { name, force });
+    let summary = "Have its gateway let go. That is done once its state is detached";
+    api.add("POST /v1/volumes/{volume}/detach", "detachVolume", summary, detach)
+        .takes::<Detach>().gives::<VolumeInfo>();
+    let invite = |core, Path(name), Json(Invite { gateway })| call(core, Call::Invite { name, gateway });
+    let summary = "Let a second gateway offer it, for a live migration";
+    api.add("POST /v1/volumes/{volume}/invite", "inviteGateway", summary, invite)
+        .takes::<Invite>().gives::<VolumeInfo>();
+    let flatten = |core, Path(name)| call(core, Call::Flatten { name });
+    api.add("POST /v1/volumes/{volume}/flatten", "flattenVolume", "Free a clone of its parents", flatten)
+        .gives::<VolumeInfo>();
+}
+
+#[rustfmt::skip]
+fn snapshots(api: &mut Routes) {
+    let one = |method: &str, action: &str| {
+        format!("{method} /v1/volumes/{{volume}}/snapshots/{{name}}{action}")
+    };
+    let list_all = |core| call(core, Call::ListSnapshots { volume: None });
+    api.add("GET /v1/snapshots", "listAllSnapshots", "List every snapshot", list_all)
+        .gives::<Vec<SnapshotInfo>>();
+    let list = |core, Path(volume)| call(core, Call::ListSnapshots { volume: Some(volume) });
+    api.add("GET /v1/volumes/{volume}/snapshots", "listSnapshots", "List its snapshots", list)
+        .gives::<Vec<SnapshotInfo>>();
+    let create = |core, Path(volume), Json(NewSnapshot { name, token })| {
+        let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        call(core, Call::CreateSnapshot { snapshot: SnapshotName { volume, name }, token, unix_time })
+    };
+    let summary = "Take a snapshot. It can be used once it is ready";
+    api.add("POST /v1/volumes/{volume}/snapshots", "createSnapshot", summary, create)
+        .takes::<NewSnapshot>().gives::<SnapshotInfo>();
+    let show = |core, Path(snapshot)| call(core, Call::ShowSnapshot { snapshot });
+    api.add(&one("GET", ""), "showSnapshot", "Show a snapshot", show)
+        .gives::<SnapshotInfo>();
+    let delete = |core, Path(snapshot), Query(DeleteQuery { id })| {
+        call(core, Call::DeleteSnapshot { snapshot, id })
+    };
+    api.add(&one("DELETE", ""), "deleteSnapshot", "Delete one that no clone needs", delete)
+        .query::<u64>("id", "With it a repeat succeeds, and spares a later snapshot of that name")
+        .gives::<Done>();
+    let rollback = |core, Path(snapshot), Json(Rollback { token })| {
+        call(core, Call::Rollback { snapshot, token })
+    };
+    api.add(&one("POST", "/rollback"), "rollBack", "Take its detached volume back to it", rollback)
+        .takes::<Rollback>().gives::<VolumeInfo>();
+    let clone = |core, Path(snapshot), Json(clone): Json<NewClone>| {
+        call(core, Call::Clone { snapshot, clone })
+    };
+    api.add(&one("POST", "/clone"), "cloneSnapshot", "Make a new volume from it", clone)
+        .takes::<NewClone>().gives::<VolumeInfo>();
+    let export = |core, Path(snapshot), Json(Export { gateway })| {
+        call(core, Call::Export { snapshot, gateway })
+    };
+    api.add(&one("POST", "/export"), "exportSnapshot", "Have a gateway serve it, read-only", export)
+        .takes::<Export>().gives::<SnapshotInfo>();
+    let unexport = |core, Path(snapshot)| call(core, Call::Unexport { snapshot });
+    api.add(&one("DELETE", "/export"), "unexportSnapshot", "End its exports", unexport)
+        .gives::<SnapshotInfo>();
+}
+
+#[rustfmt::skip]
+fn places(api: &mut Routes, kind: PlaceKind) {
+    let line = |method: &str, action: &str| format!("{method} /v1/{kind}s/{{name}}/{action}");
+    let id = |verb: &str| format!("{verb}{kind:?}");
+    let drain = move |core, Path(name)| call(core, Call::Drain { place: Place { kind, name } });
+    api.add(&line("POST", "drain"), &id("drain"), "Move every copy off it", drain)
+        .gives::<Place>();
+    let undrain = move |core, Path(name)| call(core, Call::Undrain { place: Place { kind, name } });
+    api.add(&line("DELETE", "drain"), &id("undrain"), "Put it back in service", undrain)
+        .gives::<Place>();
+    let remove = move |core, Path(name)| call(core, Call::Remove { place: Place { kind, name } });
+    api.add(&line("POST", "remove"), &id("remove"), "Retire it, once it holds no copy", remove)
+        .gives::<Place>();
+    let start = move |core, Path(name), Json(maintenance)| {
+        call(core, Call::StartMaintenance { place: Place { kind, name }, maintenance })
+    };
+    let summary = "Have its groups serve without it, and not rebuild it";
+    api.add(&line("POST", "maintenance"), &id("startMaintenanceOf"), summary, start)
+        .takes::<Maintenance>().gives::<Place>();
+    let end = move |core, Path(name)| call(core, Call::EndMaintenance { place: Place { kind, name } });
+    api.add(&line("DELETE", "maintenance"), &id("endMaintenanceOf"), "End its maintenance", end)
+        .gives::<Place>();
+}
+
+#[rustfmt::skip]
+fn security(api: &mut Routes) {
+    api.add("GET /v1/credentials", "credentials", "Certificates in use, and revoked ones", credentials)
+        .gives::<Credentials>();
+    let revoke = |core, Json(Revoke { serials })| call(core, Call::Revoke { serials });
+    api.add("POST /v1/credentials/revoke", "revoke", "Revoke certificates, for good", revoke)
+        .takes::<Revoke>().gives::<Done>();
+    api.add("POST /v1/tokens", "createToken", "Get a token that only reads", token)
+        .takes::<NewToken>().gives::<Token>();
+    api.add("GET /v1/audit", "audit", "This manager's log of changes and refusals", audit)
+        .query::<u64>("last", "Only so many of the newest")
+        .gives::<Vec<AuditEntry>>();
+}
+
+async fn list_volumes(core: Core, Extension(caller): Extension<Caller>) -> Response {
+    let mut outcome = ask(core, Call::List).await;
+    if let Ok(api::Response::Volumes(volumes)) = &mut outcome {
+        volumes.retain(|volume| caller.sees(volume));
+    }
+    respond(outcome)
+}
+
+async fn show_volume(
+    core: Core,
+    Extension(access): Gate,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+) -> Response {
+    let outcome = ask(core, Call::Show { name: name.clone() }).await;
+    let is_hidden = match &outcome {
+        Ok(api::Response::Volume(volume)) => !caller.sees(volume),
+        // Nor may it learn which names exist.
+        Err(error) => error.kind == ErrorKind::NotFound && caller.is_confined(),
+        Ok(_) => false,
+    };
+    if !is_hidden {
+        return respond(outcome);
+    }
+    let who = caller.certificate.identity.to_string();
+    let what = format!("to show the volume {name:?}");
+    access.note_refusal(Culprit::Named(who.clone()), &what, "the volume is not granted to it");
+    let why = format!("{name} is not granted to {who}; an administrator must attach it there");
+    failure(ErrorKind::Forbidden.because(why))
+}
+
+async fn credentials(State(core): Core) -> Response {
+    let (reply, credentials) = oneshot::channel();
+    core.send(Input::Credentials(reply)).await;
+    respond(credentials.await.map_err(|_| stopping()))
+}
+
+async fn token(
+    Extension(access): Gate,
+    Extension(caller): Extension<Caller>,
+    Json(NewToken { seconds }): Json<NewToken>,
+) -> Response {
+    let token = access.keyring.trust().token_for(&caller.certificate, Duration::from_secs(seconds));
+    Json(token.expect("a manager has the key")).into_response()
+}
+
+async fn audit(Extension(access): Gate, Query(AuditQuery { last }): Query<AuditQuery>) -> Response {
+    let entries = access.audit.read(last.unwrap_or(usize::MAX).min(MOST_AUDIT_ENTRIES)).await;
+    respond(entries.ok_or_else(|| ErrorKind::Unavailable.because("the log is busy; try again")))
+}
+
+async fn ready(State(core): Core) -> Response {
+    let (reply, hindrance) = oneshot::channel();
+    core.send(Input::Ready(reply)).await;
+    match hindrance.await {
+        Ok(None) => Json(api::Response::Done {}).into_response(),
+        Ok(Some(why)) => failure(ErrorKind::Unavailable.because(why)),
+        Err(_) => failure(stopping()),
+    }
+}

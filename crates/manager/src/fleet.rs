@@ -10,7 +10,7 @@ use holdfast_block::{DriveId, GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GroupRecord, LaneId, ServerId, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::control::{
-    CopyState, DriveReport, DriveState, LaneReport, Report, Stall, VolumeReport,
+    CopyState, DriveReport, DriveState, LaneReport, Report, Stall, VolumeReport, VolumeState,
 };
 use holdfast_wire::traffic::Traffic;
 
@@ -20,6 +20,8 @@ use crate::mirror::{Mirror, Window};
 
 /// Reports come each second.
 const REPORT_LIFE: Duration = Duration::from_secs(3);
+/// A gateway is not trusted, and its words end up in every status and on operators' terminals.
+const LONGEST_FAILURE: usize = 1024;
 
 #[derive(Default)]
 pub struct Fleet {
@@ -76,7 +78,12 @@ impl Fleet {
     }
 
     pub fn hear_lane(&mut self, now: Time, lane: LaneId, report: LaneReport) {
-        let LaneReport { revision, volumes, traffic, .. } = report;
+        let LaneReport { revision, mut volumes, traffic, .. } = report;
+        for volume in &mut volumes {
+            if let VolumeState::Failed(why) = &mut volume.state {
+                *why = why.chars().filter(|it| !it.is_control()).take(LONGEST_FAILURE).collect();
+            }
+        }
         let volumes = volumes.into_iter().map(|report| (report.volume, report)).collect();
         self.lanes.insert(lane, HeardLane { at: now, revision, volumes, traffic });
     }

@@ -234,8 +234,8 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         gateway: gateway.map(|info| info.name.clone()),
         uri: gateway.map(|info| info.uri_template.replace("{name}", &spec.name)),
         state,
-        clients: report.map_or(0, |it| it.clients)
-            + visitors.iter().map(|it| it.clients).sum::<u32>(),
+        clients: (visitors.iter().map(|it| it.clients))
+            .fold(report.map_or(0, |it| it.clients), u32::saturating_add),
         visitors,
         failure: match report.map(|report| &report.state) {
             Some(control::VolumeState::Failed(why)) => Some(why.clone()),

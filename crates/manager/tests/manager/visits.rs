@@ -87,3 +87,28 @@ fn an_idle_visitor_makes_room_and_a_detach_ends_all_visits() {
     world.volume(0, Request::Detach { name: "db".into(), force: false });
     assert_eq!(grants(&mut world, "b"), []);
 }
+
+#[test]
+fn no_report_from_a_gateway_spoils_the_managers_answers() {
+    let mut world = visited();
+    let show = || Request::Show { name: "db".into() };
+    let VolumeInfo { id: volume, generation, size_bytes, .. } = world.volume(0, show());
+    for gateway in ["a", "b"] {
+        let volumes = vec![VolumeReport {
+            volume,
+            generation,
+            size_bytes,
+            state: VolumeState::Failed("\x1b[2J".repeat(1 << 20)),
+            clients: u32::MAX,
+            vacated_below: Default::default(),
+            parents: Parents::Needed,
+            visits_serial: 0,
+            step: None,
+        }];
+        let report = LaneReport { volumes, ..LaneReport::default() };
+        world.tell(0, Endpoint::Lane(lane(gateway)), ToManager::LaneReport(report));
+    }
+    let VolumeInfo { clients, failure, .. } = world.volume(0, show());
+    assert_eq!(clients, u32::MAX);
+    assert!(failure.is_some_and(|why| why.len() < 2000 && !why.contains('\x1b')));
+}

@@ -23,6 +23,26 @@ pub struct Permit {
     pub peers: Vec<GatewayId>,
 }
 
+impl Permit {
+    pub fn stripe_in(&self, group: GroupId) -> Option<Stripe> {
+        let place = self.groups.iter().position(|&id| id == group)?;
+        Some(Stripe { place, among: self.groups.len() })
+    }
+}
+
+/// One group's share of a volume's objects. Without it, every group could be given all of them.
+#[derive(Clone, Copy, Debug)]
+pub struct Stripe {
+    place: usize,
+    among: usize,
+}
+
+impl Stripe {
+    pub fn has(self, object_index: u32) -> bool {
+        object_index as usize % self.among == self.place || planted("stripe-ignored")
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Right {
     /// To open streams in this generation, and so to fence out every earlier one.

@@ -125,10 +125,14 @@ fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
     let reading = attacker.stream(victim, 0, 1, 1);
     assert!(matches!(attacker.ask(reading, sealed(0), Some(&parent))?, Reply::Blocks { .. }));
     let mut epoch = Epoch::ZERO;
+    let groups = &own.permit.groups;
+    let is_here = |&index: &u32| groups[index as usize % groups.len()] == attacker.route.record.id;
+    let [here, beyond] = [0, 64].map(|from| (from..128).find(is_here).expect("it has this group"));
     for (number, extent, footing) in [
-        (1, first_block(mine, 0, 64), Footing::Ground),
-        (2, first_block(mine, 99, 0), Footing::Ground),
-        (3, first_block(mine, 0, 0), Footing::Underlay),
+        (1, first_block(mine, 0, beyond), Footing::Ground),
+        (2, first_block(mine, 99, here), Footing::Ground),
+        (3, first_block(mine, 0, here), Footing::Underlay),
+        (4, first_block(mine, 1, here + 1), Footing::Ground),
     ] {
         let stream = attacker.stream(mine, 1, 1, number);
         let Reply::Opened { epoch: opened } = attacker.ask(stream, OPEN, Some(&own))? else {

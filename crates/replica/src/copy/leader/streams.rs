@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::{Epoch, LayerId, Version, VolumeId};
-use holdfast_map::{LaneId, Right, Scope};
+use holdfast_map::{LaneId, Right, Scope, Stripe};
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Holder, Operation, Room};
 use holdfast_wire::stream::{
@@ -29,14 +29,23 @@ pub struct Opening {
     pub saved: Version,
     pub handed_over: bool,
     pub scope: Scope,
+    pub stripe: Stripe,
 }
 
 impl Opening {
     /// The shard has checked the permit.
     pub fn asked(lane: LaneId, message: &ToPrimary) -> Option<Self> {
-        match (&message.request, &message.permit.as_ref()?.permit.right) {
+        let (id, permit) = (message.stream, &message.permit.as_ref()?.permit);
+        match (&message.request, &permit.right) {
             (&Request::Open { saved, handed_over }, &Right::Attachment { scope, .. }) => {
-                Some(Self { lane, id: message.stream, saved, handed_over, scope })
+                Some(Self {
+                    lane,
+                    id,
+                    saved,
+                    handed_over,
+                    scope,
+                    stripe: permit.stripe_in(id.group)?,
+                })
             }
             _ => None,
         }
@@ -63,6 +72,7 @@ pub struct Stream {
     serial: u64,
     handed_over: bool,
     scope: Scope,
+    stripe: Stripe,
     state: State,
     queue: VecDeque<Write>,
     received: u64,
@@ -198,13 +208,14 @@ impl Streams {
     }
 
     fn replace(&mut self, cx: &mut Context, epoch: Epoch, opening: Opening) {
-        let Opening { lane, id, handed_over, scope, .. } = opening;
+        let Opening { lane, id, handed_over, scope, stripe, .. } = opening;
         let stream = Stream {
             lane,
             id,
             serial: cx.shared.nonce(),
             handed_over,
             scope,
+            stripe,
             state: State::Fencing,
             queue: VecDeque::new(),
             received: 0,
@@ -244,8 +255,9 @@ impl Streams {
             tracing::warn!(?lane, volume = %id.volume, "refusing a malformed or damaged write");
             return stream.close(cx, Closure::Reset);
         }
-        let is_underlay = write.footing == Footing::Underlay;
-        if !stream.scope.covers(write.extent.object, is_underlay) && !planted("scope-ignored") {
+        let (object, is_underlay) = (write.extent.object, write.footing == Footing::Underlay);
+        let is_in_scope = stream.scope.covers(object, is_underlay) || planted("scope-ignored");
+        if !is_in_scope || !stream.stripe.has(object.index) {
             let why = "it wrote beyond its permit";
             cx.shared.post.note_refusal(cx.shared.now, lane, id.volume, why);
             return stream.close(cx, Closure::Reset);

@@ -45,6 +45,8 @@ pub struct Nemesis {
     pub saw_eviction: bool,
     /// Or with fewer than three counted, leaving aside those in maintenance.
     pub saw_unexcused_shortage: bool,
+    /// The configs in which a move's new member was counted.
+    arrived: BTreeMap<(GroupId, u32), DriveId>,
     /// The drives that have ever been in maintenance.
     excused: BTreeSet<DriveId>,
     /// The other two members of a group that was last seen to count both ends of a move.
@@ -101,8 +103,8 @@ impl Nemesis {
 
     pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>) {
         for record in groups {
-            let is_arriving = |drive| record.moving.is_some_and(|it| it.to == drive);
-            let mut settled = record.members.iter().filter(|member| !is_arriving(member.drive));
+            let arriving = self.arriving(record);
+            let mut settled = record.members.iter().filter(|member| Some(member.drive) != arriving);
             self.saw_eviction |= settled.any(|member| member.counted_since.is_none());
             self.watch_moves(record);
             let is_harmed = |member: &Member| self.harmed.contains(&member.drive);
@@ -117,6 +119,15 @@ impl Nemesis {
                 self.exposed_lately.insert(record.id);
             }
         }
+    }
+
+    /// A move's new member, unless the config before this one counted it.
+    fn arriving(&mut self, record: &GroupRecord) -> Option<DriveId> {
+        let to = record.moving?.to;
+        if record.counts(to) {
+            self.arrived.insert((record.id, record.config), to);
+        }
+        (self.arrived.get(&(record.id, record.config - 1)) != Some(&to)).then_some(to)
     }
 
     fn watch_moves(&mut self, record: &GroupRecord) {

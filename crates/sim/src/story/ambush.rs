@@ -19,7 +19,7 @@ use crate::Failure;
 use crate::dice::{micros, millis};
 use crate::opened::Opened;
 use crate::trace::trace;
-use crate::world::{Role, World};
+use crate::world::{Contents, Role, World};
 
 /// The first volume's first group: its primary, and its followers.
 type Cast = [usize; 3];
@@ -322,20 +322,16 @@ impl<'a> World<'a> {
         self.work()
     }
 
-    /// etcd is restored from an old backup, in a way that its revision does not give away. The
-    /// servers must refuse it, and say so.
+    /// etcd is restored from an old backup. If its revision does not give that away, the servers
+    /// must refuse it, and say so. If it does, the managers must.
     fn old_map_restored(&mut self, [a, ..]: Cast) -> Result<(), Failure> {
-        let mut other = self.etcd.contents.clone();
+        let (mut keys, mut whole) = (self.etcd.contents.clone(), self.etcd.contents.clone());
         self.kill(a);
         self.work()?;
         self.revive(a);
         self.await_health()?;
         for is_old in [true, false] {
-            self.cut_servers(None);
-            self.machines_of(Role::Manager).into_iter().for_each(|id| self.cut_for(id, millis(50)));
-            self.run_for(millis(40))?;
-            self.etcd.contents.swap_keys(&mut other);
-            self.run_for(self.silence() * 10)?;
+            self.restart_on_another_map(|contents| contents.swap_keys(&mut keys))?;
             let refusal = CopyState::Stalled(Stall::MapWentBackwards);
             let reports = self.drive_reports();
             let mut copies = reports.iter().flat_map(|(_, drive)| &drive.copies);
@@ -343,6 +339,20 @@ impl<'a> World<'a> {
                 return Err(self.explain("an old map is not told from a new one", String::new()));
             }
         }
-        Ok(())
+        self.await_health()?;
+        self.restart_on_another_map(|contents| std::mem::swap(contents, &mut whole))?;
+        let mut reports = self.drive_reports().into_iter();
+        if reports.any(|(_, drive)| drive.copies.iter().any(|it| it.state == CopyState::Serving)) {
+            return Err(self.explain("a group serves by an old map", String::new()));
+        }
+        self.restart_on_another_map(|contents| std::mem::swap(contents, &mut whole))
+    }
+
+    fn restart_on_another_map(&mut self, swap: impl FnOnce(&mut Contents)) -> Result<(), Failure> {
+        self.cut_servers(None);
+        self.machines_of(Role::Manager).into_iter().for_each(|id| self.cut_for(id, millis(50)));
+        self.run_for(millis(40))?;
+        swap(&mut self.etcd.contents);
+        self.run_for(self.silence() * 10)
     }
 }

@@ -92,3 +92,49 @@ The [rule for understudies](damaged-authority.md) was read by someone else as it
 `accept-loss` did not go back to the understudy, as status promised: it marked the intact block lost, in all eight stalled seeds
 that were tried. Only copies that had activated the authority's epoch were taken for its peers, and a source activates at once, while a copy that
 objects never does. The unit test gave both the same epoch, and the simulator allows lost blocks in such a group. After the fix, none of seven stalled seeds lost a block.
+
+## A third reading: speed, heartbeats, moves, backup and permits
+
+Again by someone who wrote none of it, and again a reading, not a proof. It found no lost data and no wrong answer. All that it
+did find needs a hostile hypervisor.
+
+| Found | Now |
+|---|---|
+| An owner's and a visitor's counts of clients were added as they came. Past 32 bits, every manager that described the volume panicked. A failure's text, of any length and with any escapes, went into every status. | Fixed. `visits::no_report_from_a_gateway_spoils_the_managers_answers`. |
+| A permit bounded an object's index but not its group, so each of 16 groups would take the whole volume. | Fixed. `security::hostile` tries it. |
+| A migration's source stays a visitor until it says otherwise. It can read on, and a claim that a guest has arrived is always yielded to. The threat model said that the next attach ends a former holder's rights. | **Open**, and in [the threat model](../docs/security.md#the-threat-model). From reading. |
+| Any write can call itself a resend, and so use the reserve. | **Open**, and there too. From reading. |
+| A gateway can name another's volume as stalled in `top` and the dashboard. Nothing is decided from that. | Left. |
+
+| Suspicion | Why not |
+|---|---|
+| A payload that the frame no longer checks is used unverified | The primary verifies it before numbering it, a follower's store before admitting it, and the lane before answering. Relayed reads and repairs are still inside the frame's checksum. |
+| A reused buffer shows another tenant's bytes | Only as much as the kernel has just written is ever exposed, and a buffer is reused only when no payload refers to it. |
+| A batch that is written during a slow barrier is credited to it | A barrier's mark is fixed when it is issued. |
+| Compaction's copies, which now go into holes, land in a segment that the same round then empties | They are held until the sweep, and a segment with held blocks is refused. |
+| A voucher leaves out a follower that was given up, while its groups still serve | The tick that gives it up ends their epochs, and the streams' closure goes ahead of the next voucher on one connection. Leases still rest on each group's own echoes. |
+| One silent follower ages the vouchers of unrelated groups | It does, but only until it is given up, 450 ms after the first ping. |
+| The two ends of a move, rolled back with their one server, outvote the truth | They do not suffice to serve, and any other counted copy that answers exposes them. |
+| An incremental backup misses a deletion that a creation hides | It compares the count after adding the new keys. |
+| A guard from before a restore matches a record after it | It is made impossible to meet, and a manager that has not reloaded sees the revision fall. Read only. |
+| A huge set of layers in a request keeps a server busy | The check stops at the first layer that the permit lacks. |
+| A report finishes another gateway's detach, flattening or snapshot | Those are taken only from the volume's own lane. |
+
+| Changed test | Verdict |
+|---|---|
+| `d5ca247`, `b46e06e`: the damage test makes room first | Sound. Only its preparation changed, and it still asserts that there is a journal to damage. |
+| `73f82a1`: erasing objects in place of deleting a layer | Sound. That operation is gone, and the workloads do what replaced it. |
+| `557acce`: trims that fill a drive | The old test could no longer fill one, since trims over nothing leave nothing. The new one is stricter: the neighbour must write, too. The simulator's new excuse covers one disk's trims. |
+| `87a0df3`: churn compares members, not whole records | The old check was wrong, since a primary may hand back. A dropped copy still shows, and the comparison now starts earlier. |
+| `c702aaa`: wipe a drive with data, and follow its rebuild | As strict. The cut still needs an uncounted copy that is pulling, on a drive that has gained objects. |
+| `5681a73`: audits, aimed damage, two excuses end sooner | Stricter. |
+| `d93fa27`: a fence is audited at a stream's first opening | The old check was wrong: a repeated answer says nothing of a later seal. |
+| `714fa45`: freeze before the cut | Stricter. The drives have less time. |
+| `4fb5340`: a move's new member is no eviction | **Slightly weaker**: it stayed excused after it had been counted. No longer. |
+| `4fb5340`: shelved servers are not compared; the count of founded groups | Sound. A counted copy that was skipped would differ from the others, and the count is now exact. |
+| `04f33df`: `old-map-restored` keeps etcd's revision | That was needed to reach the servers' refusal, but **the case of a revision that falls was lost** to the simulator. It now does both. |
+| `385940d`: a forced-out source does not reconnect | Sound: it has no socket to return to. The excuse for its errors became narrower. |
+| `1814152`: a later batch must exist before the damage | Sound. It makes true what the plot assumed. |
+| `8a30a63`: a flush stalls after 901 ms of silence, not 401 | Sound. The followers' share now counts against the same 900 ms, and three splits are tried. |
+| `871d5ad`: a manager's account of a failover may lack 5% of the changes | Looser, but it checks a figure and no promise. |
+| `7d3bf26`, `dcc4645`: the store's write budgets, and a flood's window | Not fault tests. They follow new designs: 0.56 requests for a small write where 0.35 were allowed, and 1.5 blocks where 3.5 were. |

@@ -1,9 +1,11 @@
 //! Volumes at rest, which give a rebuild and a replay something to do.
 //!
 //! Invariant: they have histories like any others. A sparse object is a whole-object trim over a
-//! snapshot: a row in the directory with no block behind it. A sample of them hide real data in
-//! that snapshot, which would show if the row were lost.
+//! snapshot: a row in the directory with no block behind it. A sample of them are all that hides
+//! real data, which would show if the row were lost. A trim over nothing leaves no row, so the rest
+//! are a pile: a few objects that are trimmed again over each of many snapshots.
 
+use std::ops::Range;
 use std::thread;
 use std::time::Instant;
 
@@ -19,6 +21,8 @@ const OBJECT: u64 = 1 << 20;
 const VOLUMES: u64 = 16;
 /// Of each volume's sparse objects.
 const SAMPLES: u64 = 256;
+/// A volume can have twice as many snapshots.
+const HIGHEST_PILE: u64 = 500;
 const OBJECTS_PER_TRIM: u64 = 1024;
 const DEPTH: usize = 2;
 
@@ -56,21 +60,31 @@ impl Ballast {
     }
 
     pub(super) fn stow_as(self, name: String, cluster: &Cluster, origin: Instant) -> Result<Hold> {
-        let uri = cluster.volume(&name, &format!("--size {}", self.objects().max(1) * OBJECT))?;
+        let width = SAMPLES.max(self.sparse_objects / HIGHEST_PILE);
+        let pile = self.objects()..self.objects() + width;
+        let uri = cluster.volume(&name, &format!("--size {}", pile.end * OBJECT))?;
         let recorder = Recorder::new(History::new(&name, rand::random()), origin);
         let hold = Hold { name, uri, recorder, size: self };
+        let piled = self.sparse_objects.saturating_sub(hold.samples().count() as u64);
+        hold.run(pile.clone().map(|it| Request::write(it * OBJECT, BLOCK)))?;
+        for layer in 1..piled.div_ceil(width) {
+            cluster.run(&format!("snapshot create {}@pile{layer}", hold.name))?;
+            hold.run(trims(pile.clone()))?;
+        }
         hold.run(hold.samples().map(|offset| Request::write(offset, BLOCK)))?;
         cluster.run(&format!("snapshot create {}@beneath", hold.name))?;
-        let trims =
-            (self.full_objects..self.objects()).step_by(OBJECTS_PER_TRIM as usize).map(|first| {
-                Request::zero(first * OBJECT, OBJECTS_PER_TRIM.min(self.objects() - first) * OBJECT)
-            });
-        hold.run(
-            (0..self.full_objects).map(|it| Request::write(it * OBJECT, OBJECT)).chain(trims),
-        )?;
+        let full = (0..self.full_objects).map(|it| Request::write(it * OBJECT, OBJECT));
+        hold.run(full.chain(trims(self.full_objects..self.objects())))?;
         hold.run([Request::Flush].into_iter())?;
         Ok(hold)
     }
+}
+
+fn trims(objects: Range<u64>) -> impl Iterator<Item = Request> {
+    let end = objects.end;
+    let trim =
+        move |first| Request::zero(first * OBJECT, OBJECTS_PER_TRIM.min(end - first) * OBJECT);
+    objects.step_by(OBJECTS_PER_TRIM as usize).map(trim)
 }
 
 impl Hold {

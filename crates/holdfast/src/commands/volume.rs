@@ -95,6 +95,9 @@ enum Action {
         #[arg(long)]
         force: bool,
     },
+    /// Shut out every gateway but the one that holds the volume, as after a migration from a host
+    /// that is not trusted. A migration that is under way fails.
+    Dismiss { name: String },
     /// Print a volume's NBD URI, attaching it here if it is attached nowhere. One attached elsewhere
     /// is offered here too, for a live migration. Given VOLUME@NAME, export that snapshot here,
     /// read-only.
@@ -168,6 +171,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             changed(client.flatten(&name, timeout)?, "Flattened")
         }
         Action::Resize { name, size } => changed(client.resize(&name, size, timeout)?, "Resized"),
+        Action::Dismiss { name } => changed(client.dismiss(&name)?, "Dismissed the visitors of"),
         Action::Detach { name, force } => match name.parse() {
             Ok(snapshot) => {
                 let snapshot = client.unexport(&snapshot)?;

@@ -146,6 +146,7 @@ fn volumes_and_snapshots(api: &mut Api) -> Result<()> {
     api.await_state("showVolume", db, "serving")?;
     api.ask("attachVolume", db, json!({"gateway": "gateway2", "force": true}))?;
     api.ask("inviteGateway", db, here.clone())?;
+    api.ask("dismissVisitors", db, Value::Null)?;
     let snapshot = api.ask("createSnapshot", db, json!({"name": "then", "token": 2}))?;
     api.await_state("showSnapshot", then, "ready")?;
     api.ask("exportSnapshot", then, here)?;

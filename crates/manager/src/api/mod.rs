@@ -60,6 +60,10 @@ pub enum Request {
         name: String,
         gateway: Option<String>,
     },
+    /// Ends every other gateway's visit, and with it their right to read or take the volume.
+    Dismiss {
+        name: String,
+    },
     /// Asks the gateway to make its writes durable and let go. With `force` it is not asked.
     Detach {
         name: String,

@@ -69,6 +69,16 @@ pub fn invite<'a>(
     Ok(Step::Edit(layers::save(map, volume)))
 }
 
+/// A migration's source leaves by itself only if it is honest.
+pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>, Error> {
+    let volume = volumes::find(map, name)?;
+    if volume.visits.visitors.is_empty() || planted("visitors-not-dismissed") {
+        return Ok(Step::Done(volume));
+    }
+    let visits = ended(&volume.visits);
+    Ok(Step::Edit(layers::save(map, VolumeRecord { visits, ..volume.clone() })))
+}
+
 fn newcomer(gateway: GatewayId) -> Visitor {
     Visitor { gateway, is_present: false, refused: None }
 }

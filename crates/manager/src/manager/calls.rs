@@ -159,6 +159,7 @@ impl Manager {
             Request::Invite { name, gateway } => {
                 visits::invite(map, name, gateway.as_deref(), &mut call.first_number)?.map(shown)
             }
+            Request::Dismiss { name } => visits::dismiss(map, name)?.map(shown),
             Request::Detach { name, force } => {
                 volumes::detach(map, name, *force, &mut call.first_number)?.map(shown)
             }

@@ -179,6 +179,10 @@ impl Client {
         ))
     }
 
+    pub fn dismiss(&self, name: &str) -> Result<VolumeInfo, Error> {
+        self.call(&Call::delete(volume_path(name, "/invite")))
+    }
+
     pub(super) fn ask_detach(&self, name: &str, force: bool) -> Result<VolumeInfo, Error> {
         self.call(&Call::post(volume_path(name, "/detach"), &Detach { force }))
     }

@@ -139,6 +139,9 @@ fn volumes(api: &mut Routes) {
     let summary = "Let a second gateway offer it, for a live migration";
     api.add("POST /v1/volumes/{volume}/invite", "inviteGateway", summary, invite)
         .takes::<Invite>().gives::<VolumeInfo>();
+    let dismiss = |core, Path(name)| call(core, Call::Dismiss { name });
+    api.add("DELETE /v1/volumes/{volume}/invite", "dismissVisitors", "End every other gateway's visit", dismiss)
+        .gives::<VolumeInfo>();
     let flatten = |core, Path(name)| call(core, Call::Flatten { name });
     api.add("POST /v1/volumes/{volume}/flatten", "flattenVolume", "Free a clone of its parents", flatten)
         .gives::<VolumeInfo>();

@@ -11,9 +11,9 @@ use holdfast_wire::control::{FromManager, GatewayInfo, LaneReport, ToManager};
 use holdfast_wire::relay::{Body, Question, QuestionId, Relay};
 use holdfast_wire::stream::{Closure, Footing, Read, Reply, Request, StreamId, ToPrimary, Write};
 
-use super::await_audit;
 use super::intruder::{Intruder, MANAGER, Place, file_of, lane_of, shard_of};
-use crate::support::{BLOCK, MIB, connect, expect_at, noise, save, spec};
+use super::{await_audit, soon};
+use crate::support::{BLOCK, MIB, connect, expect_at, noise, save, spec, spec_with};
 
 const EVIL: &str = "hypervisor-evil";
 const OPEN: Request = Request::Open { saved: Version::ZERO, handed_over: false };
@@ -199,5 +199,19 @@ fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
     expect_at(&mut disk, 0, &secret)?;
     save(&mut disk, &noise(3, 16 * MIB))?;
     cluster.run("snapshot create victim@afterwards")?;
+    cluster.finish()
+}
+
+#[test]
+fn a_visitor_that_will_not_leave_can_be_dismissed() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--gateways 2"))?;
+    let (mut owner, data) = (connect(&cluster.volume("disk", "--size 1M")?)?, noise(1, BLOCK));
+    save(&mut owner, &data)?;
+    let there = format!("volume uri disk --cluster {}/gateway2.toml", cluster.dir().display());
+    let mut visitor = connect(&cluster.run(&there)?.trim().parse()?)?;
+    expect_at(&mut visitor, 0, &data)?;
+    cluster.run("volume dismiss disk")?;
+    soon("the visitor's end", || Ok(visitor.read(0, BLOCK as u32).err()))?;
+    save(&mut owner, &data)?;
     cluster.finish()
 }

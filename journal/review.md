@@ -95,11 +95,12 @@ objects never does. The unit test gave both the same epoch, and the simulator al
 
 ## A third reading: speed, heartbeats, moves, backup and permits
 
-Again by someone who wrote none of it, and again a reading, not a proof. It found no lost data and no wrong answer. All that it
-did find needs a hostile hypervisor.
+Again by someone who wrote none of it, and again a reading, not a proof. It found no way to lose saved data or to
+give a wrong answer. All but the first finding need a hostile hypervisor.
 
 | Found | Now |
 |---|---|
+| etcd is lost with all managers, a gateway has restarted, and the operator starts an empty etcd as the guide says. If the gateway reached a new manager before any server did, it was told that it had no volumes, and discarded its guests' unflushed writes. | Fixed: a map without groups starts no lane. `map::an_empty_etcd_starts_no_gateway...` shows the manager's half. The same race with an *old copy* of etcd's data is **open**. |
 | An owner's and a visitor's counts of clients were added as they came. Past 32 bits, every manager that described the volume panicked. A failure's text, of any length and with any escapes, went into every status. | Fixed. `visits::no_report_from_a_gateway_spoils_the_managers_answers`. |
 | A permit bounded an object's index but not its group, so each of 16 groups would take the whole volume. | Fixed. `security::hostile` tries it. |
 | A migration's source stays a visitor until it says otherwise. It can read on, and a claim that a guest has arrived is always yielded to. The threat model said that the next attach ends a former holder's rights. | **Open**, and in [the threat model](../docs/security.md#the-threat-model). From reading. |

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use holdfast_block::{GroupId, LayerId, Time, VolumeId};
 use holdfast_map::{Endpoint, LaneId, Proposal, ShardId};
+use holdfast_plant::planted;
 use holdfast_wire::Message;
 use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo, Parents};
 
@@ -116,6 +117,13 @@ impl Manager {
                     self.insist_on(now, group, 1)?;
                 }
                 self.answer(Endpoint::Shard(*shard), starts::enrol(&self.map, *shard, enrolment))
+            }
+            // etcd may have been emptied, and no server have said so yet. An empty list of grants would
+            // then make the lane discard the writes that it retains.
+            Job::StartLane(..)
+                if self.map.groups.is_empty() && !planted("empty-map-starts-lanes") =>
+            {
+                None
             }
             Job::StartLane(lane, nonce, info) => self
                 .answer(Endpoint::Lane(*lane), starts::start_lane(&self.map, *lane, *nonce, info)),

@@ -4,10 +4,11 @@ use holdfast_block::GroupId;
 use holdfast_manager::api::{ErrorKind, Request, Response};
 use holdfast_manager::etcd::{Change, Swap};
 use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, PermitKey, Proposal};
-use holdfast_wire::control::{LaneReport, ToManager};
+use holdfast_wire::control::{GatewayInfo, LaneReport, ToManager};
 use holdfast_wire::{Message, Node};
 
 use crate::etcd::Etcd;
+use crate::volumes::lane;
 use crate::world::{Seat, World, assert_says, create};
 
 fn without(group: &GroupRecord, position: usize) -> Proposal {
@@ -136,6 +137,19 @@ fn an_old_map_is_refused_on_a_gateways_word() {
 #[test]
 fn an_empty_etcd_is_not_taken_for_a_new_cluster() {
     refused_until_restored(|_| Etcd::default(), true);
+}
+
+#[test]
+fn an_empty_etcd_starts_no_gateway_that_asks_before_the_servers_report() {
+    let mut world = World::healthy(3, 3, 1);
+    world.etcd = Etcd::default();
+    world.managers.fill_with(|| Seat::new(world.now));
+    world.servers.iter_mut().for_each(|server| server.up = false);
+    world.run(1);
+    let gateway = GatewayInfo { name: "a".into(), lanes: 1, uri_template: String::new() };
+    world.tell(0, Endpoint::Lane(lane("a")), ToManager::StartLane { nonce: 1, gateway });
+    world.run(3);
+    assert_eq!(world.to_lanes, []);
 }
 
 #[test]

@@ -30,13 +30,17 @@ enum Verdict {
     Healthy,
 }
 
-/// Whether all of them are healthy.
-pub fn examine(view: View, status: &mut Status) -> bool {
+/// Whether all of them are healthy. Under an old map the newest copies look absent, and accepting a
+/// loss would throw them away, so it is never advised.
+pub fn examine(view: View, is_map_old: bool, status: &mut Status) -> bool {
     let mut ailing = BTreeMap::<_, Vec<_>>::new();
     status.groups.total = view.map.groups.len();
     for group in view.map.groups.values() {
         status.groups.moving += usize::from(group.moving.is_some());
-        let verdict = judge(view, group);
+        let verdict = match judge(view, group) {
+            stalled if stalled <= Verdict::Peering && is_map_old => Verdict::MapWentBackwards,
+            verdict => verdict,
+        };
         if verdict == Verdict::Healthy {
             status.groups.healthy += 1;
             continue;
@@ -46,7 +50,8 @@ pub fn examine(view: View, status: &mut Status) -> bool {
             status.groups.degraded += 1;
         } else {
             status.groups.not_serving += 1;
-            status.stalled_groups.extend(loss::has_lost_its_vote(view, group).then_some(group.id));
+            let needs_operator = !is_map_old && loss::has_lost_its_vote(view, group);
+            status.stalled_groups.extend(needs_operator.then_some(group.id));
         }
     }
     for (&verdict, groups) in &ailing {

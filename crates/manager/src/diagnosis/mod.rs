@@ -43,7 +43,8 @@ pub fn status(view: View, config: &Config, current: bool, refusal: Option<&Refus
             "Start etcd: most of its members must run and reach each other.",
         );
     }
-    let groups_well = groups::examine(view, &mut status);
+    let is_map_old = matches!(refusal, Some(Refusal::Revision { .. } | Refusal::Config { .. }));
+    let groups_well = groups::examine(view, is_map_old, &mut status);
     drives::examine(view, config, &mut status);
     let need = balance::need(view, config);
     let settled = current && examine_growth(view, &need, &mut status);

@@ -51,6 +51,8 @@ type Data = (Extent, holdfast_block::Checksum);
 #[derive(Default)]
 struct Numbered {
     epoch: Epoch,
+    /// While all copies share a shard, no order crosses the network.
+    is_heard_from_start: bool,
     writes: FxHashMap<Data, u64>,
     fences: BTreeMap<(VolumeId, Holder), u64>,
 }
@@ -100,7 +102,8 @@ impl Auditor {
             Body::Order { order: Order::Append { pulse, operation, .. }, .. } => {
                 let numbered = self.numbered.entry(group).or_default();
                 if numbered.epoch < epoch {
-                    *numbered = Numbered { epoch, ..Numbered::default() };
+                    let is_heard_from_start = pulse.sequence == 1;
+                    *numbered = Numbered { epoch, is_heard_from_start, ..Numbered::default() };
                 }
                 match operation {
                     _ if numbered.epoch != epoch => {}
@@ -147,9 +150,10 @@ impl Auditor {
                 let last = sent.drain(..done).next_back();
                 if let Some((_, data)) = last
                     && let Some(numbered) = numbered(epoch)
-                {
                     // No copy can hold what the primary has yet to send.
-                    let sequence = numbered.writes.get(&data).copied().unwrap_or(u64::MAX);
+                    && let unsent = numbered.is_heard_from_start.then_some(u64::MAX)
+                    && let Some(sequence) = numbered.writes.get(&data).copied().or(unsent)
+                {
                     let fact = Fact::Holds(epoch.at(sequence), Some(data.0));
                     self.claim("write-durable", group, epoch, fact);
                 }

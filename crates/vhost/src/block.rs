@@ -5,6 +5,8 @@
 
 use std::mem::offset_of;
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use holdfast_plant::planted;
 use virtio_bindings::virtio_blk::*;
@@ -55,6 +57,23 @@ pub enum Command {
         fua: bool,
     },
     Flush,
+}
+
+impl Command {
+    /// A guest that has changed its request meanwhile gets all of the new one.
+    pub(crate) fn narrowed_to(self, part: Range<u64>) -> Self {
+        let covers = |offset: u64, length: u64| offset <= part.start && part.end - offset <= length;
+        match self {
+            Self::Write { offset, data, fua } if covers(offset, data.len() as u64) => {
+                let data = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
+                Self::Write { offset: part.start, data, fua }
+            }
+            Self::Zero { offset, length, fua } if covers(offset, length.into()) => {
+                Self::Zero { offset: part.start, length: (part.end - part.start) as u32, fua }
+            }
+            other => other,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

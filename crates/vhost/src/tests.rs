@@ -229,14 +229,37 @@ fn a_deferred_request_is_taken_again_by_this_gateway_or_the_next() {
     let mut rig = Rig::new(true);
     rig.offer((0..2).map(write));
     let (tags, _) = rig.take_all();
-    rig.device.defer(tags[0]).unwrap();
+    rig.device.defer(tags[0], Vec::new()).unwrap();
     rig.finish(tags[1]);
     assert!(!rig.device.has_requests());
     rig.device.retry_deferred();
     assert_eq!(rig.take_all(), (vec![tags[0]], vec![write(0)]));
-    rig.device.defer(tags[0]).unwrap();
+    rig.device.defer(tags[0], Vec::new()).unwrap();
     rig.restart_gateway();
     assert_eq!(rig.take_all().1, [write(0)]);
+}
+
+#[test]
+fn only_the_refused_parts_of_a_write_are_tried_again() {
+    let mut rig = Rig::new(true);
+    let data = bytes::Bytes::from_iter((0..4096).map(|at| (at / 512) as u8));
+    let part = |bytes: std::ops::Range<usize>| Command::Write {
+        offset: bytes.start as u64,
+        data: data.slice(bytes),
+        fua: false,
+    };
+    rig.offer([part(0..4096)]);
+    let tag = rig.take_all().0[0];
+    rig.device.defer(tag, vec![0..512, 2048..4096]).unwrap();
+    rig.device.retry_deferred();
+    assert_eq!(rig.take_all().1, [part(2048..4096)]);
+    rig.device.defer(tag, vec![2048..2560, 3584..4096]).unwrap();
+    rig.device.retry_deferred();
+    for left in [3584..4096, 2048..2560, 0..512] {
+        assert_eq!(rig.take_all().1, [part(left)]);
+        rig.finish(tag);
+    }
+    assert!(!rig.device.has_requests());
 }
 
 #[test]

@@ -2,6 +2,8 @@
 //!
 //! Invariant: every submitted request gets exactly one completion, unless its client disconnects.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use holdfast_block::VolumeId;
 use holdfast_map::VolumeSpec;
@@ -72,6 +74,9 @@ pub struct Completion {
     pub client: ClientId,
     pub tag: u64,
     pub result: Result<Answer, Error>,
+    /// With [`Error::NoSpace`], the bytes that were not written. The others have taken effect, so a
+    /// retry must leave them out.
+    pub refused: Vec<Range<u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

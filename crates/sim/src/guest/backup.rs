@@ -147,7 +147,7 @@ impl World<'_> {
         any
     }
 
-    pub(super) fn answer_backup(&mut self, Completion { client, tag, result }: Completion) {
+    pub(super) fn answer_backup(&mut self, Completion { client, tag, result, .. }: Completion) {
         let is_asker = |backup: &Backup| backup.client.is_some_and(|(own, _)| own == client);
         let Some(index) = self.archive.backups.iter().position(is_asker) else { return };
         let backup = &mut self.archive.backups[index];

@@ -124,13 +124,15 @@ impl World<'_> {
         any
     }
 
-    fn answer_guest(&mut self, pid: Pid, Completion { client, tag, result }: Completion) {
+    fn answer_guest(&mut self, pid: Pid, completion: Completion) {
+        let Completion { client, tag, .. } = completion;
         let elapsed = self.elapsed();
         let mut guests = self.processes[pid].guests.iter_mut();
         let Some(guest) = guests.find(|g| g.connections.iter().any(|(own, _)| *own == client))
         else {
-            return self.answer_backup(Completion { client, tag, result });
+            return self.answer_backup(completion);
         };
+        let result = completion.result;
         let Sent { op, request, at, must_fail } =
             guest.unanswered.remove(&tag).expect("answered only once");
         guest.refusals +=

@@ -8,6 +8,7 @@ mod bells;
 mod channel;
 mod control;
 
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 
@@ -165,6 +166,10 @@ impl Device {
         }
         match taken {
             Ok(Some((head, Ok(command)))) => {
+                let command = match running.ring.part_to_retry(head) {
+                    Some(part) => command.narrowed_to(part),
+                    None => command,
+                };
                 return Ok(Some(Taken::Command(Tag::new(queue, head), command)));
             }
             Ok(Some((head, Err(outcome)))) => self.finish(Tag::new(queue, head), &outcome)?,
@@ -190,16 +195,25 @@ impl Device {
         }
         let ((queue, head), memory) = (tag.parts(), &self.memory);
         let running = self.queues[queue].running.as_mut().expect("it stops only when drained");
+        if running.ring.goes_on(head, outcome) {
+            return Ok(());
+        }
         running.ring.finish(memory, head, outcome)
     }
 
-    /// Leaves the request unanswered, until [`retry_deferred`](Self::retry_deferred) offers it again.
-    pub fn defer(&mut self, tag: Tag) -> Result<(), Error> {
+    /// Leaves the request unanswered, until [`retry_deferred`](Self::retry_deferred) offers it again:
+    /// the `refused` bytes of it, or all if none are named.
+    pub fn defer(&mut self, tag: Tag, refused: Vec<Range<u64>>) -> Result<(), Error> {
         if tag == Tag::LAST_FLUSH || planted("vhost-no-space-is-an-error") {
             return self.finish(tag, &Outcome::Failed);
         }
         let (queue, head) = tag.parts();
-        self.queues[queue].running.as_mut().expect("it stops only when drained").ring.defer(head);
+        self.queues[queue]
+            .running
+            .as_mut()
+            .expect("it stops only when drained")
+            .ring
+            .defer(head, refused);
         Ok(())
     }
 

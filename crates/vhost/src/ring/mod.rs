@@ -6,9 +6,12 @@
 mod chain;
 mod unanswered;
 
+use std::collections::BTreeMap;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
+use holdfast_plant::planted;
 use virtio_bindings::virtio_ring::VRING_AVAIL_F_NO_INTERRUPT;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::{Bytes, GuestAddress};
@@ -38,6 +41,8 @@ pub struct Ring {
     /// To be taken before any new one: those that a predecessor left, or that are due another try.
     owed: VecDeque<u16>,
     deferred: Vec<u16>,
+    /// What is left of the writes that found too little space. The last part is tried first.
+    unwritten: BTreeMap<u16, Vec<Range<u64>>>,
     has_news: bool,
 }
 
@@ -68,7 +73,15 @@ impl Ring {
         }
         let unanswered = Unanswered::recover(&mut queue, memory)?;
         let (owed, working) = (unanswered.heads().clone(), (0..size).map(|_| None).collect());
-        Ok(Self { queue, unanswered, working, owed, deferred: Vec::new(), has_news: false })
+        Ok(Self {
+            queue,
+            unanswered,
+            working,
+            owed,
+            deferred: Vec::new(),
+            unwritten: BTreeMap::new(),
+            has_news: false,
+        })
     }
 
     /// A ring that has gone from the guest's memory seems to have one, so that `take` is called.
@@ -126,9 +139,32 @@ impl Ring {
         self.mark_used_ring(memory)
     }
 
-    pub fn defer(&mut self, head: u16) {
+    pub fn defer(&mut self, head: u16, refused: Vec<Range<u64>>) {
+        if !refused.is_empty() && !planted("vhost-retries-whole-write") {
+            let unwritten = self.unwritten.entry(head).or_default();
+            unwritten.pop();
+            unwritten.extend(refused);
+        }
         self.working[usize::from(head)].take().expect("each is finished once");
         self.deferred.push(head);
+    }
+
+    /// The part of a deferred write that is to be tried next. The rest must not take effect twice.
+    pub fn part_to_retry(&self, head: u16) -> Option<Range<u64>> {
+        self.unwritten.get(&head)?.last().cloned()
+    }
+
+    /// Whether the request goes on with another part, now that one has had this outcome.
+    pub fn goes_on(&mut self, head: u16, outcome: &Outcome) -> bool {
+        let Some(mut unwritten) = self.unwritten.remove(&head) else { return false };
+        unwritten.pop();
+        let goes_on = *outcome == Outcome::Done && !unwritten.is_empty();
+        if goes_on {
+            self.unwritten.insert(head, unwritten);
+            self.working[usize::from(head)].take().expect("each is finished once");
+            self.owed.extend([head]);
+        }
+        goes_on
     }
 
     pub fn retry_deferred(&mut self) {

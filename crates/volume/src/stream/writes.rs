@@ -12,7 +12,6 @@ use holdfast_wire::stream::{Footing, Request, WINDOW_BLOCKS, Write};
 
 use super::Channel;
 use super::piece::{Ack, overlap};
-use crate::Error;
 use crate::context::{Context, Rare};
 use crate::retention::{Kept, Recovered};
 use crate::volume::{Ledger, RequestKey};
@@ -250,7 +249,7 @@ impl Writes {
         self.sent -= 1;
         self.refusals += 1;
         cx.rare.count(Rare::WriteRefused);
-        ledger.requests.finish(cx, request, Err(Error::NoSpace));
+        ledger.requests.refuse(cx, request, extent);
         Ok(Some(extent))
     }
 

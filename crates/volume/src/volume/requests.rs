@@ -36,13 +36,27 @@ pub struct Caller {
 
 impl Caller {
     pub fn answer(self, cx: &mut Context, result: Result<Answer, Error>) {
+        self.answer_in_part(cx, result, Vec::new());
+    }
+
+    fn answer_in_part(
+        self,
+        cx: &mut Context,
+        result: Result<Answer, Error>,
+        refused: Vec<Range<u64>>,
+    ) {
         if self.client == VISITORS {
             return cx.for_visitors.push_back((self.tag, result));
         }
         if let Some(stamp) = self.stamp {
             cx.meter.answer(cx.now, stamp, result.is_ok());
         }
-        cx.completions.push_back(Completion { client: self.client, tag: self.tag, result });
+        cx.completions.push_back(Completion {
+            client: self.client,
+            tag: self.tag,
+            result,
+            refused,
+        });
     }
 }
 
@@ -93,6 +107,7 @@ struct Pending {
     pieces_left: usize,
     gathered: Gathered,
     error: Option<Error>,
+    refused: Vec<Range<u64>>,
     cost_bytes: usize,
 }
 
@@ -120,8 +135,15 @@ impl Requests {
     }
 
     fn insert(&mut self, owner: Owner, range: Range<u64>, gathered: Gathered) -> RequestKey {
-        let pending =
-            Pending { owner, range, pieces_left: 0, gathered, error: None, cost_bytes: 0 };
+        let pending = Pending {
+            owner,
+            range,
+            pieces_left: 0,
+            gathered,
+            error: None,
+            refused: Vec::new(),
+            cost_bytes: 0,
+        };
         RequestKey(self.pending.insert(pending))
     }
 
@@ -160,16 +182,32 @@ impl Requests {
         self.finish(cx, key, result);
     }
 
+    /// Finishes a piece of a write, for which there was no space.
+    pub fn refuse(&mut self, cx: &mut Context, key: RequestKey, piece: Extent) {
+        let pending = &mut self.pending[key.0];
+        let first = piece.object.volume_block(piece.first);
+        let last = first + u64::from(piece.count) - 1;
+        let bytes = pending.overlap(first).start..pending.overlap(last).end;
+        match pending.refused.last_mut() {
+            Some(before) if before.end == bytes.start => before.end = bytes.end,
+            _ => pending.refused.push(bytes),
+        }
+        self.finish(cx, key, Err(Error::NoSpace));
+    }
+
     pub fn finish(&mut self, cx: &mut Context, key: RequestKey, result: Result<(), Error>) {
         let pending = &mut self.pending[key.0];
         let earlier = pending.error.filter(|_| !planted("later-success-hides-error"));
-        pending.error = earlier.or(result.err());
+        // A want of space must not hide a failure that a retry would not mend.
+        let graver = result.err().filter(|_| earlier == Some(Error::NoSpace));
+        pending.error = graver.or(earlier).or(result.err());
         pending.pieces_left -= 1;
         if pending.pieces_left == 0 {
-            let pending = self.pending.remove(key.0);
+            let mut pending = self.pending.remove(key.0);
+            let refused = std::mem::take(&mut pending.refused);
             self.used_bytes -= pending.cost_bytes;
             match pending.owner {
-                Owner::Guest(caller) => caller.answer(cx, pending.into_result()),
+                Owner::Guest(caller) => caller.answer_in_part(cx, pending.into_result(), refused),
                 Owner::Flattening => self.copied.push((pending.range.start, pending.into_result())),
                 Owner::Descent(descent) => cx.descents.push_back(*descent),
             }

@@ -102,7 +102,7 @@ impl Devices {
         true
     }
 
-    pub fn answer(&mut self, token: Token, Completion { tag, result, .. }: Completion) {
+    pub fn answer(&mut self, token: Token, Completion { tag, result, refused, .. }: Completion) {
         // QEMU cannot pause a guest on an error here, as it does over NBD. So the write waits instead.
         if result == Err(holdfast_volume::Error::NoSpace) {
             self.to_retry.insert(token);
@@ -111,7 +111,7 @@ impl Devices {
         self.with(token, |Served { device, .. }| match result {
             Ok(Answer::Data(data)) => device.finish(Tag(tag), &Outcome::Data(data)),
             Ok(_) => device.finish(Tag(tag), &Outcome::Done),
-            Err(holdfast_volume::Error::NoSpace) => device.defer(Tag(tag)),
+            Err(holdfast_volume::Error::NoSpace) => device.defer(Tag(tag), refused),
             Err(_) => device.finish(Tag(tag), &Outcome::Failed),
         });
         self.list_to_notify(token);

@@ -16,7 +16,7 @@ use rustix::event::{Timespec, epoll};
 
 const HEADER: usize = 16;
 const PAYLOAD: usize = 4096;
-const WARMUP: Duration = Duration::from_secs(2);
+const WARMUP: Duration = Duration::from_secs(4);
 /// More commits than this wait, with their clocks running.
 const DEPTH: usize = 1024;
 const WRITE: u64 = 0;

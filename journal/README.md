@@ -71,5 +71,6 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [PostgreSQL in a real guest, through power cuts](real-guests.md)
 - [A hostile review](review.md)
 - [The independent check](independent-check.md)
+- [On many machines](many-machines.md)
 - [The long runs](long-runs.md)
 - [Auditing claims](auditing-claims.md)

@@ -44,7 +44,7 @@ fewer shards on a server or fewer groups in a volume.
 **Overload fed on itself.** On 24 machines whose network was nearly full, throughput fell to half of what was offered, with 6,347
 proposals to move a primary for a gateway's sake. A stream that had waited 50 ms asked both followers for the route every few
 milliseconds, and pinged as often, so lateness made traffic. But a follower holds the question and answers the moment that there is
-news. Repeats now come every 100 ms, and the follower holds each until the next.
+news. Repeats now come every 100 ms, and the follower holds each until the next. [Many machines](many-machines.md) has the result.
 
 **Repeats made duplicate swaps.** A proposal is repeated every 100 ms, and each repeat went to the next manager. That is harmless when
 etcd takes 5 ms. After a rack's cut it has 7,680 swaps queued, so both surviving managers sent most of them, and a guest in the

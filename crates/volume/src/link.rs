@@ -34,6 +34,8 @@ pub struct Link {
     asked: Option<Time>,
     /// When the first ping since the last echo was sent.
     owed_since: Option<Time>,
+    /// When it last sent a reply of any kind. In an overload, echoes queue behind the data.
+    pub heard: Time,
     /// Volumes with a flush that waits for the next echo.
     listeners: BTreeSet<VolumeId>,
     alarm: Alarm,
@@ -52,6 +54,7 @@ impl Link {
             needed: Some(now + FIRST_NEED),
             asked: None,
             owed_since: None,
+            heard: now,
             listeners: BTreeSet::new(),
             alarm: Alarm::default(),
         }
@@ -106,7 +109,7 @@ impl Link {
     }
 
     /// One of its groups has been in trouble for so long, so find out whether the shard is heard at
-    /// all. Returns how long it has been down or owed an echo.
+    /// all. Returns how long it has been down, or owed an echo and said nothing.
     pub fn doubt(
         &mut self,
         now: Time,
@@ -121,7 +124,7 @@ impl Link {
             self.ask(now, agenda);
             self.wake_by(now + timing.doubt, agenda);
         }
-        since.map_or(Duration::ZERO, |since| now - since)
+        since.map_or(Duration::ZERO, |since| now - since.max(self.heard))
     }
 
     /// If the shard is in trouble, returns for how long.

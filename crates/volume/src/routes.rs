@@ -166,6 +166,10 @@ impl Routes {
             .is_some_and(|link| link.was_alive((now, at), volume, timing, agenda))
     }
 
+    pub fn hear(&mut self, now: Time, shard: ShardId) {
+        self.links.entry(shard).and_modify(|link| link.heard = now);
+    }
+
     /// Records a pong, or a voucher for some time. Returns the streams that can now open, and the
     /// volumes that waited for it.
     pub fn echo(
@@ -207,7 +211,7 @@ impl Routes {
     ) -> bool {
         let Some(link) = self.links.get_mut(&shard) else { return false };
         let Some(trouble) = link.ring(now, at, timing, agenda) else { return false };
-        let hopeless = !link.is_down() && trouble >= timing.give_up;
+        let hopeless = !link.is_down() && trouble.min(now - link.heard) >= timing.give_up;
         for id in link.groups.clone() {
             self.search(now, id, trouble, timing, agenda);
         }

@@ -227,7 +227,10 @@ impl Node for Lane {
     fn handle_message(&mut self, now: Time, from: Endpoint, message: Message) {
         self.cx.now = now;
         match (from, message) {
-            (Endpoint::Shard(_), Message::ToLane(reply)) => self.handle_reply(reply),
+            (Endpoint::Shard(shard), Message::ToLane(reply)) => {
+                self.cx.routes.hear(now, shard);
+                self.handle_reply(reply);
+            }
             (Endpoint::Shard(shard), Message::Pong { sent }) => {
                 self.handle_pong(shard, Time(sent), None)
             }

@@ -96,15 +96,16 @@ objects never does. The unit test gave both the same epoch, and the simulator al
 ## A third reading: speed, heartbeats, moves, backup and permits
 
 Again by someone who wrote none of it, and again a reading, not a proof. It found no way to lose saved data or to
-give a wrong answer. All but the first finding need a hostile hypervisor.
+give a wrong answer. Most of its findings need a hostile hypervisor.
 
 | Found | Now |
 |---|---|
 | etcd is lost with all managers, a gateway has restarted, and the operator starts an empty etcd as the guide says. If the gateway reached a new manager before any server did, it was told that it had no volumes, and discarded its guests' unflushed writes. | Fixed: a map without groups starts no lane. `map::an_empty_etcd_starts_no_gateway...` shows the manager's half. The same race with an *old copy* of etcd's data is **open**. |
 | An owner's and a visitor's counts of clients were added as they came. Past 32 bits, every manager that described the volume panicked. A failure's text, of any length and with any escapes, went into every status. | Fixed. `visits::no_report_from_a_gateway_spoils_the_managers_answers`. |
 | A permit bounded an object's index but not its group, so each of 16 groups would take the whole volume. | Fixed. `security::hostile` tries it. |
-| A migration's source stays a visitor until it says otherwise. It can read on, and a claim that a guest has arrived is always yielded to. The threat model said that the next attach ends a former holder's rights. | **Open**, and in [the threat model](../docs/security.md#the-threat-model). From reading. |
+| A migration's source stays a visitor until it says otherwise. It can read on, and a claim that a guest has arrived is always yielded to. The threat model said that the next attach ends a former holder's rights. | `holdfast volume dismiss` ends it, but nothing does unasked. [The threat model](../docs/security.md#the-threat-model) says so. |
 | Any write can call itself a resend, and so use the reserve. | **Open**, and there too. From reading. |
+| If one end of a move within a rack is written off and then returns, the two are no longer tied. Should the other two copies then go, the group serves from one rack. | **Open**. From reading, and it needs three absences but no hostility. |
 | A gateway can name another's volume as stalled in `top` and the dashboard. Nothing is decided from that. | Left. |
 
 | Suspicion | Why not |
@@ -139,3 +140,6 @@ give a wrong answer. All but the first finding need a hostile hypervisor.
 | `8a30a63`: a flush stalls after 901 ms of silence, not 401 | Sound. The followers' share now counts against the same 900 ms, and three splits are tried. |
 | `871d5ad`: a manager's account of a failover may lack 5% of the changes | Looser, but it checks a figure and no promise. |
 | `7d3bf26`, `dcc4645`: the store's write budgets, and a flood's window | Not fault tests. They follow new designs: 0.56 requests for a small write where 0.35 were allowed, and 1.5 blocks where 3.5 were. |
+| `51935a9`: the disasters' sparse objects are piled in layers | The old ballast had become empty, since trims over nothing leave no rows. As strict: the rack cut still counts the objects, and the same sample is read back. |
+| `fa884bd`: `vast_discards` may run 60 seeds to reach five refusals | Sound. Every seed must still pass. A coin decides which seeds try, and one that tries and is not refused fails. |
+| `6c607ac`: a write whose order was never heard is not always a breach | The old check was wrong where orders did not cross the network. It is unchanged in any epoch whose first order was heard. |

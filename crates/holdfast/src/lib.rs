@@ -1,0 +1,73 @@
+//! The `holdfast` command.
+//!
+//! Invariant: results go to stdout, progress and logs to stderr, and a failure exits non-zero with
+//! a message that says what to do.
+
+mod commands;
+mod config;
+mod listing;
+pub mod units;
+
+use std::ffi::OsString;
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser, ValueEnum};
+use tracing_subscriber::EnvFilter;
+
+/// A clustered block store that serves replicated virtual disks.
+#[derive(Parser)]
+#[command(name = "holdfast", version)]
+pub struct Cli {
+    /// The cluster's file, as written by `holdfast local up` or `holdfast init`. [default: that of
+    /// scripts/up in this clone, else /etc/holdfast/cluster.toml]
+    #[arg(long, global = true, env = "HOLDFAST_CLUSTER", value_name = "FILE")]
+    cluster: Option<std::path::PathBuf>,
+
+    /// How logs are written to stderr. HOLDFAST_LOG chooses how much, such as `debug`.
+    #[arg(long, global = true, env = "HOLDFAST_LOG_FORMAT", value_name = "FORMAT")]
+    #[arg(value_enum, default_value_t = LogFormat::Text)]
+    log_format: LogFormat,
+
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object on each line.
+    Json,
+}
+
+impl Cli {
+    /// Also reads any configuration file that the arguments name.
+    pub fn read(arguments: Vec<OsString>) -> anyhow::Result<Self> {
+        Ok(Self::from_arg_matches(&config::parse(Self::command(), arguments)?)?)
+    }
+}
+
+pub fn main() -> ExitCode {
+    match run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("holdfast: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run() -> anyhow::Result<()> {
+    let cli = Cli::read(std::env::args_os().collect())?;
+    start_logging(cli.log_format);
+    cli.command.run(cli.cluster.as_deref())
+}
+
+fn start_logging(format: LogFormat) {
+    let filter = EnvFilter::try_from_env("HOLDFAST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
+}

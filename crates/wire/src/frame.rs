@@ -53,6 +53,11 @@ impl FrameKey {
         Self { key: ChecksumKey::new(seed), frames: 0 }
     }
 
+    /// The header of the next frame, for a test that needs a body which no message encodes to.
+    pub fn seal(&mut self, body: &[u8], bulk_bytes: u32) -> Vec<u8> {
+        self.header_for(body, bulk_bytes).as_bytes().into()
+    }
+
     /// Ties the next frame to its position and lengths.
     fn place(&self, body_bytes: u32, bulk_bytes: u32) -> u64 {
         let mut place = [0; 16];

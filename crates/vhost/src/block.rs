@@ -199,7 +199,8 @@ impl Disk {
 
     fn offset(&self, sector: u64, length: usize) -> Result<u64, Outcome> {
         let length = length as u64;
-        let fits = |at: &u64| at.checked_add(length).is_some_and(|end| end <= self.size_bytes);
+        let reach = if planted("vhost-end-unchecked") { 0 } else { length };
+        let fits = |at: &u64| at.checked_add(reach).is_some_and(|end| end <= self.size_bytes);
         match sector.checked_mul(SECTOR_BYTES).filter(fits) {
             Some(_) if length == 0 => Err(Outcome::Done),
             Some(offset) if length.is_multiple_of(SECTOR_BYTES) => Ok(offset),

@@ -1,7 +1,7 @@
 //! vhost-user-blk: a virtio disk whose rings the gateway reads straight from the guest's memory.
 //! docs/vhost-user.md explains it.
 //!
-//! Invariant: nothing that a guest writes, and no silence or exit of its QEMU, makes a call here
+//! Invariant: nothing that a guest writes, and nothing that its QEMU does, makes a call here
 //! block, panic or touch memory that is not that guest's.
 
 mod block;
@@ -16,7 +16,7 @@ use std::io;
 
 pub use block::{Command, Disk, Outcome};
 pub use client::Client;
-pub use device::{Device, Tag, Taken};
+pub use device::{Closer, Device, Tag, Taken};
 
 /// A volume's socket lies beside its NBD one, with this extension in place of `sock`.
 pub const SOCKET_EXTENSION: &str = "vblk";

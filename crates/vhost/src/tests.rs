@@ -37,7 +37,11 @@ fn device(poll: &Poll) -> (Device, UnixStream) {
     let disk = Disk { name: "db".into(), size_bytes: SIZE, read_only: false };
     let (socket, registry) =
         (mio::net::UnixStream::from_std(ours), poll.registry().try_clone().unwrap());
-    (Device::new(socket, disk, Rc::new(registry), [Token(0), KICKS]).unwrap(), theirs)
+    (
+        Device::new(socket, disk, Default::default(), Rc::new(registry), [Token(0), KICKS])
+            .unwrap(),
+        theirs,
+    )
 }
 
 /// Has `device` obey messages while QEMU does something that waits for it.

@@ -114,6 +114,7 @@ impl Directory {
         let path = frontend.socket(&self.dir, &volume.name);
         let listener = state.unclaimed.remove(&path).map_or_else(|| bind(&path), Ok)?;
         if matches!(frontend, Frontend::Nbd) {
+            super::no_descriptors::on(&listener);
             state.spares.insert(volume.name.clone(), listener.as_fd().try_clone_to_owned()?);
         }
         Ok(listener)

@@ -9,6 +9,7 @@ mod directory;
 mod guest_process;
 mod lane_thread;
 mod mapped_region;
+mod no_descriptors;
 mod remote;
 mod shared_host;
 mod succession;

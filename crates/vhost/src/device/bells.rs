@@ -3,7 +3,7 @@
 //! Invariant: a kick is in the owner's poller exactly as long as it is held. Closing it would not
 //! be enough, since QEMU keeps it open.
 
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::rc::Rc;
 
 use mio::unix::SourceFd;
@@ -39,10 +39,6 @@ impl Interrupt {
     }
 
     pub fn raise(&self) -> Result<(), Error> {
-        match rustix::io::write(&self.0, &1_u64.to_ne_bytes()) {
-            // One that is full has been raised already.
-            Ok(_) | Err(rustix::io::Errno::AGAIN) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+        Ok(super::signal::raise(self.0.as_fd())?)
     }
 }

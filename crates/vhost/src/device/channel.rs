@@ -16,12 +16,15 @@ use rustix::net::{
 use vhost::vhost_user::message::{FrontendReq, MAX_MSG_SIZE, VhostUserHeaderFlag as Flag};
 use vm_memory::ByteValued;
 
+use super::foreign::Keeper;
 use crate::Error;
 use crate::memory::MAX_REGIONS;
 
 /// Three words: the request, flags, and the body's length.
 const HEADER_BYTES: usize = 12;
 const VERSION: u32 = 1;
+/// The kernel's limit. Any that found no room it would close, on this thread.
+const MOST_PASSED: usize = 253;
 
 pub struct Message {
     pub request: FrontendReq,
@@ -52,8 +55,12 @@ pub struct Inbox {
 
 impl Inbox {
     /// `None` means that the socket is empty.
-    pub fn receive(&mut self, socket: impl AsFd) -> Result<Option<Message>, Error> {
-        if !self.fill(&socket, HEADER_BYTES)? {
+    pub fn receive(
+        &mut self,
+        socket: impl AsFd,
+        keeper: &mut Keeper,
+    ) -> Result<Option<Message>, Error> {
+        if !self.fill(&socket, HEADER_BYTES, keeper)? {
             return Ok(None);
         }
         let [request, flags, length] =
@@ -62,7 +69,7 @@ impl Inbox {
             return Err(Error::Protocol("a message's header is malformed"));
         }
         let request = request.try_into().map_err(|_| Error::Protocol("a request is unknown"))?;
-        if !self.fill(&socket, HEADER_BYTES + length as usize)? {
+        if !self.fill(&socket, HEADER_BYTES + length as usize, keeper)? {
             return Ok(None);
         }
         let Self { mut bytes, files } = std::mem::take(self);
@@ -70,10 +77,15 @@ impl Inbox {
         Ok(Some(Message { request, wants_ack, body, files }))
     }
 
-    fn fill(&mut self, socket: impl AsFd, wanted: usize) -> Result<bool, Error> {
+    fn fill(
+        &mut self,
+        socket: impl AsFd,
+        wanted: usize,
+        keeper: &mut Keeper,
+    ) -> Result<bool, Error> {
         while self.bytes.len() < wanted {
             let mut room = vec![0; wanted - self.bytes.len()];
-            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_REGIONS))];
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MOST_PASSED))];
             let mut extras = RecvAncillaryBuffer::new(&mut space);
             let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
             let got = match recvmsg(&socket, &mut [IoSliceMut::new(&mut room)], &mut extras, flags)
@@ -83,7 +95,9 @@ impl Inbox {
             };
             for extra in extras.drain() {
                 if let RecvAncillaryMessage::ScmRights(files) = extra {
-                    self.files.extend(files);
+                    // Every one must reach the keeper, even after one that it refuses.
+                    let vetted: Vec<_> = files.map(|file| keeper.vet(file)).collect();
+                    self.files.extend(vetted.into_iter().collect::<Result<Vec<_>, _>>()?);
                 }
             }
             if got.bytes == 0 {

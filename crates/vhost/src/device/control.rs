@@ -35,7 +35,9 @@ impl Device {
             if self.stop.is_some() {
                 return Ok(false);
             }
-            let Some(message) = self.inbox.receive(&self.socket)? else { return Ok(false) };
+            let Some(message) = self.inbox.receive(&self.socket, &mut self.keeper)? else {
+                return Ok(false);
+            };
             self.obey(message)?;
         }
         Ok(true)

@@ -7,6 +7,8 @@
 mod bells;
 mod channel;
 mod control;
+mod foreign;
+mod signal;
 
 use std::ops::Range;
 use std::os::fd::OwnedFd;
@@ -18,6 +20,8 @@ use mio::{Interest, Registry, Token};
 
 use self::bells::{Interrupt, Kick};
 use self::channel::Inbox;
+pub use self::foreign::Closer;
+use self::foreign::Keeper;
 use crate::memory::Memory;
 use crate::ring::{Addresses, Misuse, Ring};
 use crate::{Command, Disk, Error, Outcome};
@@ -96,16 +100,21 @@ pub struct Device {
     back_channel: Option<OwnedFd>,
     /// QEMU does not ask again when it reconnects.
     size_told: Option<u64>,
+    /// Last, so that it is dropped last.
+    keeper: Keeper,
 }
 
 impl Device {
     /// `registry` reports control messages as the first token, and kicks as the second.
     pub fn new(
-        mut socket: UnixStream,
+        socket: UnixStream,
         disk: Disk,
+        closer: Closer,
         registry: Rc<Registry>,
         [token, kick_token]: [Token; 2],
     ) -> Result<Self, Error> {
+        let mut keeper = Keeper::new(closer);
+        let mut socket = UnixStream::from(keeper.vet(socket.into())?);
         registry.register(&mut socket, token, Interest::READABLE)?;
         Ok(Self {
             socket,
@@ -120,6 +129,7 @@ impl Device {
             stop: None,
             back_channel: None,
             size_told: None,
+            keeper,
         })
     }
 

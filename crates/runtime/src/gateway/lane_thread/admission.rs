@@ -10,6 +10,7 @@ use std::time::Duration;
 use holdfast_block::{Time, VolumeId};
 use holdfast_map::VolumeSpec;
 use holdfast_nbd::server::Export;
+use holdfast_vhost::Closer;
 use holdfast_volume::{Event, Origin};
 use holdfast_wire::notice::{Refusal, Refusals};
 use mio::net::UnixStream;
@@ -27,6 +28,7 @@ pub struct Exported {
     pub export: Export,
     /// Its vhost-user devices too.
     pub connections: BTreeSet<Token>,
+    pub closer: Closer,
     listeners: Vec<Token>,
 }
 
@@ -90,7 +92,8 @@ impl LaneThread {
             }
         }
         let export = translate::export(spec);
-        let exported = Exported { export, connections: BTreeSet::new(), listeners };
+        let (connections, closer) = Default::default();
+        let exported = Exported { export, connections, closer, listeners };
         self.volumes.insert(spec.id, exported);
     }
 
@@ -140,6 +143,11 @@ impl LaneThread {
             }),
             _ => {
                 let (volume, frontend, listener) = self.listeners.get(&token).ok_or_else(nobody)?;
+                if matches!(frontend, Frontend::VhostUser)
+                    && self.volumes[volume].closer.is_backed_up()
+                {
+                    return Err(io::ErrorKind::ResourceBusy.into());
+                }
                 let (socket, _) = listener.accept()?;
                 Ok(match frontend {
                     Frontend::VhostUser => Arrival::VhostUser(socket, *volume),

@@ -202,14 +202,16 @@ impl LaneThread {
         if exported.connections.iter().filter(|&&it| self.devices.contains(it)).count()
             >= MAX_DEVICES
         {
+            exported.closer.close(vec![socket.into()]);
             return tracing::warn!(
                 volume = name,
                 "turning a vhost-user client away: it has {MAX_DEVICES} already"
             );
         }
         let origin = Origin::Local(guest_process::at_far_end(&socket));
+        let (closer, registry) = (exported.closer.clone(), self.devices.registry.clone());
         let tokens = [token, Token(token.0 | KICK)];
-        let admitted = Device::new(socket, disk, self.devices.registry.clone(), tokens)
+        let admitted = Device::new(socket, disk, closer, registry, tokens)
             .and_then(|device| Ok(self.join(token, volume, origin).map(|()| device)?));
         match admitted {
             Ok(device) => {

@@ -1,13 +1,17 @@
 //! Serves HTTP on a thread of its own.
 //!
-//! Invariant: connections are bounded in number, in size and in how long they may dawdle.
+//! Invariant: connections are bounded in number, in size and in how long they may dawdle. A
+//! newcomer always gets a seat, so those who sit still cannot keep anyone out.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::{Extension, Router};
+use holdfast_plant::planted;
 use holdfast_trust::{Anonymous, Chain, Distrust, Keyring, distrust_in};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -15,7 +19,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tower_layer::Layer;
@@ -72,21 +76,50 @@ async fn accept(
     doorman: Option<Arc<dyn Doorman>>,
     app: Router,
 ) {
-    let seats = Arc::new(Semaphore::new(most_connections));
-    while let Ok(seat) = Arc::clone(&seats).acquire_owned().await {
+    let mut seats = Vec::<Seat>::new();
+    loop {
         let Ok((stream, from)) = listener.accept().await else {
             // Most likely out of descriptors, which closing connections will cure.
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let (doorman, app) = (doorman.clone(), app.clone());
-        tokio::spawn(async move {
-            if let Err(error) = greet(stream, from, doorman, app).await {
+        seats.retain(|seat| !seat.task.is_finished());
+        if seats.len() >= most_connections {
+            if planted("crowd-keeps-its-seats") {
+                continue;
+            }
+            let evicted = seats.remove(least_deserving(&seats)).task;
+            evicted.abort();
+            // Only then is its socket closed.
+            let _ = evicted.await;
+        }
+        let is_known = Arc::new(AtomicBool::new(false));
+        let greeting = greet(stream, from, doorman.clone(), app.clone(), is_known.clone());
+        let task = tokio::spawn(async move {
+            if let Err(error) = greeting.await {
                 tracing::debug!("dropped an HTTP connection: {error}");
             }
-            drop(seat);
         });
+        seats.push(Seat { from: from.ip(), is_known, task });
     }
+}
+
+struct Seat {
+    from: IpAddr,
+    /// It has shown a certificate.
+    is_known: Arc<AtomicBool>,
+    task: JoinHandle<()>,
+}
+
+/// The oldest connection of the address that has the most, and a stranger's if there is one.
+fn least_deserving(oldest_first: &[Seat]) -> usize {
+    let mut crowds = BTreeMap::new();
+    for (place, seat) in oldest_first.iter().enumerate() {
+        let is_stranger = !seat.is_known.load(Ordering::Relaxed);
+        crowds.entry((is_stranger, seat.from)).or_insert((0, place)).0 += 1;
+    }
+    let worst = crowds.into_iter().max_by_key(|&((is_stranger, _), (size, _))| (is_stranger, size));
+    worst.map_or(0, |(_, (_, oldest))| oldest)
 }
 
 async fn greet(
@@ -94,6 +127,7 @@ async fn greet(
     address: SocketAddr,
     doorman: Option<Arc<dyn Doorman>>,
     app: Router,
+    is_known: Arc<AtomicBool>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut first = [0];
@@ -105,6 +139,7 @@ async fn greet(
     match timeout(HEAD_TIMEOUT, acceptor.accept(stream).into_fallible()).await? {
         Ok(stream) => {
             let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+            is_known.store(!chain.is_empty(), Ordering::Relaxed);
             serve(stream, Peer { address, is_encrypted: true, chain }, app).await
         }
         Err((error, mut stream)) => {

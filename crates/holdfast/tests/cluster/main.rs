@@ -24,6 +24,7 @@ mod rolling;
 mod security;
 mod snapshots;
 mod space;
+mod starvation;
 mod support;
 mod takeover;
 mod tools;

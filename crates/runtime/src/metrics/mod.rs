@@ -27,7 +27,7 @@ pub use self::server::{BarrierClock, ShardFigures};
 use crate::http_server::HttpServer;
 use crate::{listen, now};
 
-const MOST_CONNECTIONS: usize = 16;
+const MOST_CONNECTIONS: usize = 64;
 const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const PERIOD: Duration = Duration::from_secs(1);
 /// A thread spends at most one part in this many on its figures.

@@ -2,7 +2,7 @@
 
 mod credentials;
 mod hostile;
-mod intruder;
+pub mod intruder;
 mod nbd;
 
 use std::time::{Duration, Instant};

@@ -13,7 +13,7 @@ use crate::api::{Excerpt, Records, Testimony};
 use crate::diagnosis::some;
 use crate::etcd::{Change, Entry, Revision};
 use crate::fleet::View;
-use crate::mirror::{Key, Mirror, Record, Refusal};
+use crate::mirror::{Key, Mirror, Record, Refusal, find_unsound};
 
 /// More volumes than can be created in the moment that no drive has yet heard of.
 const IDS_SKIPPED: u32 = 1 << 16;
@@ -74,6 +74,10 @@ pub fn plan_restore(
         Ok(Entry { key: key.clone(), value, modified: revision })
     });
     let (entries, mut map) = (entries.collect::<Result<Vec<_>, _>>()?, Mirror::default());
+    let decode = |entry: &Entry| Record::decode(Key::parse(&entry.key)?, &entry.value);
+    if let Some(key) = find_unsound(&Vec::from_iter(entries.iter().filter_map(decode))) {
+        return Err(Objection::Unreadable(format!("its record {key} cannot be right")));
+    }
     map.reload(revision, &entries)
         .map_err(|why: Refusal| Objection::Unreadable(why.to_string()))?;
 

@@ -9,6 +9,7 @@ mod history;
 mod notices;
 mod permits;
 mod records;
+mod soundness;
 mod summaries;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,7 @@ pub use notices::{Notices, Scope, Window};
 pub use records::{
     Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, Record, VolumeRecord,
 };
+pub use soundness::find_unsound;
 
 use crate::etcd::Revision;
 

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use crate::Failure;
 use crate::disk::map::Map;
 use crate::space::Blocks;
 use crate::store::State;
@@ -12,6 +13,8 @@ use crate::store::State;
 /// A census reads every map, so it waits until one in so many has been lost. That strands at most
 /// a thousandth of a drive.
 const MAPS_PER_LOSS: u64 = 1024;
+/// If each finds more maps lost, then rewriting them does not help: two may share a block.
+const MOST_IN_VAIN: u32 = 64;
 
 pub struct Census {
     seen: Vec<u64>,
@@ -26,9 +29,13 @@ impl Census {
         lost > 0 && lost.saturating_mul(MAPS_PER_LOSS) >= state.stored_maps
     }
 
-    pub fn new(state: &State) -> Self {
-        let unjudged = state.space.segments();
-        Self { seen: vec![0; unjudged.end], unjudged, maps_lost: state.superblock.maps_lost }
+    pub fn begin(state: &mut State) {
+        let (unjudged, maps_lost) = (state.space.segments(), state.superblock.maps_lost);
+        state.census = Some(Self { seen: vec![0; unjudged.end], unjudged, maps_lost });
+        state.censuses_in_vain += 1;
+        if state.censuses_in_vain > MOST_IN_VAIN {
+            state.fail(Failure::Metadata { what: "a map that was rewritten many times".into() });
+        }
     }
 
     /// Notes a map as it is from now on, and its own address if it has one.

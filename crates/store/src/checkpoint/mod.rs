@@ -83,7 +83,7 @@ impl Checkpoint {
     /// With `must_finish`, compaction's round ends too, however little it has to show.
     pub fn begin(state: &mut State, must_finish: bool) -> Self {
         if Census::is_due(state) && state.compactor.sweep().is_none() {
-            state.census = Some(Census::new(state));
+            Census::begin(state);
             state.compactor.start_sweep();
         }
         state.compactor.begin_checkpoint(state.stored_maps, must_finish);
@@ -198,6 +198,9 @@ impl Checkpoint {
                 }
                 self.superblock.root = state.pages.root().0;
                 self.superblock.maps_lost += self.folder.maps_lost;
+                if self.superblock.maps_lost == 0 {
+                    state.censuses_in_vain = 0;
+                }
                 self.writes_in_flight = state.io.write_superblock(&self.superblock);
                 Step::Next(Phase::WriteSuperblocks)
             }

@@ -232,6 +232,7 @@ impl Recovered {
             pages,
             compactor: Compactor::new(superblock.layout.tuning),
             census: None,
+            censuses_in_vain: 0,
             has_failed: false,
             reader: Reader::new(),
             stored_maps,

@@ -49,6 +49,8 @@ pub struct State {
     pub compactor: Compactor,
     /// Rides on the compactor's sweep.
     pub census: Option<Census>,
+    /// Those begun since no lost map was last owed one.
+    pub censuses_in_vain: u32,
     pub reader: Reader,
     /// Blocks that the directory's maps take.
     pub stored_maps: u64,

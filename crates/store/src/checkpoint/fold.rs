@@ -134,6 +134,11 @@ impl Folder {
                 let is_in_the_way =
                     row.map(half).address().is_some_and(|at| state.compactor.is_vacating(at));
                 if is_lost || is_patched || is_forwarded || is_in_the_way {
+                    // Room for every map is kept back, so only a bitmap that lies can lack it.
+                    if state.space.free() == 0 && !is_uniform(&map) {
+                        let what = "the free-space bitmap".into();
+                        return state.fail(Failure::Metadata { what });
+                    }
                     writes.extend(replace_map(state, &mut row, half, &map));
                 }
                 if let Some(census) = &mut state.census {
@@ -223,6 +228,10 @@ fn forward(state: &mut State, name: Name, map: &mut Map) -> bool {
     any
 }
 
+fn is_uniform(map: &Map) -> bool {
+    map[0].marker().is_some() && map.iter().all(|slot| *slot == map[0])
+}
+
 /// Gives up a row's old map for `map`. Returns the block to write, if it needs one.
 fn replace_map(
     state: &mut State,
@@ -235,7 +244,7 @@ fn replace_map(
         state.index.cache.forget(address);
         state.stored_maps -= 1;
     }
-    if map[0].marker().is_some() && map.iter().all(|slot| *slot == map[0]) {
+    if is_uniform(map) {
         row.set_map(half, MapRef::Uniform(map[0]));
         return None;
     }

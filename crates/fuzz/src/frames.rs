@@ -34,7 +34,10 @@ pub fn run(bytes: &[u8]) {
     let (mut reader, mut is_intact) = (FrameReader::new(receiving), true);
     for step in input.steps() {
         let (frame, expected) = match step {
-            Step::Honest(message) => (seal(&mut key, message.clone()), Some(message)),
+            Step::Honest(message) => match seal(&mut key, message.clone()) {
+                frame if frame.is_empty() => continue,
+                frame => (frame, Some(message)),
+            },
             Step::Forged { message, edits, bulk, claimed_bulk } => {
                 let mut body = postcard::to_stdvec(&message).expect("it is plain data");
                 edits.iter().for_each(|edit| edit.apply(&mut body));
@@ -73,9 +76,10 @@ fn shake_hands(from: Endpoint, to: Endpoint, edit: Option<Edit>) -> Option<(Fram
     Some((dialer.verify(&acceptor.proof()).ok()?.sending, accepted.ok()?.receiving))
 }
 
+/// Empty if the message is too long to send.
 fn seal(key: &mut FrameKey, message: Message) -> Vec<u8> {
     let mut writer = FrameWriter::default();
-    writer.push(message).expect("no input makes so long a message");
+    let _ = writer.push(message);
     let frame = writer.seal(key).collect::<Vec<_>>().concat();
     writer.mark_sent(frame.len());
     assert_eq!(writer.unsent_bytes(), 0);

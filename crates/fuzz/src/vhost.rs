@@ -157,7 +157,9 @@ impl Connection {
         let (socket, theirs) = UnixStream::pair().expect("a pair of sockets");
         let registry = Poll::new().and_then(|poll| poll.registry().try_clone()).expect("a poller");
         let disk = Disk { name: "disk".into(), size_bytes: DISK_BYTES, read_only: guest.read_only };
-        let device = Device::new(theirs, disk, Rc::new(registry), [Token(0), Token(1)]).ok()?;
+        let device =
+            Device::new(theirs, disk, Default::default(), Rc::new(registry), [Token(0), Token(1)])
+                .ok()?;
         let event = eventfd(0, EventfdFlags::CLOEXEC).expect("an eventfd");
         let mut this = Self { device, socket, event, under_way: Vec::new() };
         this.control(2, false, &[features], &[]);

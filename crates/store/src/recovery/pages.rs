@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use super::Need;
 use crate::disk::layout::WORDS_PER_PAGE;
-use crate::disk::rows::{NoteRow, ObjectRow};
+use crate::disk::rows::{NoteRow, ObjectRow, Row};
 use crate::disk::superblock::Superblock;
 use crate::index::{Index, MapCache, Notes, Overlay, PageRef, PageTree, Table};
 use crate::io::{Expect, Fetched, Want};
@@ -91,8 +91,10 @@ impl PageLoader {
 
     pub fn finish(self) -> Result<(Superblock, Loaded), OpenError> {
         let layout = &self.superblock.layout;
-        let fits =
-            self.directory.len() <= layout.max_objects && self.notes.len() <= layout.max_notes;
+        let last_grave = self.directory.last().and_then(|row| row.key().grave_number());
+        let fits = self.directory.len() <= layout.max_objects
+            && self.notes.len() <= layout.max_notes
+            && last_grave < Some(u64::MAX / 2);
         if !(fits && self.directory.is_well_formed() && self.notes.is_well_formed()) {
             return Err(Failure::Metadata { what: "the directory".into() }.into());
         }

@@ -74,3 +74,4 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [On many machines](many-machines.md)
 - [The long runs](long-runs.md)
 - [Auditing claims](auditing-claims.md)
+- [Fuzzing, and clients that starve others](fuzzing.md)

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use holdfast_vhost::{Command, Device, Disk, Error, Outcome, Tag, Taken};
+use holdfast_vhost::{Closer, Command, Device, Disk, Error, Outcome, Tag, Taken};
 use mio::net::UnixStream;
 use mio::{Poll, Token};
 use rustix::event::{EventfdFlags, eventfd};
@@ -158,7 +158,7 @@ impl Connection {
         let registry = Poll::new().and_then(|poll| poll.registry().try_clone()).expect("a poller");
         let disk = Disk { name: "disk".into(), size_bytes: DISK_BYTES, read_only: guest.read_only };
         let device =
-            Device::new(theirs, disk, Default::default(), Rc::new(registry), [Token(0), Token(1)])
+            Device::new(theirs, disk, Closer::trusting(), Rc::new(registry), [Token(0), Token(1)])
                 .ok()?;
         let event = eventfd(0, EventfdFlags::CLOEXEC).expect("an eventfd");
         let mut this = Self { device, socket, event, under_way: Vec::new() };

@@ -38,7 +38,7 @@ fn device(poll: &Poll) -> (Device, UnixStream) {
     let (socket, registry) =
         (mio::net::UnixStream::from_std(ours), poll.registry().try_clone().unwrap());
     (
-        Device::new(socket, disk, Default::default(), Rc::new(registry), [Token(0), KICKS])
+        Device::new(socket, disk, crate::Closer::trusting(), Rc::new(registry), [Token(0), KICKS])
             .unwrap(),
         theirs,
     )

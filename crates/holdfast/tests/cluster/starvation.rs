@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use holdfast_campaign::{Cluster, PATIENCE, Role};
-use holdfast_nbd::client::{Address, Uri};
+use holdfast_nbd::client::{Address, Options, Uri};
 use holdfast_vhost::{Client, Command, SOCKET_EXTENSION};
 use holdfast_wire::Message;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
@@ -159,7 +159,8 @@ fn pass_lingering_socket(to: &UnixStream) -> Result<TcpStream> {
 fn descriptors_that_block() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     let (uri, data) = (cluster.volume("disk", "--size 64M")?, noise(1, MIB));
-    let mut honest = connect(&uri)?;
+    let options = Options { timeout: PATIENCE / 3, ..Options::default() };
+    let mut honest = holdfast_nbd::client::Client::connect_with(&uri, &options)?;
 
     let mut deaf = Client::connect(&vhost_socket(&uri))?;
     let mut interrupt = File::from(deaf.descriptors()[0].try_clone_to_owned()?);

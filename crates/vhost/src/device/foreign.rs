@@ -19,14 +19,22 @@ const MOST_MEMORY_FILES: usize = 32;
 
 /// Closes descriptors on threads of its own. Give each tenant one.
 #[derive(Clone, Default)]
-pub struct Closer(Arc<()>);
+pub struct Closer {
+    threads: Arc<()>,
+    is_trusting: bool,
+}
 
 impl Closer {
+    /// Closes on the caller's thread, for tests that make thousands of harmless connections.
+    pub fn trusting() -> Self {
+        Self { is_trusting: true, ..Self::default() }
+    }
+
     pub fn close(&self, files: Vec<OwnedFd>) {
-        if planted("vhost-closes-on-the-lane") {
+        if self.is_trusting || planted("vhost-closes-on-the-lane") {
             return;
         }
-        let busy = Arc::clone(&self.0);
+        let busy = Arc::clone(&self.threads);
         // If there is no thread to be had, they are closed here after all.
         let _ = std::thread::Builder::new().name("closer".into()).spawn(|| drop((files, busy)));
     }
@@ -34,7 +42,7 @@ impl Closer {
     /// Meanwhile, take no connection from this tenant.
     pub fn is_backed_up(&self) -> bool {
         // The other holders are a few devices.
-        Arc::strong_count(&self.0) > MOST_THREADS
+        Arc::strong_count(&self.threads) > MOST_THREADS
     }
 }
 

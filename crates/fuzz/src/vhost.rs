@@ -242,7 +242,7 @@ impl Connection {
                 None => {}
             },
             Step::Defer(nth) => {
-                self.remove(nth).map_or(Ok(()), |(tag, _)| self.device.defer(tag))?
+                self.remove(nth).map_or(Ok(()), |(tag, _)| self.device.defer(tag, Vec::new()))?
             }
             Step::Retry => self.device.retry_deferred(),
             Step::WantKicks(wanted) => self.device.want_kicks(wanted)?,

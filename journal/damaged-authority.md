@@ -41,3 +41,7 @@ The plot `old-image-beside-damage` in `holdfast simulate --profile ambush` build
 The plot first damaged any recent block, and 5 seeds in 100 still went back. There the damage had hit the drive's very last batch,
 which no later entry vouched for, so the store dropped it as a torn tail. Then no copy has a trace of the write, just as if every
 one had lied about its flush. Torn tails are normal after a cut, so stalling on them is no option. The README states that limit.
+
+In 4 seeds of about 1,700 the plot still met that case: the damaged copy came back one to three operations short of what was saved.
+Our first guess, that no later batch had followed, was wrong. The last batch had reused the very place that was then damaged, so
+such places are now left out.

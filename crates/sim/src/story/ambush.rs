@@ -215,7 +215,7 @@ impl<'a> World<'a> {
         self.take_snapshot(old);
         let before = self.slots[damaged].drive.image().clone();
         self.work()?;
-        let saved = self.blocks_written_since(damaged, &before);
+        let mut saved = self.blocks_written_since(damaged, &before);
         // Until a later batch vouches for it, a damaged batch is just a torn tail to its store. A short
         // spell of work may be all reads.
         let unvouched = self.slots[damaged].drive.image().clone();
@@ -224,6 +224,9 @@ impl<'a> World<'a> {
         }
         self.list_as_harmed(damaged, self.drive_in(damaged).expect("its server runs"));
         self.roll_back(&[old], None);
+        // On so small a drive, the very last batch may have reused one of those places.
+        let reused = self.blocks_written_since(damaged, &unvouched);
+        saved.retain(|block| !reused.contains(block));
         // Most of those blocks are dead by now, so half of the seeds look for one that is not.
         let (drive, group) = (&mut self.slots[damaged].drive, self.disks[0].info.groups[0]);
         let aims = self.dice.chance(0.5);

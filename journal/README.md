@@ -38,6 +38,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 
 - [Watching without being in the way](watching.md)
 - [Restoring the map](restoring-the-map.md)
+- [Planned restarts, and the package](planned-restarts.md)
 - [Managers without a leader](managers-without-a-leader.md)
 - [Placing groups and volumes](placing-groups-and-volumes.md)
 - [Moving copies: drains, the balancer and maintenance](moving-copies.md)

@@ -229,7 +229,9 @@ impl Topology {
                 drives_per_shard: 1,
                 drive_blocks: 4096,
                 groups_per_drive: dice.within(3..=4),
-                groups_per_volume: dice.within(3..=4),
+                // Three drives get three groups. Only a volume that skips some leaves holes among
+                // their ids, or has no group that the smallest drive leads.
+                groups_per_volume: dice.within(if profile == Profile::Churn { 1 } else { 3 }..=4),
                 ..usual
             },
             Profile::Migrations => Self { drive_blocks: 1 << 14, gateways: 3, ..usual },

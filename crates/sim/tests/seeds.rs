@@ -137,9 +137,9 @@ fn rack_cuts_during_recovery() {
 
 #[test]
 fn volume_churn() {
-    let tally = run(Some(Profile::Churn), 0..60);
-    assert!(count(&tally, "judged", "fences-were-collected") >= 50);
-    assert!(count(&tally, "judged", "a-refused-volume-started-later") >= 5);
+    let tally = run(Some(Profile::Churn), 0..120);
+    assert!(count(&tally, "judged", "fences-were-collected") >= 100);
+    assert!(count(&tally, "judged", "a-refused-volume-started-later") >= 10);
     assert!(count(&tally, "shard", "delete found by a sync") > 0);
 }
 

@@ -15,8 +15,10 @@ use crate::world::{Role, World};
 const MOST_GUESTS: usize = 4;
 /// The ledger, the lineage, and the gap above the last volume.
 const FIXED_NOTES: usize = 3;
-/// Far more than the small drive has notes for.
-const MOST_FILLERS: usize = 400;
+/// Far more than the small drive has notes for. A volume has one in each of its groups.
+const MOST_FENCES: usize = 1200;
+/// Enough to have tried the groups in which the small drive only follows.
+const REFUSALS_IN_A_ROW: usize = 6;
 
 impl World<'_> {
     pub(super) fn churn(&mut self) -> Result<(), Failure> {
@@ -81,13 +83,14 @@ impl World<'_> {
         // Leaders may still be handing back, but a copy that was dropped would be counted anew.
         let members = |world: &Self| world.groups().into_iter().flat_map(|it| it.members).collect();
         let before: Vec<_> = members(self);
-        let mut fillers = Vec::new();
+        let (mut fillers, mut refusals) = (Vec::new(), 0);
         let refused = loop {
             let filler = self.add_filler(fillers.len())?;
-            if filler.state == VolumeState::Failed {
+            refusals = if filler.state == VolumeState::Failed { refusals + 1 } else { 0 };
+            if refusals == REFUSALS_IN_A_ROW {
                 break filler;
-            } else if fillers.len() == MOST_FILLERS {
-                return Err(self.explain("no volume is ever refused", String::new()));
+            } else if fillers.len() * filler.groups.len() >= MOST_FENCES {
+                return Err(self.explain("volumes start without end", String::new()));
             }
             fillers.push(filler);
         };

@@ -28,12 +28,15 @@ pub fn drain(view: View, place: &Place) -> Outcome {
     Ok(change(view.map, &scope, |notices| _ = notices.draining.insert(scope.clone())))
 }
 
-/// Also undoes a removal.
+/// Also undoes the removal of the whole place. A part that was removed by itself stays so: it may
+/// have been switched off a moment ago, and still look fit to be given copies.
 pub fn undrain(view: View, place: &Place) -> Outcome {
     let (map, scope) = (view.map, find(view, place)?);
     Ok(change(map, &scope, |notices| {
         notices.draining.retain(|other| !includes(map, &scope, other));
-        notices.removed.retain(|&drive| !map.covers(&scope, drive));
+        if map.drives_in(&scope).all(|drive| notices.removed.contains(&drive)) {
+            notices.removed.retain(|&drive| !map.covers(&scope, drive));
+        }
     }))
 }
 

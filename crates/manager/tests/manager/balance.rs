@@ -192,6 +192,19 @@ fn a_rack_is_drained_and_removed_and_its_name_is_used_again() {
 }
 
 #[test]
+fn undraining_a_rack_does_not_bring_back_its_removed_server() {
+    let mut world = World::healthy(3, 6, 1);
+    world.call(0, Request::Drain { place: server("server0") }).unwrap();
+    world.run_until_balanced(300);
+    world.call(0, Request::Remove { place: server("server0") }).unwrap();
+    for (place, removed) in [(place(PlaceKind::Rack, "rack0"), 1), (server("server0"), 0)] {
+        world.call(0, Request::Undrain { place }).unwrap();
+        let drives = world.status(0).drives;
+        assert_eq!(drives.iter().filter(|it| it.duty == Duty::Removed).count(), removed);
+    }
+}
+
+#[test]
 fn a_drain_that_cannot_finish_is_refused() {
     let mut world = World::healthy(3, 3, 2);
     let mut refusal = |place| world.call(0, Request::Drain { place }).unwrap_err().message;

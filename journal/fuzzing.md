@@ -24,7 +24,7 @@ tests that we had know nothing of coverage, and none let a gateway with genuine 
 | `gateway` | 6 | 168,666 | 20,880 | Ten minutes, clean |
 | `config` | 2 | 4,492,700 | 5,874 | Ten minutes, clean |
 | `backup` | 3 | 278,420 | 13,082 | Ten minutes, clean |
-| `disk` | 3 | | | Each of three runs found a defect. Ten clean minutes are still owed. |
+| `disk` | 3 | 594,562 | 5,855 | Ten minutes, clean, after three runs that each found a defect |
 
 ## What it found
 

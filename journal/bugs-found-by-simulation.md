@@ -90,6 +90,14 @@ sync had emptied, until its next checkpoint, so another copy kept what it should
 **A flattened clone's bottom layer was never merged**, so overwritten blocks were never freed. Guarded by
 `snapshots_under_faults`.
 
+## Live migration
+
+**A dead guest kept the volume from a live one** (`migrations` 111106724 and 111109514 at 5eb394b; two seeds in 9,653). A
+destination's gateway restarted, and its guest ended without having reconnected, so there was no hang-up to notice. The
+guest's note stayed until the next tidying, up to a second later. Meanwhile the volume moved there for it, and a guest that
+booted on the other host was refused, which is for good. No data was lost. An owner now asks its host whether an unconnected
+guest still runs at the moment that it decides. The visitor may still fetch the volume for such a guest, which costs a handover.
+
 ## Not fixed
 
 **A cut during a blank drive's first format** can garble all four superblocks (seed 203877; once in about 200,000 seeds). The

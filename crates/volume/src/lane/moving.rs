@@ -42,8 +42,16 @@ impl Lane {
     pub(super) fn owners_move(&self, volume: &Volume) -> Option<Move> {
         let (id, visits) = (volume.spec().id, &volume.grant.visits);
         let term = visits.terms.current;
-        let mut guests =
-            self.residents.of(id).filter(|it| it.term.is_none_or(|it| it == term)).peekable();
+        // A guest that ends before it reconnects leaves a note until the next tidying, and a
+        // refusal is for good.
+        let is_there = |guest| {
+            self.is_connected(id, guest)
+                || self.cx.host.is_running(guest)
+                || planted("ended-guest-keeps-volume")
+        };
+        let mut guests = (self.residents.of(id))
+            .filter(|it| it.term.is_none_or(|it| it == term) && is_there(it.guest))
+            .peekable();
         let mut has_guest =
             || guests.peek().is_some() || self.has_client(id, |it| it == Standing::Resident(term));
         let Some(handover) = visits.handover else {

@@ -95,6 +95,18 @@ fn a_guest_that_has_not_reconnected_still_counts() {
 }
 
 #[test]
+fn a_guest_that_ends_before_it_reconnects_stops_counting_at_once() {
+    for reason in [Reason::Vacancy, Reason::Stranger] {
+        let mut rig = Rig::new();
+        rig.kill();
+        ask_for_volume(&mut rig, reason);
+        assert_eq!(step(&rig), Some(Move::Keep));
+        rig.host.end_guest(GUEST);
+        assert_eq!(step(&rig), Some(Move::Yield));
+    }
+}
+
+#[test]
 fn a_visit_lapses_ten_minutes_after_its_last_guest() {
     let mut rig = destination();
     rig.pass(700_000);

@@ -5,6 +5,7 @@
 
 use std::{io, panic, process};
 
+use nix::sys::signal::{SigSet, Signal};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -30,7 +31,8 @@ impl Termination {
 
     /// From now on SIGHUP too ends a wait, as a request to run the newly installed program.
     pub fn catch_reloads(&self) -> io::Result<()> {
-        self.0.add_signal(SIGHUP)
+        self.0.add_signal(SIGHUP)?;
+        Ok(SigSet::from(Signal::SIGHUP).thread_unblock()?)
     }
 
     pub fn requested(&mut self) -> bool {

@@ -4,7 +4,8 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, rolling};
+use holdfast_campaign::{Cluster, eventually, rolling};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::{MIB, connect, expect_at, loaded, noise, spec};
 
@@ -17,6 +18,19 @@ fn every_process_restarts_under_load() -> Result<()> {
     }
     assert_eq!(load.conclude(cluster)?.counts.failed, 0);
     Ok(())
+}
+
+#[test]
+fn a_gateway_survives_being_told_to_reload_while_it_reloads() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let uri = cluster.volume("disk", "--size 4M")?;
+    let gateway = cluster.process("gateway1")?.pid.and_then(Pid::from_raw).expect("it runs");
+    for _ in 0..500 {
+        kill_process(gateway, Signal::HUP)?;
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    eventually("the gateway to serve", || Ok(Some(connect(&uri)?.flush()?)))?;
+    cluster.finish()
 }
 
 #[test]

@@ -11,6 +11,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
+use nix::sys::signal::{SigSet, Signal};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
@@ -28,6 +29,10 @@ pub fn exec(program: &Path, listeners: &[OwnedFd]) -> io::Error {
     match bequeath(listeners) {
         Ok(inbox) => _ = command.env(HEIR, "1").stdin(OwnedFd::from(inbox)),
         Err(error) => tracing::warn!("guests will have to redial: {error}"),
+    }
+    // A second request to reload would end the successor, until it has begun to catch them.
+    if let Err(error) = SigSet::from(Signal::SIGHUP).thread_block() {
+        return error.into();
     }
     command.exec()
 }

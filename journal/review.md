@@ -143,3 +143,8 @@ give a wrong answer. Most of its findings need a hostile hypervisor.
 | `51935a9`: the disasters' sparse objects are piled in layers | The old ballast had become empty, since trims over nothing leave no rows. As strict: the rack cut still counts the objects, and the same sample is read back. |
 | `fa884bd`: `vast_discards` may run 60 seeds to reach five refusals | Sound. Every seed must still pass. A coin decides which seeds try, and one that tries and is not refused fails. |
 | `6c607ac`: a write whose order was never heard is not always a breach | The old check was wrong where orders did not cross the network. It is unchanged in any epoch whose first order was heard. |
+| `d2040ad`: `old-map-restored` with both revisions; a move's new member, once counted | Stricter. The old checks remain, and it closes the two gaps noted above for `04f33df` and `4fb5340`. |
+| `6ce5b28`: `old-image-beside-damage` spares reused places | Sound. The old plot could damage the last batch, a limit that the README already stated, and no check changed. A little narrower than needed: it spares what any later batch reused, and nothing counts the seeds that still do damage. Only the planted `understudy-needs-no-second` would show that none do. |
+| `e8e4404`: churn with volumes that skip groups, until six refusals in a row | Stricter. The old workload was blind, not wrong. About half of twice as many seeds keep the old shape, both quotas doubled, and 1,200 fences are the old 400 volumes in three groups. Only "a delete found by a sync" still needs just one seed. |
+| `dcc4645`, read again: `lane/sharing.rs` | **Weaker** in two places, and the old test was not wrong: the design changed. A deep queue that must never be held back now writes 4,000 blocks a second, not 8,000, because the assured rate for 4 KiB writes fell from 20,000 to 5,000. A flood may be squeezed to 4 blocks, not 16. Its ceiling is stricter, 24 for 32, and the committer's test is new. Not a fault test. |
+| `10ff502`: the fuzz target `gateway` excuses a false claim of lost writes | **Weaker, and open.** The old check found a real defect, which was documented and not fixed. The excuse is also **too wide**: after one `Closure::Behind`, any group may be stalled for any reason. It should cover only that group, and only `Stall::BehindGateway`. The other tenant's reads and writes are still checked. |

@@ -108,7 +108,62 @@ The author of those fixes ran the same campaign at `c09b1fc`, on a quiet machine
 writes, and `--seed 52` with `--drive-kind cached` 223,805. No promise was broken and no request failed. Runs on separate machines are in
 [long-runs.md](long-runs.md).
 
-## Not checked here
+## The second check
+
+After vhost-user-blk, migration, drains, TLS and the work on speed, the check was made again by someone who read only the documents.
+It used none of the project's checkers or load: its NBD client, vhost-user-blk client and judge were written for it in Python. They
+are not in the repository. The load average was 50 to 190, so answers were judged and no timing was.
+
+Four guests (write-back over three connections, write-through, vhost-user-blk with two queues, and one that nearly only flushes) sent
+log records under 4 KiB, overlapping page writes, writes of up to 2 MiB, FUA, trims and flushes, about 1,000 requests a second in all.
+Every sector named its place and its write. The judge required each sector to be linearizable for as long as its guest lived, across
+migrations too, and to hold what was saved after its host died. Every volume was read in full after each round of faults.
+
+There were six kinds of `holdfast local` cluster: simulated drives with 15 ms flushes; four racks with a 2 s rebuild grace; six servers with
+`--encryption always`; racks and gateways in network namespaces; real drive files; and real drive files on nbdfuse over nbdkit's cache.
+
+| Promised | Faults, or how it was checked |
+|---|---|
+| 1 and 2. Saved writes survive, in whole blocks | Power cuts of a server, a rack, all servers, the hypervisor and everything; again in recovery; under a flood; one rack returning late |
+| 3. Fresh reads, in order of arrival; a guest that lives keeps unflushed writes and gets no error | The same, and kills, SIGSTOP, partitions and one-way links |
+| 4. Damage is repaired, or is an error for that block until it is rewritten | Up to 1,500 blocks of a drive flipped, zeroed or misplaced; one block on all copies; drives that hang, fail, rot or lie |
+| 5. No write succeeds with one rack left, and no flush after 1 s | Racks frozen, killed or cut off; also after 12 s of idleness. No slack was allowed. |
+| Guests are served without one rack, or without managers and etcd | Requests had to finish while those were away |
+| A blank or old drive or etcd member catches up unaided | Wipes and old images, also in a power cut after which only one other rack returns at first |
+| A gateway's restart or reload loses nothing | SIGKILL, SIGTERM and SIGHUP, also while the servers have no power |
+| A migration's destination reads fresh data and takes over | Both kinds of client, with a fault during the handover, or cancelled |
+| A deposed gateway neither reads nor writes | `attach --force` while it is frozen, or cut off with a rack |
+| A snapshot is one instant, has whole requests and never changes; clones, rollbacks and dirty bitmaps agree with it | Faults during create, delete, flatten and rollback |
+| Drains, maintenance and rebuilds cost no answer | Faults during each |
+| A full cluster gives ENOSPC, a refused write does not land later, and a delete brings service back | Filled under load, then cut |
+| A current backup of the map restores under load, and an old one is refused | All of etcd wiped |
+| Rotation disturbs nobody; read-only, hypervisor and server credentials change nothing, and refusals are logged | Rotation with a fault; five commands for each role |
+
+Also promised, and **not checked**: every budget for time and memory; NBD over TCP; permits against a hostile hypervisor; expiry;
+hostile guests; rate limits and fair shares; resizing; the balancer's evenness; `accept-loss`; import and export; mixed versions.
+
+| Commit | Runs | Rounds | Reads | Writes and trims | Flushes | Found |
+|---|--:|--:|--:|--:|--:|---|
+| `f795a44` | 14 | 643 | 893,805 | 1,245,255 | 560,618 | The first, in all three runs that filled the drives |
+| `cec8f75` | 2 | 36 | 83,467 | 142,768 | 63,653 | |
+| `5eb394b` | 8 | 206 | 430,315 | 574,894 | 269,694 | The third, once |
+
+1. **Over vhost-user-blk, a write to a full cluster could take effect twice.** Part of it landed and was read, later writes covered that
+   part, and then the retry wrote it all again. Fixed in `5eb394b`: only the refused parts are retried. They may still land after
+   later overlapping writes, which [vhost-user.md](../docs/vhost-user.md) now says.
+2. **The same can happen when a gateway restarts** while a write is half done, because one of its groups is stalled. Random load did not
+   show it in 36 such rounds; a directed test did, in all 7 blocks that reached that state. It needs a guest that overlaps its own unanswered
+   write. It is not fixed, and is now among the README's limits.
+3. **A SIGHUP during a reload ended the gateway**, silently. The campaign saw it with three reloads a second apart, and bursts of signals
+   did it five times in five. Nothing was lost.
+
+**The judge can fail.** It caught 11 of 16 planted bugs: `no-barrier-before-ack`, `held-taken-for-durable`, `fua-ignored`,
+`vhost-flush-dropped`, `retained-writes-not-resent`, `retained-writes-not-recovered`, `flush-ignores-doubt`, `merge-drops-data`,
+`lost-block-reads-as-zeros`, `vhost-out-of-turn-unmarked`, and `barrier-not-sent` (on nbdkit's cache only, as a cluster that never came back).
+It also caught a torn and a garbled block forged in a record. In runs of 15 to 90 s it missed `voucher-age-ignored`,
+`reads-without-lease`, `old-drive-not-noticed`, `yielded-before-durable` and `read-not-verified`, so it says little about those defences.
+
+## Not checked either time
 
 Separate machines, real power loss and real drives. Delayed or reordered packets between real processes. An etcd member
 losing its own disk cache. The 30 s budget for serving after a whole cluster's power returns.

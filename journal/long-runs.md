@@ -51,3 +51,27 @@ put to the test here.
 
 **Noticed and left:** the same twelve drives were given between 32 and 64 groups, and more were founded during the faults. It does no
 harm to the promises, but the number should not depend on timing.
+
+## After migration, reshaping, permits and the second round of speed work
+
+Twelve 8-core virtual machines each ran `holdfast simulate --seeds N.. --duration 130s`, two with every profile and ten with one each.
+
+| Code | Seeds | Whole-cluster cuts | Failed |
+|---|--:|--:|--:|
+| 5eb394b, for 120 s | 91,550 | 870,405 | 8 |
+| 0f1c4de | 91,266 | 953,729 | 2 |
+
+Of the first eight, two were [a guest refused for a dead one's sake](bugs-found-by-simulation.md), one was a removed drive that an
+undrain brought back, and four were [a fault in the plot](damaged-authority.md). Those are mended.
+
+At 0f1c4de the same machines then ran `holdfast campaign --duration 150s --no-partitions --no-snapshots`, four of them with
+encryption forced on: 531 rounds of faults, with every promise kept and no failed request.
+
+**Found and not yet fixed**
+
+| Replay with `holdfast simulate --profile` | At | What happens |
+|---|---|---|
+| `migrations --seed 211100067` | 0f1c4de | **Promise 3, read strictly.** A guest's process is killed with a write in flight. A new guest on the same host reads it once the copies hold it. The host and all servers lose power 0.2 ms later, and the write is gone. It was never answered or saved, but the block changed without a write. The likely cure is that a read waits for durability when the write is another guest's (`obscure`, in `volume/src/stream/writes.rs`). |
+| `migrations --seed 211102570` | 0f1c4de | A guest that boots again after a hypervisor's cut in the middle of a migration is refused, and gets I/O errors. No data is lost. The cause is not yet known. |
+| `discards --seed 111601235` | 5eb394b | A neighbour's small zeroing gets ENOSPC from a directory that one volume's trims have overcrowded. |
+| `ambush --seed 110909734` | 6ce5b28 | `accept-loss` is refused once for a stalled group, probably in the instant in which it reads its damaged blocks again. |

@@ -76,24 +76,31 @@ database had 17.
 
 ## Speed
 
-`scripts/bench-frontends --rounds 5` at ba40125, with drives on tmpfs. **The 32 cores were crowded (load average 70 to 81), at which polling
-turns itself off.** Times are medians in µs. A ratio is vhost-user's over NBD's: the median, and range, of the five rounds' own ratios.
+`scripts/bench-frontends --rounds 3` at `6ce5b28`, on a quiet 32-core virtual machine with drives on tmpfs. Times are medians in µs.
+A ratio is vhost-user's over NBD's: the median, and range, of the three rounds' own ratios. Each run lasts 2 s.
 
 | Load | | NBD | vhost-user | Ratio |
 |---|---|--:|--:|--:|
-| One volume, 1,000 commits/s | Commit p50 | 477 | 487 | 1.02 (0.83–1.17) |
-| | Commit p99 | 7,807 | 7,583 | 0.99 (0.63–1.49) |
-| | Gateway's CPU per write | 98 | 98 | 1.00 (0.91–1.19) |
-| 16 volumes, skewed, 20,000/s | Commit p50 | 1,863 | 1,871 | 0.90 (0.54–1.30) |
-| | Commit p99 | 17,407 | 13,759 | 0.85 (0.47–1.02) |
-| | Gateway's CPU per write | 38 | 37 | 0.99 (0.92–1.12) |
-| 16 volumes, database, 5,000/s | Commit p50 | 1,311 | 1,439 | 0.99 (0.85–1.25) |
-| | Commit p99 | 15,231 | 11,071 | 0.78 (0.58–0.91) |
-| | Gateway's CPU per write | 103 | 96 | 0.95 (0.83–1.14) |
+| One volume, 1,000 commits/s | Commit p50 | 467 | 415 | 0.89 (0.89–0.95) |
+| | Commit p99 | 1,031 | 863 | 0.83 (0.74–0.89) |
+| | Gateway's CPU per write | 290 | 251 | 0.90 (0.86–0.96) |
+| | Client's CPU per write | 95 | 77 | 0.81 (0.79–0.85) |
+| 16 volumes, skewed, 20,000/s | Commit p50 | 277 | 257 | 0.83 (0.80–0.94) |
+| | Commit p99 | 655 | 587 | 0.90 (0.82–**2.49**) |
+| | Gateway's CPU per write | 194 | 193 | 1.00 (0.99–1.00) |
+| | Client's CPU per write | 54 | 45 | 0.80 (0.80–0.84) |
+| 16 volumes, database, 5,000/s | Commit p50 | 353 | 297 | 0.87 (0.84–0.91) |
+| | Commit p99 | 1,183 | 1,479 | **1.39** (1.16–1.99) |
+| | Gateway's CPU per write | 423 | 397 | 0.95 (0.94–0.97) |
+| | Client's CPU per write | 82 | 67 | 0.81 (0.80–0.83) |
 
-**We expected a clear gain, and this shows none** but in the database's p99. A lane that sleeps must be woken, by an event descriptor just as by
-a socket, and a profile of the gateway was led by scheduling and by sends, with either kind of client. Two savings are not in these figures,
-and are so far unmeasured: a polling lane needs no kick, and a real guest's NBD requests also cross QEMU, which the benchmark's do not.
+The median commit is 11 to 17% shorter, and the client uses a fifth less CPU. **The database's p99 was worse in all three rounds**, and we
+have not found out why. The gateway's CPU includes its polling. A real guest's NBD requests also cross QEMU, which the benchmark's do not;
+that saving is unmeasured.
+
+Our first measurement, five rounds at `ba40125`, was on crowded cores (load average 70 to 81), where polling turns itself off. We expected a
+clear gain, and it showed none in p50 (ratios of 1.02, 0.90 and 0.99) and a clear one only in the database's p99 (0.78). A lane that sleeps must
+be woken, by an event descriptor just as by a socket, and a profile of the gateway was led by scheduling and by sends, with either kind of client.
 
 ## What we got wrong in the tests
 

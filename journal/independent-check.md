@@ -147,6 +147,10 @@ hostile guests; rate limits and fair shares; resizing; the balancer's evenness; 
 | `f795a44` | 14 | 643 | 893,805 | 1,245,255 | 560,618 | The first, in all three runs that filled the drives |
 | `cec8f75` | 2 | 36 | 83,467 | 142,768 | 63,653 | |
 | `5eb394b` | 8 | 206 | 430,315 | 574,894 | 269,694 | The third, once |
+| `0f1c4de`, after the fixes | 8 | 463 | 601,053 | 825,438 | 374,778 | Nothing |
+
+Five of the last eight ran for six minutes. A sixth stopped after 212 s, with a clean record, because the check itself gave `credential rotate`
+both `--all` and `--authority`. With that corrected its seed ran for 170 s more, beside a run of 20 rotations.
 
 1. **Over vhost-user-blk, a write to a full cluster could take effect twice.** Part of it landed and was read, later writes covered that
    part, and then the retry wrote it all again. Fixed in `5eb394b`: only the refused parts are retried. They may still land after
@@ -155,7 +159,7 @@ hostile guests; rate limits and fair shares; resizing; the balancer's evenness; 
    show it in 36 such rounds; a directed test did, in all 7 blocks that reached that state. It needs a guest that overlaps its own unanswered
    write. It is not fixed, and is now among the README's limits.
 3. **A SIGHUP during a reload ended the gateway**, silently. The campaign saw it with three reloads a second apart, and bursts of signals
-   did it five times in five. Nothing was lost.
+   did it five times in five. Nothing was lost. Fixed in `0f1c4de`, where it survived all five bursts.
 
 **The judge can fail.** It caught 11 of 16 planted bugs: `no-barrier-before-ack`, `held-taken-for-durable`, `fua-ignored`,
 `vhost-flush-dropped`, `retained-writes-not-resent`, `retained-writes-not-recovered`, `flush-ignores-doubt`, `merge-drops-data`,

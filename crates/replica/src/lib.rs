@@ -4,7 +4,7 @@
 //!
 //! The folders nest as the things do. A [`Shard`] is one thread's share of a server and has a few
 //! drives; a drive has a copy of each of its groups; every copy is a member, and one is also the
-//! leader. `context` holds what all of them share, and depends on none of them.
+//! primary. `context` holds what all of them share, and depends on none of them.
 
 mod config;
 mod context;

@@ -128,7 +128,7 @@ fn write_of(count: u16) -> Message {
             count,
         },
         payload: Some(Payload { checksums: vec![Checksum(1); blocks], bytes }),
-        footing: stream::Footing::Ground,
+        parent_relation: stream::ParentRelation::Ground,
         resend: false,
         report_held: false,
         heavy: false,

@@ -30,7 +30,7 @@ impl Config {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
-    /// How long before a shard's voucher runs out it is asked for the next.
+    /// How long before a shard's liveness proof runs out it is asked for the next.
     pub renewal: Duration,
     /// A stream that owes an answer and gives none for this long holds up flushes, and its
     /// group's other copies are asked who leads.
@@ -43,7 +43,7 @@ pub struct Timing {
     /// How often managers hear from the lane when nothing changes.
     pub report: Duration,
     /// A volume unused for this long gives back its memory. A shard that no flush has needed for
-    /// this long is asked for no more vouchers, and is pinged only this often.
+    /// this long is asked for no more liveness proofs, and is pinged only this often.
     pub idle: Duration,
     /// A visit ends when it has had no client for this long.
     pub visit: Duration,

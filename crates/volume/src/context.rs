@@ -14,7 +14,7 @@ use holdfast_wire::{Message, Outgoing};
 use crate::meter::Meter;
 use crate::permits::Permits;
 use crate::routes::Routes;
-use crate::sealed::Descent;
+use crate::sealed::ParentRead;
 use crate::{Answer, Completion, Config, Error, Host};
 
 pub struct Context {
@@ -27,7 +27,7 @@ pub struct Context {
     /// The outcomes of visitors' requests, by tag.
     pub for_visitors: VecDeque<(u64, Result<Answer, Error>)>,
     /// Reads that have fallen through their volumes, for the lane to take further.
-    pub descents: VecDeque<Descent>,
+    pub parent_reads: VecDeque<ParentRead>,
     pub last_number: u64,
     /// Something has changed that a manager may be waiting to hear.
     pub has_news: bool,
@@ -78,7 +78,7 @@ impl Alarm {
     }
 }
 
-/// Messages to send, and alarms to ring.
+/// Messages to send, and timers to fire.
 #[derive(Default)]
 pub struct Agenda {
     pub messages: VecDeque<Outgoing>,

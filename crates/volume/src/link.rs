@@ -1,6 +1,6 @@
 //! What a lane knows of one shard that leads some of its groups, and when to ask it again.
 //!
-//! Invariant: a voucher is dated from when its challenge was sent. Unlike the time of its arrival,
+//! Invariant: a liveness proof is dated from when its challenge was sent. Unlike the time of its arrival,
 //! this cannot flatter a shard whose words sat in a queue or in a paused gateway.
 
 use std::collections::BTreeSet;
@@ -15,7 +15,7 @@ use crate::Timing;
 use crate::config::pause_after;
 use crate::context::{Agenda, Alarm, Sleeper};
 
-/// A shard whose voucher was old has just pinged its followers, and hears from them in about this.
+/// A shard whose liveness proof was old has just pinged its followers, and hears from them in about this.
 const SOONEST_REPEAT: Duration = Duration::from_micros(200);
 const FIRST_NEED: Duration = Duration::from_millis(100);
 
@@ -27,9 +27,9 @@ pub struct Link {
     down_since: Option<Time>,
     /// The latest time that it has vouched for.
     vouched: Option<Time>,
-    /// Since when its vouchers have been due for renewal as they arrived.
+    /// Since when its liveness proofs have been due for renewal as they arrived.
     stale_since: Option<Time>,
-    /// Until when flushes are expected, so that vouchers are fetched before they are needed.
+    /// Until when flushes are expected, so that liveness proofs are fetched before they are needed.
     needed: Option<Time>,
     asked: Option<Time>,
     /// When the first ping since the last echo was sent.
@@ -42,7 +42,7 @@ pub struct Link {
 }
 
 impl Link {
-    /// It fetches one voucher unasked, since a flush is likely to follow an attach or a failover.
+    /// It fetches one liveness proof unasked, since a flush is likely to follow an attach or a failover.
     pub fn new(now: Time, shard: ShardId, address: SocketAddr) -> Self {
         Self {
             shard,
@@ -128,7 +128,7 @@ impl Link {
     }
 
     /// If the shard is in trouble, returns for how long.
-    pub fn ring(
+    pub fn handle_timeout(
         &mut self,
         now: Time,
         at: Time,

@@ -170,7 +170,7 @@ impl Routes {
         self.links.entry(shard).and_modify(|link| link.heard = now);
     }
 
-    /// Records a pong, or a voucher for some time. Returns the streams that can now open, and the
+    /// Records a pong, or a liveness proof for some time. Returns the streams that can now open, and the
     /// volumes that waited for it.
     pub fn echo(
         &mut self,
@@ -202,7 +202,7 @@ impl Routes {
 
     /// Pings the shard if that is due, and looks for its successors if it is in trouble. Returns
     /// whether it has been silent for so long that it should be taken for down.
-    pub fn ring(
+    pub fn handle_timeout(
         &mut self,
         (now, at): (Time, Time),
         shard: ShardId,
@@ -210,7 +210,7 @@ impl Routes {
         agenda: &mut Agenda,
     ) -> bool {
         let Some(link) = self.links.get_mut(&shard) else { return false };
-        let Some(trouble) = link.ring(now, at, timing, agenda) else { return false };
+        let Some(trouble) = link.handle_timeout(now, at, timing, agenda) else { return false };
         let hopeless = !link.is_down() && trouble.min(now - link.heard) >= timing.give_up;
         for id in link.groups.clone() {
             self.search(now, id, trouble, timing, agenda);

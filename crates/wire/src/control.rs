@@ -26,10 +26,10 @@ pub enum ToManager {
         group: GroupId,
         volume: VolumeId,
     },
-    /// Echoes a chore that is now durable in the group.
-    ChoreDone {
+    /// Echoes a layer task that is now durable in the group.
+    LayerTaskDone {
         group: GroupId,
-        chore: Chore,
+        layer_task: LayerTask,
     },
     /// A lane has started and needs its `start`.
     StartLane {
@@ -98,8 +98,8 @@ pub struct Orders {
     pub routes: Vec<Route>,
     /// Deleted volumes, for the groups that the shard leads or has no room to catch up with.
     pub purges: Vec<(GroupId, Purge)>,
-    /// For the groups that it leads. Repeated until `ChoreDone`.
-    pub chores: Vec<(GroupId, Chore)>,
+    /// For the groups that it leads. Repeated until `LayerTaskDone`.
+    pub layer_tasks: Vec<(GroupId, LayerTask)>,
     /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
     pub scrub_round: u64,
     /// Of the map that these come from.
@@ -116,17 +116,17 @@ pub struct Purge {
 
 /// Brings a group up to date with a volume's layers. docs/snapshots.md explains them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Chore {
+pub struct LayerTask {
     pub volume: VolumeId,
     /// Rises whenever a snapshot is deleted.
     pub shape: u64,
     /// Lower layers take no more writes, and may be read by anyone.
     pub sealed_below: LayerId,
     /// Of sealed layers only. A group works on one at a time, and ignores others meanwhile.
-    pub tidy: Option<Tidy>,
+    pub merge: Option<LayerMerge>,
 }
 
-impl Chore {
+impl LayerTask {
     /// A higher one supersedes a lower.
     pub fn urgency(&self) -> (u64, LayerId) {
         (self.shape, self.sealed_below)
@@ -134,14 +134,14 @@ impl Chore {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Tidy {
+pub enum LayerMerge {
     /// Whoever reads any of these layers reads all of them, so they move into the lowest.
     Merge(Layers),
     /// Nobody reads these.
     Drop(Layers),
 }
 
-impl Tidy {
+impl LayerMerge {
     pub fn layers(&self) -> &Layers {
         let (Self::Merge(layers) | Self::Drop(layers)) = self;
         layers

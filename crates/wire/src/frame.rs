@@ -271,7 +271,7 @@ mod tests {
 
     use super::*;
     use crate::control::{Report, ToManager};
-    use crate::peer::{Body, Envelope, Operation, Order, Pulse};
+    use crate::peer::{AppendHeader, Body, Envelope, Operation, Order};
     use crate::stream::{Reply, StreamId, ToLane};
 
     fn key() -> FrameKey {
@@ -287,10 +287,10 @@ mod tests {
         let extent = Extent { object: ObjectKey::default(), first: 0, count: 1 };
         let bytes = (0..bytes).map(|n| (n % 251) as u8).collect();
         let operation = Operation::Write { extent, payload: Payload { checksums: vec![], bytes } };
-        let pulse = Pulse { sequence: 1, settled: Version::ZERO, sent: 0 };
-        let order = Order::Append { pulse, operation, report_held: true };
+        let header = AppendHeader { sequence: 1, settled: Version::ZERO, sent: 0 };
+        let order = Order::Append { header, operation, report_held: true };
         let (group, from, to) = Default::default();
-        let body = Body::Order { pledge: 0, order };
+        let body = Body::Order { incarnation: 0, order };
         Message::Peer(Envelope { group, from, to, epoch: Epoch::ZERO, body })
     }
 

@@ -39,13 +39,13 @@ pub enum Message {
     FromManager(control::FromManager),
     Relay(relay::Relay),
     Notice(notice::Notice),
-    /// A ping from a lane that has flushes to answer. The shard replies with a `Voucher`.
+    /// A ping from a lane that has flushes to answer. The shard replies with a `LivenessProof`.
     Challenge {
         sent: u64,
     },
     /// Each group that the shard has not closed streams of was in touch with all its counted copies
     /// at most `age` before the challenge arrived.
-    Voucher {
+    LivenessProof {
         sent: u64,
         age: Duration,
     },

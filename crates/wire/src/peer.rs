@@ -1,7 +1,7 @@
 //! Between the copies of one group.
 //!
 //! Invariant: every message names its group, sender, receiver and epoch, and the receiver checks
-//! all four. Orders and their answers also name a pledge, which no restart can reproduce.
+//! all four. Orders and their answers also name an incarnation, which no restart can reproduce.
 
 use holdfast_block::{
     Block, BlockSet, Content, DriveId, Epoch, Extent, GroupId, LayerId, ObjectKey, Payload,
@@ -26,33 +26,33 @@ pub enum Body {
         route: Box<Route>,
         nonce: u64,
     },
-    /// Asks for a standing and binds nobody. `adrift` says that the asker follows no epoch.
+    /// Asks for a `ReplicaInfo` and binds nobody. `adrift` says that the asker follows no epoch.
     Poll {
         route: Box<Route>,
         nonce: u64,
         adrift: bool,
     },
-    /// To either of the above. `pledge` is given if a promise was made.
+    /// To either of the above. `incarnation` is given if a promise was made.
     Answer {
         nonce: u64,
-        pledge: Option<u64>,
-        standing: Box<Standing>,
+        incarnation: Option<u64>,
+        info: Box<ReplicaInfo>,
     },
     /// The sender of the last message acts on an older config than this.
     News(Box<Route>),
     /// The drive is not here, not yet started, hung or failed.
     Unavailable,
     Order {
-        pledge: u64,
+        incarnation: u64,
         order: Order,
     },
     Ack {
-        pledge: u64,
+        incarnation: u64,
         ack: Ack,
     },
-    /// The pledge is over, or unknown.
+    /// The incarnation is over, or unknown.
     Leave {
-        pledge: u64,
+        incarnation: u64,
     },
     /// Answered only by a whole copy that has applied the epoch's first `at_least` operations.
     Pull {
@@ -69,7 +69,7 @@ pub enum Body {
 
 /// What a copy knows of its own history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct ReplicaInfo {
     pub promised: Epoch,
     pub activated: Epoch,
     pub head: Version,
@@ -82,7 +82,7 @@ pub struct Standing {
     pub caught_up_in: Epoch,
     /// It has been dropped again and again, and asks to be left out for now.
     pub resting: bool,
-    /// It is pledged to the primary, and has lately heard from it.
+    /// It is promised to the primary, and has lately heard from it.
     pub hears_primary: bool,
 }
 
@@ -123,15 +123,15 @@ impl Lineage {
 pub enum Order {
     Follow(Follow),
     Append {
-        pulse: Pulse,
+        header: AppendHeader,
         operation: Operation,
         report_held: bool,
     },
-    /// Asks for an `Ack`, with an allowance of at least `wanted` if there is room.
+    /// Asks for an `Ack`, with credits of at least `wanted` if there is room.
     Confirm {
-        pulse: Pulse,
+        header: AppendHeader,
         wanted: u64,
-        /// Of the allowance. What operations have not used up, the primary has handed back.
+        /// Of the credits. What operations have not used up, the primary has handed back.
         spent: u64,
     },
 }
@@ -151,7 +151,7 @@ pub struct Follow {
 
 /// The primary's state, as of one order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct AppendHeader {
     /// The sequence number of the latest operation: in an `Append`, its own.
     pub sequence: u64,
     /// Durable on every counted copy.
@@ -168,7 +168,7 @@ pub enum Operation {
     },
     Zero {
         extent: Extent,
-        /// What its markers take of each copy's allowance.
+        /// What its markers take of each copy's credits.
         room: u8,
     },
     Fence {
@@ -180,7 +180,7 @@ pub enum Operation {
         object: ObjectKey,
         blocks: Vec<(u16, Content)>,
     },
-    /// Removes an object that no reader will miss. It leaves no trace; see [`Fence::tidied`].
+    /// Removes an object that no reader will miss. It leaves no trace; see [`Fence::merged`].
     Prune {
         object: ObjectKey,
     },
@@ -189,7 +189,7 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// How much of a copy's allowance it uses.
+    /// How much of a copy's credits it uses.
     pub fn data_blocks(&self) -> u64 {
         match self {
             Self::Write { extent, .. } => extent.count.into(),
@@ -262,10 +262,10 @@ pub struct Fence {
     pub sealed_below: LayerId,
     pub shape: u64,
     /// No object of the volume has been pruned after this; `Version::MAX` while some may be.
-    pub tidied: Version,
+    pub merged: Version,
 }
 
-/// Every number only rises during a pledge.
+/// Every number only rises during an incarnation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     /// Orders acks that arrive out of turn.
@@ -273,18 +273,18 @@ pub struct Ack {
     /// The sync is finished and durable, and so is a counted copy's activation.
     pub ready: bool,
     /// The sync has stopped: going on would mark intact blocks lost, because the source is damaged.
-    pub objects: bool,
+    pub source_is_damaged: bool,
     pub held: u64,
     pub durable: u64,
     /// The data blocks that the primary may send, counted from the `Follow`.
-    pub allowance: u64,
+    pub credits: u64,
     pub room: Room,
     /// What is left of the drive's directory is kept for writes, so only modest trims may add objects.
     pub is_crowded: bool,
     /// Not even those may.
     pub is_overcrowded: bool,
     pub room_for_fences: FenceRoom,
-    /// The latest [`Pulse::sent`].
+    /// The latest [`AppendHeader::sent`].
     pub echo: Option<u64>,
 }
 

@@ -87,14 +87,14 @@ impl Read {
 
 /// How a write's layer stands to the rest of its volume.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Footing {
+pub enum ParentRelation {
     /// Only the volume's own layers lie beneath it, so zeros need no marker where those are empty.
     Ground,
     /// It is zeros, and a clone's parent may have data there.
     Covering,
     /// It copies a clone's parent into the layer beneath all the clone's own. That changes nothing
     /// that anyone reads, so the layer may be sealed.
-    Underlay,
+    CopyUp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,7 +105,7 @@ pub struct Write {
     pub extent: Extent,
     /// `None` writes zeros.
     pub payload: Option<Payload>,
-    pub footing: Footing,
+    pub parent_relation: ParentRelation,
     /// It may have taken effect on an earlier stream, so it waits for room and is never refused.
     pub resend: bool,
     /// Report when it is held, and not only when it is durable.

@@ -49,7 +49,7 @@ fn clones_of_clones_read_through_and_need_no_manager() -> Result<()> {
     // The parent is reshaped, and its layers are merged, beneath its readers.
     cluster.run("snapshot create base@passing")?;
     cluster.run("snapshot delete base@passing")?;
-    await_tidy(&cluster, "base")?;
+    await_merge(&cluster, "base")?;
     expect_at(&mut export, 0, &tuned)?;
 
     cluster.cut_servers(1)?;
@@ -94,7 +94,7 @@ fn a_flattened_clone_outlives_its_parent() -> Result<()> {
 
     expect_at(&mut export, 0, &early)?;
     cluster.run("snapshot delete busy@early")?;
-    await_tidy(&cluster, "busy")?;
+    await_merge(&cluster, "busy")?;
     expect_at(&mut busy, 0, &data)?;
     expect_at(&mut open(&cluster, "idle")?, 0, &image)?;
     cluster.finish()

@@ -61,7 +61,7 @@ fn snapshots_keep_their_data_through_writes_deletes_and_power_cuts() -> Result<(
             cluster.start(&cluster.out_of_action())?;
         }
         expect_at(&mut disk, 0, &data)?;
-        await_tidy(&cluster, "db")?;
+        await_merge(&cluster, "db")?;
         eventually("its export to end", || Ok(reader.read(0, 512).err()))?;
     }
     expect_at(&mut disk, 0, &data)?;
@@ -82,7 +82,7 @@ fn a_copy_that_missed_a_merge_does_not_bring_old_layers_back() -> Result<()> {
     cluster.freeze(&["server1"])?;
     save(&mut disk, &noise(3, SIZE))?;
     (1..4).try_for_each(|n| cluster.run(&format!("snapshot delete db@s{n}")).map(drop))?;
-    await_tidy(&cluster, "db")?;
+    await_merge(&cluster, "db")?;
     for other in ["server2", "server3"] {
         cluster.start(&cluster.out_of_action())?;
         cluster.wait_healthy()?;
@@ -158,7 +158,7 @@ fn rollback_keeps_later_snapshots_and_spares_a_guest() -> Result<()> {
 
     cluster.run("snapshot rollback db@second")?;
     cluster.run("snapshot delete db@first")?;
-    await_tidy(&cluster, "db")?;
+    await_merge(&cluster, "db")?;
     expect(&cluster, "db", &second)?;
     expect(&cluster, "db@second", &second)?;
     expect(&cluster, "db@third", &third)?;
@@ -233,7 +233,7 @@ fn a_gateway_that_has_not_heard_of_a_delete_shows_no_other_data() -> Result<()> 
     let mut export = open(&cluster, "db@a")?;
     let delete = |cluster: &Cluster| {
         cluster.run("snapshot delete db@a")?;
-        await_tidy(cluster, "db")
+        await_merge(cluster, "db")
     };
     let read = Command::Read { offset: 0, length: BLOCK as u32 };
     assert!(behind_its_back(&mut cluster, delete, (&mut export, read))?.is_none());
@@ -251,7 +251,7 @@ fn backup_tools_read_the_changes_between_two_snapshots() -> Result<()> {
     cluster.run("snapshot create db@tuesday")?;
     disk.write(12 * MIB as u64, noise(3, MIB))?;
     cluster.run("snapshot delete db@passing")?;
-    await_tidy(&cluster, "db")?;
+    await_merge(&cluster, "db")?;
 
     let uri = |name| {
         Ok::<_, anyhow::Error>(cluster.run(&format!("volume uri db@{name}"))?.trim().to_owned())
@@ -326,7 +326,7 @@ fn space_comes_back() -> Result<()> {
     save(&mut disk, &noise(5, SIZE))?;
     disk.disconnect();
     cluster.run("snapshot rollback db@blank")?;
-    await_tidy(&cluster, "db")?;
+    await_merge(&cluster, "db")?;
     await_space_below(&cluster, empty + slack)?;
     cluster.run("volume delete db --force")?;
     await_space_below(&cluster, empty + MIB / 4)?;

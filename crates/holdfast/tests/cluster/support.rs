@@ -82,7 +82,7 @@ pub fn json(cluster: &Cluster, arguments: &str) -> Result<Value> {
     Ok(serde_json::from_str(&cluster.run(&format!("{arguments} --json"))?)?)
 }
 
-pub fn await_tidy(cluster: &Cluster, volume: &str) -> Result<()> {
+pub fn await_merge(cluster: &Cluster, volume: &str) -> Result<()> {
     let is_tidy =
         || anyhow::Ok(json(cluster, &format!("volume show {volume}"))?["tidying"] == false);
     eventually("layers to be merged", || Ok(is_tidy()?.then_some(())))

@@ -1,16 +1,16 @@
 //! Moves a volume's layers along: vacated by its gateway, sealed by its groups, and then merged or
 //! dropped once no reader tells them apart.
 //!
-//! Invariant: every record that is written already holds its next chores, so progress needs no
-//! timer. A tidy concerns only sealed layers, and each one that finishes leaves fewer occupied.
+//! Invariant: every record that is written already holds its next layer tasks, so progress needs no
+//! timer. A merge concerns only sealed layers, and each one that finishes leaves fewer occupied.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use holdfast_plant::planted;
-use holdfast_wire::control::{Chore, Tidy};
+use holdfast_wire::control::{LayerMerge, LayerTask};
 
-use crate::mirror::{Edit, Errand, Mirror, Record, VolumeRecord};
+use crate::mirror::{Edit, Mirror, PendingLayerTask, Record, VolumeRecord};
 
 /// The only way in which a volume's record is written.
 pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
@@ -20,19 +20,19 @@ pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
     // Until its layer is sealed, a deposed gateway can still read layers that a rollback gave up.
     let is_sealed = volume.history.sealed_below >= volume.history.vacated_below
         || planted("tidied-before-sealed");
-    let may_tidy = volume.history.tidying.is_none() && is_sealed;
-    let tidy = may_tidy.then(|| next_tidy(&volume)).flatten();
+    let may_merge = volume.history.tidying.is_none() && is_sealed;
+    let merge = may_merge.then(|| next_merge(&volume)).flatten();
     let VolumeRecord { spec, history, .. } = &mut volume;
     let shape = history.shape;
-    let errand = |sealed_below, tidy| {
-        let chore = Chore { volume: spec.id, shape, sealed_below, tidy };
-        Some(Errand { chore, groups: spec.groups.clone() })
+    let pending_task = |sealed_below, merge| {
+        let layer_task = LayerTask { volume: spec.id, shape, sealed_below, merge };
+        Some(PendingLayerTask { layer_task, groups: spec.groups.clone() })
     };
     if history.sealing.is_none() && history.sealed_below < history.vacated_below {
-        history.sealing = errand(history.vacated_below, None);
+        history.sealing = pending_task(history.vacated_below, None);
     }
-    if tidy.is_some() {
-        history.tidying = errand(history.sealed_below, tidy);
+    if merge.is_some() {
+        history.tidying = pending_task(history.sealed_below, merge);
     }
     map.put(Record::Volume(Box::new(volume)))
 }
@@ -62,7 +62,7 @@ pub fn absorb_writing_layer(volume: &mut VolumeRecord) {
     }
 }
 
-fn next_tidy(volume: &VolumeRecord) -> Option<Tidy> {
+fn next_merge(volume: &VolumeRecord) -> Option<LayerMerge> {
     let history = &volume.history;
     let readers: Vec<_> =
         history.snapshots.iter().map(|it| &it.layers).chain([&volume.spec.below]).collect();
@@ -75,8 +75,8 @@ fn next_tidy(volume: &VolumeRecord) -> Option<Tidy> {
         by_readers.entry((first, count)).or_default().push(layer);
     }
     by_readers.into_iter().find_map(|((first_reader, _), layers)| match first_reader {
-        None => Some(Tidy::Drop(layers.into_iter().collect())),
-        Some(_) => (layers.len() > 1).then(|| Tidy::Merge(layers.into_iter().collect())),
+        None => Some(LayerMerge::Drop(layers.into_iter().collect())),
+        Some(_) => (layers.len() > 1).then(|| LayerMerge::Merge(layers.into_iter().collect())),
     })
 }
 
@@ -84,7 +84,7 @@ pub fn is_tidying(volume: &VolumeRecord) -> bool {
     volume.history.tidying.is_some() || {
         let mut sealed = volume.clone();
         sealed.history.sealed_below = volume.spec.layer;
-        next_tidy(&sealed).is_some()
+        next_merge(&sealed).is_some()
     }
 }
 
@@ -102,21 +102,29 @@ pub fn awaits_gateway(volume: &VolumeRecord, generation: u64, layer: LayerId) ->
         && layer <= volume.spec.layer
 }
 
-/// Strikes off the groups that have done their chores.
-pub fn chores_done(map: &Mirror, id: VolumeId, done: &BTreeSet<(Chore, GroupId)>) -> Option<Edit> {
+/// Strikes off the groups that have done their layer tasks.
+pub fn layer_tasks_done(
+    map: &Mirror,
+    id: VolumeId,
+    done: &BTreeSet<(LayerTask, GroupId)>,
+) -> Option<Edit> {
     let old = map.volumes.get(&id)?;
     let mut volume = old.clone();
     let history = &mut volume.history;
-    let finish = |errand: &mut Errand| {
-        errand.groups.retain(|&group| !done.contains(&(errand.chore.clone(), group)));
-        errand.groups.is_empty()
+    let finish = |pending_task: &mut PendingLayerTask| {
+        pending_task
+            .groups
+            .retain(|&group| !done.contains(&(pending_task.layer_task.clone(), group)));
+        pending_task.groups.is_empty()
     };
-    if let Some(Errand { chore, .. }) = history.sealing.take_if(finish) {
-        history.sealed_below = chore.sealed_below;
+    if let Some(PendingLayerTask { layer_task, .. }) = history.sealing.take_if(finish) {
+        history.sealed_below = layer_task.sealed_below;
     }
-    if let Some(tidy) = history.tidying.take_if(finish).and_then(|errand| errand.chore.tidy) {
-        let kept = if let Tidy::Merge(layers) = &tidy { layers.lowest() } else { None };
-        history.occupied.retain(|&layer| !tidy.layers().contains(layer) || Some(layer) == kept);
+    if let Some(merge) =
+        history.tidying.take_if(finish).and_then(|pending_task| pending_task.layer_task.merge)
+    {
+        let kept = if let LayerMerge::Merge(layers) = &merge { layers.lowest() } else { None };
+        history.occupied.retain(|&layer| !merge.layers().contains(layer) || Some(layer) == kept);
     }
     (volume != *old).then(|| save(map, volume))
 }

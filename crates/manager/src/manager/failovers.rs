@@ -51,7 +51,7 @@ impl Failovers {
         }
     }
 
-    /// More proposals are likely to arrive at any moment, so long chores should wait.
+    /// More proposals are likely to arrive at any moment, so long tasks should wait.
     pub fn is_in_full_swing(&self, now: Time) -> bool {
         self.0.as_ref().is_some_and(|run| now - run.last_change < SWING)
     }

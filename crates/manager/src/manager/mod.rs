@@ -4,9 +4,9 @@
 //! request, to any manager, so a task that expires or finds no room is simply dropped.
 
 mod calls;
-mod chores;
 mod creations;
 mod failovers;
+mod layer_tasks;
 mod reports;
 mod tasks;
 mod upkeep;
@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, PermitKey, ShardId};
-use holdfast_wire::control::{Chore, FromManager, Orders, ToManager};
+use holdfast_wire::control::{FromManager, LayerTask, Orders, ToManager};
 use holdfast_wire::notice::{Culprit, Refusal, Refusals, Serial};
 use holdfast_wire::{Message, Node, Outgoing};
 
@@ -52,7 +52,7 @@ pub struct Manager {
     /// Lanes that a task is about to send their grants, with the groups that they cannot find.
     granting: BTreeMap<LaneId, BTreeSet<GroupId>>,
     /// What groups have done for each volume, until a task has recorded it.
-    chores_done: BTreeMap<VolumeId, BTreeSet<(Chore, GroupId)>>,
+    layer_tasks_done: BTreeMap<VolumeId, BTreeSet<(LayerTask, GroupId)>>,
     refusals: Refusals,
     refused: VecDeque<Refusal>,
     messages: VecDeque<Outgoing>,
@@ -64,7 +64,7 @@ pub struct Manager {
 struct PendingOrders {
     routes: BTreeSet<GroupId>,
     purges: BTreeSet<(GroupId, VolumeId)>,
-    chores: BTreeSet<(GroupId, Chore)>,
+    layer_tasks: BTreeSet<(GroupId, LayerTask)>,
 }
 
 impl Manager {
@@ -84,7 +84,7 @@ impl Manager {
             parked_check_at: now,
             orders: BTreeMap::new(),
             granting: BTreeMap::new(),
-            chores_done: BTreeMap::new(),
+            layer_tasks_done: BTreeMap::new(),
             refusals: Refusals::default(),
             refused: VecDeque::new(),
             messages: VecDeque::new(),
@@ -154,7 +154,9 @@ impl Manager {
             ToManager::Report(report) => self.handle_report(now, shard, report),
             ToManager::Enrol(enrolment) => self.begin(now, Job::Enrol(shard, Box::new(enrolment))),
             ToManager::Purged { group, volume } => self.begin(now, Job::Purged(volume, group)),
-            ToManager::ChoreDone { group, chore } => self.handle_chore_done(now, group, chore),
+            ToManager::LayerTaskDone { group, layer_task } => {
+                self.handle_layer_task_done(now, group, layer_task)
+            }
             ToManager::Propose(proposals) => {
                 for proposal in proposals {
                     self.failovers.note_proposal(now);
@@ -195,8 +197,8 @@ impl Manager {
         for lane in news.lanes {
             self.grant(now, lane, Vec::new());
         }
-        for (group, chore) in news.chores {
-            self.push_chore(group, chore);
+        for (group, layer_task) in news.layer_tasks {
+            self.push_layer_task(group, layer_task);
         }
         if news.scrub {
             for drive in self.map.drives.values() {
@@ -219,7 +221,7 @@ impl Manager {
                 purges: (pending.purges.into_iter())
                     .map(|(group, volume)| (group, self.map.purge(group, volume)))
                     .collect(),
-                chores: pending.chores.into_iter().collect(),
+                layer_tasks: pending.layer_tasks.into_iter().collect(),
                 scrub_round: self.map.scrub_round,
                 revision: backup::revision(&self.map),
             };

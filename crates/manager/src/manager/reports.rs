@@ -33,12 +33,12 @@ impl Manager {
             if is_behind
                 || !orders.routes.is_empty()
                 || !orders.purges.is_empty()
-                || !orders.chores.is_empty()
+                || !orders.layer_tasks.is_empty()
             {
                 let pending = self.orders.entry(shard).or_default();
                 pending.routes.append(&mut orders.routes);
                 pending.purges.append(&mut orders.purges);
-                pending.chores.append(&mut orders.chores);
+                pending.layer_tasks.append(&mut orders.layer_tasks);
             }
         }
         if !self.fleet.is_hearing(now, shard) {
@@ -80,7 +80,7 @@ impl Manager {
                 orders.purges.extend(purges().skip(start).chain(purges()).take(PURGES_AT_ONCE));
             }
             if copy.state == CopyState::Serving {
-                orders.chores.extend(self.chores_for(copy.group));
+                orders.layer_tasks.extend(self.layer_tasks_for(copy.group));
             }
             let stalled = matches!(copy.state, CopyState::Stalled(_));
             if stalled || is_excused || !summary.is_regular {

@@ -38,7 +38,7 @@ pub enum Job {
     Move(VolumeId, visits::Proposal),
     Vacated(VolumeId, u64, LayerId),
     Flattened(VolumeId, Parents),
-    ChoresDone(VolumeId),
+    LayerTasksDone(VolumeId),
     Purged(VolumeId, GroupId),
     /// A server has known the group in this config, which the mirror had not reached.
     Doubt(GroupId, u32),
@@ -94,7 +94,7 @@ impl Manager {
             Job::Call(call) => self.give_up(now, &call),
             Job::Create(batch) => self.abandon_creations(now, batch),
             Job::Grant(lane) => drop(self.granting.remove(&lane)),
-            Job::ChoresDone(volume) => drop(self.chores_done.remove(&volume)),
+            Job::LayerTasksDone(volume) => drop(self.layer_tasks_done.remove(&volume)),
             Job::Upkeep => self.upkeep.edit_ended(),
             _ => {}
         }
@@ -134,7 +134,7 @@ impl Manager {
                 layers::vacated(&self.map, *volume, *generation, *layer)
             }
             Job::Flattened(volume, parents) => clones::flattened(&self.map, *volume, *parents),
-            Job::ChoresDone(volume) => self.record_chores(*volume),
+            Job::LayerTasksDone(volume) => self.record_layer_tasks(*volume),
             Job::Purged(volume, group) => volumes::purged(&self.map, *volume, *group),
             Job::Call(call) => self.plan_call(now, call),
             Job::Create(_) | Job::Upkeep => None,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GroupRecord, LaneId};
-use holdfast_wire::control::Chore;
+use holdfast_wire::control::LayerTask;
 
 use super::records::FORMAT;
 use super::{DriveRecord, GatewayRecord, Key, Mirror, Provision, Record, VolumeRecord};
@@ -18,8 +18,8 @@ use crate::etcd::{Change, Entry, Revision};
 pub struct News {
     pub routes: BTreeSet<(DriveId, GroupId)>,
     pub lanes: BTreeSet<LaneId>,
-    /// Chores that have just been set.
-    pub chores: Vec<(GroupId, Chore)>,
+    /// Layer tasks that have just been set.
+    pub layer_tasks: Vec<(GroupId, LayerTask)>,
     pub scrub: bool,
     pub drive_added: bool,
     pub notices: bool,
@@ -201,15 +201,15 @@ impl Mirror {
         let id = volume.spec.id;
         self.volumes_by_name.insert(volume.spec.name.clone(), id);
         self.served_by_gateway.extend(volume.served().map(|served| (served, id)));
-        let owing = volume.history.errands().flat_map(|errand| &errand.groups);
-        self.chores_by_group.extend(owing.map(|&group| (group, id)));
+        let owing = volume.history.errands().flat_map(|pending_task| &pending_task.groups);
+        self.layer_tasks_by_group.extend(owing.map(|&group| (group, id)));
         self.volumes.insert(id, volume);
     }
 
     fn remove_volume(&mut self, id: VolumeId) {
         let Some(volume) = self.volumes.remove(&id) else { return };
         for &group in &volume.spec.groups {
-            self.chores_by_group.remove(&(group, id));
+            self.layer_tasks_by_group.remove(&(group, id));
         }
         self.volumes_by_name.remove(&volume.spec.name);
         for served in volume.served() {
@@ -220,9 +220,13 @@ impl Mirror {
     /// Notes who must hear that the volume is about to become `new`.
     fn announce_volume(&mut self, id: VolumeId, new: Option<&VolumeRecord>) {
         let old = self.volumes.get(&id);
-        for errand in new.iter().flat_map(|new| new.history.errands()) {
-            if !old.is_some_and(|old| old.history.errands().any(|it| it.chore == errand.chore)) {
-                self.news.chores.extend(errand.groups.iter().map(|&it| (it, errand.chore.clone())));
+        for pending_task in new.iter().flat_map(|new| new.history.errands()) {
+            if !old.is_some_and(|old| {
+                old.history.errands().any(|it| it.layer_task == pending_task.layer_task)
+            }) {
+                self.news.layer_tasks.extend(
+                    pending_task.groups.iter().map(|&it| (it, pending_task.layer_task.clone())),
+                );
             }
         }
         if old.zip(new).is_none_or(|(old, new)| !old.grants_as(new)) {

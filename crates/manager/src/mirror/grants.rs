@@ -102,7 +102,7 @@ impl VolumeRecord {
             .chain(self.history.exports().map(|(gateway, id, _)| (gateway, id)))
     }
 
-    /// Groups report their chores one by one, and gateways need not hear of each.
+    /// Groups report their layer tasks one by one, and gateways need not hear of each.
     pub(super) fn grants_as(&self, other: &Self) -> bool {
         fn granted(it: &VolumeRecord) -> impl PartialEq {
             let history = &it.history;

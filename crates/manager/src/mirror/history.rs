@@ -5,7 +5,7 @@
 
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{GatewayId, Source};
-use holdfast_wire::control::Chore;
+use holdfast_wire::control::LayerTask;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub struct History {
     /// Oldest first.
     pub snapshots: Vec<Snapshot>,
     /// The layers beneath the writing one that may hold something, ascending. A clone's layer 0 is
-    /// not among them until it has been flattened, so nothing tidies it before.
+    /// not among them until it has been flattened, so nothing merges it before.
     pub occupied: Vec<LayerId>,
     /// Rises whenever a snapshot is deleted.
     pub shape: u64,
@@ -22,8 +22,8 @@ pub struct History {
     /// No group takes a write beneath this.
     pub sealed_below: LayerId,
     /// These two are apart so that a long merge holds up no snapshot.
-    pub sealing: Option<Errand>,
-    pub tidying: Option<Errand>,
+    pub sealing: Option<PendingLayerTask>,
+    pub tidying: Option<PendingLayerTask>,
     /// The snapshots that a clone reads through to, nearest first. They do not change when one of
     /// those volumes is flattened, because the clone's gateway might not hear of it.
     pub parents: Vec<Source>,
@@ -48,10 +48,10 @@ pub struct Snapshot {
     pub exports: Vec<(GatewayId, VolumeId)>,
 }
 
-/// A chore, and the groups that have not yet done it.
+/// A layer task, and the groups that have not yet done it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Errand {
-    pub chore: Chore,
+pub struct PendingLayerTask {
+    pub layer_task: LayerTask,
     pub groups: Vec<GroupId>,
 }
 
@@ -66,7 +66,7 @@ impl History {
         snapshot.top() < self.sealed_below
     }
 
-    pub fn errands(&self) -> impl Iterator<Item = &Errand> {
+    pub fn errands(&self) -> impl Iterator<Item = &PendingLayerTask> {
         self.tidying.iter().chain(&self.sealing)
     }
 

@@ -17,12 +17,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GatewayId, GroupRecord, LaneId, Route, Site};
 use holdfast_plant::planted;
-use holdfast_wire::control::{Chore, Purge};
+use holdfast_wire::control::{LayerTask, Purge};
 use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::Gap;
 
 pub use follow::{News, Refusal};
-pub use history::{Errand, History, Snapshot};
+pub use history::{History, PendingLayerTask, Snapshot};
 pub use notices::{Notices, Scope, Window};
 pub use records::{
     Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, Record, VolumeRecord,
@@ -52,7 +52,7 @@ pub struct Mirror {
     /// Attached volumes and exports, each with the volume whose record has it.
     served_by_gateway: BTreeMap<(GatewayId, VolumeId), VolumeId>,
     volumes_by_group: BTreeSet<(GroupId, VolumeId)>,
-    chores_by_group: BTreeSet<(GroupId, VolumeId)>,
+    layer_tasks_by_group: BTreeSet<(GroupId, VolumeId)>,
     purges_by_group: BTreeSet<(GroupId, VolumeId)>,
     /// The bytes of volumes that each group would hold if they were written in full.
     provisioned: BTreeMap<GroupId, u64>,
@@ -202,11 +202,13 @@ impl Mirror {
     }
 
     /// What the group has yet to do, for any volume.
-    pub fn chores_in(&self, group: GroupId) -> impl Iterator<Item = &Chore> {
+    pub fn layer_tasks_in(&self, group: GroupId) -> impl Iterator<Item = &LayerTask> {
         let volumes =
-            self.chores_by_group.range((group, VolumeId(0))..=(group, VolumeId(u32::MAX)));
+            self.layer_tasks_by_group.range((group, VolumeId(0))..=(group, VolumeId(u32::MAX)));
         let errands = volumes.flat_map(|(_, id)| self.volumes[id].history.errands());
-        errands.filter(move |errand| errand.groups.contains(&group)).map(|errand| &errand.chore)
+        errands
+            .filter(move |pending_task| pending_task.groups.contains(&group))
+            .map(|pending_task| &pending_task.layer_task)
     }
 
     pub fn provisioned(&self, group: GroupId) -> u64 {

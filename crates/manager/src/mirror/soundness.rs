@@ -59,5 +59,5 @@ fn is_sound_volume(volume: &VolumeRecord, keys: &BTreeSet<Key>) -> bool {
         && is_used(&spec.below)
         && history.snapshots.iter().all(|snapshot| is_used(&snapshot.layers))
         && history.parents.iter().all(|parent| is_striped(&parent.groups))
-        && history.errands().all(|errand| all_exist(&errand.groups, keys))
+        && history.errands().all(|pending_task| all_exist(&pending_task.groups, keys))
 }

@@ -17,11 +17,11 @@ pub struct Server {
     pub bays: Vec<Bay>,
     pub routes: BTreeMap<GroupId, Route>,
     pub purges: BTreeSet<(GroupId, VolumeId)>,
-    pub chores: BTreeSet<(GroupId, Chore)>,
-    /// Every tidy that it has been asked for.
-    pub tidies: BTreeSet<Tidy>,
+    pub layer_tasks: BTreeSet<(GroupId, LayerTask)>,
+    /// Every merge that it has been asked for.
+    pub merges: BTreeSet<LayerMerge>,
     /// What was sealed when each of them was.
-    pub tidied_under: BTreeSet<holdfast_block::LayerId>,
+    pub merged_under: BTreeSet<holdfast_block::LayerId>,
     pub scrub_round: u64,
 }
 
@@ -80,9 +80,9 @@ impl Server {
             bays: (0..drives).map(|bay| Bay::blank(DriveId(number as u64 * 256 + bay))).collect(),
             routes: BTreeMap::new(),
             purges: BTreeSet::new(),
-            chores: BTreeSet::new(),
-            tidies: BTreeSet::new(),
-            tidied_under: BTreeSet::new(),
+            layer_tasks: BTreeSet::new(),
+            merges: BTreeSet::new(),
+            merged_under: BTreeSet::new(),
             scrub_round: 0,
         }
     }
@@ -106,11 +106,16 @@ impl Server {
             }
             FromManager::Orders(orders) => {
                 self.purges.extend(orders.purges.iter().map(|(group, it)| (*group, it.volume)));
-                self.tidies
-                    .extend(orders.chores.iter().filter_map(|(_, chore)| chore.tidy.clone()));
-                let tidying = orders.chores.iter().filter(|(_, chore)| chore.tidy.is_some());
-                self.tidied_under.extend(tidying.map(|(_, chore)| chore.sealed_below));
-                self.chores.extend(orders.chores);
+                self.merges.extend(
+                    orders
+                        .layer_tasks
+                        .iter()
+                        .filter_map(|(_, layer_task)| layer_task.merge.clone()),
+                );
+                let tidying =
+                    orders.layer_tasks.iter().filter(|(_, layer_task)| layer_task.merge.is_some());
+                self.merged_under.extend(tidying.map(|(_, layer_task)| layer_task.sealed_below));
+                self.layer_tasks.extend(orders.layer_tasks);
                 self.scrub_round = self.scrub_round.max(orders.scrub_round);
                 orders.routes
             }
@@ -133,8 +138,10 @@ impl Server {
         let purges = std::mem::take(&mut self.purges).into_iter();
         let mut requests: Vec<_> =
             purges.map(|(group, volume)| ToManager::Purged { group, volume }).collect();
-        let chores = std::mem::take(&mut self.chores).into_iter();
-        requests.extend(chores.map(|(group, chore)| ToManager::ChoreDone { group, chore }));
+        let layer_tasks = std::mem::take(&mut self.layer_tasks).into_iter();
+        requests.extend(
+            layer_tasks.map(|(group, layer_task)| ToManager::LayerTaskDone { group, layer_task }),
+        );
         for (index, bay) in self.bays.iter().enumerate().filter(|(_, b)| b.known_starts.is_none()) {
             requests.push(ToManager::Enrol(Enrolment {
                 map_revision: 0,

@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use holdfast_block::{LayerId, Layers};
 use holdfast_manager::api::*;
 use holdfast_map::Endpoint;
-use holdfast_wire::control::{self, LaneReport, Parents, Tidy, ToManager, VolumeReport};
+use holdfast_wire::control::{self, LaneReport, LayerMerge, Parents, ToManager, VolumeReport};
 
 use crate::volumes::{attach, grants, lane, refusal, start};
 use crate::world::{World, create};
@@ -73,8 +73,8 @@ fn layers(ids: &[u32]) -> Layers {
 }
 
 /// Those asked for since the last call.
-fn tidies(world: &mut World) -> Vec<Tidy> {
-    let asked = world.servers.iter_mut().flat_map(|server| std::mem::take(&mut server.tidies));
+fn merges(world: &mut World) -> Vec<LayerMerge> {
+    let asked = world.servers.iter_mut().flat_map(|server| std::mem::take(&mut server.merges));
     asked.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
@@ -96,15 +96,15 @@ fn a_snapshot_is_sealed_only_after_its_gateway_has_left_it() {
 }
 
 #[test]
-fn nothing_is_tidied_until_a_rollback_has_sealed_the_old_writers_layer() {
+fn nothing_is_merged_until_a_rollback_has_sealed_the_old_writers_layer() {
     let mut world = world_with("db");
     run(&mut world, [take("db@a"), take("db@b"), delete("db@b")]);
     world.run(10);
-    world.servers.iter_mut().for_each(|server| server.tidied_under.clear());
+    world.servers.iter_mut().for_each(|server| server.merged_under.clear());
     let before = world.volume(0, Request::Show { name: "db".into() });
     run(&mut world, [rollback("db@a", 1)]);
     world.run(10);
-    let under: BTreeSet<_> = world.servers.iter().flat_map(|it| it.tidied_under.clone()).collect();
+    let under: BTreeSet<_> = world.servers.iter().flat_map(|it| it.merged_under.clone()).collect();
     assert!(!before.tidying);
     // Two snapshots and the delete each began a layer, so the rollback began layer 4.
     assert_eq!(under, BTreeSet::from([LayerId(4)]));
@@ -114,21 +114,24 @@ fn nothing_is_tidied_until_a_rollback_has_sealed_the_old_writers_layer() {
 fn only_layers_with_the_same_readers_are_merged() {
     let mut world = world_with("db");
     run(&mut world, [take("db@a"), take("db@b"), take("db@c")]);
-    assert_eq!(tidies(&mut world), []);
+    assert_eq!(merges(&mut world), []);
     run(&mut world, [rollback("db@a", 1), take("db@d"), rollback("db@a", 1)]);
-    assert_eq!(tidies(&mut world), [Tidy::Drop(layers(&[3]))]);
+    assert_eq!(merges(&mut world), [LayerMerge::Drop(layers(&[3]))]);
     // Layer 0 is where c's branch and d's part.
     run(&mut world, [delete("db@a")]);
-    assert_eq!(tidies(&mut world), []);
+    assert_eq!(merges(&mut world), []);
     run(&mut world, [delete("db@b")]);
-    assert_eq!(tidies(&mut world), [Tidy::Merge(layers(&[1, 2]))]);
+    assert_eq!(merges(&mut world), [LayerMerge::Merge(layers(&[1, 2]))]);
     run(&mut world, [delete("db@c")]);
-    assert_eq!(tidies(&mut world), [Tidy::Merge(layers(&[0, 4])), Tidy::Drop(layers(&[1]))]);
+    assert_eq!(
+        merges(&mut world),
+        [LayerMerge::Merge(layers(&[0, 4])), LayerMerge::Drop(layers(&[1]))]
+    );
     run(&mut world, [delete("db@d")]);
-    assert_eq!(tidies(&mut world), [Tidy::Merge(layers(&[0, 5]))]);
+    assert_eq!(merges(&mut world), [LayerMerge::Merge(layers(&[0, 5]))]);
     assert!(!world.volume(0, Request::Show { name: "db".into() }).tidying);
     world.run(10);
-    assert_eq!(tidies(&mut world), []);
+    assert_eq!(merges(&mut world), []);
 }
 
 #[test]
@@ -191,8 +194,9 @@ fn a_group_that_refuses_a_clone_is_sealed_again() {
     };
     world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
     let is_sealed_again = |world: &World| {
-        let mut chores = world.servers.iter().flat_map(|server| &server.chores);
-        chores.any(|(group, chore)| *group == lost && chore.sealed_below == LayerId(1))
+        let mut layer_tasks = world.servers.iter().flat_map(|server| &server.layer_tasks);
+        layer_tasks
+            .any(|(group, layer_task)| *group == lost && layer_task.sealed_below == LayerId(1))
     };
     assert!((0..10).any(|_| {
         world.tick();

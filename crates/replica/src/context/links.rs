@@ -194,7 +194,7 @@ mod tests {
     }
 
     #[test]
-    fn a_voucher_ages_with_an_unheard_follower_until_that_is_given_up() {
+    fn a_liveness_proof_ages_with_an_unheard_follower_until_that_is_given_up() {
         let [own, follower, primary] =
             [0, 1, 2].map(|index| ShardId { server: ServerId(1), index });
         let (timing, post) = (&Timing::default(), &mut Post::new(own));

@@ -25,7 +25,7 @@ pub enum Purpose {
     GuestRead {
         id: u64,
     },
-    Tidying {
+    LayerMerger {
         id: u64,
     },
     /// This copy's side of a comparison that it started.
@@ -55,8 +55,8 @@ pub struct Asker {
     pub drive: DriveId,
     pub epoch: Epoch,
     pub id: u64,
-    /// This copy's pledge when it was asked.
-    pub pledge: u64,
+    /// This copy's incarnation when it was asked.
+    pub incarnation: u64,
 }
 
 pub enum Found {

@@ -63,7 +63,7 @@ pub struct Local {
     /// Until then, the drive asks not to be counted again.
     pub resting_until: Time,
     /// Until then, it hands no group back: some gateway cannot reach their usual primary.
-    pub keeps_office_until: Time,
+    pub stays_primary_until: Time,
     /// Whom to wake as changes become durable, in order.
     pub awaiting: VecDeque<(Ticket, GroupId)>,
 }

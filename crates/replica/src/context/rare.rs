@@ -40,7 +40,7 @@ rare_paths! {
     GapPulled "delete found by a sync",
     FencesJoined "deleted volumes' fences joined",
     VolumeRefused "volume refused for lack of notes",
-    AllowanceHandedBack "unused room handed back",
+    CreditsHandedBack "unused room handed back",
     BlockRepaired "block repaired",
     BlockUnrepairable "block unrepairable",
     BlocksMergedDown "blocks merged down",

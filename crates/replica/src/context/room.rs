@@ -1,6 +1,6 @@
 //! The drive's free space, as promised to primaries.
 //!
-//! Invariant: the allowances outstanding never add up to more than the store will accept, and new
+//! Invariant: the credits outstanding never add up to more than the store will accept, and new
 //! writes stop while there is still a reserve for resends and for peering.
 
 use holdfast_store::Space;

@@ -3,12 +3,12 @@
 //! Invariant: all that a copy does in one config ends with that config. It is always a member; it
 //! also leads if the record names it, or else watches the primary if it is counted.
 
-mod canvass;
+mod config_proposal;
 pub mod fence_notes;
-mod leader;
 mod member;
 pub mod notes;
-mod petition;
+mod prepare_round;
+mod primary;
 mod votes;
 mod watch;
 
@@ -16,54 +16,54 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{BlockSet, DriveId, ObjectKey, Time, VolumeId};
 use holdfast_map::{LaneId, Route, ShardId};
-use holdfast_wire::control::{Chore, CopyState, Loss, Purge};
+use holdfast_wire::control::{CopyState, LayerTask, Loss, Purge};
 use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToPrimary};
 
-use self::canvass::Answer;
-use self::leader::Leader;
 use self::member::Member;
+use self::prepare_round::Answer;
+use self::primary::Primary;
 use self::watch::Watch;
 use crate::context::{Context, Found, Purpose};
 
 pub struct Roles {
     member: Member,
-    office: Office,
+    role: Role,
     /// Gateways waiting for news of the route, and until when.
     locating: BTreeMap<VolumeId, (LaneId, StreamId, Time)>,
 }
 
-enum Office {
+enum Role {
     None,
-    Leader(Box<Leader>),
+    Primary(Box<Primary>),
     Watch(Box<Watch>),
 }
 
 impl Roles {
     pub fn new(cx: &mut Context) -> Self {
-        Self { member: Member::load(cx), office: Office::None, locating: BTreeMap::new() }
+        Self { member: Member::load(cx), role: Role::None, locating: BTreeMap::new() }
     }
 
-    /// Takes up whatever office the route gives this copy.
-    pub fn take_office(&mut self, cx: &mut Context) {
+    /// Takes up whatever role the route gives this copy.
+    pub fn take_role(&mut self, cx: &mut Context) {
         let record = &cx.route.record;
-        self.office = if record.primary == cx.me() {
-            Office::Leader(Box::new(Leader::start(cx, self.member.promised())))
+        self.role = if record.primary == cx.me() {
+            Role::Primary(Box::new(Primary::start(cx, self.member.promised())))
         } else if record.counts(cx.me()) {
-            Office::Watch(Box::default())
+            Role::Watch(Box::default())
         } else {
-            Office::None
+            Role::None
         };
     }
 
     /// Ends every role of the old config. `cx` has the new route.
-    pub fn leave_office(&mut self, cx: &mut Context) {
-        if let Office::Leader(leader) = std::mem::replace(&mut self.office, Office::None) {
+    pub fn leave_role(&mut self, cx: &mut Context) {
+        if let Role::Primary(primary) = std::mem::replace(&mut self.role, Role::None) {
             let stays = cx.route.record.primary == cx.me();
             let closure = if stays { Closure::Reset } else { not_primary(cx.route) };
-            leader.resign(cx, &closure);
+            primary.resign(cx, &closure);
         }
-        self.member.end_pledge(cx);
+        self.member.end_incarnation(cx);
         for (lane, stream, _) in std::mem::take(&mut self.locating).into_values() {
             cx.reply(lane, stream, Reply::Located(cx.route.clone()));
         }
@@ -71,7 +71,7 @@ impl Roles {
 
     /// The drive cannot work, so tell the others rather than let them time out.
     pub fn withdraw(&mut self, cx: &mut Context) {
-        self.leave_office(cx);
+        self.leave_role(cx);
         for member in &cx.route.record.members {
             if member.drive != cx.me() {
                 cx.send(member.drive, self.member.promised(), Body::Unavailable);
@@ -80,46 +80,46 @@ impl Roles {
     }
 
     pub fn handle_peer(&mut self, cx: &mut Context, Envelope { from, epoch, body, .. }: Envelope) {
-        match (body, &mut self.office) {
+        match (body, &mut self.role) {
             (Body::Prepare { nonce, .. }, _) => self.member.handle_prepare(cx, from, epoch, nonce),
-            (Body::Order { pledge, order }, _) => {
-                self.member.handle_order(cx, from, epoch, pledge, order);
+            (Body::Order { incarnation, order }, _) => {
+                self.member.handle_order(cx, from, epoch, incarnation, order);
             }
             (Body::Pull { id, at_least, query }, _) => {
                 self.member.handle_pull(cx, from, epoch, id, at_least, query);
             }
-            (Body::Pulled { id, answer }, office) => {
+            (Body::Pulled { id, answer }, role) => {
                 self.member.handle_pulled(cx, id, answer);
-                if let (Some((object, blocks)), Office::Leader(leader)) =
-                    (self.member.damage.fetched.take(), office)
+                if let (Some((object, blocks)), Role::Primary(primary)) =
+                    (self.member.damage.fetched.take(), role)
                 {
-                    leader.handle_fetched(object, &blocks);
+                    primary.handle_fetched(object, &blocks);
                 }
             }
-            (Body::Poll { nonce, adrift, .. }, office) => {
+            (Body::Poll { nonce, adrift, .. }, role) => {
                 self.member.handle_poll(cx, from, nonce);
-                if let (true, Office::Leader(leader)) = (adrift, office) {
-                    leader.lose(cx, from);
+                if let (true, Role::Primary(primary)) = (adrift, role) {
+                    primary.lose(cx, from);
                 }
             }
-            (Body::Answer { nonce, pledge, standing }, office) => {
-                let answer = Answer { drive: from, pledge, standing: *standing };
-                match office {
-                    Office::Leader(leader) => leader.handle_answer(cx, nonce, answer),
-                    Office::Watch(watch) => watch.handle_answer(cx, nonce, answer),
-                    Office::None => {}
+            (Body::Answer { nonce, incarnation, info }, role) => {
+                let answer = Answer { drive: from, incarnation, info: *info };
+                match role {
+                    Role::Primary(primary) => primary.handle_answer(cx, nonce, answer),
+                    Role::Watch(watch) => watch.handle_answer(cx, nonce, answer),
+                    Role::None => {}
                 }
             }
-            (Body::Ack { pledge, ack }, Office::Leader(leader)) => {
-                leader.handle_ack(cx, from, pledge, ack);
+            (Body::Ack { incarnation, ack }, Role::Primary(primary)) => {
+                primary.handle_ack(cx, from, incarnation, ack);
             }
-            (Body::Leave { pledge }, Office::Leader(leader)) => {
-                leader.handle_leave(cx, from, pledge)
+            (Body::Leave { incarnation }, Role::Primary(primary)) => {
+                primary.handle_leave(cx, from, incarnation)
             }
-            (Body::Unavailable, Office::Leader(leader)) => {
-                leader.handle_unavailable(cx, from, epoch)
+            (Body::Unavailable, Role::Primary(primary)) => {
+                primary.handle_unavailable(cx, from, epoch)
             }
-            (Body::Unavailable, Office::Watch(watch)) => {
+            (Body::Unavailable, Role::Watch(watch)) => {
                 watch.handle_unavailable(cx, from, self.member.is_adrift());
             }
             (Body::News(_) | Body::Ack { .. } | Body::Leave { .. } | Body::Unavailable, _) => {}
@@ -128,12 +128,12 @@ impl Roles {
 
     pub fn handle_request(&mut self, cx: &mut Context, lane: LaneId, message: ToPrimary) {
         let stream = message.stream;
-        match (&message.request, &mut self.office) {
-            (&Request::Locate { known_config, unheard_for }, office) => {
-                if known_config < cx.route.record.config || matches!(office, Office::Leader(_)) {
+        match (&message.request, &mut self.role) {
+            (&Request::Locate { known_config, unheard_for }, role) => {
+                if known_config < cx.route.record.config || matches!(role, Role::Primary(_)) {
                     return cx.reply(lane, stream, Reply::Located(cx.route.clone()));
                 }
-                if let Office::Watch(watch) = office {
+                if let Role::Watch(watch) = role {
                     watch.handle_complaint(cx, unheard_for, self.member.is_adrift());
                 }
                 // Until after the lane has asked again, so that it always has a question waiting.
@@ -144,19 +144,19 @@ impl Roles {
                     cx.reply(lane, stream, Reply::Located(cx.route.clone()));
                 }
             }
-            (_, Office::Leader(leader)) => leader.handle_request(cx, lane, message),
+            (_, Role::Primary(primary)) => primary.handle_request(cx, lane, message),
             _ => cx.reply(lane, stream, Reply::Closed(not_primary(cx.route))),
         }
     }
 
     pub fn handle_found(&mut self, cx: &mut Context, purpose: Purpose, found: Found) {
-        match (purpose, found, &mut self.office) {
+        match (purpose, found, &mut self.role) {
             (
-                Purpose::GuestRead { id } | Purpose::Tidying { id },
+                Purpose::GuestRead { id } | Purpose::LayerMerger { id },
                 found,
-                Office::Leader(leader),
+                Role::Primary(primary),
             ) => {
-                leader.handle_found(cx, id, found, &mut self.member.damage);
+                primary.handle_found(cx, id, found, &mut self.member.damage);
             }
             (purpose, found, _) => self.member.handle_found(cx, purpose, found),
         }
@@ -164,10 +164,10 @@ impl Roles {
 
     pub fn handle_shard_down(&mut self, cx: &mut Context, shard: ShardId) {
         for site in cx.route.sites.iter().filter(|site| site.shard == shard) {
-            match &mut self.office {
-                Office::Leader(leader) => leader.lose(cx, site.drive),
+            match &mut self.role {
+                Role::Primary(primary) => primary.lose(cx, site.drive),
                 // The server may come back at once, but without the drive.
-                Office::Watch(watch) if site.drive == cx.route.record.primary => {
+                Role::Watch(watch) if site.drive == cx.route.record.primary => {
                     watch.handle_rumour(cx, self.member.is_adrift());
                 }
                 _ => {}
@@ -176,21 +176,21 @@ impl Roles {
     }
 
     pub fn handle_lane_down(&mut self, cx: &mut Context, lane: LaneId) {
-        if let Office::Leader(leader) = &mut self.office {
-            leader.handle_lane_down(cx, lane);
+        if let Role::Primary(primary) = &mut self.role {
+            primary.handle_lane_down(cx, lane);
         }
     }
 
     pub fn purge(&mut self, cx: &mut Context, purge: Purge) {
         self.member.purge_early(cx, purge.volume);
-        if let Office::Leader(leader) = &mut self.office {
-            leader.purge(cx, purge);
+        if let Role::Primary(primary) = &mut self.role {
+            primary.purge(cx, purge);
         }
     }
 
-    pub fn handle_chore(&mut self, chore: Chore) {
-        if let Office::Leader(leader) = &mut self.office {
-            leader.handle_chore(chore);
+    pub fn handle_layer_task(&mut self, layer_task: LayerTask) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.handle_layer_task(layer_task);
         }
     }
 
@@ -201,8 +201,8 @@ impl Roles {
     /// Does what the latest inputs have made possible, and sends what they have made due.
     pub fn advance(&mut self, cx: &mut Context) {
         self.member.advance(cx);
-        if let Office::Leader(leader) = &mut self.office {
-            leader.advance(cx, &self.member.damage);
+        if let Role::Primary(primary) = &mut self.role {
+            primary.advance(cx, &self.member.damage);
         }
     }
 
@@ -213,23 +213,23 @@ impl Roles {
             cx.reply(lane, stream, Reply::Located(cx.route.clone()));
         }
         self.member.tick(cx);
-        let busy = match &mut self.office {
-            Office::Leader(leader) => leader.tick(cx),
-            Office::Watch(watch) => {
+        let busy = match &mut self.role {
+            Role::Primary(primary) => primary.tick(cx),
+            Role::Watch(watch) => {
                 watch.tick(cx, self.member.is_adrift(), self.member.last_contact);
                 watch.is_polling()
             }
-            Office::None => false,
+            Role::None => false,
         };
         self.advance(cx);
         busy || self.member.is_busy()
     }
 
     pub fn state(&self, cx: &Context) -> CopyState {
-        match &self.office {
-            Office::Leader(leader) => leader.state(cx),
-            Office::Watch(watch) => watch.stall(cx).map_or(self.member.state(), CopyState::Stalled),
-            Office::None => self.member.state(),
+        match &self.role {
+            Role::Primary(primary) => primary.state(cx),
+            Role::Watch(watch) => watch.stall(cx).map_or(self.member.state(), CopyState::Stalled),
+            Role::None => self.member.state(),
         }
     }
 

@@ -10,7 +10,7 @@ use holdfast_wire::peer::Lineage;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const LEDGER: u64 = 0;
+const HARD_STATE: u64 = 0;
 const LINEAGE: u64 = 1;
 /// Never set.
 const NOTHING: u64 = 2;
@@ -21,7 +21,7 @@ pub const FENCE: u64 = 1 << 32;
 const FORMAT: u8 = 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct HardState {
     pub activated: Epoch,
     pub outdated: bool,
     pub settled: Version,
@@ -29,19 +29,19 @@ pub struct Ledger {
     pub settled_under: u32,
 }
 
-impl Ledger {
+impl HardState {
     pub fn load(store: &Store, group: GroupId) -> Self {
-        load(store, group, LEDGER).unwrap_or_default()
+        load(store, group, HARD_STATE).unwrap_or_default()
     }
 
     pub fn as_change(&self) -> Change {
-        set(LEDGER, self)
+        set(HARD_STATE, self)
     }
 }
 
 /// The last epoch whose starting state the copy held in full while counted.
 pub fn activated(store: &Store, group: GroupId) -> Epoch {
-    Ledger::load(store, group).activated
+    HardState::load(store, group).activated
 }
 
 /// The history that the copy holds, up to its head.

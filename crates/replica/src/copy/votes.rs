@@ -9,7 +9,7 @@ use holdfast_block::{DriveId, Epoch};
 use holdfast_map::{GroupRecord, MIN_COUNTED};
 use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
-use holdfast_wire::peer::Standing;
+use holdfast_wire::peer::ReplicaInfo;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -29,15 +29,15 @@ pub enum Verdict {
     Stalled(Stall),
 }
 
-pub fn votes(record: &GroupRecord, drive: DriveId, standing: &Standing) -> bool {
+pub fn votes(record: &GroupRecord, drive: DriveId, info: &ReplicaInfo) -> bool {
     record.member(drive).and_then(|member| member.counted_since).is_some_and(|since| {
-        let proven = standing.activated.config >= since && !standing.outdated;
+        let proven = info.activated.config >= since && !info.outdated;
         proven || record.open_vote || planted("incomplete-copy-votes")
     })
 }
 
-pub fn judge(record: &GroupRecord, answers: &[(DriveId, &Standing)]) -> Verdict {
-    let drives = |keep: &dyn Fn(DriveId, &Standing) -> bool| -> Vec<DriveId> {
+pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdict {
+    let drives = |keep: &dyn Fn(DriveId, &ReplicaInfo) -> bool| -> Vec<DriveId> {
         answers.iter().filter(|(drive, said)| keep(*drive, said)).map(|(drive, _)| *drive).collect()
     };
     let heard = drives(&|_, _| true);
@@ -48,7 +48,7 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &Standing)]) -> Verdict 
         let outdated = drives(&|drive, _| !voters.contains(&drive));
         return Verdict::Stalled(Stall::TooFewVotes { voters, outdated, missing });
     };
-    let is_able = |drive, said: &Standing| {
+    let is_able = |drive, said: &ReplicaInfo| {
         voters.contains(&drive) || said.caught_up_in >= best.activated.max(record_start(record))
     };
     let able_counted = drives(&|drive, said| record.counts(drive) && is_able(drive, said));
@@ -77,42 +77,42 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &Standing)]) -> Verdict 
 pub struct Source {
     pub drive: DriveId,
     /// If it proves to be damaged, another voter is next in line.
-    pub has_understudy: bool,
+    pub has_fallback_source: bool,
 }
 
 /// The authority, or the best voter that can take its place if it is among the `damaged`.
 ///
-/// An understudy's history is shorter, and an old image looks just like a copy that lost its cache.
+/// A fallback source's history is shorter, and an old image looks just like a copy that lost its cache.
 /// So it needs what the authority needed: a second voter that has no more than it has. Without one,
 /// going on would either undo writes that may have been saved, or give up blocks that are intact.
 pub fn source(
     record: &GroupRecord,
-    answers: &[(DriveId, &Standing)],
+    answers: &[(DriveId, &ReplicaInfo)],
     authority: DriveId,
     damaged: &[DriveId],
 ) -> Result<Source, Stall> {
-    let rank = |said: &Standing| (said.activated, said.head);
+    let rank = |said: &ReplicaInfo| (said.activated, said.head);
     let mut voters = answers.to_vec();
     voters.retain(|&(drive, said)| votes(record, drive, said));
     voters.sort_by_key(|&(drive, said)| (drive != authority, Reverse(rank(said))));
     // An open vote is given to old and empty copies too.
     let could_be_whole =
-        |own: &Standing| !own.outdated && answers.iter().all(|(_, said)| !exposes(said, own));
+        |own: &ReplicaInfo| !own.outdated && answers.iter().all(|(_, said)| !exposes(said, own));
     let mut line = voters.iter().filter(|&&(drive, said)| {
         !damaged.contains(&drive) && (drive == authority || could_be_whole(said))
     });
     let Some(&(drive, own)) = line.next() else {
-        return Ok(Source { drive: authority, has_understudy: false });
+        return Ok(Source { drive: authority, has_fallback_source: false });
     };
     // A copy that was dropped for being late still shows what the last epoch had saved.
-    let was_counted_last = |said: &Standing| said.activated == voters[0].1.activated;
+    let was_counted_last = |said: &ReplicaInfo| said.activated == voters[0].1.activated;
     let is_seconded = answers.iter().any(|&(other, said)| {
         let is_witness = votes(record, other, said) || was_counted_last(said);
         other != drive && is_witness && rank(said) <= rank(own) && could_be_whole(said)
     });
     let is_proven = drive == authority || own.unbroken || is_seconded || record.open_vote;
     if is_proven || planted("understudy-needs-no-second") {
-        Ok(Source { drive, has_understudy: line.next().is_some() })
+        Ok(Source { drive, has_fallback_source: line.next().is_some() })
     } else {
         Err(Stall::NewestIsDamaged { intact: drive })
     }
@@ -120,7 +120,7 @@ pub fn source(
 
 /// Whether `witness` proves that `voter` has gone back in time: it lacks a saved write, or missed an
 /// epoch that numbered writes, which happens only once every counted copy has activated it.
-fn exposes(witness: &Standing, voter: &Standing) -> bool {
+fn exposes(witness: &ReplicaInfo, voter: &ReplicaInfo) -> bool {
     !voter.lineage.contains(witness.settled) || voter.activated < witness.head.epoch
 }
 
@@ -131,9 +131,9 @@ fn record_start(record: &GroupRecord) -> Epoch {
 
 fn authority<'a>(
     record: &GroupRecord,
-    answers: &[(DriveId, &'a Standing)],
+    answers: &[(DriveId, &'a ReplicaInfo)],
     all_heard: bool,
-) -> Option<(DriveId, &'a Standing)> {
+) -> Option<(DriveId, &'a ReplicaInfo)> {
     let voters = || answers.iter().copied().filter(|(drive, said)| votes(record, *drive, said));
     let enough = if record.open_vote {
         // An operator chose these survivors, and the silent one may be the best of them.
@@ -174,10 +174,10 @@ mod tests {
         GroupRecord::found(group, &[A, B, C]).after(&proposal).unwrap()
     }
 
-    fn at(sequence: u64) -> Standing {
+    fn at(sequence: u64) -> ReplicaInfo {
         let head = EPOCH.at(sequence);
         let lineage = Lineage::default().extended_to(head);
-        Standing { activated: EPOCH, head, lineage, ..Standing::default() }
+        ReplicaInfo { activated: EPOCH, head, lineage, ..ReplicaInfo::default() }
     }
 
     fn is_stalled(verdict: Verdict) -> bool {
@@ -192,7 +192,7 @@ mod tests {
 
     #[test]
     fn a_silent_or_outdated_copy_is_dropped() {
-        let (record, old) = (record(&[A, B, C]), Standing { outdated: true, ..at(3) });
+        let (record, old) = (record(&[A, B, C]), ReplicaInfo { outdated: true, ..at(3) });
         let dropped = Verdict::Recount { counted: vec![A, B] };
         assert_eq!(judge(&record, &[(A, &at(5)), (B, &at(5))]), dropped);
         assert_eq!(judge(&record, &[(A, &at(5)), (B, &at(5)), (C, &old)]), dropped);
@@ -202,17 +202,17 @@ mod tests {
     fn one_vote_is_enough_only_without_a_restart() {
         let record = record(&[A, B]);
         assert!(is_stalled(judge(&record, &[(A, &at(5)), (C, &at(5))])));
-        let unbroken = Standing { unbroken: true, ..at(5) };
+        let unbroken = ReplicaInfo { unbroken: true, ..at(5) };
         let verdict = judge(&record, &[(A, &unbroken), (C, &at(1))]);
         assert_eq!(verdict, Verdict::Recruit { authority: A, recruit: C });
-        let caught_up = Standing { caught_up_in: EPOCH, ..at(5) };
+        let caught_up = ReplicaInfo { caught_up_in: EPOCH, ..at(5) };
         let verdict = judge(&record, &[(A, &unbroken), (C, &caught_up)]);
         assert_eq!(verdict, Verdict::Recount { counted: vec![A, B, C] });
     }
 
     #[test]
     fn a_copy_that_knows_of_more_saved_writes_stops_the_voters() {
-        let witness = Standing { settled: EPOCH.at(8), ..at(8) };
+        let witness = ReplicaInfo { settled: EPOCH.at(8), ..at(8) };
         assert!(is_stalled(judge(&record(&[A, B]), &[(A, &at(5)), (B, &at(5)), (C, &witness)])));
     }
 
@@ -222,19 +222,19 @@ mod tests {
         let later = Epoch { round: 2, ..EPOCH };
         let (old, head) = (at(5), later.at(3));
         let lineage = old.lineage.clone().extended_to(head);
-        let current = Standing { activated: later, head, lineage, ..Standing::default() };
+        let current = ReplicaInfo { activated: later, head, lineage, ..ReplicaInfo::default() };
         let record = record(&[A, B]);
-        let alone = Ok(Source { drive: B, has_understudy: false });
+        let alone = Ok(Source { drive: B, has_fallback_source: false });
         assert_eq!(source(&record, &[(A, &old), (B, &current)], B, &[]), alone);
         assert!(is_stalled(judge(&record, &[(A, &old), (B, &old), (C, &current)])));
 
-        let only_activated = Standing { activated: later, ..at(5) };
-        let backed = Ok(Source { drive: B, has_understudy: true });
+        let only_activated = ReplicaInfo { activated: later, ..at(5) };
+        let backed = Ok(Source { drive: B, has_fallback_source: true });
         assert_eq!(source(&record, &[(A, &old), (B, &only_activated)], B, &[]), backed);
     }
 
     #[test]
-    fn an_understudy_needs_a_second_voter_or_an_operator() {
+    fn a_fallback_source_needs_a_second_voter_or_an_operator() {
         let record = record(&[A, B, C]);
         let (short, middle, long) = (at(5), at(7), at(9));
         let answers = [(A, &short), (B, &middle), (C, &long)];
@@ -251,15 +251,15 @@ mod tests {
     #[test]
     fn an_accepted_loss_goes_back_to_the_copy_that_objected() {
         let record = record(&[A, B]).after_accepting_loss(&[A, B]).unwrap();
-        let damaged = Standing { activated: Epoch { round: 2, ..EPOCH }, ..at(9) };
+        let damaged = ReplicaInfo { activated: Epoch { round: 2, ..EPOCH }, ..at(9) };
         let chosen = |other| source(&record, &[(A, &other), (B, &damaged)], B, &[B]).unwrap().drive;
         assert_eq!(chosen(at(5)), A);
-        assert_eq!(chosen(Standing::default()), B, "an empty copy is no understudy");
+        assert_eq!(chosen(ReplicaInfo::default()), B, "an empty copy is no understudy");
     }
 
     #[test]
     fn a_known_old_image_seconds_nobody() {
-        let damaged = Standing { settled: EPOCH.at(6), ..at(9) };
+        let damaged = ReplicaInfo { settled: EPOCH.at(6), ..at(9) };
         let answers = [(A, &at(5)), (B, &at(7)), (C, &damaged)];
         let chosen = source(&record(&[A, B, C]), &answers, C, &[C]);
         assert_eq!(chosen, Err(Stall::NewestIsDamaged { intact: B }));

@@ -8,8 +8,8 @@ use std::time::Duration;
 use holdfast_block::{DriveId, Time};
 use holdfast_wire::control::Stall;
 
-use super::canvass::{Answer, Canvass, Question};
-use super::petition::Petition;
+use super::config_proposal::ConfigProposal;
+use super::prepare_round::{Answer, PrepareRound, Question};
 use super::votes::Verdict;
 use crate::context::{Context, Rare};
 
@@ -18,7 +18,7 @@ const STAND_IN_FOR: u32 = 32;
 
 #[derive(Default)]
 pub struct Watch {
-    poll: Option<Canvass>,
+    poll: Option<PrepareRound>,
     /// The primary answered a poll, so rumours are ignored until then.
     calm_until: Time,
     /// Since when the polls have found no primary.
@@ -27,7 +27,7 @@ pub struct Watch {
     /// answered a poll.
     complained: Option<Time>,
     answered: Time,
-    petition: Petition,
+    config_proposal: ConfigProposal,
     stall: Option<Stall>,
 }
 
@@ -37,7 +37,7 @@ impl Watch {
     }
 
     pub fn stall(&self, cx: &Context) -> Option<Stall> {
-        self.stall.clone().or_else(|| self.petition.stall(cx))
+        self.stall.clone().or_else(|| self.config_proposal.stall(cx))
     }
 
     /// Something suggests that the primary is gone, so check on it.
@@ -60,8 +60,8 @@ impl Watch {
         // One complaint proves nothing: the gateway may itself have been paused.
         let is_lasting = unheard_for > timing.silence && now - since > timing.heartbeat * 2;
         if is_lasting && self.answered > since && !adrift {
-            cx.local.keeps_office_until = now + timing.silence * STAND_IN_FOR;
-            self.petition.hand_over(cx, cx.me(), Rare::PrimaryMovedForGateway);
+            cx.local.stays_primary_until = now + timing.silence * STAND_IN_FOR;
+            self.config_proposal.hand_over(cx, cx.me(), Rare::PrimaryMovedForGateway);
         }
     }
 
@@ -103,7 +103,7 @@ impl Watch {
 
     fn start_poll(&mut self, cx: &mut Context, adrift: bool) {
         if self.poll.is_none() {
-            self.poll = Some(Canvass::start(cx, Question::Poll { adrift }));
+            self.poll = Some(PrepareRound::start(cx, Question::Poll { adrift }));
         }
     }
 
@@ -120,13 +120,13 @@ impl Watch {
             Verdict::Stalled(stall) => self.stall = Some(stall),
             _ if cx.now() < vacant_since + cx.timing().retry() * turn => {}
             Verdict::Recount { counted } => {
-                self.petition.recount(cx, counted, Rare::TakeoverProposed)
+                self.config_proposal.recount(cx, counted, Rare::TakeoverProposed)
             }
             Verdict::Recruit { authority, recruit } => {
                 // If the recruit hears the primary, only our link is broken, and the primary is
                 // already doing what we would do.
-                if poll.answer(recruit).is_some_and(|answer| !answer.standing.hears_primary) {
-                    self.petition.hand_over(cx, authority, Rare::TakeoverProposed);
+                if poll.answer(recruit).is_some_and(|answer| !answer.info.hears_primary) {
+                    self.config_proposal.hand_over(cx, authority, Rare::TakeoverProposed);
                 }
             }
             Verdict::Proceed { .. } => unreachable!("the primary is counted and has not answered"),

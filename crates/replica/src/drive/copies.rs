@@ -14,7 +14,7 @@ use holdfast_store::{Change, Entry};
 use super::stability::Stability;
 use crate::context::{Context, Local, Rare, Shared};
 use crate::copy::Roles;
-use crate::copy::notes::Ledger;
+use crate::copy::notes::HardState;
 
 pub struct Copies {
     pub local: Local,
@@ -24,7 +24,7 @@ pub struct Copies {
     /// Groups whose route is older than what the drive holds, with that route's freshness.
     pub gone_backwards: BTreeMap<GroupId, (u32, u64)>,
     stability: Stability,
-    /// Its copies hold no office and get no input.
+    /// Its copies hold no role and get no input.
     pub is_hung: bool,
 }
 
@@ -105,7 +105,7 @@ impl Copies {
             return Learned::Nothing;
         }
         let store = &self.local.store;
-        let been_in = Ledger::load(store, group).activated.max(store.head(group).epoch).config;
+        let been_in = HardState::load(store, group).activated.max(store.head(group).epoch).config;
         if record.config < been_in && !planted("map-may-go-backwards") {
             if is_current && self.gone_backwards.insert(group, route.freshness()).is_none() {
                 tracing::error!(%group, record.config, been_in, "refusing a map that went backwards");
@@ -143,8 +143,8 @@ impl Copies {
             old.as_ref().is_none_or(|(old, _)| old.record.config != route.record.config);
         let mut roles = old.map_or_else(|| Roles::new(cx), |(_, roles)| roles);
         if is_new_config && !self.is_hung {
-            roles.leave_office(cx);
-            roles.take_office(cx);
+            roles.leave_role(cx);
+            roles.take_role(cx);
         }
         self.copies.insert(group, (route.clone(), roles));
         self.note_change(shared, group);
@@ -153,7 +153,7 @@ impl Copies {
     fn erase(&mut self, shared: &mut Shared, route: &Route) -> Learned {
         let group = route.record.id;
         if let Some((_, mut roles)) = self.copies.remove(&group) {
-            roles.leave_office(&mut Context { shared, local: &mut self.local, route });
+            roles.leave_role(&mut Context { shared, local: &mut self.local, route });
         }
         tracing::info!(%group, drive = %self.local.id, "erasing a copy that has moved elsewhere");
         shared.rare.count(Rare::CopyErased);

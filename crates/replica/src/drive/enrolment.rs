@@ -12,7 +12,7 @@ use holdfast_wire::control::{self, ToManager};
 
 use crate::context::{Rare, Shared};
 use crate::copy::fence_notes;
-use crate::copy::notes::Ledger;
+use crate::copy::notes::HardState;
 
 pub struct Enrolment {
     /// The parts of the request that never change.
@@ -84,9 +84,9 @@ impl Enrolment {
                     store.groups().into_iter().filter(|&group| group != super::scrub::NOTES)
                 {
                     fence_notes::finish_purges(store, group)?;
-                    let ledger = Ledger::load(store, group);
-                    if is_outdated && ledger != Ledger::default() {
-                        let change = Ledger { outdated: true, ..ledger }.as_change();
+                    let hard_state = HardState::load(store, group);
+                    if is_outdated && hard_state != HardState::default() {
+                        let change = HardState { outdated: true, ..hard_state }.as_change();
                         store.submit(Entry { group, change, head: None })?;
                     }
                 }

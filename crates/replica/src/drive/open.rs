@@ -58,7 +58,7 @@ impl OpenDrive {
             counters: Default::default(),
             patient_until: shared.now,
             resting_until: shared.now,
-            keeps_office_until: shared.now,
+            stays_primary_until: shared.now,
             awaiting: VecDeque::new(),
         });
         Self {
@@ -146,8 +146,9 @@ impl OpenDrive {
         for &(group, purge) in &orders.purges {
             self.copies.with(shared, group, |roles, cx| roles.purge(cx, purge));
         }
-        for (group, chore) in &orders.chores {
-            self.copies.with(shared, *group, |roles, _| roles.handle_chore(chore.clone()));
+        for (group, layer_task) in &orders.layer_tasks {
+            self.copies
+                .with(shared, *group, |roles, _| roles.handle_layer_task(layer_task.clone()));
         }
         self.scrub.handle_round(orders.scrub_round);
     }
@@ -258,7 +259,7 @@ impl OpenDrive {
                 self.withdraw(shared);
             } else {
                 tracing::info!(slot, "the drive answers again");
-                self.copies.for_each(shared, |roles, cx| roles.take_office(cx));
+                self.copies.for_each(shared, |roles, cx| roles.take_role(cx));
             }
         }
         let mut is_busy = self.enrolment.is_busy() || self.scrub.is_hurried();

@@ -233,7 +233,7 @@ impl Node for Shard {
             }
             (Endpoint::Lane(_), Message::Challenge { sent }) => {
                 let age = links.vouch(now, timing, post);
-                post.send(from, None, Message::Voucher { sent, age });
+                post.send(from, None, Message::LivenessProof { sent, age });
             }
             (Endpoint::Manager(id), Message::Pong { sent }) => {
                 self.managers.handle_pong(id, Time(sent))

@@ -56,7 +56,7 @@ enum Timer {
     Dial(Endpoint),
     GiveUp(Token),
     Review,
-    Tidy,
+    LayerMerge,
 }
 
 pub(crate) struct Transport {
@@ -112,7 +112,7 @@ impl Transport {
             to_read: Vec::new(),
             to_flush: Vec::new(),
             inbox: VecDeque::new(),
-            timers: [Reverse((now() + TIDY_EVERY, Timer::Tidy))].into(),
+            timers: [Reverse((now() + TIDY_EVERY, Timer::LayerMerge))].into(),
             landing: Landing::default(),
             log: BreakageLog::default(),
             changes_seen: keyring.changes(),
@@ -167,7 +167,7 @@ impl Transport {
                 Timer::Dial(peer) => self.end_pause(peer),
                 Timer::GiveUp(token) => self.abandon(token, Breakage::TimedOut),
                 Timer::Review => self.review_next(now),
-                Timer::Tidy => self.tidy(now),
+                Timer::LayerMerge => self.tidy(now),
             }
         }
         self.flush();
@@ -279,6 +279,6 @@ impl Transport {
             link.outbox.shrink();
             link.state != State::Idle || link.listed || now - link.dial_from < TIDY_EVERY
         });
-        self.set_timer(now + TIDY_EVERY, Timer::Tidy);
+        self.set_timer(now + TIDY_EVERY, Timer::LayerMerge);
     }
 }

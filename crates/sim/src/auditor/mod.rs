@@ -99,31 +99,31 @@ impl Auditor {
 
     fn overhear_copy(&mut self, &Envelope { group, from, epoch, ref body, .. }: &Envelope) {
         match body {
-            Body::Order { order: Order::Append { pulse, operation, .. }, .. } => {
+            Body::Order { order: Order::Append { header, operation, .. }, .. } => {
                 let numbered = self.numbered.entry(group).or_default();
                 if numbered.epoch < epoch {
-                    let is_heard_from_start = pulse.sequence == 1;
+                    let is_heard_from_start = header.sequence == 1;
                     *numbered = Numbered { epoch, is_heard_from_start, ..Numbered::default() };
                 }
                 match operation {
                     _ if numbered.epoch != epoch => {}
                     Operation::Write { extent, payload } => {
                         let data = (*extent, payload.checksums[0]);
-                        numbered.writes.entry(data).or_insert(pulse.sequence);
+                        numbered.writes.entry(data).or_insert(header.sequence);
                     }
                     Operation::Fence { volume, fence } => {
-                        numbered.fences.entry((*volume, fence.holder)).or_insert(pulse.sequence);
+                        numbered.fences.entry((*volume, fence.holder)).or_insert(header.sequence);
                     }
                     _ => {}
                 }
-                if pulse.sequence == 1 {
+                if header.sequence == 1 {
                     self.claim("epoch-served", group, epoch, Fact::Activated(epoch));
                 }
-                self.claim("settled", group, epoch, Fact::Holds(pulse.settled, None));
+                self.claim("settled", group, epoch, Fact::Holds(header.settled, None));
             }
-            Body::Answer { standing, .. } => {
+            Body::Answer { info, .. } => {
                 let Some(record) = self.records.get(&group) else { return };
-                let (config, fact) = (record.config, Fact::Activated(standing.activated));
+                let (config, fact) = (record.config, Fact::Activated(info.activated));
                 self.claims.push(Claim { kind: "vote", group, config, only: Some(from), fact });
             }
             _ => {}

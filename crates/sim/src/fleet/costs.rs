@@ -68,7 +68,7 @@ impl Costs {
             Message::Ping { .. }
             | Message::Pong { .. }
             | Message::Challenge { .. }
-            | Message::Voucher { .. } => &mut self.heartbeats,
+            | Message::LivenessProof { .. } => &mut self.heartbeats,
             Message::ToPrimary(it) => match it.request {
                 Request::Open { .. } | Request::Locate { .. } => &mut self.searching,
                 _ => &mut self.replication,

@@ -22,7 +22,7 @@ impl World<'_> {
         self.insist("a snapshot does not become ready", |world| {
             Ok(world.confirm_snapshots()?.then_some(()))
         })?;
-        self.await_chores()?;
+        self.await_layer_tasks()?;
         for snapshot in self.live_snapshots() {
             let host = self.dice.pick(&self.machines_of(Role::Gateway));
             self.back_up(snapshot, host)?;
@@ -34,7 +34,7 @@ impl World<'_> {
     }
 
     /// Also checks that exactly the volumes and snapshots that should exist do.
-    fn await_chores(&mut self) -> Result<(), Failure> {
+    fn await_layer_tasks(&mut self) -> Result<(), Failure> {
         self.insist("flattening or tidying does not finish", |world| {
             let Response::Volumes(volumes) = world.call(Request::List)? else {
                 return Err(world.failure("a call got the wrong answer", "to a list".to_owned()));
@@ -66,7 +66,7 @@ impl World<'_> {
         let disks = self.live_disks();
         if self.dice.chance(0.7) && !disks.iter().any(|&disk| self.may_be_damaged(disk)) {
             disks.iter().try_for_each(|&disk| self.flatten(disk).map(drop))?;
-            self.await_chores()?;
+            self.await_layer_tasks()?;
             disks.iter().for_each(|&disk| self.disks[disk].ancestors.clear());
             for snapshot in self.live_snapshots() {
                 self.delete_snapshot(snapshot)?;

@@ -20,11 +20,11 @@ pub struct Client {
     pub volume: VolumeId,
     origin: Origin,
     barred: bool,
-    pub standing: Standing,
+    pub state: ClientState,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
+pub enum ClientState {
     /// It has yet to have the volume, and would ask for it for this reason.
     New(Reason),
     /// It has had the volume, in this term.
@@ -35,7 +35,7 @@ pub enum Standing {
     Ended,
 }
 
-impl Standing {
+impl ClientState {
     /// A guest that boots must not read what another may yet change.
     pub fn reads_through_owner(self) -> bool {
         matches!(self, Self::New(Reason::Arrival | Reason::Stranger))
@@ -61,23 +61,27 @@ impl Lane {
     /// Fails with `Revoked` unless the volume is attached here, or visited from here.
     pub fn connect(&mut self, id: ClientId, volume: VolumeId, origin: Origin) -> Result<(), Error> {
         let grant = self.grant_of(volume).ok_or(Error::Revoked)?;
-        let (barred, standing) = match origin {
-            Origin::Remote => (false, Standing::New(Reason::Stranger)),
+        let (barred, state) = match origin {
+            Origin::Remote => (false, ClientState::New(Reason::Stranger)),
             Origin::Local(guest) => {
                 let barred = self.cx.host.is_barred(guest, &grant.volume.name);
                 let term = self.residents.term_of(volume, guest);
-                let standing = match (term, self.cx.host.program(guest)) {
-                    (Some(term), _) if term >= grant.visits.terms.first => Standing::Resident(term),
+                let state = match (term, self.cx.host.program(guest)) {
+                    (Some(term), _) if term >= grant.visits.terms.first => {
+                        ClientState::Resident(term)
+                    }
                     // One that has had an earlier attachment is not arriving either.
-                    (Some(_), _) | (_, Program::BootedQemu) => Standing::New(Reason::Vacancy),
-                    (_, Program::Other) => Standing::New(Reason::Stranger),
-                    (_, Program::IncomingQemu | Program::Unseen) => Standing::New(Reason::Arrival),
+                    (Some(_), _) | (_, Program::BootedQemu) => ClientState::New(Reason::Vacancy),
+                    (_, Program::Other) => ClientState::New(Reason::Stranger),
+                    (_, Program::IncomingQemu | Program::Unseen) => {
+                        ClientState::New(Reason::Arrival)
+                    }
                 };
                 self.residents.add(&mut self.cx, Resident { volume, guest, term });
-                (barred, standing)
+                (barred, state)
             }
         };
-        let earlier = self.clients.insert(id, Client { volume, origin, barred, standing });
+        let earlier = self.clients.insert(id, Client { volume, origin, barred, state });
         assert!(earlier.is_none() && id != VISITORS, "{id:?} is already in use");
         self.count_clients(volume, 1);
         self.review(id);
@@ -86,7 +90,7 @@ impl Lane {
 
     /// Its writes still take effect in order, unless they were parked; their completions are dropped.
     pub fn disconnect(&mut self, id: ClientId) {
-        let Some(Client { volume, origin, standing, .. }) = self.clients.remove(&id) else {
+        let Some(Client { volume, origin, state, .. }) = self.clients.remove(&id) else {
             return;
         };
         if let Origin::Local(guest) = origin
@@ -94,7 +98,7 @@ impl Lane {
         {
             self.residents.hang_up(&mut self.cx, volume, guest);
         }
-        if standing != Standing::Ended {
+        if state != ClientState::Ended {
             self.count_clients(volume, -1);
             self.unpark(volume);
         }
@@ -140,14 +144,14 @@ impl Lane {
             return waiting.caller.stamp.into_iter().for_each(|it| self.cx.meter.abandon(it));
         };
         let is_flush = matches!(waiting.request, Request::Flush);
-        let refusal = match (self.volumes.get_mut(&client.volume), client.standing) {
+        let refusal = match (self.volumes.get_mut(&client.volume), client.state) {
             _ if client.barred => Error::WritesLost,
-            (_, Standing::Ended) => Error::Revoked,
+            (_, ClientState::Ended) => Error::Revoked,
             (None, _) => return self.route_visiting(client, waiting),
-            (Some(volume), standing) => {
+            (Some(volume), state) => {
                 let visits = &volume.grant.visits;
-                let is_new = matches!(standing, Standing::New(_));
-                if standing != Standing::Resident(visits.terms.current) && !is_new && !is_flush {
+                let is_new = matches!(state, ClientState::New(_));
+                if state != ClientState::Resident(visits.terms.current) && !is_new && !is_flush {
                     Error::Superseded
                 } else if visits.handover.is_some() && !planted("owner-works-on-after-yielding") {
                     return self.park(client.volume, waiting);
@@ -168,9 +172,9 @@ impl Lane {
         let visit = self.visits.get_mut(&client.volume).expect("or the client would have ended");
         let needs_volume = match waiting.request {
             Request::Flush => false,
-            _ => waiting.request.is_write() || !client.standing.reads_through_owner(),
+            _ => waiting.request.is_write() || !client.state.reads_through_owner(),
         };
-        if needs_volume && client.standing.reason(visit.grant.visits.terms).is_none() {
+        if needs_volume && client.state.reason(visit.grant.visits.terms).is_none() {
             self.cx.rare.count(Rare::GuestSuperseded);
             waiting.caller.answer(&mut self.cx, Err(Error::Superseded));
         } else if needs_volume || self.parked.of(client.volume).next().is_some() {
@@ -197,36 +201,36 @@ impl Lane {
         })
     }
 
-    /// Brings a client's standing up to date with its volume's grant.
+    /// Brings a client's state up to date with its volume's grant.
     fn review(&mut self, id: ClientId) {
-        let Client { volume, origin, standing, .. } = self.clients[&id];
+        let Client { volume, origin, state, .. } = self.clients[&id];
         let Some(Grant { visits, visiting, volume: spec, .. }) = self.grant_of(volume) else {
             return;
         };
         let refused = visits.visitor(self.cx.config.id.gateway).and_then(|it| it.refused);
         // One that connects during a handover has seen nothing, and need not share this term's fate.
-        let is_new = matches!(standing, Standing::New(_)) && visits.handover.is_none();
-        let standing = if visiting.is_none() && is_new {
+        let is_new = matches!(state, ClientState::New(_)) && visits.handover.is_none();
+        let state = if visiting.is_none() && is_new {
             let term = visits.terms.current;
             if let Origin::Local(guest) = origin {
                 self.residents.add(&mut self.cx, Resident { volume, guest, term: Some(term) });
             }
-            Standing::Resident(term)
-        } else if refused == Some(self.asker(id)) && standing != Standing::Refused {
+            ClientState::Resident(term)
+        } else if refused == Some(self.asker(id)) && state != ClientState::Refused {
             tracing::error!(
                 volume = spec.name,
                 "a guest here wants the volume, but one on another host is using it or has written \
                  to it since; this one gets I/O errors. Stop it"
             );
-            Standing::Refused
+            ClientState::Refused
         } else {
-            standing
+            state
         };
-        self.clients.get_mut(&id).expect("just seen").standing = standing;
+        self.clients.get_mut(&id).expect("just seen").state = state;
     }
 
     fn clients_of(&self, volume: VolumeId) -> Vec<ClientId> {
-        let is_own = |it: &Client| it.volume == volume && it.standing != Standing::Ended;
+        let is_own = |it: &Client| it.volume == volume && it.state != ClientState::Ended;
         self.clients.iter().filter(|(_, client)| is_own(client)).map(|(&id, _)| id).collect()
     }
 
@@ -236,7 +240,7 @@ impl Lane {
 
     pub(super) fn end_clients(&mut self, volume: VolumeId) {
         let own = self.clients.values_mut().filter(|client| client.volume == volume);
-        own.for_each(|client| client.standing = Standing::Ended);
+        own.for_each(|client| client.state = ClientState::Ended);
         self.unpark(volume);
     }
 
@@ -244,16 +248,16 @@ impl Lane {
         self.clients.values().any(|it| (it.volume, it.origin) == (volume, Origin::Local(guest)))
     }
 
-    pub(super) fn has_client(&self, volume: VolumeId, which: impl Fn(Standing) -> bool) -> bool {
-        self.clients.values().any(|it| it.volume == volume && !it.barred && which(it.standing))
+    pub(super) fn has_client(&self, volume: VolumeId, which: impl Fn(ClientState) -> bool) -> bool {
+        self.clients.values().any(|it| it.volume == volume && !it.barred && which(it.state))
     }
 
-    pub(super) fn tidy_residents(&mut self) {
+    pub(super) fn forget_ended_residents(&mut self) {
         let guest_of = |client: &Client| match client.origin {
             Origin::Local(guest) => Some((client.volume, guest)),
             Origin::Remote => None,
         };
         let connected: BTreeSet<_> = self.clients.values().filter_map(guest_of).collect();
-        self.residents.tidy(&mut self.cx, |volume, guest| connected.contains(&(volume, guest)));
+        self.residents.reclaim(&mut self.cx, |volume, guest| connected.contains(&(volume, guest)));
     }
 }

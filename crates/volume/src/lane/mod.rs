@@ -19,7 +19,7 @@ use holdfast_wire::{Message, Node, Outgoing};
 use rustc_hash::FxHashMap;
 
 use crate::context::{Context, Rare, RouteUser, Sleeper};
-use crate::migration::{Errands, Parked, Residents, Visit};
+use crate::migration::{Parked, ProxiedRequests, Residents, Visit};
 use crate::sealed::{Sealed, is_sealed_read};
 use crate::stream::Revocation;
 use crate::volume::Volume;
@@ -35,7 +35,7 @@ pub struct Lane {
     volumes: FxHashMap<VolumeId, Volume>,
     visits: BTreeMap<VolumeId, Visit>,
     parked: Parked,
-    errands: Errands,
+    proxied: ProxiedRequests,
     residents: Residents,
     sealed: Sealed,
     clients: FxHashMap<ClientId, Client>,
@@ -55,7 +55,7 @@ impl Lane {
             routes: Default::default(),
             agenda: Default::default(),
             completions: VecDeque::new(),
-            descents: VecDeque::new(),
+            parent_reads: VecDeque::new(),
             for_visitors: VecDeque::new(),
             last_number: 0,
             has_news: false,
@@ -68,7 +68,7 @@ impl Lane {
             cx,
             visits: BTreeMap::new(),
             parked: Parked::default(),
-            errands: Errands::default(),
+            proxied: ProxiedRequests::default(),
             volumes: FxHashMap::default(),
             sealed: Sealed::default(),
             clients: FxHashMap::default(),
@@ -139,16 +139,16 @@ impl Lane {
         let outcome = act(volume, &mut self.cx);
         volume.note_rest(&mut self.cx);
         self.used_bytes += volume.used_bytes();
-        while let Some(descent) = self.cx.descents.pop_front() {
-            self.sealed.descend(&mut self.cx, descent);
+        while let Some(parent_read) = self.cx.parent_reads.pop_front() {
+            self.sealed.read_parent(&mut self.cx, parent_read);
         }
         Some(outcome)
     }
 
-    fn finish_descents(&mut self) {
-        while let Some(descent) = self.sealed.finished.pop_front() {
-            let id = descent.extent.object.volume;
-            self.with_volume(id, |volume, cx| volume.finish_descent(cx, descent));
+    fn finish_parent_reads(&mut self) {
+        while let Some(parent_read) = self.sealed.finished.pop_front() {
+            let id = parent_read.extent.object.volume;
+            self.with_volume(id, |volume, cx| volume.finish_parent_read(cx, parent_read));
         }
     }
 
@@ -186,7 +186,7 @@ impl Lane {
         }
         if is_sealed_read(id) {
             self.sealed.handle_reply(&mut self.cx, id, reply);
-            return self.finish_descents();
+            return self.finish_parent_reads();
         }
         self.with_volume(id.volume, |volume, cx| {
             let stripe = volume.stripe_in(id.group)?;
@@ -234,7 +234,7 @@ impl Node for Lane {
             (Endpoint::Shard(shard), Message::Pong { sent }) => {
                 self.handle_pong(shard, Time(sent), None)
             }
-            (Endpoint::Shard(shard), Message::Voucher { sent, age }) => {
+            (Endpoint::Shard(shard), Message::LivenessProof { sent, age }) => {
                 self.handle_pong(shard, Time(sent), Some(age))
             }
             (Endpoint::Shard(shard), Message::Relay(relay)) => self.handle_relay(shard, relay),
@@ -258,21 +258,27 @@ impl Node for Lane {
             match sleeper {
                 Sleeper::Stream(key) => {
                     self.with_volume(key.volume, |volume, cx| {
-                        volume.with_stream(cx, key.stripe, |stream, cx, _| stream.ring(cx, at));
+                        volume.with_stream(cx, key.stripe, |stream, cx, _| {
+                            stream.handle_timeout(cx, at)
+                        });
                     });
                 }
-                Sleeper::Sealed(group) => self.sealed.ring(&mut self.cx, group, at),
+                Sleeper::Sealed(group) => self.sealed.handle_timeout(&mut self.cx, group, at),
                 Sleeper::Throttle(id) => {
-                    if self.with_volume(id, |volume, cx| volume.ring(cx, at)) == Some(true) {
+                    if self.with_volume(id, |volume, cx| volume.handle_timeout(cx, at))
+                        == Some(true)
+                    {
                         self.events.push_back(Event::Unthrottled(id));
                     }
                 }
                 Sleeper::Visit(id) => {
-                    self.visits.entry(id).and_modify(|visit| visit.ring(&mut self.cx, at));
+                    self.visits
+                        .entry(id)
+                        .and_modify(|visit| visit.handle_timeout(&mut self.cx, at));
                 }
                 Sleeper::Link(shard) => {
                     let Context { routes, config, agenda, .. } = &mut self.cx;
-                    if routes.ring((now, at), shard, &config.timing, agenda) {
+                    if routes.handle_timeout((now, at), shard, &config.timing, agenda) {
                         self.cx.rare.count(Rare::GaveUp);
                         self.cut(shard);
                     }
@@ -280,8 +286,8 @@ impl Node for Lane {
             }
         }
         self.steer();
-        self.finish_descents();
-        self.errands.send_answers(&mut self.cx);
+        self.finish_parent_reads();
+        self.proxied.send_answers(&mut self.cx);
     }
 
     fn poll_message(&mut self) -> Option<Outgoing> {

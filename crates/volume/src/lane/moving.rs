@@ -9,7 +9,7 @@ use holdfast_plant::planted;
 use holdfast_wire::relay::{Body, Relay};
 
 use super::Lane;
-use super::clients::Standing;
+use super::clients::ClientState;
 use crate::context::Rare;
 use crate::migration::Visit;
 use crate::volume::Volume;
@@ -29,7 +29,7 @@ impl Lane {
                 let Some(Volume { grant, .. }) = self.volumes.get(&id.volume) else { return };
                 if grant.visits.visitor(peer.gateway).is_some()
                     && (grant.visits.handover.is_none() || planted("yielded-owner-answers"))
-                    && let Some((caller, request)) = self.errands.begin((peer, via), id, question)
+                    && let Some((caller, request)) = self.proxied.begin((peer, via), id, question)
                 {
                     self.with_volume(id.volume, |volume, cx| {
                         volume.submit(cx, caller, Origin::Remote, request);
@@ -42,7 +42,7 @@ impl Lane {
     pub(super) fn owners_move(&self, volume: &Volume) -> Option<Move> {
         let (id, visits) = (volume.spec().id, &volume.grant.visits);
         let term = visits.terms.current;
-        // A guest that ends before it reconnects leaves a note until the next tidying, and a
+        // A guest that ends before it reconnects leaves a note until the next sweep, and a
         // refusal is for good.
         let is_there = |guest| {
             self.is_connected(id, guest)
@@ -52,8 +52,9 @@ impl Lane {
         let mut guests = (self.residents.of(id))
             .filter(|it| it.term.is_none_or(|it| it == term) && is_there(it.guest))
             .peekable();
-        let mut has_guest =
-            || guests.peek().is_some() || self.has_client(id, |it| it == Standing::Resident(term));
+        let mut has_guest = || {
+            guests.peek().is_some() || self.has_client(id, |it| it == ClientState::Resident(term))
+        };
         let Some(handover) = visits.handover else {
             // The visitor must ask, since a host that has died still seems to be present.
             let is_news = !visits.is_vacant && visits.visitors.iter().any(|it| it.is_present);
@@ -77,7 +78,7 @@ impl Lane {
         // The first request to be parked is always one that needs the volume.
         let wish = self.parked.of(id).next().and_then(|first| {
             let client = first.caller.client;
-            let reason = self.clients[&client].standing.reason(visits.terms)?;
+            let reason = self.clients[&client].state.reason(visits.terms)?;
             Some(Handover { to: me.gateway, reason, asker: Some(self.asker(client)) })
         });
         if let Some(pending) = visits.handover {
@@ -86,7 +87,7 @@ impl Lane {
         }
         // After the gateway's restart, QEMU reconnects an idle disk only when the guest next uses it.
         let is_expected = |it: Resident| it.term.is_none() && !self.is_connected(id, it.guest);
-        let is_present = self.has_client(id, Standing::reads_through_owner)
+        let is_present = self.has_client(id, ClientState::reads_through_owner)
             || self.residents.of(id).any(is_expected);
         let is_idle = visit.clients == 0
             && self.residents.of(id).next().is_none()

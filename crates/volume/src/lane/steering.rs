@@ -41,7 +41,7 @@ pub struct Steering {
     starts_asked: usize,
     spoke_at: Option<Time>,
     speak_at: Time,
-    tidy_at: Time,
+    reclaim_at: Time,
     lost_groups: Vec<GroupId>,
 }
 
@@ -59,7 +59,7 @@ impl Steering {
             starts_asked: 0,
             spoke_at: None,
             speak_at: cx.now,
-            tidy_at: cx.now,
+            reclaim_at: cx.now,
             lost_groups: Vec::new(),
         }
     }
@@ -125,14 +125,14 @@ impl Lane {
             return self.ask_for_start();
         }
         let period = self.cx.config.timing.report;
-        if now >= self.steering.tidy_at {
-            self.steering.tidy_at = now + period;
+        if now >= self.steering.reclaim_at {
+            self.steering.reclaim_at = now + period;
             self.steering.lost_groups = self.cx.routes.take_lost();
             self.cx.meter.close_window(now, |id| {
                 self.volumes.contains_key(&id) || self.visits.contains_key(&id)
             });
-            self.volumes.values_mut().for_each(|volume| volume.tidy(&self.cx));
-            self.tidy_residents();
+            self.volumes.values_mut().for_each(|volume| volume.reclaim(&self.cx));
+            self.forget_ended_residents();
             let behind = self.volumes.iter().filter(|(_, volume)| volume.has_set_aside());
             for id in behind.map(|(&id, _)| id).collect::<BTreeSet<_>>() {
                 self.with_volume(id, Volume::resume);
@@ -145,8 +145,8 @@ impl Lane {
         }
         self.cx.has_news = false;
         self.steering.speak_at = match self.knows_its_volumes() {
-            true if report.volumes.iter().all(|it| it.step.is_none()) => self.steering.tidy_at,
-            true => self.steering.tidy_at.min(now + MOVE_PATIENCE),
+            true if report.volumes.iter().all(|it| it.step.is_none()) => self.steering.reclaim_at,
+            true => self.steering.reclaim_at.min(now + MOVE_PATIENCE),
             false => now + pause,
         };
     }

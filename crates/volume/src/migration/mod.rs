@@ -2,12 +2,12 @@
 //!
 //! Invariant: nothing here holds a write that a guest was told is done.
 
-mod errands;
 mod parked;
+mod proxied;
 mod residents;
 mod visit;
 
-pub use errands::{Errands, VISITORS};
 pub use parked::{Parked, Waiting};
+pub use proxied::{ProxiedRequests, VISITORS};
 pub use residents::Residents;
 pub use visit::Visit;

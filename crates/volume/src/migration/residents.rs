@@ -71,7 +71,7 @@ impl Residents {
     }
 
     /// Forgets those that have ended.
-    pub fn tidy(&mut self, cx: &mut Context, is_connected: impl Fn(VolumeId, GuestId) -> bool) {
+    pub fn reclaim(&mut self, cx: &mut Context, is_connected: impl Fn(VolumeId, GuestId) -> bool) {
         let keys = self.0.keys().copied();
         let gone =
             keys.filter(|&(id, guest)| !is_connected(id, guest) && !cx.host.is_running(guest));

@@ -187,7 +187,7 @@ impl Visit {
         }
     }
 
-    pub fn ring(&mut self, cx: &mut Context, at: Time) {
+    pub fn handle_timeout(&mut self, cx: &mut Context, at: Time) {
         if !self.alarm.take(at) {
             return;
         }

@@ -34,7 +34,7 @@ pub struct Retention {
     /// By the ticket of each write's first slot.
     kept: BTreeMap<u64, GuestId>,
     next_ticket: u64,
-    /// The host refused more memory, and is not asked again until [`Self::tidy`].
+    /// The host refused more memory, and is not asked again until [`Self::reclaim`].
     starved: bool,
 }
 
@@ -194,7 +194,7 @@ impl Retention {
     }
 
     /// Called now and then. An idle volume keeps one chunk, so that its next write finds it ready.
-    pub fn tidy(&mut self, idle: bool) {
+    pub fn reclaim(&mut self, idle: bool) {
         self.starved = false;
         if idle
             && self.slots > CHUNK_SLOTS

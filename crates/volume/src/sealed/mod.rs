@@ -3,7 +3,7 @@
 //! Invariant: what is sealed never changes, so these reads need no stream and no order, and any can
 //! be asked again. Each asking has a new id, so only the present primary's answer is believed.
 
-mod descent;
+mod parent_read;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,7 +14,7 @@ use holdfast_wire::stream::{Closure, Reply, StreamId, WINDOW_BLOCKS};
 use crate::config::pause_after;
 use crate::context::{Alarm, Context, Rare, RouteUser, Sleeper};
 use crate::stream::{MAX_BAD_ANSWERS, MAX_STRIKES};
-pub use descent::{Descent, Obstacle, Purpose, any_absent};
+pub use parent_read::{Obstacle, ParentRead, Purpose, any_absent};
 
 /// The primary may still be counting reads that the lane has given up on.
 const WINDOW: u32 = WINDOW_BLOCKS / 2;
@@ -23,16 +23,16 @@ const WINDOW: u32 = WINDOW_BLOCKS / 2;
 pub struct Sealed {
     readers: BTreeMap<GroupId, Reader>,
     /// For their volumes to take.
-    pub finished: VecDeque<Descent>,
+    pub finished: VecDeque<ParentRead>,
 }
 
 /// The lane's reads in one group.
 struct Reader {
     group: GroupId,
     claim: Claim,
-    waiting: VecDeque<Descent>,
+    waiting: VecDeque<ParentRead>,
     /// By id, which rises with time.
-    asked: BTreeMap<u64, (Time, Descent)>,
+    asked: BTreeMap<u64, (Time, ParentRead)>,
     asked_blocks: u32,
     /// By clone and parent: the newest shape in which the clone's snapshot is known to exist.
     proven_shapes: BTreeMap<(VolumeId, VolumeId), u64>,
@@ -69,38 +69,42 @@ impl Sealed {
         }
     }
 
-    pub fn descend(&mut self, cx: &mut Context, mut descent: Descent) {
-        let Some(group) = descent.next_group() else { return self.finished.push_back(descent) };
+    pub fn read_parent(&mut self, cx: &mut Context, mut parent_read: ParentRead) {
+        let Some(group) = parent_read.next_group() else {
+            return self.finished.push_back(parent_read);
+        };
         let Some(reader) = self.readers.get_mut(&group) else {
-            return self.finished.push_back(descent.stopped_by(Obstacle::Gone));
+            return self.finished.push_back(parent_read.stopped_by(Obstacle::Gone));
         };
         if reader.waiting.is_empty() && reader.asked.is_empty() {
             reader.quiet_since = cx.now;
         }
-        if let Some(shape) = descent.proven_shape.take() {
-            let known = reader.proven_shapes.entry(descent.parties()).or_default();
+        if let Some(shape) = parent_read.proven_shape.take() {
+            let known = reader.proven_shapes.entry(parent_read.parties()).or_default();
             *known = shape.max(*known);
         }
-        reader.waiting.push_back(descent);
+        reader.waiting.push_back(parent_read);
         reader.dispatch(cx);
     }
 
-    /// Drops the descents of a volume whose attachment has ended.
+    /// Drops the parent reads of a volume whose attachment has ended.
     pub fn forget(&mut self, volume: VolumeId) {
-        let is_others = |descent: &Descent| descent.extent.object.volume != volume;
+        let is_others = |parent_read: &ParentRead| parent_read.extent.object.volume != volume;
         self.finished.retain(is_others);
         for reader in self.readers.values_mut() {
             reader.proven_shapes.retain(|&(clone, _), _| clone != volume);
             reader.waiting.retain(is_others);
-            reader.asked.retain(|_, (_, descent)| is_others(descent));
+            reader.asked.retain(|_, (_, parent_read)| is_others(parent_read));
             reader.asked_blocks = reader.asked.values().map(|(_, it)| it.window_blocks()).sum();
         }
     }
 
     pub fn handle_reply(&mut self, cx: &mut Context, id: StreamId, reply: Reply) {
         let reader = self.readers.get_mut(&id.group).filter(|it| it.claim == id.claim);
-        if let Some(descent) = reader.and_then(|reader| reader.handle_reply(cx, id.number, reply)) {
-            self.descend(cx, descent);
+        if let Some(parent_read) =
+            reader.and_then(|reader| reader.handle_reply(cx, id.number, reply))
+        {
+            self.read_parent(cx, parent_read);
         }
     }
 
@@ -112,11 +116,11 @@ impl Sealed {
         }
     }
 
-    pub fn ring(&mut self, cx: &mut Context, group: GroupId, at: Time) {
+    pub fn handle_timeout(&mut self, cx: &mut Context, group: GroupId, at: Time) {
         if let Some(reader) = self.readers.get_mut(&group)
             && reader.alarm.take(at)
         {
-            reader.ring(cx);
+            reader.handle_timeout(cx);
         }
     }
 }
@@ -142,14 +146,14 @@ impl Reader {
         while let (Some(site), Some(next)) = (site, self.waiting.front())
             && self.asked_blocks + next.window_blocks() <= WINDOW
         {
-            let descent = self.waiting.pop_front().expect("just seen");
-            let (number, volume) = (cx.next_number(), descent.parties().1);
-            let proven = self.proven_shapes.get(&descent.parties()).copied().unwrap_or(0);
+            let parent_read = self.waiting.pop_front().expect("just seen");
+            let (number, volume) = (cx.next_number(), parent_read.parties().1);
+            let proven = self.proven_shapes.get(&parent_read.parties()).copied().unwrap_or(0);
             let id = StreamId { group: self.group, volume, claim: self.claim, number };
-            let permit = cx.agenda.permits.of(descent.parties());
-            cx.agenda.ask_with(&site, id, descent.question(number, proven), permit);
-            self.asked_blocks += descent.window_blocks();
-            self.asked.insert(number, (cx.now, descent));
+            let permit = cx.agenda.permits.of(parent_read.parties());
+            cx.agenda.ask_with(&site, id, parent_read.question(number, proven), permit);
+            self.asked_blocks += parent_read.window_blocks();
+            self.asked.insert(number, (cx.now, parent_read));
         }
         if !(self.waiting.is_empty() && self.asked.is_empty()) {
             let (doubt, trouble) = (cx.config.timing.doubt, cx.now - self.quiet_since);
@@ -162,26 +166,28 @@ impl Reader {
     }
 
     fn rewind(&mut self, resume_at: Time) {
-        for (_, descent) in std::mem::take(&mut self.asked).into_values().rev() {
-            self.waiting.push_front(descent);
+        for (_, parent_read) in std::mem::take(&mut self.asked).into_values().rev() {
+            self.waiting.push_front(parent_read);
         }
         (self.asked_blocks, self.paused_until) = (0, resume_at);
     }
 
-    /// Returns the descent that has no more to ask of this group.
-    fn handle_reply(&mut self, cx: &mut Context, number: u64, reply: Reply) -> Option<Descent> {
-        let (_, descent) = self.asked.get_mut(&number)?;
+    /// Returns the parent read that has no more to ask of this group.
+    fn handle_reply(&mut self, cx: &mut Context, number: u64, reply: Reply) -> Option<ParentRead> {
+        let (_, parent_read) = self.asked.get_mut(&number)?;
         match reply {
-            Reply::Blocks { blocks, .. } if descent.accepts(&cx.config.key, &blocks) => {
-                descent.absorb(blocks);
+            Reply::Blocks { blocks, .. } if parent_read.accepts(&cx.config.key, &blocks) => {
+                parent_read.absorb(blocks);
             }
-            Reply::Blocks { .. } if descent.bad_answers + 1 >= MAX_BAD_ANSWERS => descent.give_up(),
+            Reply::Blocks { .. } if parent_read.bad_answers + 1 >= MAX_BAD_ANSWERS => {
+                parent_read.give_up()
+            }
             Reply::Closed(Closure::Reshaped { shape }) => {
-                descent.obstacle = Some(Obstacle::Reshaped(shape))
+                parent_read.obstacle = Some(Obstacle::Reshaped(shape))
             }
-            Reply::Closed(Closure::Deleted) => descent.obstacle = Some(Obstacle::Gone),
+            Reply::Closed(Closure::Deleted) => parent_read.obstacle = Some(Obstacle::Gone),
             refusal => {
-                descent.bad_answers += u8::from(matches!(refusal, Reply::Blocks { .. }));
+                parent_read.bad_answers += u8::from(matches!(refusal, Reply::Blocks { .. }));
                 let trouble = cx.now - self.quiet_since;
                 cx.rare.count(Rare::SealedReadRepeated);
                 cx.routes.search(cx.now, self.group, trouble, &cx.config.timing, &mut cx.agenda);
@@ -190,14 +196,14 @@ impl Reader {
                 return None;
             }
         }
-        let (_, descent) = self.asked.remove(&number)?;
-        self.asked_blocks -= descent.window_blocks();
+        let (_, parent_read) = self.asked.remove(&number)?;
+        self.asked_blocks -= parent_read.window_blocks();
         (self.quiet_since, self.strikes) = (cx.now, 0);
         self.dispatch(cx);
-        Some(descent)
+        Some(parent_read)
     }
 
-    fn ring(&mut self, cx: &mut Context) {
+    fn handle_timeout(&mut self, cx: &mut Context) {
         let (timing, trouble) = (cx.config.timing, cx.now - self.quiet_since);
         let oldest = self.asked.values().next().map(|&(asked_at, _)| asked_at);
         if trouble >= timing.doubt && (oldest.is_some() || !self.waiting.is_empty()) {

@@ -52,7 +52,7 @@ pub enum Ack {
     WhenHeld(GuestId),
     WhenDurable,
     /// Likewise, but the write is the gateway's own, and copies a clone's parents.
-    Underlay,
+    CopyUp,
 }
 
 impl Work {
@@ -96,7 +96,7 @@ impl Piece {
     /// Whether it is a guest's, and for a lower layer.
     pub fn is_below(&self, layer: LayerId) -> bool {
         self.extent.object.layer < layer
-            && !matches!(self.work, Work::Write { ack: Ack::Underlay, .. })
+            && !matches!(self.work, Work::Write { ack: Ack::CopyUp, .. })
     }
 
     /// Whether it matters which of the two goes first.

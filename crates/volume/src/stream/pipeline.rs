@@ -17,7 +17,7 @@ use super::writes::{OutOfStep, Writes};
 use crate::Error;
 use crate::context::{Context, Rare};
 use crate::retention::Recovered;
-use crate::sealed::{Descent, Purpose, any_absent};
+use crate::sealed::{ParentRead, Purpose, any_absent};
 use crate::volume::{Ledger, RequestKey};
 
 /// A piece may overtake this many that have to wait. The bound keeps each dispatch cheap.
@@ -91,7 +91,7 @@ impl Pipeline {
             && let Some(parents) = beneath.sources.clone()
         {
             let purpose = Purpose::Piece(piece.request);
-            cx.descents.push_back(Descent::new(piece.extent, false, purpose, parents));
+            cx.parent_reads.push_back(ParentRead::new(piece.extent, false, purpose, parents));
             piece.awaits_parents = true;
         }
         piece.awaits_parents
@@ -113,13 +113,14 @@ impl Pipeline {
             self.readings.iter().any(|reading| reading.piece.conflicts_with(piece))
                 && !planted("write-overtakes-read")
         };
-        let is_obscured = |durable_only| {
-            self.writes.obscure(piece.extent, durable_only) && !planted("read-overtakes-write")
+        let must_wait = |durable_only| {
+            self.writes.must_delay_read(piece.extent, durable_only)
+                && !planted("read-overtakes-write")
         };
         let unready = match piece.work {
-            Work::Read { durable_only, .. } => !can_read || is_obscured(durable_only),
+            Work::Read { durable_only, .. } => !can_read || must_wait(durable_only),
             Work::Write { .. } => !self.writes.has_room(blocks),
-            Work::Patch { .. } => !can_read || !self.writes.has_room(blocks) || is_obscured(false),
+            Work::Patch { .. } => !can_read || !self.writes.has_room(blocks) || must_wait(false),
         };
         unready
             || piece.awaits_parents
@@ -216,14 +217,23 @@ impl Pipeline {
             _ if !intact => ledger.requests.finish(cx, request, Err(Error::Damaged)),
             Some(parents) if piece.is_read() => {
                 cx.rare.count(Rare::ReadFellThrough);
-                let mut descent =
-                    Descent::new(extent, piece.work.moves_data(), Purpose::Read(request), parents);
-                descent.blocks.clone_from_slice(blocks);
-                cx.descents.push_back(descent);
+                let mut parent_read = ParentRead::new(
+                    extent,
+                    piece.work.moves_data(),
+                    Purpose::Read(request),
+                    parents,
+                );
+                parent_read.blocks.clone_from_slice(blocks);
+                cx.parent_reads.push_back(parent_read);
             }
             Some(parents) if !planted("patch-ignores-parent") => {
                 cx.rare.count(Rare::PatchFellThrough);
-                cx.descents.push_back(Descent::new(extent, true, Purpose::Piece(request), parents));
+                cx.parent_reads.push_back(ParentRead::new(
+                    extent,
+                    true,
+                    Purpose::Piece(request),
+                    parents,
+                ));
                 piece.awaits_parents = true;
                 self.waiting.push_front(piece);
             }

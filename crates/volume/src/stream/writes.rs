@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use holdfast_block::{Extent, LayerId, Payload, Time};
 use holdfast_plant::planted;
-use holdfast_wire::stream::{Footing, Request, WINDOW_BLOCKS, Write};
+use holdfast_wire::stream::{ParentRelation, Request, WINDOW_BLOCKS, Write};
 
 use super::Channel;
 use super::piece::{Ack, overlap};
@@ -56,11 +56,11 @@ pub struct Writes {
 pub struct OutOfStep;
 
 impl Unsaved {
-    fn footing(&self) -> Footing {
+    fn parent_relation(&self) -> ParentRelation {
         match self.debt {
-            Debt::Answer(_, Ack::Underlay) => Footing::Underlay,
-            _ if self.covers_parents => Footing::Covering,
-            _ => Footing::Ground,
+            Debt::Answer(_, Ack::CopyUp) => ParentRelation::CopyUp,
+            _ if self.covers_parents => ParentRelation::Covering,
+            _ => ParentRelation::Ground,
         }
     }
 
@@ -156,10 +156,10 @@ impl Writes {
             number: write.number,
             extent: write.extent,
             payload: write.payload.clone(),
-            footing: write.footing(),
+            parent_relation: write.parent_relation(),
             resend,
             heavy: self.is_heavy,
-            report_held: !matches!(write.debt, Debt::Answer(_, Ack::WhenDurable | Ack::Underlay)),
+            report_held: !matches!(write.debt, Debt::Answer(_, Ack::WhenDurable | Ack::CopyUp)),
         };
         channel.ask(cx, Request::Write(message));
     }
@@ -255,7 +255,7 @@ impl Writes {
 
     /// Whether a read of `extent` must wait: it could miss a write that has been acknowledged, or
     /// see one that might yet vanish.
-    pub fn obscure(&self, extent: Extent, durable_only: bool) -> bool {
+    pub fn must_delay_read(&self, extent: Extent, durable_only: bool) -> bool {
         self.queue.iter().enumerate().any(|(position, write)| {
             let readable = position < self.held && matches!(write.debt, Debt::Durability(_));
             overlap(write.extent, extent) && (durable_only || !readable)
@@ -272,9 +272,9 @@ impl Writes {
     }
 
     pub fn any_below(&self, layer: LayerId) -> bool {
-        self.queue
-            .iter()
-            .any(|it| it.extent.object.layer < layer && it.footing() != Footing::Underlay)
+        self.queue.iter().any(|it| {
+            it.extent.object.layer < layer && it.parent_relation() != ParentRelation::CopyUp
+        })
     }
 
     pub fn is_empty(&self) -> bool {

@@ -40,7 +40,7 @@ impl Volume {
     }
 
     /// Returns whether the throttle has opened.
-    pub fn ring(&mut self, cx: &mut Context, at: Time) -> bool {
+    pub fn handle_timeout(&mut self, cx: &mut Context, at: Time) -> bool {
         let (is_ours, is_open) = (self.throttle.alarm.take(at), cx.now >= self.throttle.opens_at());
         if is_ours && !is_open {
             self.wake_when_open(cx);

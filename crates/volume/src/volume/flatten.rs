@@ -91,7 +91,7 @@ impl Volume {
                 && let Some(bytes) = copying.start_next()
             {
                 let object = split::read(self.spec(), bytes).next().expect("it is not empty");
-                self.descend(cx, object, true, Purpose::Flatten);
+                self.read_parent(cx, object, true, Purpose::Flatten);
             } else {
                 return;
             }
@@ -145,7 +145,7 @@ fn data_runs(at: Extent, blocks: &[Block]) -> Vec<(Extent, Work)> {
     let piece = |run: &[(u16, &[u8])]| {
         let bytes = run.iter().map(|&(_, bytes)| bytes).collect::<Vec<_>>().concat();
         let extent = Extent { object, first: run[0].0, count: run.len() as u16 };
-        (extent, Work::Write { data: Some(bytes.into()), ack: Ack::Underlay })
+        (extent, Work::Write { data: Some(bytes.into()), ack: Ack::CopyUp })
     };
     runs.map(piece).collect()
 }

@@ -12,7 +12,7 @@ use holdfast_plant::planted;
 use super::Volume;
 use crate::Error;
 use crate::context::{Context, Rare};
-use crate::sealed::{Descent, Obstacle, Purpose};
+use crate::sealed::{Obstacle, ParentRead, Purpose};
 use crate::stream::{Piece, Work};
 
 /// Where a read looks for a block that its own layer lacks. Each piece keeps the one it began with.
@@ -75,8 +75,8 @@ impl Volume {
 
     /// Tries again whatever was set aside. Called with each grant, and about once a second.
     pub fn resume(&mut self, cx: &mut Context) {
-        for descent in std::mem::take(&mut self.outdated) {
-            self.descend(cx, descent.extent, descent.with_data, descent.purpose);
+        for parent_read in std::mem::take(&mut self.outdated) {
+            self.read_parent(cx, parent_read.extent, parent_read.with_data, parent_read.purpose);
         }
         self.resume_flattening(cx);
         self.note_progress(cx);
@@ -104,7 +104,7 @@ impl Volume {
     }
 
     /// Starts a read of the sources alone.
-    pub(super) fn descend(
+    pub(super) fn read_parent(
         &mut self,
         cx: &mut Context,
         at: Extent,
@@ -122,20 +122,22 @@ impl Volume {
             }
             _ => self.sources().unwrap_or_default(),
         };
-        cx.descents.push_back(Descent::new(at, with_data, purpose, sources));
+        cx.parent_reads.push_back(ParentRead::new(at, with_data, purpose, sources));
     }
 
-    pub fn finish_descent(&mut self, cx: &mut Context, mut descent: Descent) {
-        match descent.obstacle.take() {
+    pub fn finish_parent_read(&mut self, cx: &mut Context, mut parent_read: ParentRead) {
+        match parent_read.obstacle.take() {
             _ if self.failure.is_some() => return,
-            Some(_) if self.spec().is_export() => return self.set_aside(cx, descent),
-            Some(Obstacle::Reshaped(shape)) => return self.prove_attachment(cx, descent, shape),
+            Some(_) if self.spec().is_export() => return self.set_aside(cx, parent_read),
+            Some(Obstacle::Reshaped(shape)) => {
+                return self.prove_attachment(cx, parent_read, shape);
+            }
             // Only a clone that has been taken from this gateway can have lost a parent.
-            Some(Obstacle::Gone) => descent.give_up(),
+            Some(Obstacle::Gone) => parent_read.give_up(),
             None => {}
         }
-        let Descent { extent, purpose, blocks, .. } = descent;
-        drop(descent.sources);
+        let ParentRead { extent, purpose, blocks, .. } = parent_read;
+        drop(parent_read.sources);
         match purpose {
             Purpose::Read(request) | Purpose::Changes(request, _) => {
                 self.ledger.requests.finish_read(cx, request, extent, &blocks);
@@ -154,34 +156,34 @@ impl Volume {
     /// A clone's snapshot can be deleted only after this gateway has let go of it or been fenced
     /// out. So an answer from one of the clone's own groups shows, with no manager, that the
     /// snapshot still existed in a shape that was heard of before.
-    fn prove_attachment(&mut self, cx: &mut Context, mut descent: Descent, shape: u64) {
+    fn prove_attachment(&mut self, cx: &mut Context, mut parent_read: ParentRead, shape: u64) {
         cx.rare.count(Rare::ParentReshaped);
-        descent.proven_shape = Some(shape);
+        parent_read.proven_shape = Some(shape);
         if planted("deposed-clone-reads-on") {
-            return cx.descents.push_back(descent);
+            return cx.parent_reads.push_back(parent_read);
         }
-        let object = ObjectKey { layer: self.spec().layer, ..descent.extent.object };
-        let extent = Extent { object, count: 1, ..descent.extent };
+        let object = ObjectKey { layer: self.spec().layer, ..parent_read.extent.object };
+        let extent = Extent { object, count: 1, ..parent_read.extent };
         let work = Work::Read { with_data: false, durable_only: false };
-        let probe = Piece::new(self.ledger.requests.begin_probe(descent), extent, work, &None);
+        let probe = Piece::new(self.ledger.requests.begin_probe(parent_read), extent, work, &None);
         self.ledger.requests.add_piece(probe.request, 0);
-        // At the front, since what is queued may be waiting for this very descent.
+        // At the front, since what is queued may be waiting for this very parent read.
         let stripe = self.spec().stripe_of(object.index);
         self.streams[stripe].enqueue_first(cx, probe);
     }
 
     /// It starts again from the top: what it found missing there may since have been copied up.
-    fn set_aside(&mut self, cx: &mut Context, descent: Descent) {
+    fn set_aside(&mut self, cx: &mut Context, parent_read: ParentRead) {
         let granted = &self.grant.backing.sources;
         let is_granted = |old: &Source| {
             granted.iter().any(|it| (it.volume, it.shape) == (old.volume, old.shape))
         };
-        if descent.sources.iter().all(is_granted) {
+        if parent_read.sources.iter().all(is_granted) {
             cx.rare.count(Rare::SourceOutdated);
-            cx.routes.report_lost(descent.sources[0].group_of(descent.extent.object.index));
-            self.outdated.push(descent);
+            cx.routes.report_lost(parent_read.sources[0].group_of(parent_read.extent.object.index));
+            self.outdated.push(parent_read);
         } else {
-            self.descend(cx, descent.extent, descent.with_data, descent.purpose);
+            self.read_parent(cx, parent_read.extent, parent_read.with_data, parent_read.purpose);
         }
     }
 }

@@ -25,7 +25,7 @@ use holdfast_wire::control::{VolumeReport, VolumeState};
 use crate::context::{Context, Rare, StreamKey};
 use crate::lane::Depth;
 use crate::retention::{Remains, Retention};
-use crate::sealed::{Descent, Purpose};
+use crate::sealed::{ParentRead, Purpose};
 use crate::stream::{Ack, Piece, Stream, Work};
 use crate::{Error, MAX_DATA_BYTES, Origin, Request, SECTOR_BYTES};
 use flatten::Copying;
@@ -60,7 +60,7 @@ pub struct Volume {
     beneath: Option<Arc<Beneath>>,
     vacated_below: LayerId,
     /// An export's reads that wait for a newer grant.
-    outdated: Vec<Descent>,
+    outdated: Vec<ParentRead>,
     flattening: Option<Copying>,
     has_copied: bool,
     /// A flattened clone's, until the last read that began with them has ended.
@@ -242,7 +242,7 @@ impl Volume {
         extents.iter().for_each(|it| {
             self.ledger.requests.add_piece(request, if data { it.count } else { 0 })
         });
-        extents.into_iter().for_each(|extent| self.descend(cx, extent, data, purpose.clone()));
+        extents.into_iter().for_each(|extent| self.read_parent(cx, extent, data, purpose.clone()));
     }
 
     fn write(
@@ -339,9 +339,9 @@ impl Volume {
     }
 
     /// Called about once a second.
-    pub fn tidy(&mut self, cx: &Context) {
+    pub fn reclaim(&mut self, cx: &Context) {
         let idle = cx.now - self.used_at >= cx.config.timing.idle;
-        self.ledger.retention.tidy(idle);
+        self.ledger.retention.reclaim(idle);
         if idle {
             self.ledger.requests.shrink();
             self.flushes.shrink();

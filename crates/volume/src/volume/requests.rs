@@ -15,7 +15,7 @@ use super::Beneath;
 use crate::context::{Context, Rare};
 use crate::meter::Stamp;
 use crate::migration::VISITORS;
-use crate::sealed::Descent;
+use crate::sealed::ParentRead;
 use crate::stream::{Piece, Work};
 use crate::{Answer, ClientId, Completion, Error, Span};
 
@@ -30,7 +30,7 @@ pub struct RequestKey(usize);
 pub struct Caller {
     pub client: ClientId,
     pub tag: u64,
-    /// Absent for another gateway's errand, which that gateway counts.
+    /// Absent for another gateway's proxied request, which that gateway counts.
     pub stamp: Option<Stamp>,
 }
 
@@ -98,7 +98,7 @@ enum Owner {
     Guest(Caller),
     Flattening,
     /// It goes on when the clone's own group has answered, whatever it says.
-    Descent(Box<Descent>),
+    ParentRead(Box<ParentRead>),
 }
 
 struct Pending {
@@ -128,10 +128,15 @@ impl Requests {
         self.insert(Owner::Flattening, offset..offset, Gathered::Nothing)
     }
 
-    pub fn begin_probe(&mut self, descent: Descent) -> RequestKey {
-        let start = descent.extent.object.volume_block(descent.extent.first) * BLOCK_BYTES as u64;
+    pub fn begin_probe(&mut self, parent_read: ParentRead) -> RequestKey {
+        let start =
+            parent_read.extent.object.volume_block(parent_read.extent.first) * BLOCK_BYTES as u64;
         let range = start..start + BLOCK_BYTES as u64;
-        self.insert(Owner::Descent(Box::new(descent)), range.clone(), Gathered::for_status(&range))
+        self.insert(
+            Owner::ParentRead(Box::new(parent_read)),
+            range.clone(),
+            Gathered::for_status(&range),
+        )
     }
 
     fn insert(&mut self, owner: Owner, range: Range<u64>, gathered: Gathered) -> RequestKey {
@@ -209,7 +214,7 @@ impl Requests {
             match pending.owner {
                 Owner::Guest(caller) => caller.answer_in_part(cx, pending.into_result(), refused),
                 Owner::Flattening => self.copied.push((pending.range.start, pending.into_result())),
-                Owner::Descent(descent) => cx.descents.push_back(*descent),
+                Owner::ParentRead(parent_read) => cx.parent_reads.push_back(*parent_read),
             }
         }
     }

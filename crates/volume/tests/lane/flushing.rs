@@ -78,7 +78,7 @@ fn a_flush_stalls_on_silence() {
     // What the followers' silence has used of promise 5's second, the primary's may not.
     for followers_unheard in [0, 200, 550] {
         let mut rig = Rig::new();
-        rig.voucher_age = Duration::from_millis(followers_unheard);
+        rig.proof_age = Duration::from_millis(followers_unheard);
         for _ in 0..100 {
             rig.pass(10);
             assert_eq!(rig.ask(Request::Flush), DONE);

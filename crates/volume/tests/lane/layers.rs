@@ -4,7 +4,7 @@ use holdfast_block::{BLOCK_BYTES, Content, LayerId, Layers, ObjectKey, VolumeId}
 use holdfast_map::{Grant, Source};
 use holdfast_volume::*;
 use holdfast_wire::control::{Parents, VolumeReport};
-use holdfast_wire::stream::Footing;
+use holdfast_wire::stream::ParentRelation;
 
 use crate::rig::*;
 
@@ -118,14 +118,14 @@ fn a_clone_hides_its_parent_only_where_it_has_written() {
 #[test]
 fn a_clone_asks_for_a_marker_only_over_its_parents_data() {
     let mut rig = on_parent(snapshot);
-    let footings =
-        |rig: &Rig| rig.groups[0].volatile.iter().map(|it| it.footing).collect::<Vec<_>>();
+    let parent_relations =
+        |rig: &Rig| rig.groups[0].volatile.iter().map(|it| it.parent_relation).collect::<Vec<_>>();
     assert_eq!((rig.ask(trim(1)), rig.ask(trim(2))), (DONE, DONE));
-    assert_eq!(footings(&rig), [Footing::Covering, Footing::Ground]);
+    assert_eq!(parent_relations(&rig), [ParentRelation::Covering, ParentRelation::Ground]);
     // A new process replays them as they were, without the parent.
     rig.groups[0].cut_power();
     rig.restart();
-    assert_eq!(footings(&rig), [Footing::Covering, Footing::Ground]);
+    assert_eq!(parent_relations(&rig), [ParentRelation::Covering, ParentRelation::Ground]);
 
     // Whatever overlaps a trim waits with it for the parent.
     rig.groups[1].holds_back = true;

@@ -22,7 +22,7 @@ pub const FAR: u64 = 256;
 const MANAGER: Endpoint = Endpoint::Manager(ManagerId(0));
 
 pub struct Rig {
-    pub voucher_age: Duration,
+    pub proof_age: Duration,
     pub lane: Lane,
     pub host: SimulatedHost,
     pub now: Time,
@@ -88,7 +88,7 @@ impl Rig {
             limits: RateLimits::default(),
         };
         let mut rig = Self {
-            voucher_age: Duration::ZERO,
+            proof_age: Duration::ZERO,
             lane: start_lane(now, &host, limits, 0),
             host,
             now,
@@ -247,8 +247,8 @@ impl Rig {
             }
             Message::Relay(relay) => self.relayed.push(relay),
             Message::Challenge { sent } if self.groups.iter().any(|g| leads(g) && !g.frozen) => {
-                let age = self.voucher_age;
-                self.lane.handle_message(self.now, to, Message::Voucher { sent, age });
+                let age = self.proof_age;
+                self.lane.handle_message(self.now, to, Message::LivenessProof { sent, age });
             }
             Message::ToPrimary(message) => {
                 self.messages += 1;

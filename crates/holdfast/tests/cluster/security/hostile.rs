@@ -9,7 +9,9 @@ use holdfast_trust::Role;
 use holdfast_wire::Message;
 use holdfast_wire::control::{FromManager, GatewayInfo, LaneReport, ToManager};
 use holdfast_wire::relay::{Body, Question, QuestionId, Relay};
-use holdfast_wire::stream::{Closure, Footing, Read, Reply, Request, StreamId, ToPrimary, Write};
+use holdfast_wire::stream::{
+    Closure, ParentRelation, Read, Reply, Request, StreamId, ToPrimary, Write,
+};
 
 use super::intruder::{Intruder, MANAGER, Place, file_of, lane_of, shard_of};
 use super::{await_audit, soon};
@@ -106,7 +108,7 @@ fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
     let (mine, victim) = (own.permit.volume, parent.permit.volume);
     let sealed =
         |layer| Request::ReadSealed { read: read(first_block(victim, layer, 0)), shape: 0 };
-    let write = |epoch: Epoch, number, extent, footing| {
+    let write = |epoch: Epoch, number, extent, parent_relation| {
         let payload = Some(Payload::seal(&file.checksum_key(), extent, vec![6; BLOCK].into()));
         let (resend, report_held, heavy) = (false, true, false);
         Request::Write(Write {
@@ -114,7 +116,7 @@ fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
             number,
             extent,
             payload,
-            footing,
+            parent_relation,
             resend,
             report_held,
             heavy,
@@ -128,18 +130,18 @@ fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
     let groups = &own.permit.groups;
     let is_here = |&index: &u32| groups[index as usize % groups.len()] == attacker.route.record.id;
     let [here, beyond] = [0, 64].map(|from| (from..128).find(is_here).expect("it has this group"));
-    for (number, extent, footing) in [
-        (1, first_block(mine, 0, beyond), Footing::Ground),
-        (2, first_block(mine, 99, here), Footing::Ground),
-        (3, first_block(mine, 0, here), Footing::Underlay),
-        (4, first_block(mine, 1, here + 1), Footing::Ground),
+    for (number, extent, parent_relation) in [
+        (1, first_block(mine, 0, beyond), ParentRelation::Ground),
+        (2, first_block(mine, 99, here), ParentRelation::Ground),
+        (3, first_block(mine, 0, here), ParentRelation::CopyUp),
+        (4, first_block(mine, 1, here + 1), ParentRelation::Ground),
     ] {
         let stream = attacker.stream(mine, 1, 1, number);
         let Reply::Opened { epoch: opened } = attacker.ask(stream, OPEN, Some(&own))? else {
             panic!("its own volume does not open");
         };
         epoch = opened;
-        let reply = attacker.ask(stream, write(epoch, 1, extent, footing), None)?;
+        let reply = attacker.ask(stream, write(epoch, 1, extent, parent_relation), None)?;
         assert_eq!(reply, Reply::Closed(Closure::Reset), "{extent:?}");
     }
     await_audit(&cluster, EVIL, "beyond its permit")?;
@@ -172,7 +174,7 @@ fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
     for (start, number) in (1..=4).flat_map(|start| (1..=64).map(move |number| (start, number))) {
         let (stream, at) = (attacker.stream(victim, 1, start, number), first_block(victim, 2, 0));
         for request in
-            [Request::Read { epoch, read: read(at) }, write(epoch, 999, at, Footing::Ground)]
+            [Request::Read { epoch, read: read(at) }, write(epoch, 999, at, ParentRelation::Ground)]
         {
             assert_eq!(attacker.ask(stream, request, None)?, Reply::Closed(Closure::Reset));
         }

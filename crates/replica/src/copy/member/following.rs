@@ -10,16 +10,16 @@ use holdfast_block::{Block, BlockSet, Epoch, OBJECT_BLOCKS, ObjectKey, Time, Ver
 use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
 use holdfast_wire::peer::{
-    Ack, Body, Fence, Follow, Gap, Holder, Lineage, Operation, Order, Pulled, Pulse, Room,
+    Ack, AppendHeader, Body, Fence, Follow, Gap, Holder, Lineage, Operation, Order, Pulled, Room,
 };
 
-use super::allowance::Allowance;
+use super::credits::Credits;
 use super::damage::Damage;
 use super::pull::{Goal, Position, Pull};
 use super::sync::Sync;
 use crate::context::{Context, Found, Rare};
 use crate::copy::fence_notes;
-use crate::copy::notes::{self, Ledger};
+use crate::copy::notes::{self, HardState};
 
 /// After a restart, peering compares the objects written in about this long.
 const SAVE_SETTLED_EVERY: Duration = Duration::from_secs(1);
@@ -28,7 +28,7 @@ const MAX_REPAIRS: usize = 4;
 /// What a copy knows of its past, across epochs.
 pub struct History {
     /// `settled` here runs ahead of the note in the store.
-    pub ledger: Ledger,
+    pub hard_state: HardState,
     pub unbroken: bool,
     pub caught_up_in: Epoch,
     /// Of the last activation.
@@ -45,13 +45,13 @@ pub enum Broken {
 }
 
 pub struct Following {
-    pub pledge: u64,
+    pub incarnation: u64,
     position: Position,
     stage: Stage,
     /// The history that the sync leads to.
     lineage: Lineage,
     unflushed: VecDeque<Unflushed>,
-    allowance: Allowance,
+    credits: Credits,
     /// The latest that the primary has called settled.
     settled: Version,
     repairs: Vec<Pull>,
@@ -69,13 +69,13 @@ enum Stage {
 struct Unflushed {
     ticket: Ticket,
     sequence: u64,
-    allowance_used: u64,
+    credits_used: u64,
 }
 
 impl History {
-    pub fn new(ledger: Ledger) -> Self {
+    pub fn new(hard_state: HardState) -> Self {
         Self {
-            ledger,
+            hard_state,
             unbroken: false,
             caught_up_in: Epoch::ZERO,
             sealed: None,
@@ -85,8 +85,8 @@ impl History {
 
     fn settle(&mut self, cx: &Context, settled: Version) {
         let under = cx.route.record.history_from;
-        if (under, settled) > (self.ledger.settled_under, self.ledger.settled) {
-            (self.ledger.settled_under, self.ledger.settled) = (under, settled);
+        if (under, settled) > (self.hard_state.settled_under, self.hard_state.settled) {
+            (self.hard_state.settled_under, self.hard_state.settled) = (under, settled);
         }
     }
 }
@@ -101,19 +101,19 @@ impl Following {
     pub fn start(
         cx: &mut Context,
         epoch: Epoch,
-        pledge: u64,
+        incarnation: u64,
         follow: &Follow,
         history: &History,
         is_voter: bool,
     ) -> Self {
-        let sync = Sync::start(cx, follow, &history.ledger, is_voter);
+        let sync = Sync::start(cx, follow, &history.hard_state, is_voter);
         Self {
-            pledge,
+            incarnation,
             position: Position { epoch, held: follow.after },
             stage: Stage::Syncing(Box::new(sync)),
             lineage: follow.lineage.clone(),
             unflushed: VecDeque::new(),
-            allowance: Allowance::default(),
+            credits: Credits::default(),
             settled: Version::ZERO,
             repairs: Vec::new(),
             ack: Ack { held: follow.after, durable: follow.after, ..Ack::default() },
@@ -122,7 +122,7 @@ impl Following {
     }
 
     pub fn end(self, cx: &mut Context) {
-        self.allowance.end(cx);
+        self.credits.end(cx);
     }
 
     pub fn is_ready(&self) -> bool {
@@ -147,49 +147,49 @@ impl Following {
     ) -> Result<(), Broken> {
         match order {
             Order::Follow(_) => self.ack_due = true,
-            Order::Confirm { pulse, wanted, spent } => {
-                self.take_pulse(cx, pulse, self.position.held, history)?;
-                self.allowance.wanted = self.allowance.wanted.max(wanted);
+            Order::Confirm { header, wanted, spent } => {
+                self.take_header(cx, header, self.position.held, history)?;
+                self.credits.wanted = self.credits.wanted.max(wanted);
                 if self.unflushed.is_empty() {
-                    self.allowance.take_back(cx, spent);
+                    self.credits.take_back(cx, spent);
                     // No write may come for the note to ride with, and after a restart it is the
                     // only proof that the last ones were reported durable.
                     if self.is_ready()
-                        && history.ledger != Ledger::load(&cx.local.store, cx.group())
+                        && history.hard_state != HardState::load(&cx.local.store, cx.group())
                     {
-                        cx.submit(history.ledger.as_change(), None)?;
+                        cx.submit(history.hard_state.as_change(), None)?;
                     }
                 }
                 self.ack_due = true;
             }
-            Order::Append { pulse, .. } if pulse.sequence <= self.position.held => {}
-            Order::Append { pulse, operation, report_held } => {
-                self.take_pulse(cx, pulse, self.position.held + 1, history)?;
-                self.apply(cx, operation, pulse.sequence, damage)?;
+            Order::Append { header, .. } if header.sequence <= self.position.held => {}
+            Order::Append { header, operation, report_held } => {
+                self.take_header(cx, header, self.position.held + 1, history)?;
+                self.apply(cx, operation, header.sequence, damage)?;
                 self.ack_due |= report_held;
                 // Riding with a write, the note costs no barrier of its own.
                 if self.is_ready() && cx.now() >= history.save_at {
                     history.save_at = cx.now() + SAVE_SETTLED_EVERY;
-                    cx.submit(history.ledger.as_change(), None)?;
+                    cx.submit(history.hard_state.as_change(), None)?;
                 }
             }
         }
         Ok(())
     }
 
-    fn take_pulse(
+    fn take_header(
         &mut self,
         cx: &mut Context,
-        pulse: Pulse,
+        header: AppendHeader,
         expected: u64,
         history: &mut History,
     ) -> Result<(), Broken> {
-        if pulse.sequence > expected && !planted("gap-in-operations-ignored") {
+        if header.sequence > expected && !planted("gap-in-operations-ignored") {
             cx.count(Rare::GapInOperations);
             return Err(Broken::Gap);
         }
-        self.ack.echo = self.ack.echo.max(Some(pulse.sent));
-        self.settled = self.settled.max(pulse.settled);
+        self.ack.echo = self.ack.echo.max(Some(header.sent));
+        self.settled = self.settled.max(header.settled);
         if self.is_ready() || planted("settled-before-sync") {
             history.settle(cx, self.settled);
         }
@@ -203,7 +203,7 @@ impl Following {
         sequence: u64,
         damage: &mut Damage,
     ) -> Result<(), Broken> {
-        if !self.allowance.spend(cx, operation.data_blocks()) {
+        if !self.credits.spend(cx, operation.data_blocks()) {
             return Err(Broken::Overdrawn);
         }
         let version = self.position.epoch.at(sequence);
@@ -224,11 +224,7 @@ impl Following {
             cx.submit(change, Some(version))?
         };
         self.position.held = sequence;
-        self.unflushed.push_back(Unflushed {
-            ticket,
-            sequence,
-            allowance_used: self.allowance.used,
-        });
+        self.unflushed.push_back(Unflushed { ticket, sequence, credits_used: self.credits.used });
         cx.local.pace.note_guest(cx.shared.now);
         Ok(())
     }
@@ -287,8 +283,8 @@ impl Following {
             damage.retain_volumes(|volume| !fence_notes::is_deleted(cx, volume));
             damage.try_again();
         }
-        if !self.ack.objects && self.pulls().any(|pull| pull.objects()) {
-            (self.ack.objects, self.ack_due) = (true, true);
+        if !self.ack.source_is_damaged && self.pulls().any(|pull| pull.source_is_damaged()) {
+            (self.ack.source_is_damaged, self.ack_due) = (true, true);
         }
         if let Stage::Sealing(ticket) = self.stage
             && (cx.is_durable(ticket) || planted("serves-before-activation-is-durable"))
@@ -299,7 +295,7 @@ impl Following {
             cx.is_durable(next.ticket) || planted("follower-acks-without-flush")
         };
         while let Some(flushed) = self.unflushed.pop_front_if(is_flushed) {
-            (self.ack.durable, self.allowance.flushed) = (flushed.sequence, flushed.allowance_used);
+            (self.ack.durable, self.credits.flushed) = (flushed.sequence, flushed.credits_used);
             self.ack_due = true;
         }
         if self.is_ready() && damage.has_suspects() {
@@ -315,17 +311,18 @@ impl Following {
     fn seal(&mut self, cx: &mut Context, history: &mut History) -> Result<Ticket, Refusal> {
         let Position { epoch, held } = self.position;
         history.caught_up_in = epoch;
-        if !self.lineage.contains(history.ledger.settled) {
-            history.ledger.settled = Version::ZERO;
+        if !self.lineage.contains(history.hard_state.settled) {
+            history.hard_state.settled = Version::ZERO;
         }
         history.settle(cx, self.settled);
         if cx.route.record.counts(cx.me()) {
-            history.ledger = Ledger { activated: epoch, outdated: false, ..history.ledger };
+            history.hard_state =
+                HardState { activated: epoch, outdated: false, ..history.hard_state };
             history.unbroken = true;
         }
         let head = if held == 0 { self.lineage.last() } else { epoch.at(held) };
         cx.submit(notes::set_lineage(&self.lineage), None)?;
-        cx.submit(history.ledger.as_change(), Some(head))
+        cx.submit(history.hard_state.as_change(), Some(head))
     }
 
     fn repair(&mut self, cx: &mut Context, damage: &mut Damage) -> Result<(), Refusal> {
@@ -371,22 +368,21 @@ impl Following {
 
     /// Room can come and go without any message.
     pub fn tick(&mut self, cx: &mut Context) {
-        let is_short = self.allowance.wanted > self.allowance.granted;
-        self.ack_due |=
-            with_room(cx, self.ack) != self.ack || (is_short && self.allowance.renew(cx));
+        let is_short = self.credits.wanted > self.credits.granted;
+        self.ack_due |= with_room(cx, self.ack) != self.ack || (is_short && self.credits.renew(cx));
     }
 
     fn send_ack(&mut self, cx: &mut Context) {
-        self.allowance.renew(cx);
+        self.credits.renew(cx);
         self.ack = Ack {
             serial: self.ack.serial + 1,
             ready: self.is_ready(),
             held: self.position.held,
-            allowance: self.allowance.granted,
+            credits: self.credits.granted,
             ..with_room(cx, self.ack)
         };
         self.ack_due = false;
-        let ack = Body::Ack { pledge: self.pledge, ack: self.ack };
+        let ack = Body::Ack { incarnation: self.incarnation, ack: self.ack };
         cx.send(cx.route.record.primary, self.position.epoch, ack);
     }
 }

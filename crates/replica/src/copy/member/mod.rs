@@ -1,9 +1,9 @@
 //! A copy as its primary sees it: it promises, follows, and answers other copies' pulls.
 //!
-//! Invariant: the copy's data changes only under its current pledge, and it pledges only to the
+//! Invariant: the copy's data changes only under its current incarnation, and it gives its promise only to the
 //! primary of the newest config that it knows, for an epoch above any it has activated.
 
-mod allowance;
+mod credits;
 mod damage;
 mod following;
 mod pull;
@@ -13,25 +13,25 @@ mod sync;
 use holdfast_block::{DriveId, Epoch, Time, Version, VolumeId};
 use holdfast_plant::planted;
 use holdfast_wire::control::CopyState;
-use holdfast_wire::peer::{Body, Order, Pulled, Query, Standing};
+use holdfast_wire::peer::{Body, Order, Pulled, Query, ReplicaInfo};
 
 pub use self::damage::Damage;
 use self::following::{Broken, Following, History};
-use super::notes::{self, Ledger};
+use super::notes::{self, HardState};
 use super::votes;
 use crate::context::{Asker, Context, Found, Purpose};
 
 pub struct Member {
     history: History,
     promised: Epoch,
-    pledge: Option<Pledge>,
-    /// When the primary last spoke, or the pledge to it ended.
+    incarnation: Option<Promise>,
+    /// When the primary last spoke, or its promise to it ended.
     pub last_contact: Time,
     pub damage: Damage,
 }
 
-/// A promise to one leader, for the epoch in [`Member::promised`].
-struct Pledge {
+/// A promise to one primary, for the epoch in [`Member::promised`].
+struct Promise {
     /// Of the `Prepare`, to recognise a repeat.
     nonce: u64,
     token: u64,
@@ -41,11 +41,11 @@ struct Pledge {
 impl Member {
     pub fn load(cx: &Context) -> Self {
         let (store, group) = (&cx.local.store, cx.group());
-        let ledger = Ledger::load(store, group);
+        let hard_state = HardState::load(store, group);
         Self {
-            history: History::new(ledger),
-            promised: ledger.activated.max(store.head(group).epoch),
-            pledge: None,
+            history: History::new(hard_state),
+            promised: hard_state.activated.max(store.head(group).epoch),
+            incarnation: None,
             last_contact: cx.now(),
             damage: Damage::default(),
         }
@@ -56,12 +56,14 @@ impl Member {
     }
 
     pub fn is_adrift(&self) -> bool {
-        self.pledge.is_none()
+        self.incarnation.is_none()
     }
 
-    pub fn end_pledge(&mut self, cx: &mut Context) {
+    pub fn end_incarnation(&mut self, cx: &mut Context) {
         self.last_contact = cx.now();
-        if let Some(following) = self.pledge.take().and_then(|pledge| pledge.following) {
+        if let Some(following) =
+            self.incarnation.take().and_then(|incarnation| incarnation.following)
+        {
             following.end(cx);
         }
     }
@@ -72,11 +74,18 @@ impl Member {
 
     /// Others may be dropped on the strength of this vote, so it waits until a power cut cannot
     /// take it back. The question is repeated.
-    fn answer(&self, cx: &mut Context, to: DriveId, epoch: Epoch, nonce: u64, pledge: Option<u64>) {
+    fn answer(
+        &self,
+        cx: &mut Context,
+        to: DriveId,
+        epoch: Epoch,
+        nonce: u64,
+        incarnation: Option<u64>,
+    ) {
         let is_durable = self.history.sealed.is_none_or(|ticket| cx.is_durable(ticket));
         if is_durable || planted("votes-before-activation-is-durable") {
-            let standing = Box::new(self.standing(cx));
-            cx.send(to, epoch, Body::Answer { nonce, pledge, standing });
+            let info = Box::new(self.info(cx));
+            cx.send(to, epoch, Body::Answer { nonce, incarnation, info });
         }
     }
 
@@ -85,18 +94,19 @@ impl Member {
         if epoch.config != record.config || from != record.primary {
             return;
         }
-        let is_ours = |pledge: &&Pledge| pledge.nonce == nonce;
+        let is_ours = |incarnation: &&Promise| incarnation.nonce == nonce;
         // An uncounted copy may be invited into one epoch many times.
         let floor_is_fine = epoch == self.promised && !record.counts(cx.me());
-        if self.pledge.as_ref().filter(is_ours).is_none()
+        if self.incarnation.as_ref().filter(is_ours).is_none()
             && (epoch > self.promised || floor_is_fine)
         {
-            self.end_pledge(cx);
+            self.end_incarnation(cx);
             self.promised = epoch;
-            self.pledge = Some(Pledge { nonce, token: cx.shared.nonce(), following: None });
+            self.incarnation = Some(Promise { nonce, token: cx.shared.nonce(), following: None });
         }
-        let pledge = self.pledge.as_ref().filter(is_ours).map(|pledge| pledge.token);
-        self.answer(cx, from, epoch, nonce, pledge);
+        let incarnation =
+            self.incarnation.as_ref().filter(is_ours).map(|incarnation| incarnation.token);
+        self.answer(cx, from, epoch, nonce, incarnation);
     }
 
     pub fn handle_order(
@@ -107,17 +117,18 @@ impl Member {
         token: u64,
         order: Order,
     ) {
-        let is_current = self.pledge.as_ref().is_some_and(|pledge| pledge.token == token);
+        let is_current =
+            self.incarnation.as_ref().is_some_and(|incarnation| incarnation.token == token);
         if !is_current || epoch != self.promised || from != cx.route.record.primary {
-            return cx.send(from, epoch, Body::Leave { pledge: token });
+            return cx.send(from, epoch, Body::Leave { incarnation: token });
         }
         self.last_contact = cx.now();
         if let (Order::Follow(follow), None) = (&order, self.following()) {
-            let is_voter = votes::votes(&cx.route.record, cx.me(), &self.standing(cx));
+            let is_voter = votes::votes(&cx.route.record, cx.me(), &self.info(cx));
             let following = Following::start(cx, epoch, token, follow, &self.history, is_voter);
-            self.pledge.as_mut().expect("checked above").following = Some(following);
+            self.incarnation.as_mut().expect("checked above").following = Some(following);
         } else if self.following().is_none() {
-            self.break_pledge(cx);
+            self.break_promise(cx);
         } else {
             self.follow(cx, |following, cx, history, damage| {
                 following.handle_order(cx, order, history, damage)
@@ -136,7 +147,11 @@ impl Member {
     ) {
         match self.following().filter(|following| following.can_answer(epoch, at_least)) {
             Some(following) => {
-                source::answer(cx, Asker { drive, epoch, id, pledge: following.pledge }, query);
+                source::answer(
+                    cx,
+                    Asker { drive, epoch, id, incarnation: following.incarnation },
+                    query,
+                );
             }
             None => cx.send(drive, epoch, Body::Pulled { id, answer: None }),
         }
@@ -152,8 +167,8 @@ impl Member {
                 following.handle_own_side(id, found);
                 Ok(())
             });
-        } else if let Some(pledge) = &self.pledge {
-            source::resume(cx, pledge.token, purpose, found, &mut self.damage);
+        } else if let Some(incarnation) = &self.incarnation {
+            source::resume(cx, incarnation.token, purpose, found, &mut self.damage);
         }
     }
 
@@ -189,7 +204,7 @@ impl Member {
     }
 
     fn following(&self) -> Option<&Following> {
-        self.pledge.as_ref()?.following.as_ref()
+        self.incarnation.as_ref()?.following.as_ref()
     }
 
     /// Runs one step of following, if the copy follows anyone, and leaves the epoch if it fails.
@@ -198,39 +213,44 @@ impl Member {
         cx: &mut Context,
         step: impl FnOnce(&mut Following, &mut Context, &mut History, &mut Damage) -> Result<(), Broken>,
     ) {
-        if let Some(following) = self.pledge.as_mut().and_then(|pledge| pledge.following.as_mut())
+        if let Some(following) =
+            self.incarnation.as_mut().and_then(|incarnation| incarnation.following.as_mut())
             && let Err(why) = step(following, cx, &mut self.history, &mut self.damage)
         {
             if matches!(why, Broken::Store(holdfast_store::Refusal::Invalid)) {
                 tracing::warn!("a primary's write came damaged; if this recurs, check the network");
             }
             tracing::debug!(group = %cx.group(), drive = %cx.me(), ?why, "leaving the epoch");
-            self.break_pledge(cx);
+            self.break_promise(cx);
         }
     }
 
-    fn break_pledge(&mut self, cx: &mut Context) {
-        if let Some(pledge) = &self.pledge {
-            cx.send(cx.route.record.primary, self.promised, Body::Leave { pledge: pledge.token });
+    fn break_promise(&mut self, cx: &mut Context) {
+        if let Some(incarnation) = &self.incarnation {
+            cx.send(
+                cx.route.record.primary,
+                self.promised,
+                Body::Leave { incarnation: incarnation.token },
+            );
         }
-        self.end_pledge(cx);
+        self.end_incarnation(cx);
     }
 
-    fn standing(&self, cx: &Context) -> Standing {
+    fn info(&self, cx: &Context) -> ReplicaInfo {
         let (store, group, record) = (&cx.local.store, cx.group(), &cx.route.record);
-        let History { ledger, unbroken, caught_up_in, .. } = self.history;
-        let is_void = ledger.settled_under != record.history_from;
-        Standing {
+        let History { hard_state, unbroken, caught_up_in, .. } = self.history;
+        let is_void = hard_state.settled_under != record.history_from;
+        ReplicaInfo {
             promised: self.promised,
-            activated: ledger.activated,
+            activated: hard_state.activated,
             head: store.head(group),
             lineage: notes::lineage(store, group),
-            settled: if is_void { Version::ZERO } else { ledger.settled },
-            outdated: ledger.outdated,
+            settled: if is_void { Version::ZERO } else { hard_state.settled },
+            outdated: hard_state.outdated,
             unbroken,
             caught_up_in,
             resting: cx.now() < cx.local.resting_until,
-            hears_primary: self.pledge.is_some()
+            hears_primary: self.incarnation.is_some()
                 && cx.now() - self.last_contact < cx.timing().silence,
         }
     }

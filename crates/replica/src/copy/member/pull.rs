@@ -341,7 +341,7 @@ impl Pull {
             && self.doubtful.iter().any(is_intact)
     }
 
-    pub fn objects(&self) -> bool {
+    pub fn source_is_damaged(&self) -> bool {
         matches!(self.step, Step::Objecting)
     }
 

@@ -1,6 +1,6 @@
 //! Answering another copy's pull.
 //!
-//! Invariant: an answer is sent only under the pledge in which it was asked for, so it always
+//! Invariant: an answer is sent only under the incarnation in which it was asked for, so it always
 //! describes a whole copy of that epoch.
 
 use holdfast_block::{Block, BlockSet, Content, ObjectKey, Version};
@@ -33,19 +33,27 @@ pub fn answer(cx: &mut Context, asker: Asker, query: Query) {
 }
 
 /// Goes on with an answer when the store has done its part.
-pub fn resume(cx: &mut Context, pledge: u64, purpose: Purpose, found: Found, damage: &mut Damage) {
+pub fn resume(
+    cx: &mut Context,
+    incarnation: u64,
+    purpose: Purpose,
+    found: Found,
+    damage: &mut Damage,
+) {
     match (purpose, found) {
-        (Purpose::ListFor(asker), Found::Objects { objects, more }) if asker.pledge == pledge => {
+        (Purpose::ListFor(asker), Found::Objects { objects, more })
+            if asker.incarnation == incarnation =>
+        {
             send(cx, asker, Pulled::Objects { objects, more });
         }
         (
             Purpose::CompareFor { asker, object, blocks, held, most_blocks },
             Found::Blocks(found),
-        ) if asker.pledge == pledge => {
+        ) if asker.incarnation == incarnation => {
             fetch_differences(cx, asker, object, most_blocks, blocks.iter().zip(found).zip(held));
         }
         (Purpose::FetchFor { asker, object, blocks, rest }, Found::Blocks(found))
-            if asker.pledge == pledge =>
+            if asker.incarnation == incarnation =>
         {
             damage.suspect_unless_lost(object, lost_among(blocks, &found));
             let blocks = blocks.iter().zip(found).collect();

@@ -2,7 +2,7 @@
 //!
 //! Invariant: an object that holds nothing newer than `floor` on either copy is the same on both,
 //! unless it was pruned from one. So it is enough to compare the others, and to see which objects
-//! exist in volumes that have been tidied since.
+//! exist in volumes that have had layers merged since.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -15,7 +15,7 @@ use super::damage::Damage;
 use super::pull::{Asking, Goal, Position, Pull};
 use crate::context::{Context, Purpose, Rare, Slot, before_volume};
 use crate::copy::fence_notes;
-use crate::copy::notes::Ledger;
+use crate::copy::notes::HardState;
 
 /// Objects compared at once while guests wait.
 const URGENT_PULLS: usize = 16;
@@ -30,7 +30,7 @@ pub struct Sync {
     queue: VecDeque<ObjectKey>,
     pulls: Vec<(Pull, Option<Slot>)>,
     /// Volumes whose objects are still to be listed in full, after the changed ones.
-    tidied: Vec<VolumeId>,
+    merged: Vec<VolumeId>,
     /// The one of those that is being listed.
     census: Option<VolumeId>,
 }
@@ -59,11 +59,16 @@ struct Page {
 }
 
 impl Sync {
-    pub fn start(cx: &mut Context, follow: &Follow, ledger: &Ledger, is_voter: bool) -> Self {
+    pub fn start(
+        cx: &mut Context,
+        follow: &Follow,
+        hard_state: &HardState,
+        is_voter: bool,
+    ) -> Self {
         let head = cx.local.store.head(cx.group());
-        let is_kept = ledger.settled_under == cx.route.record.history_from
-            && follow.lineage.contains(ledger.settled);
-        let floor = if is_kept { ledger.settled } else { Version::ZERO };
+        let is_kept = hard_state.settled_under == cx.route.record.history_from
+            && follow.lineage.contains(hard_state.settled);
+        let floor = if is_kept { hard_state.settled } else { Version::ZERO };
         let is_prefix = is_voter && !cx.route.record.open_vote && follow.lineage.contains(head);
         let step = if follow.source == cx.me() {
             Step::Listed
@@ -79,7 +84,7 @@ impl Sync {
             step,
             queue: VecDeque::new(),
             pulls: Vec::new(),
-            tidied: Vec::new(),
+            merged: Vec::new(),
             census: None,
         }
     }
@@ -111,12 +116,12 @@ impl Sync {
                     Err(Refusal::Full) => return Ok(()),
                     outcome => outcome?,
                 }
-                let tidied = fences.iter().filter(|(_, fence)| {
-                    fence.tidied > self.floor
+                let merged = fences.iter().filter(|(_, fence)| {
+                    fence.merged > self.floor
                         && !fence.holder.is_nobody()
                         && !planted("pruned-objects-return")
                 });
-                self.tidied.extend(tidied.map(|&(volume, _)| volume));
+                self.merged.extend(merged.map(|&(volume, _)| volume));
                 self.step = match through {
                     Some(_) => Step::Fences { after: through, asking: Asking::new(cx) },
                     None => Step::Paused { after: None },
@@ -173,7 +178,7 @@ impl Sync {
         self.step = match reach.filter(|last| self.census.is_none_or(|it| last.volume == it)) {
             Some(last) => Step::Paused { after: Some(last) },
             None => {
-                self.census = self.tidied.pop();
+                self.census = self.merged.pop();
                 self.census.map_or(Step::Listed, |it| Step::Paused { after: before_volume(it) })
             }
         };

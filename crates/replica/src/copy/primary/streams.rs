@@ -11,7 +11,7 @@ use holdfast_map::{LaneId, Right, Scope, Stripe};
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Holder, Operation, Room};
 use holdfast_wire::stream::{
-    Closure, Footing, MAX_WRITE_BLOCKS, Progress, Reply, Request, StreamId, ToPrimary,
+    Closure, MAX_WRITE_BLOCKS, ParentRelation, Progress, Reply, Request, StreamId, ToPrimary,
     WINDOW_BLOCKS, Write,
 };
 
@@ -255,7 +255,8 @@ impl Streams {
             tracing::warn!(?lane, volume = %id.volume, "refusing a malformed or damaged write");
             return stream.close(cx, Closure::Reset);
         }
-        let (object, is_underlay) = (write.extent.object, write.footing == Footing::Underlay);
+        let (object, is_underlay) =
+            (write.extent.object, write.parent_relation == ParentRelation::CopyUp);
         let is_in_scope = stream.scope.covers(object, is_underlay) || planted("scope-ignored");
         if !is_in_scope || !stream.stripe.has(object.index) {
             let why = "it wrote beyond its permit";
@@ -333,7 +334,7 @@ impl Streams {
                 refuse(cx, stream);
                 passed = 0;
             } else if may_go && sequencer.make_room(cx, blocks) {
-                number(cx, sequencer, stream, need);
+                replicate(cx, sequencer, stream, need);
                 passed = 0;
             } else {
                 waiting_for_room = waiting_for_room.or(may_go.then_some(volume));
@@ -402,7 +403,7 @@ fn is_sound(cx: &Context, id: StreamId, Write { extent, payload, .. }: &Write) -
 
 fn is_sealed(cx: &Context, fences: &Fences, write: &Write) -> bool {
     let object = write.extent.object;
-    write.footing != Footing::Underlay
+    write.parent_relation != ParentRelation::CopyUp
         && object.layer < fences.get(cx, object.volume).sealed_below
         && !planted("seal-ignored")
 }
@@ -419,7 +420,7 @@ fn refuse(cx: &mut Context, stream: &mut Stream) {
     stream.reply(cx, Reply::NoSpace { epoch: write.epoch, number: write.number });
 }
 
-fn number(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need: Need) {
+fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need: Need) {
     let write = stream.queue.pop_front().expect("the caller looked at it");
     let blocks = window_cost(&write);
     let Write { number, extent, payload, report_held, .. } = write;

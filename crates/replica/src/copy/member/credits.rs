@@ -1,4 +1,4 @@
-//! The room that a copy has granted its primary, in data blocks since the pledge began.
+//! The room that a copy has granted its primary, in data blocks since the promise was made.
 //!
 //! Invariant: `flushed <= used <= granted`, and `granted - used` is reserved on the drive. New
 //! room is granted only as writes become durable, which bounds every queue on the way.
@@ -8,7 +8,7 @@ use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 use crate::context::{Context, Rare};
 
 #[derive(Default)]
-pub struct Allowance {
+pub struct Credits {
     pub granted: u64,
     pub used: u64,
     pub flushed: u64,
@@ -16,7 +16,7 @@ pub struct Allowance {
     pub wanted: u64,
 }
 
-impl Allowance {
+impl Credits {
     /// False if the primary has overdrawn.
     pub fn spend(&mut self, cx: &mut Context, blocks: u64) -> bool {
         let fits = self.used + blocks <= self.granted;
@@ -31,11 +31,11 @@ impl Allowance {
     pub fn take_back(&mut self, cx: &mut Context, spent: u64) {
         if spent > self.used && self.spend(cx, spent - self.used) {
             self.flushed = self.used;
-            cx.count(Rare::AllowanceHandedBack);
+            cx.count(Rare::CreditsHandedBack);
         }
     }
 
-    /// Tops the allowance up, and says whether it grew.
+    /// Tops the credits up, and says whether it grew.
     pub fn renew(&mut self, cx: &mut Context) -> bool {
         let (space, reservations) = (cx.local.store.space(), &mut cx.local.reservations);
         let window_end = self.flushed + reservations.window(space);

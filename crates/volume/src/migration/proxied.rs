@@ -17,7 +17,7 @@ use crate::{Answer, ClientId, Error, Request};
 pub const VISITORS: ClientId = ClientId(u64::MAX);
 const MOST_FOR_A_VOLUME: usize = 16;
 
-struct Errand {
+struct ProxiedRequest {
     visitor: LaneId,
     id: QuestionId,
     /// The shard through which it was last asked.
@@ -25,13 +25,13 @@ struct Errand {
 }
 
 #[derive(Default)]
-pub struct Errands {
+pub struct ProxiedRequests {
     /// By tag.
-    under_way: BTreeMap<u64, Errand>,
+    under_way: BTreeMap<u64, ProxiedRequest>,
     last_tag: u64,
 }
 
-impl Errands {
+impl ProxiedRequests {
     /// Returns what to submit to the volume, if anything.
     pub fn begin(
         &mut self,
@@ -39,8 +39,8 @@ impl Errands {
         id: QuestionId,
         question: Question,
     ) -> Option<(Caller, Request)> {
-        let mut errands = self.under_way.values_mut();
-        if let Some(same) = errands.find(|it| (it.visitor, it.id) == (visitor, id)) {
+        let mut proxied = self.under_way.values_mut();
+        if let Some(same) = proxied.find(|it| (it.visitor, it.id) == (visitor, id)) {
             same.via = via;
             return None;
         }
@@ -53,14 +53,14 @@ impl Errands {
         let busy = self.under_way.values().filter(|it| it.id.volume == id.volume).count();
         (busy < MOST_FOR_A_VOLUME).then(|| {
             self.last_tag += 1;
-            self.under_way.insert(self.last_tag, Errand { visitor, id, via });
+            self.under_way.insert(self.last_tag, ProxiedRequest { visitor, id, via });
             (Caller { client: VISITORS, tag: self.last_tag, stamp: None }, request)
         })
     }
 
     pub fn send_answers(&mut self, cx: &mut Context) {
         while let Some((tag, result)) = cx.for_visitors.pop_front() {
-            let errand = self.under_way.remove(&tag).expect("a request is answered once");
+            let proxied_request = self.under_way.remove(&tag).expect("a request is answered once");
             let answer = match result {
                 Ok(Answer::Done) => relay::Answer::Flushed,
                 Ok(Answer::Data(bytes)) => {
@@ -72,15 +72,20 @@ impl Errands {
                 Err(Error::Damaged) => relay::Answer::Damaged,
                 Err(_) => continue,
             };
-            let permit = cx.agenda.permits.to_relay(errand.id.volume, errand.visitor);
+            let permit =
+                cx.agenda.permits.to_relay(proxied_request.id.volume, proxied_request.visitor);
             if permit.is_none() {
                 // The visitor has left meanwhile.
                 continue;
             }
             cx.rare.count(Rare::VisitorServed);
-            let relay =
-                Relay { peer: errand.visitor, id: errand.id, body: Body::Answer(answer), permit };
-            let (to, message) = (Endpoint::Shard(errand.via), Message::Relay(relay));
+            let relay = Relay {
+                peer: proxied_request.visitor,
+                id: proxied_request.id,
+                body: Body::Answer(answer),
+                permit,
+            };
+            let (to, message) = (Endpoint::Shard(proxied_request.via), Message::Relay(relay));
             cx.agenda.messages.push_back(Outgoing { to, address: None, message });
         }
     }

@@ -9,10 +9,10 @@ use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
 use holdfast_wire::peer::{Ack, Follow, Lineage, Order};
 
-use super::seat::Seat;
+use super::progress::FollowerProgress;
 use crate::context::{Context, Rare};
-use crate::copy::canvass::{Answer, Canvass, Question};
-use crate::copy::petition::Petition;
+use crate::copy::config_proposal::ConfigProposal;
+use crate::copy::prepare_round::{Answer, PrepareRound, Question};
 use crate::copy::votes::{self, Source, Verdict};
 
 /// In units of the timing's silence. A read error may pass, so damage is looked at again.
@@ -22,15 +22,15 @@ pub struct Peering {
     pub epoch: Epoch,
     /// Sources that a copy has objected to since the group last served.
     pub damaged: Vec<DriveId>,
-    canvass: Canvass,
+    prepare_round: PrepareRound,
     syncing: Option<Syncing>,
-    petition: Petition,
+    config_proposal: ConfigProposal,
     stall: Option<Stall>,
 }
 
 struct Syncing {
     follow: Follow,
-    seats: Vec<Seat>,
+    followers: Vec<FollowerProgress>,
     /// The counted copies that are left out have yet to be dropped.
     is_recruiting: bool,
     enough_ready_since: Option<Time>,
@@ -40,7 +40,7 @@ struct Syncing {
 pub struct Activated {
     pub epoch: Epoch,
     pub lineage: Lineage,
-    pub seats: Vec<Seat>,
+    pub followers: Vec<FollowerProgress>,
 }
 
 pub enum Outcome {
@@ -54,47 +54,54 @@ impl Peering {
         let config = cx.route.record.config;
         let epoch =
             Epoch { config, round: if above.config == config { above.round + 1 } else { 1 } };
-        let canvass = Canvass::start(cx, Question::Prepare(epoch));
-        Self { epoch, damaged, canvass, syncing: None, petition: Petition::default(), stall: None }
+        let prepare_round = PrepareRound::start(cx, Question::Prepare(epoch));
+        Self {
+            epoch,
+            damaged,
+            prepare_round,
+            syncing: None,
+            config_proposal: ConfigProposal::default(),
+            stall: None,
+        }
     }
 
     pub fn stall(&self, cx: &Context) -> Option<Stall> {
-        self.stall.clone().or_else(|| self.petition.stall(cx))
+        self.stall.clone().or_else(|| self.config_proposal.stall(cx))
     }
 
     /// If the copy has promised too much to take this epoch, returns what it has promised.
     pub fn handle_answer(&mut self, nonce: u64, answer: Answer) -> Option<Epoch> {
-        if !self.canvass.asked(nonce) {
+        if !self.prepare_round.asked(nonce) {
             return None;
         }
-        if answer.pledge.is_none() {
-            return Some(answer.standing.promised);
+        if answer.incarnation.is_none() {
+            return Some(answer.info.promised);
         }
-        self.canvass.record(answer);
+        self.prepare_round.record(answer);
         None
     }
 
-    pub fn handle_ack(&mut self, now: Time, from: DriveId, pledge: u64, ack: Ack) {
-        let mut seats = self.syncing.iter_mut().flat_map(|syncing| &mut syncing.seats);
-        if let Some(seat) = seats.find(|seat| seat.is(from, pledge)) {
-            seat.handle_ack(now, ack);
+    pub fn handle_ack(&mut self, now: Time, from: DriveId, incarnation: u64, ack: Ack) {
+        let mut followers = self.syncing.iter_mut().flat_map(|syncing| &mut syncing.followers);
+        if let Some(progress) = followers.find(|progress| progress.is(from, incarnation)) {
+            progress.handle_ack(now, ack);
         }
     }
 
-    pub fn seat(&self, drive: DriveId) -> Option<&Seat> {
-        self.syncing.as_ref()?.seats.iter().find(|seat| seat.drive == drive)
+    pub fn progress(&self, drive: DriveId) -> Option<&FollowerProgress> {
+        self.syncing.as_ref()?.followers.iter().find(|progress| progress.drive == drive)
     }
 
-    pub fn canvass(&mut self) -> &mut Canvass {
-        &mut self.canvass
+    pub fn prepare_round(&mut self) -> &mut PrepareRound {
+        &mut self.prepare_round
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        self.canvass.tick(cx);
-        let Some(Syncing { follow, seats, .. }) = &mut self.syncing else { return };
-        for seat in seats.iter_mut().filter(|seat| !seat.ack.ready) {
-            if seat.needs_prod(cx.now(), cx.timing().retry()) {
-                seat.order(cx, self.epoch, Order::Follow(follow.clone()));
+        self.prepare_round.tick(cx);
+        let Some(Syncing { follow, followers, .. }) = &mut self.syncing else { return };
+        for progress in followers.iter_mut().filter(|progress| !progress.ack.ready) {
+            if progress.needs_prod(cx.now(), cx.timing().retry()) {
+                progress.order(cx, self.epoch, Order::Follow(follow.clone()));
             }
         }
     }
@@ -104,58 +111,62 @@ impl Peering {
             self.act_on_verdict(cx);
         }
         if matches!(self.stall, Some(Stall::NewestIsDamaged { .. }))
-            && cx.now() - self.canvass.started > cx.timing().silence * REREAD_AFTER
+            && cx.now() - self.prepare_round.started > cx.timing().silence * REREAD_AFTER
         {
             self.damaged.clear();
             return Outcome::Restart;
         }
         let Some(syncing) = &mut self.syncing else { return Outcome::Pending };
-        if syncing.seats.iter().any(|seat| cx.suspects(seat.drive)) {
+        if syncing.followers.iter().any(|progress| cx.suspects(progress.drive)) {
             return Outcome::Restart;
         }
-        if syncing.seats.iter().any(|seat| seat.ack.objects) {
+        if syncing.followers.iter().any(|progress| progress.ack.source_is_damaged) {
             cx.count(Rare::DamagedSourcePassedOver);
             self.damaged.push(syncing.follow.source);
             return Outcome::Restart;
         }
-        let ready: Vec<_> =
-            syncing.seats.iter().filter(|seat| seat.ack.ready).map(|seat| seat.drive).collect();
-        let all_ready = ready.len() == syncing.seats.len();
+        let ready: Vec<_> = syncing
+            .followers
+            .iter()
+            .filter(|progress| progress.ack.ready)
+            .map(|progress| progress.drive)
+            .collect();
+        let all_ready = ready.len() == syncing.followers.len();
         if syncing.is_recruiting {
             // A copy that returns is quicker than a recruit that is still being filled.
             let has_returned = !matches!(
-                self.canvass.verdict(cx),
+                self.prepare_round.verdict(cx),
                 None | Some(Verdict::Recruit { .. } | Verdict::Stalled(_))
             );
             return if all_ready || has_returned { Outcome::Restart } else { Outcome::Pending };
         }
         if all_ready && cx.route.record.open_vote {
-            self.petition.close_vote(cx);
+            self.config_proposal.close_vote(cx);
         } else if all_ready {
-            let Syncing { follow, seats, .. } = self.syncing.take().expect("checked above");
+            let Syncing { follow, followers, .. } = self.syncing.take().expect("checked above");
             return Outcome::Activated(Activated {
                 epoch: self.epoch,
                 lineage: follow.lineage,
-                seats,
+                followers,
             });
         } else if cx.route.record.suffices(&ready) {
             // A copy is late only by comparison, so a cluster that is slow all over drops nobody.
             let since = *syncing.enough_ready_since.get_or_insert(cx.now());
-            let others_took = (since - self.canvass.started).min(cx.timing().patience());
+            let others_took = (since - self.prepare_round.started).min(cx.timing().patience());
             if cx.now() - since > cx.timing().silence.max(others_took) {
-                self.petition.recount(cx, ready, Rare::LateCopyDropped);
+                self.config_proposal.recount(cx, ready, Rare::LateCopyDropped);
             }
         }
         Outcome::Pending
     }
 
     fn act_on_verdict(&mut self, cx: &mut Context) {
-        let Some(verdict) = self.canvass.verdict(cx) else { return };
+        let Some(verdict) = self.prepare_round.verdict(cx) else { return };
         let last_stall = self.stall.take();
-        let sole = |drive| Source { drive, has_understudy: false };
+        let sole = |drive| Source { drive, has_fallback_source: false };
         match verdict {
             Verdict::Proceed { authority } => {
-                let (record, answers) = (&cx.route.record, self.canvass.standings());
+                let (record, answers) = (&cx.route.record, self.prepare_round.standings());
                 match votes::source(record, &answers, authority, &self.damaged) {
                     Ok(source) => self.sync(cx, source, record.counted().collect(), false),
                     Err(stall) => self.stall = Some(stall),
@@ -167,11 +178,11 @@ impl Peering {
             }
             Verdict::Recount { counted } if planted("serves-before-the-swap") => {
                 let heard =
-                    counted.into_iter().filter(|&drive| self.canvass.answer(drive).is_some());
+                    counted.into_iter().filter(|&drive| self.prepare_round.answer(drive).is_some());
                 self.sync(cx, sole(cx.me()), heard.collect(), false);
             }
             Verdict::Recount { counted } => {
-                self.petition.recount(cx, counted, Rare::AbsentCopyDropped);
+                self.config_proposal.recount(cx, counted, Rare::AbsentCopyDropped);
             }
             Verdict::Stalled(stall) => self.stall = Some(stall),
         }
@@ -182,16 +193,17 @@ impl Peering {
     }
 
     fn sync(&mut self, cx: &mut Context, source: Source, crew: Vec<DriveId>, is_recruiting: bool) {
-        let Source { drive: source, has_understudy: may_object } = source;
-        let answer = |drive| self.canvass.answer(drive).expect("a verdict names only those heard");
-        let lineage = answer(source).standing.lineage.clone();
+        let Source { drive: source, has_fallback_source: may_object } = source;
+        let answer =
+            |drive| self.prepare_round.answer(drive).expect("a verdict names only those heard");
+        let lineage = answer(source).info.lineage.clone();
         let follow = Follow { source, lineage, after: 0, background: false, may_object };
-        let seat = |drive| {
-            let pledge = answer(drive).pledge.expect("only promises are recorded");
-            Seat::offer(cx, self.epoch, drive, pledge, follow.clone())
+        let progress = |drive| {
+            let incarnation = answer(drive).incarnation.expect("only promises are recorded");
+            FollowerProgress::offer(cx, self.epoch, drive, incarnation, follow.clone())
         };
-        let seats = crew.into_iter().map(seat).collect();
-        self.petition = Petition::default();
-        self.syncing = Some(Syncing { follow, seats, is_recruiting, enough_ready_since: None });
+        let followers = crew.into_iter().map(progress).collect();
+        self.config_proposal = ConfigProposal::default();
+        self.syncing = Some(Syncing { follow, followers, is_recruiting, enough_ready_since: None });
     }
 }

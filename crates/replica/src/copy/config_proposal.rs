@@ -9,12 +9,12 @@ use holdfast_wire::control::Stall;
 use crate::context::{Context, Rare};
 
 #[derive(Default)]
-pub struct Petition {
+pub struct ConfigProposal {
     first: Option<Time>,
     again_at: Time,
 }
 
-impl Petition {
+impl ConfigProposal {
     /// Proposes to count exactly `counted`, led by this copy if it is one of them.
     pub fn recount(&mut self, cx: &mut Context, counted: Vec<DriveId>, why: Rare) {
         let primary = if counted.contains(&cx.me()) { cx.me() } else { counted[0] };

@@ -1,10 +1,10 @@
-//! Asking every member for its standing, and knowing when to stop waiting.
+//! Asking every member for its `ReplicaInfo`, and knowing when to stop waiting.
 //!
 //! Invariant: a verdict is given only when each counted copy has answered or been given up, and
-//! only on answers to this canvass from copies that still seem to be running.
+//! only on answers to this prepare round from copies that still seem to be running.
 
 use holdfast_block::{DriveId, Epoch, Time};
-use holdfast_wire::peer::{Body, Standing};
+use holdfast_wire::peer::{Body, ReplicaInfo};
 
 use super::votes::{self, Verdict};
 use crate::context::Context;
@@ -15,7 +15,7 @@ pub enum Question {
     Poll { adrift: bool },
 }
 
-pub struct Canvass {
+pub struct PrepareRound {
     question: Question,
     nonce: u64,
     pub started: Time,
@@ -26,17 +26,18 @@ pub struct Canvass {
 
 pub struct Answer {
     pub drive: DriveId,
-    pub pledge: Option<u64>,
-    pub standing: Standing,
+    pub incarnation: Option<u64>,
+    pub info: ReplicaInfo,
 }
 
-impl Canvass {
+impl PrepareRound {
     pub fn start(cx: &mut Context, question: Question) -> Self {
         let (nonce, now) = (cx.shared.nonce(), cx.now());
         let (answers, unavailable) = Default::default();
-        let mut canvass = Self { question, nonce, started: now, ask_at: now, answers, unavailable };
-        canvass.tick(cx);
-        canvass
+        let mut prepare_round =
+            Self { question, nonce, started: now, ask_at: now, answers, unavailable };
+        prepare_round.tick(cx);
+        prepare_round
     }
 
     pub fn asked(&self, nonce: u64) -> bool {
@@ -65,8 +66,8 @@ impl Canvass {
         self.answers.iter().find(|answer| answer.drive == drive)
     }
 
-    pub fn standings(&self) -> Vec<(DriveId, &Standing)> {
-        self.answers.iter().map(|it| (it.drive, &it.standing)).collect()
+    pub fn standings(&self) -> Vec<(DriveId, &ReplicaInfo)> {
+        self.answers.iter().map(|it| (it.drive, &it.info)).collect()
     }
 
     pub fn tick(&mut self, cx: &mut Context) {

@@ -1,40 +1,40 @@
-//! The primary's office: peer, serve, and peer again when anything breaks.
+//! The primary's role: peer, serve, and peer again when anything breaks.
 //!
 //! Invariant: all that is known of an epoch is dropped when it ends, and it ends whenever a counted
 //! copy may have restarted or missed a message.
 
-mod chores;
 mod fences;
+mod layer_merge;
+mod layer_tasks;
 mod need;
 mod peering;
+mod progress;
 mod reads;
 mod roster;
-mod seat;
 mod sequencer;
 mod streams;
-mod tidying;
 
 use std::collections::BTreeMap;
 
 use holdfast_block::{Block, BlockSet, DriveId, Epoch, ObjectKey, VolumeId};
 use holdfast_map::LaneId;
-use holdfast_wire::control::{Chore, CopyState, Purge, Stall};
+use holdfast_wire::control::{CopyState, LayerTask, Purge, Stall};
 use holdfast_wire::peer::Ack;
 use holdfast_wire::stream::{Closure, Reply, Request, ToPrimary};
 
-use self::chores::Chores;
 use self::fences::Fences;
+use self::layer_tasks::LayerTasks;
 use self::peering::{Outcome, Peering};
+use self::progress::FollowerProgress;
 use self::reads::{GuestRead, Judges, Reads, Right};
 use self::roster::Roster;
-use self::seat::Seat;
 use self::sequencer::Sequencer;
 use self::streams::{Opening, Streams};
-use super::canvass::Answer;
 use super::member::Damage;
+use super::prepare_round::Answer;
 use crate::context::{Context, Found, Rare};
 
-pub struct Leader {
+pub struct Primary {
     phase: Phase,
     /// Gateways that asked while the group was peering: the highest stream of each volume.
     waiting: BTreeMap<VolumeId, Opening>,
@@ -50,11 +50,11 @@ struct Serving {
     streams: Streams,
     fences: Fences,
     reads: Reads,
-    chores: Chores,
+    layer_tasks: LayerTasks,
     roster: Roster,
 }
 
-impl Leader {
+impl Primary {
     pub fn start(cx: &mut Context, above: Epoch) -> Self {
         Self {
             phase: Phase::Peering(Box::new(Peering::start(cx, above, Vec::new()))),
@@ -78,10 +78,12 @@ impl Leader {
         }
     }
 
-    fn seat(&self, drive: DriveId) -> Option<&Seat> {
+    fn progress(&self, drive: DriveId) -> Option<&FollowerProgress> {
         match &self.phase {
-            Phase::Peering(peering) => peering.seat(drive),
-            Phase::Serving(serving) => serving.sequencer.seats.iter().find(|it| it.drive == drive),
+            Phase::Peering(peering) => peering.progress(drive),
+            Phase::Serving(serving) => {
+                serving.sequencer.followers.iter().find(|it| it.drive == drive)
+            }
         }
     }
 
@@ -98,9 +100,9 @@ impl Leader {
 
     /// The copy may no longer be following.
     pub fn lose(&mut self, cx: &mut Context, drive: DriveId) {
-        let counted = self.seat(drive).map(|seat| seat.counted);
+        let counted = self.progress(drive).map(|progress| progress.counted);
         match (&mut self.phase, counted) {
-            (Phase::Peering(peering), None) => peering.canvass().forget(drive),
+            (Phase::Peering(peering), None) => peering.prepare_round().forget(drive),
             (Phase::Serving(serving), None | Some(false)) => {
                 serving.roster.dismiss(cx, &mut serving.sequencer, drive);
             }
@@ -108,8 +110,8 @@ impl Leader {
         }
     }
 
-    pub fn handle_leave(&mut self, cx: &mut Context, from: DriveId, pledge: u64) {
-        if self.seat(from).is_some_and(|seat| seat.is(from, pledge)) {
+    pub fn handle_leave(&mut self, cx: &mut Context, from: DriveId, incarnation: u64) {
+        if self.progress(from).is_some_and(|progress| progress.is(from, incarnation)) {
             self.lose(cx, from);
         }
     }
@@ -118,7 +120,7 @@ impl Leader {
         if epoch == self.epoch() {
             self.lose(cx, from);
             if let Phase::Peering(peering) = &mut self.phase {
-                peering.canvass().record_unavailable(from);
+                peering.prepare_round().record_unavailable(from);
             }
         }
     }
@@ -134,10 +136,12 @@ impl Leader {
         }
     }
 
-    pub fn handle_ack(&mut self, cx: &mut Context, from: DriveId, pledge: u64, ack: Ack) {
+    pub fn handle_ack(&mut self, cx: &mut Context, from: DriveId, incarnation: u64, ack: Ack) {
         match &mut self.phase {
-            Phase::Peering(peering) => peering.handle_ack(cx.now(), from, pledge, ack),
-            Phase::Serving(serving) => serving.sequencer.handle_ack(cx.now(), from, pledge, ack),
+            Phase::Peering(peering) => peering.handle_ack(cx.now(), from, incarnation, ack),
+            Phase::Serving(serving) => {
+                serving.sequencer.handle_ack(cx.now(), from, incarnation, ack)
+            }
         }
     }
 
@@ -162,9 +166,11 @@ impl Leader {
 
     pub fn handle_found(&mut self, cx: &mut Context, id: u64, found: Found, damage: &mut Damage) {
         let Phase::Serving(serving) = &mut self.phase else { return };
-        let Serving { sequencer, streams, fences, reads, chores, .. } = &mut **serving;
-        match (found, &mut chores.tidying) {
-            (found, Some(tidying)) if tidying.awaits(id) => tidying.handle_found(cx, found, damage),
+        let Serving { sequencer, streams, fences, reads, layer_tasks, .. } = &mut **serving;
+        match (found, &mut layer_tasks.layer_merge) {
+            (found, Some(layer_merge)) if layer_merge.awaits(id) => {
+                layer_merge.handle_found(cx, found, damage)
+            }
             (Found::Blocks(blocks), _) => {
                 reads.handle_blocks(
                     cx,
@@ -195,13 +201,13 @@ impl Leader {
     pub fn purge(&mut self, cx: &mut Context, purge: Purge) {
         if let Phase::Serving(serving) = &mut self.phase {
             serving.streams.close_deleted(cx, purge.volume);
-            serving.chores.purges.insert(purge.volume, purge);
+            serving.layer_tasks.purges.insert(purge.volume, purge);
         }
     }
 
-    pub fn handle_chore(&mut self, chore: Chore) {
+    pub fn handle_layer_task(&mut self, layer_task: LayerTask) {
         if let Phase::Serving(serving) = &mut self.phase {
-            serving.chores.add(chore);
+            serving.layer_tasks.add(layer_task);
         }
     }
 
@@ -222,13 +228,19 @@ impl Leader {
 
     fn serve(&mut self, cx: &mut Context, sequencer: Sequencer) {
         tracing::debug!(group = %cx.group(), epoch = ?sequencer.epoch, "serving");
-        let (mut streams, fences, reads, chores): (Streams, _, _, _) = Default::default();
+        let (mut streams, fences, reads, layer_tasks): (Streams, _, _, _) = Default::default();
         for opening in std::mem::take(&mut self.waiting).into_values() {
             streams.open(cx, &sequencer, &fences, opening);
         }
         let roster = Roster::new(cx);
-        self.phase =
-            Phase::Serving(Box::new(Serving { sequencer, streams, fences, reads, chores, roster }));
+        self.phase = Phase::Serving(Box::new(Serving {
+            sequencer,
+            streams,
+            fences,
+            reads,
+            layer_tasks,
+            roster,
+        }));
         cx.shared.post.has_news = true;
     }
 
@@ -236,7 +248,9 @@ impl Leader {
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         match &mut self.phase {
             Phase::Peering(peering) => peering.tick(cx),
-            Phase::Serving(it) if it.sequencer.counted().any(|seat| cx.suspects(seat.drive)) => {
+            Phase::Serving(it)
+                if it.sequencer.counted().any(|progress| cx.suspects(progress.drive)) =>
+            {
                 self.restart(cx, Epoch::ZERO);
             }
             Phase::Serving(serving) => return serving.tick(cx),
@@ -276,10 +290,10 @@ impl Serving {
     }
 
     fn advance(&mut self, cx: &mut Context, damage: &Damage) {
-        let Self { sequencer, streams, fences, reads, chores, .. } = self;
+        let Self { sequencer, streams, fences, reads, layer_tasks, .. } = self;
         streams.advance(cx, sequencer, fences);
-        if chores.is_waiting() {
-            for volume in chores.advance(cx, sequencer, fences, damage) {
+        if layer_tasks.is_waiting() {
+            for volume in layer_tasks.advance(cx, sequencer, fences, damage) {
                 streams.forget_deleted(cx, volume);
             }
         }
@@ -296,7 +310,7 @@ impl Serving {
         self.sequencer.tick(cx);
         self.roster.tick(cx, &mut self.sequencer);
         let is_waiting =
-            self.streams.is_waiting() || self.reads.is_waiting() || self.chores.is_waiting();
+            self.streams.is_waiting() || self.reads.is_waiting() || self.layer_tasks.is_waiting();
         is_waiting
             || reading_since.is_some()
             || !self.sequencer.is_idle()

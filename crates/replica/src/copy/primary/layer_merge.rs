@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use holdfast_block::{Block, BlockSet, Content, LayerId, ObjectKey, Version, VolumeId};
 use holdfast_plant::planted;
-use holdfast_wire::control::{Chore, Tidy};
+use holdfast_wire::control::{LayerMerge, LayerTask};
 use holdfast_wire::peer::Operation;
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
@@ -20,9 +20,9 @@ use crate::copy::member::Damage;
 /// Removing an object costs little, but must not fill the queue that guests' writes share.
 const PRUNES_AT_ONCE: u64 = 16;
 
-pub struct Tidying {
-    pub chore: Chore,
-    tidy: Tidy,
+pub struct LayerMerger {
+    pub layer_task: LayerTask,
+    merge: LayerMerge,
     pass: Pass,
     step: Step,
     slot: Option<Slot>,
@@ -61,12 +61,14 @@ enum Step {
     Ending,
 }
 
-impl Tidying {
-    /// `None` if the chore reaches into layers that may still be written.
-    pub fn start(chore: Chore) -> Option<Self> {
-        let tidy =
-            chore.tidy.clone().filter(|tidy| tidy.layers().highest() < Some(chore.sealed_below))?;
-        Some(Self { chore, tidy, pass: Pass::default(), step: Step::Beginning, slot: None })
+impl LayerMerger {
+    /// `None` if the layer task reaches into layers that may still be written.
+    pub fn start(layer_task: LayerTask) -> Option<Self> {
+        let merge = layer_task
+            .merge
+            .clone()
+            .filter(|merge| merge.layers().highest() < Some(layer_task.sealed_below))?;
+        Some(Self { layer_task, merge, pass: Pass::default(), step: Step::Beginning, slot: None })
     }
 
     /// Says whether it is finished.
@@ -77,19 +79,19 @@ impl Tidying {
         fences: &mut Fences,
         damage: &Damage,
     ) -> bool {
-        let volume = self.chore.volume;
+        let volume = self.layer_task.volume;
         loop {
             let fence = fences.get(cx, volume);
             if fence.holder.is_nobody() {
                 return true;
             }
             self.step = match &mut self.step {
-                Step::Beginning if fence.tidied != Version::MAX => {
-                    fences.change(cx, sequencer, volume, |fence| fence.tidied = Version::MAX);
+                Step::Beginning if fence.merged != Version::MAX => {
+                    fences.change(cx, sequencer, volume, |fence| fence.merged = Version::MAX);
                     return false;
                 }
-                Step::Ending if fence.tidied == Version::MAX => {
-                    fences.change(cx, sequencer, volume, |fence| fence.tidied = fence.version);
+                Step::Ending if fence.merged == Version::MAX => {
+                    fences.change(cx, sequencer, volume, |fence| fence.merged = fence.version);
                     return false;
                 }
                 Step::Ending => return fences.is_durable(sequencer, volume),
@@ -108,7 +110,7 @@ impl Tidying {
                     Step::Pruning { after: sequencer.last }
                 }
                 Step::Copying(blocks) => {
-                    let layer = self.tidy.layers().lowest().expect("it has the layer being moved");
+                    let layer = self.merge.layers().lowest().expect("it has the layer being moved");
                     if !copy_some(
                         cx,
                         sequencer,
@@ -141,7 +143,7 @@ impl Tidying {
     /// `None` while guests leave no time for it.
     fn next(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Step> {
         if !self.pass.objects.is_empty() {
-            if matches!(self.tidy, Tidy::Drop(_)) || planted("merge-drops-data") {
+            if matches!(self.merge, LayerMerge::Drop(_)) || planted("merge-drops-data") {
                 return Some(Step::Pruning { after: 0 });
             }
             self.slot = Some(cx.local.pace.try_merge(cx.shared.now)?);
@@ -149,8 +151,8 @@ impl Tidying {
         }
         if !self.pass.is_listed {
             let (id, group) = (cx.shared.nonce(), cx.group());
-            let after = self.pass.listed_through.or(before_volume(self.chore.volume));
-            cx.local.list(group, after, Version::ZERO, Purpose::Tidying { id });
+            let after = self.pass.listed_through.or(before_volume(self.layer_task.volume));
+            cx.local.list(group, after, Version::ZERO, Purpose::LayerMerger { id });
             return Some(Step::Listing { id });
         }
         let Some(layer) = self.pass.next_layer else { return Some(Step::Ending) };
@@ -160,7 +162,13 @@ impl Tidying {
 
     fn read(&self, cx: &mut Context, was_repaired: bool) -> Step {
         let (id, group) = (cx.shared.nonce(), cx.group());
-        cx.local.read(group, self.pass.objects[0], BlockSet::ALL, true, Purpose::Tidying { id });
+        cx.local.read(
+            group,
+            self.pass.objects[0],
+            BlockSet::ALL,
+            true,
+            Purpose::LayerMerger { id },
+        );
         Step::Reading { id, was_repaired }
     }
 
@@ -171,7 +179,7 @@ impl Tidying {
     pub fn handle_found(&mut self, cx: &Context, found: Found, damage: &mut Damage) {
         match (&self.step, found) {
             (Step::Listing { .. }, Found::Objects { objects, more }) => {
-                self.pass.take_page(&self.tidy, self.chore.volume, &objects, more);
+                self.pass.take_page(&self.merge, self.layer_task.volume, &objects, more);
                 self.step = Step::Next;
             }
             (&Step::Reading { was_repaired, .. }, Found::Blocks(blocks)) => {
@@ -201,15 +209,21 @@ impl Tidying {
 }
 
 impl Pass {
-    fn take_page(&mut self, tidy: &Tidy, volume: VolumeId, objects: &[ObjectKey], more: bool) {
+    fn take_page(
+        &mut self,
+        merge: &LayerMerge,
+        volume: VolumeId,
+        objects: &[ObjectKey],
+        more: bool,
+    ) {
         self.listed_through = objects.last().copied();
         self.is_listed = !more || objects.last().is_none_or(|last| last.volume != volume);
         let is_concerned =
-            |it: &&ObjectKey| it.volume == volume && tidy.layers().contains(it.layer);
+            |it: &&ObjectKey| it.volume == volume && merge.layers().contains(it.layer);
         for &object in objects.iter().filter(is_concerned) {
-            if matches!(tidy, Tidy::Drop(_)) || Some(object.layer) == self.layer {
+            if matches!(merge, LayerMerge::Drop(_)) || Some(object.layer) == self.layer {
                 self.objects.push_back(object);
-            } else if Some(object.layer) > self.layer.or(tidy.layers().lowest()) {
+            } else if Some(object.layer) > self.layer.or(merge.layers().lowest()) {
                 self.next_layer =
                     Some(self.next_layer.map_or(object.layer, |it| it.min(object.layer)));
             }

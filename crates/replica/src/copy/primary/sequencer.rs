@@ -1,6 +1,6 @@
 //! Numbering an epoch's operations, and knowing how far every counted copy has got with them.
 //!
-//! Invariant: an operation gets its number only when every seated copy has room for it, and it is
+//! Invariant: an operation gets its number only when every follower has room for it, and it is
 //! held, or durable, only when it is so on every counted copy.
 
 use std::collections::VecDeque;
@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, LayerId, ObjectKey, Time, Version, VolumeId};
 use holdfast_plant::planted;
-use holdfast_wire::peer::{Ack, Lineage, Operation, Order, Pulse, Room};
+use holdfast_wire::peer::{Ack, AppendHeader, Lineage, Operation, Order, Room};
 
 use super::peering::Activated;
-use super::seat::Seat;
+use super::progress::FollowerProgress;
 use crate::config::LEASE;
 use crate::context::Context;
 
-/// Bounds the operations that carry no data, which no allowance covers.
+/// Bounds the operations that carry no data, which no credits cover.
 const MAX_IN_FLIGHT: usize = 4096;
 
 pub struct Sequencer {
@@ -23,7 +23,7 @@ pub struct Sequencer {
     pub started: Time,
     /// The history before this epoch.
     lineage: Lineage,
-    pub seats: Vec<Seat>,
+    pub followers: Vec<FollowerProgress>,
     pub last: u64,
     /// Operations up to here have been handed out by `next_held` and `next_durable`.
     held: u64,
@@ -66,12 +66,12 @@ pub struct Straggler {
 }
 
 impl Sequencer {
-    pub fn new(now: Time, Activated { epoch, lineage, seats }: Activated) -> Self {
+    pub fn new(now: Time, Activated { epoch, lineage, followers }: Activated) -> Self {
         Self {
             epoch,
             started: now,
             lineage,
-            seats,
+            followers,
             last: 0,
             held: 0,
             durable: 0,
@@ -82,8 +82,8 @@ impl Sequencer {
         }
     }
 
-    pub fn counted(&self) -> impl Iterator<Item = &Seat> {
-        self.seats.iter().filter(|seat| seat.counted)
+    pub fn counted(&self) -> impl Iterator<Item = &FollowerProgress> {
+        self.followers.iter().filter(|progress| progress.counted)
     }
 
     fn version(&self, sequence: u64) -> Version {
@@ -103,7 +103,7 @@ impl Sequencer {
     }
 
     pub fn room(&self) -> Room {
-        self.counted().map(|seat| seat.ack.room).max().unwrap_or_default()
+        self.counted().map(|progress| progress.ack.room).max().unwrap_or_default()
     }
 
     /// Whether an object exists in its layer or any down to `lowest`, or will once this copy has
@@ -120,13 +120,14 @@ impl Sequencer {
 
     /// Whether an operation with this much data can be numbered now. If not, asks for the room.
     pub fn make_room(&mut self, cx: &mut Context, blocks: u64) -> bool {
-        let pulse = self.pulse(cx);
+        let header = self.header(cx);
         let mut fits = self.in_flight.len() < MAX_IN_FLIGHT;
-        for seat in self.seats.iter_mut().filter(|seat| !seat.has_room_for(blocks)) {
+        for progress in self.followers.iter_mut().filter(|progress| !progress.has_room_for(blocks))
+        {
             fits = false;
-            if seat.wanted <= seat.ack.allowance {
-                seat.wanted = seat.spent + blocks;
-                seat.confirm(cx, self.epoch, pulse);
+            if progress.wanted <= progress.ack.credits {
+                progress.wanted = progress.spent + blocks;
+                progress.confirm(cx, self.epoch, header);
             }
         }
         fits
@@ -135,7 +136,7 @@ impl Sequencer {
     /// Needs a successful `make_room` first.
     pub fn append(&mut self, cx: &mut Context, operation: Operation, origin: Origin) -> u64 {
         self.last += 1;
-        let (pulse, blocks) = (self.pulse(cx), operation.data_blocks());
+        let (header, blocks) = (self.header(cx), operation.data_blocks());
         let writes = match &operation {
             Operation::Write { extent, .. } => Some(extent.object),
             _ => None,
@@ -147,15 +148,18 @@ impl Sequencer {
             twice_durable_at: None,
         });
         let report_held = matches!(origin, Origin::Write { report_held: true, .. });
-        let operations = std::iter::repeat_n(operation, self.seats.len());
-        for (seat, operation) in self.seats.iter_mut().zip(operations) {
-            assert!(seat.has_room_for(blocks), "a write was numbered without room on every copy");
-            seat.spent += blocks;
-            if seat.ack.durable + 1 == self.last {
-                seat.quiet_since = cx.now();
+        let operations = std::iter::repeat_n(operation, self.followers.len());
+        for (progress, operation) in self.followers.iter_mut().zip(operations) {
+            assert!(
+                progress.has_room_for(blocks),
+                "a write was numbered without room on every copy"
+            );
+            progress.spent += blocks;
+            if progress.ack.durable + 1 == self.last {
+                progress.quiet_since = cx.now();
             }
-            let report_held = report_held && seat.counted;
-            seat.order(cx, self.epoch, Order::Append { pulse, operation, report_held });
+            let report_held = report_held && progress.counted;
+            progress.order(cx, self.epoch, Order::Append { header, operation, report_held });
         }
         self.last
     }
@@ -167,18 +171,24 @@ impl Sequencer {
         }
     }
 
-    fn pulse(&self, cx: &Context) -> Pulse {
-        Pulse { sequence: self.last, settled: self.settled(), sent: cx.now().0 }
+    fn header(&self, cx: &Context) -> AppendHeader {
+        AppendHeader { sequence: self.last, settled: self.settled(), sent: cx.now().0 }
     }
 
-    pub fn handle_ack(&mut self, now: Time, from: DriveId, pledge: u64, ack: Ack) {
-        let Some(seat) = self.seats.iter_mut().find(|seat| seat.is(from, pledge)) else { return };
+    pub fn handle_ack(&mut self, now: Time, from: DriveId, incarnation: u64, ack: Ack) {
+        let Some(progress) =
+            self.followers.iter_mut().find(|progress| progress.is(from, incarnation))
+        else {
+            return;
+        };
         if ack.durable > ack.held || ack.held > self.last {
             return;
         }
-        seat.handle_ack(now, ack);
+        progress.handle_ack(now, ack);
         self.twice_durable = self.twice_durable.max(self.durable);
-        while self.counted().filter(|seat| seat.ack.durable > self.twice_durable).count() >= 2 {
+        while self.counted().filter(|progress| progress.ack.durable > self.twice_durable).count()
+            >= 2
+        {
             self.in_flight[(self.twice_durable - self.durable) as usize].twice_durable_at =
                 Some(now);
             self.twice_durable += 1;
@@ -188,7 +198,7 @@ impl Sequencer {
     /// The next operation that every counted copy has come to hold.
     pub fn next_held(&mut self) -> Option<Origin> {
         self.held = self.held.max(self.durable);
-        if !self.counted().all(|seat| seat.ack.held > self.held) {
+        if !self.counted().all(|progress| progress.ack.held > self.held) {
             return None;
         }
         self.held += 1;
@@ -197,10 +207,10 @@ impl Sequencer {
 
     /// The next operation that every counted copy has durably flushed.
     pub fn next_durable(&mut self, cx: &Context) -> Option<Origin> {
-        let has_it = |seat: &Seat| {
-            seat.ack.durable > self.durable
+        let has_it = |progress: &FollowerProgress| {
+            progress.ack.durable > self.durable
                 || (planted("fastest-two-are-enough") && self.twice_durable > self.durable)
-                || (planted("flush-on-primary-barrier-alone") && seat.drive != cx.me())
+                || (planted("flush-on-primary-barrier-alone") && progress.drive != cx.me())
         };
         if !self.counted().all(has_it) {
             return None;
@@ -213,10 +223,10 @@ impl Sequencer {
 
     pub fn straggler(&self, now: Time) -> Option<Straggler> {
         let oldest = self.in_flight.front()?;
-        let seat = self.counted().find(|seat| seat.ack.durable <= self.durable)?;
+        let progress = self.counted().find(|progress| progress.ack.durable <= self.durable)?;
         let others_done = oldest.twice_durable_at?;
         Some(Straggler {
-            drive: seat.drive,
+            drive: progress.drive,
             others_took: others_done - oldest.sent,
             waited: now - others_done,
         })
@@ -224,14 +234,14 @@ impl Sequencer {
 
     /// Whether no later epoch can have let another gateway in. Renews the lease in good time.
     pub fn holds_lease(&mut self, cx: &mut Context) -> bool {
-        let confirmed = self.counted().map(|seat| seat.ack.echo).min().flatten();
+        let confirmed = self.counted().map(|progress| progress.ack.echo).min().flatten();
         let age = confirmed.map_or(Duration::MAX, |sent| cx.now() - Time(sent));
         let is_asking = self.lease_asked.is_some_and(|at| cx.now() - at < cx.timing().retry());
         if age > LEASE / 2 && !is_asking {
             self.lease_asked = Some(cx.now());
-            let pulse = self.pulse(cx);
-            for seat in self.counted() {
-                seat.confirm(cx, self.epoch, pulse);
+            let header = self.header(cx);
+            for progress in self.counted() {
+                progress.confirm(cx, self.epoch, header);
             }
         }
         age < LEASE || planted("reads-without-lease")
@@ -239,26 +249,27 @@ impl Sequencer {
 
     /// Prods quiet copies, soon if they owe an answer, in case a message was lost unnoticed.
     pub fn tick(&mut self, cx: &mut Context) {
-        let pulse = self.pulse(cx);
-        let is_asking = self.seats.iter().any(|seat| seat.ack.allowance < seat.wanted);
-        for seat in &mut self.seats {
-            let owes = seat.ack.durable < self.last
-                || seat.ack.allowance < seat.wanted
-                || seat.ack.room != Room::Plenty
-                || seat.told_settled < pulse.settled
-                || !seat.counted;
+        let header = self.header(cx);
+        let is_asking =
+            self.followers.iter().any(|progress| progress.ack.credits < progress.wanted);
+        for progress in &mut self.followers {
+            let owes = progress.ack.durable < self.last
+                || progress.ack.credits < progress.wanted
+                || progress.ack.room != Room::Plenty
+                || progress.told_settled < header.settled
+                || !progress.counted;
             let span = if owes { cx.timing().heartbeat } else { cx.timing().idle_check() };
             // Idle groups must not sit on the last of a drive's room. One that waits for another
             // copy's grant keeps its own until the next prod.
-            let hoards = seat.ack.room != Room::Plenty
+            let hoards = progress.ack.room != Room::Plenty
                 && self.in_flight.is_empty()
-                && seat.spent < seat.ack.allowance;
-            if seat.needs_prod(cx.now(), span) || (hoards && !is_asking) {
+                && progress.spent < progress.ack.credits;
+            if progress.needs_prod(cx.now(), span) || (hoards && !is_asking) {
                 if hoards {
-                    seat.spent = seat.ack.allowance;
+                    progress.spent = progress.ack.credits;
                 }
-                seat.told_settled = pulse.settled;
-                seat.confirm(cx, self.epoch, pulse);
+                progress.told_settled = header.settled;
+                progress.confirm(cx, self.epoch, header);
             }
         }
     }

@@ -51,7 +51,7 @@ impl Fences {
         change: impl FnOnce(&mut Fence),
     ) {
         if self.has_room_for(cx, sequencer, volume)
-            && let Some(fence) = self.number(cx, sequencer, volume, change)
+            && let Some(fence) = self.replicate(cx, sequencer, volume, change)
         {
             self.live.insert(volume, fence);
         }
@@ -65,7 +65,7 @@ impl Fences {
             && (room(cx, sequencer) < FenceRoom::Full || self.get(cx, volume) != Fence::default())
         {
             let holder = Holder::Nobody(self.harmless_gap(cx, purge));
-            if let Some(fence) = self.number(cx, sequencer, volume, |it| it.holder = holder) {
+            if let Some(fence) = self.replicate(cx, sequencer, volume, |it| it.holder = holder) {
                 self.live.remove(&volume);
                 self.deleted.insert(volume, fence);
             }
@@ -97,14 +97,14 @@ impl Fences {
         gap
     }
 
-    fn number(
+    fn replicate(
         &mut self,
         cx: &mut Context,
         sequencer: &mut Sequencer,
         volume: VolumeId,
         change: impl FnOnce(&mut Fence),
     ) -> Option<Fence> {
-        let held = sequencer.counted().map(|seat| seat.ack.held).min().unwrap_or(0);
+        let held = sequencer.counted().map(|progress| progress.ack.held).min().unwrap_or(0);
         self.newest.retain(|&sequence| sequence > held);
         let old = self.get(cx, volume);
         let is_new = old == Fence::default();
@@ -121,6 +121,6 @@ impl Fences {
 
 fn room(cx: &Context, sequencer: &Sequencer) -> FenceRoom {
     let is_asked = |drive| drive == cx.me() || !planted("only-the-primary-counts-notes");
-    let seats = sequencer.counted().filter(|seat| is_asked(seat.drive));
-    seats.map(|seat| seat.ack.room_for_fences).max().unwrap_or_default()
+    let followers = sequencer.counted().filter(|progress| is_asked(progress.drive));
+    followers.map(|progress| progress.ack.room_for_fences).max().unwrap_or_default()
 }

@@ -1,12 +1,12 @@
 //! The room that a guest's write or trim takes on each copy.
 //!
-//! Invariant: all that makes a store grow is charged to the allowance. A copy that had to refuse a
+//! Invariant: all that makes a store grow is charged to the credits. A copy that had to refuse a
 //! numbered operation would end the epoch, and the resend would end the next one too.
 
 use holdfast_block::LayerId;
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Ack, Room};
-use holdfast_wire::stream::{Footing, Write};
+use holdfast_wire::stream::{ParentRelation, Write};
 
 use super::sequencer::Sequencer;
 use crate::context::Context;
@@ -35,7 +35,7 @@ impl Need {
         let object = write.extent.object;
         let is_new_object = !sequencer.may_hold(cx, object, object.layer);
         let must_hide = || {
-            let has_beneath = write.footing == Footing::Covering
+            let has_beneath = write.parent_relation == ParentRelation::Covering
                 || sequencer.may_hold(cx, object, LayerId(0))
                 || (object.layer > LayerId(0) && planted("markers-over-nothing"));
             has_beneath && !planted("trim-uncovers-ancestor")
@@ -65,7 +65,7 @@ impl Need {
         let is_crowded = || {
             let is_modest = objects_added < (cx.local.store.layout().max_objects >> 12).max(MODEST);
             let refuses = |ack: Ack| if is_modest { ack.is_overcrowded } else { ack.is_crowded };
-            sequencer.counted().any(|seat| refuses(seat.ack))
+            sequencer.counted().any(|progress| refuses(progress.ack))
                 && !planted("markers-fill-the-directory")
         };
         match self {

@@ -1,23 +1,23 @@
-//! What a leader knows of one copy that follows it.
+//! What a primary knows of one copy that follows it.
 //!
-//! Invariant: everything here comes from acks under one pledge, so it can never describe an
+//! Invariant: everything here comes from acks under one incarnation, so it can never describe an
 //! earlier life of the copy.
 
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, Time, Version};
-use holdfast_wire::peer::{Ack, Body, Follow, Order, Pulse};
+use holdfast_wire::peer::{Ack, AppendHeader, Body, Follow, Order};
 
 use crate::context::Context;
 
-pub struct Seat {
+pub struct FollowerProgress {
     pub drive: DriveId,
-    pub pledge: u64,
+    pub incarnation: u64,
     pub counted: bool,
     pub ack: Ack,
-    /// Of the allowance.
+    /// Of the credits.
     pub spent: u64,
-    /// The last allowance asked for.
+    /// The last credits asked for.
     pub wanted: u64,
     /// The `settled` that it was last prodded with.
     pub told_settled: Version,
@@ -27,17 +27,17 @@ pub struct Seat {
     pub debt: Duration,
 }
 
-impl Seat {
+impl FollowerProgress {
     pub fn offer(
         cx: &mut Context,
         epoch: Epoch,
         drive: DriveId,
-        pledge: u64,
+        incarnation: u64,
         follow: Follow,
     ) -> Self {
-        let seat = Self {
+        let progress = Self {
             drive,
-            pledge,
+            incarnation,
             counted: cx.route.record.counts(drive),
             ack: Ack { held: follow.after, durable: follow.after, ..Ack::default() },
             spent: 0,
@@ -46,20 +46,20 @@ impl Seat {
             quiet_since: cx.now(),
             debt: Duration::ZERO,
         };
-        seat.order(cx, epoch, Order::Follow(follow));
-        seat
+        progress.order(cx, epoch, Order::Follow(follow));
+        progress
     }
 
     pub fn order(&self, cx: &mut Context, epoch: Epoch, order: Order) {
-        cx.send(self.drive, epoch, Body::Order { pledge: self.pledge, order });
+        cx.send(self.drive, epoch, Body::Order { incarnation: self.incarnation, order });
     }
 
-    pub fn confirm(&self, cx: &mut Context, epoch: Epoch, pulse: Pulse) {
-        self.order(cx, epoch, Order::Confirm { pulse, wanted: self.wanted, spent: self.spent });
+    pub fn confirm(&self, cx: &mut Context, epoch: Epoch, header: AppendHeader) {
+        self.order(cx, epoch, Order::Confirm { header, wanted: self.wanted, spent: self.spent });
     }
 
-    pub fn is(&self, drive: DriveId, pledge: u64) -> bool {
-        (self.drive, self.pledge) == (drive, pledge)
+    pub fn is(&self, drive: DriveId, incarnation: u64) -> bool {
+        (self.drive, self.incarnation) == (drive, incarnation)
     }
 
     pub fn handle_ack(&mut self, now: Time, ack: Ack) {
@@ -69,7 +69,7 @@ impl Seat {
     }
 
     pub fn has_room_for(&self, blocks: u64) -> bool {
-        self.spent + blocks <= self.ack.allowance
+        self.spent + blocks <= self.ack.credits
     }
 
     /// True at most once in each `span` of silence.

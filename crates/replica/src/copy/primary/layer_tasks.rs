@@ -1,39 +1,39 @@
-//! What managers ask of a primary: delete a volume, seal its layers, and tidy them.
+//! What managers ask of a primary: delete a volume, seal its layers, and merge them.
 //!
-//! Invariant: a chore is reported done only once it is durable on every counted copy. None is
+//! Invariant: a layer task is reported done only once it is durable on every counted copy. None is
 //! remembered beyond the epoch, since managers repeat them, and doing one again changes nothing.
 
 use std::collections::BTreeMap;
 
 use holdfast_block::VolumeId;
-use holdfast_wire::control::{Chore, Purge, ToManager};
+use holdfast_wire::control::{LayerTask, Purge, ToManager};
 
 use super::fences::Fences;
+use super::layer_merge::LayerMerger;
 use super::sequencer::Sequencer;
-use super::tidying::Tidying;
 use crate::config::LEASE_WAIT;
 use crate::context::Context;
 use crate::copy::member::Damage;
 
 #[derive(Default)]
-pub struct Chores {
+pub struct LayerTasks {
     pub purges: BTreeMap<VolumeId, Purge>,
     /// Waiting for their fences.
-    reshapes: BTreeMap<VolumeId, Chore>,
+    reshapes: BTreeMap<VolumeId, LayerTask>,
     /// One at a time. Others are taken up when the managers repeat them.
-    pub tidying: Option<Tidying>,
+    pub layer_merge: Option<LayerMerger>,
 }
 
-impl Chores {
-    pub fn add(&mut self, chore: Chore) {
-        let is_newest = |known: &Chore| known.urgency() <= chore.urgency();
-        if self.reshapes.get(&chore.volume).is_none_or(is_newest) {
-            self.reshapes.insert(chore.volume, chore);
+impl LayerTasks {
+    pub fn add(&mut self, layer_task: LayerTask) {
+        let is_newest = |known: &LayerTask| known.urgency() <= layer_task.urgency();
+        if self.reshapes.get(&layer_task.volume).is_none_or(is_newest) {
+            self.reshapes.insert(layer_task.volume, layer_task);
         }
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.purges.is_empty() || !self.reshapes.is_empty() || self.tidying.is_some()
+        !self.purges.is_empty() || !self.reshapes.is_empty() || self.layer_merge.is_some()
     }
 
     /// Returns the volumes whose purge has ended.
@@ -46,27 +46,31 @@ impl Chores {
     ) -> Vec<VolumeId> {
         let purged = self.purges.extract_if(.., |_, order| purge(cx, sequencer, fences, *order));
         let purged = purged.map(|(volume, _)| volume).collect();
-        for (_, chore) in self
+        for (_, layer_task) in self
             .reshapes
             .extract_if(.., |_, it| reshape(cx, sequencer, fences, it))
             .collect::<Vec<_>>()
         {
-            if chore.tidy.is_none() {
-                report_done(cx, chore);
-            } else if self.tidying.is_none() {
-                self.tidying = Tidying::start(chore);
+            if layer_task.merge.is_none() {
+                report_done(cx, layer_task);
+            } else if self.layer_merge.is_none() {
+                self.layer_merge = LayerMerger::start(layer_task);
             }
         }
-        if let Some(done) = self.tidying.take_if(|it| it.advance(cx, sequencer, fences, damage)) {
-            report_done(cx, done.chore);
+        if let Some(done) = self.layer_merge.take_if(|it| it.advance(cx, sequencer, fences, damage))
+        {
+            report_done(cx, done.layer_task);
         }
         purged
     }
 }
 
-fn report_done(cx: &mut Context, chore: Chore) {
-    cx.shared.post.for_manager.push(ToManager::ChoreDone { group: cx.route.record.id, chore });
-    // The answer to the next report brings the next chore.
+fn report_done(cx: &mut Context, layer_task: LayerTask) {
+    cx.shared
+        .post
+        .for_manager
+        .push(ToManager::LayerTaskDone { group: cx.route.record.id, layer_task });
+    // The answer to the next report brings the next layer task.
     cx.shared.post.has_news = true;
 }
 
@@ -86,22 +90,22 @@ fn purge(cx: &mut Context, sequencer: &mut Sequencer, fences: &mut Fences, order
     is_done
 }
 
-/// Says whether the volume's fence durably says all that the chore does.
+/// Says whether the volume's fence durably says all that the layer task does.
 fn reshape(
     cx: &mut Context,
     sequencer: &mut Sequencer,
     fences: &mut Fences,
-    chore: &Chore,
+    layer_task: &LayerTask,
 ) -> bool {
-    let fence = fences.get(cx, chore.volume);
+    let fence = fences.get(cx, layer_task.volume);
     if !fence.holder.is_nobody()
-        && (fence.shape < chore.shape || fence.sealed_below < chore.sealed_below)
+        && (fence.shape < layer_task.shape || fence.sealed_below < layer_task.sealed_below)
     {
-        fences.change(cx, sequencer, chore.volume, |fence| {
-            fence.shape = fence.shape.max(chore.shape);
-            fence.sealed_below = fence.sealed_below.max(chore.sealed_below);
+        fences.change(cx, sequencer, layer_task.volume, |fence| {
+            fence.shape = fence.shape.max(layer_task.shape);
+            fence.sealed_below = fence.sealed_below.max(layer_task.sealed_below);
         });
         return false;
     }
-    fences.is_durable(sequencer, chore.volume)
+    fences.is_durable(sequencer, layer_task.volume)
 }

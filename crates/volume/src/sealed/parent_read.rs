@@ -14,7 +14,7 @@ use holdfast_wire::stream::{Read, Request};
 
 use crate::volume::RequestKey;
 
-pub struct Descent {
+pub struct ParentRead {
     /// In the volume that asks.
     pub extent: Extent,
     pub with_data: bool,
@@ -56,7 +56,7 @@ fn is_absent(block: &Block) -> bool {
         || (block.content == Content::Zero && planted("trim-uncovers-parent"))
 }
 
-impl Descent {
+impl ParentRead {
     pub fn new(extent: Extent, with_data: bool, purpose: Purpose, sources: Arc<[Source]>) -> Self {
         let blocks = vec![Block::ABSENT; extent.count.into()];
         Self {
@@ -81,7 +81,7 @@ impl Descent {
         (self.extent.object.volume, self.sources[self.depth].volume)
     }
 
-    /// The group to ask next, unless the descent is over.
+    /// The group to ask next, unless the parent read is over.
     pub fn next_group(&self) -> Option<GroupId> {
         let source = self.sources.get(self.depth).filter(|_| any_absent(&self.blocks))?;
         self.obstacle.is_none().then(|| source.group_of(self.extent.object.index))

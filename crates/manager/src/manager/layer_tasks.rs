@@ -1,0 +1,81 @@
+//! Getting groups to seal and merge layers, and recording that they have.
+//!
+//! Invariant: a volume has one such record under way at a time. Groups that finish meanwhile share
+//! the next, and if it is lost they are only asked again.
+
+use std::collections::BTreeSet;
+
+use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_map::Grant;
+use holdfast_wire::control::LayerTask;
+
+use super::{Job, Manager};
+use crate::decide::layers;
+use crate::mirror::{Edit, VolumeRecord};
+
+/// A group merges one volume at a time, so it is offered only the first. Seals are all offered.
+const SEALS_AT_ONCE: usize = 256;
+
+impl Manager {
+    /// What a group that reports serving must be reminded of.
+    pub(super) fn layer_tasks_for(
+        &self,
+        group: GroupId,
+    ) -> impl Iterator<Item = (GroupId, LayerTask)> {
+        let owed = move |is_tidy: bool| {
+            let layer_tasks =
+                self.map.layer_tasks_in(group).filter(move |it| it.merge.is_some() == is_tidy);
+            layer_tasks.map(move |layer_task| (layer_task.clone(), group)).filter(|owed| {
+                !self.layer_tasks_done.get(&owed.0.volume).is_some_and(|done| done.contains(owed))
+            })
+        };
+        let layer_tasks = owed(true).take(1).chain(owed(false).take(SEALS_AT_ONCE));
+        layer_tasks.map(|(layer_task, group)| (group, layer_task))
+    }
+
+    pub(super) fn push_layer_task(&mut self, group: GroupId, layer_task: LayerTask) {
+        let primary = self.map.groups.get(&group).and_then(|it| self.map.drives.get(&it.primary));
+        if let Some(primary) = primary {
+            self.orders.entry(primary.shard).or_default().layer_tasks.insert((group, layer_task));
+        }
+    }
+
+    /// A group that has been through an accepted loss may have forgotten a seal. It would then
+    /// refuse the snapshot's readers for ever, and their lane reports it as lost.
+    pub(super) fn seal_again(&mut self, grants: &[Grant], lost: &BTreeSet<GroupId>) {
+        for source in grants.iter().flat_map(|grant| &grant.backing.sources) {
+            let Some(VolumeRecord { history, .. }) = self.map.volumes.get(&source.volume) else {
+                continue;
+            };
+            let (shape, sealed_below) = (history.shape, history.sealed_below);
+            for &group in source.groups.iter().filter(|group| lost.contains(group)) {
+                self.push_layer_task(
+                    group,
+                    LayerTask { volume: source.volume, shape, sealed_below, merge: None },
+                );
+            }
+        }
+    }
+
+    pub(super) fn handle_layer_task_done(
+        &mut self,
+        now: Time,
+        group: GroupId,
+        layer_task: LayerTask,
+    ) {
+        let volume = layer_task.volume;
+        let under_way = self.layer_tasks_done.contains_key(&volume);
+        self.layer_tasks_done.entry(volume).or_default().insert((layer_task, group));
+        if !under_way {
+            self.begin(now, Job::LayerTasksDone(volume));
+        }
+    }
+
+    pub(super) fn record_layer_tasks(&mut self, volume: VolumeId) -> Option<Edit> {
+        let edit = layers::layer_tasks_done(&self.map, volume, self.layer_tasks_done.get(&volume)?);
+        if edit.is_none() {
+            self.layer_tasks_done.remove(&volume);
+        }
+        edit
+    }
+}

@@ -105,7 +105,7 @@ give a wrong answer. Most of its findings need a hostile hypervisor.
 | A permit bounded an object's index but not its group, so each of 16 groups would take the whole volume. | Fixed. `security::hostile` tries it. |
 | A migration's source stays a visitor until it says otherwise. It can read on, and a claim that a guest has arrived is always yielded to. The threat model said that the next attach ends a former holder's rights. | `holdfast volume dismiss` ends it, but nothing does unasked. [The threat model](../docs/security.md#the-threat-model) says so. |
 | Any write can call itself a resend, and so use the reserve. | **Open**, and there too. From reading. |
-| If one end of a move within a rack is written off and then returns, the two are no longer tied. Should the other two copies then go, the group serves from one rack. | **Open**. From reading, and it needs three absences but no hostility. |
+| If one end of a move within a rack is written off and then returns, the two are no longer tied. Should the other two copies then go, the group serves from one rack. | Fixed. The record names each member's rack, and the counted copies must span two. That rule replaced the special case for moves. |
 | A gateway can name another's volume as stalled in `top` and the dashboard. Nothing is decided from that. | Left. |
 
 | Suspicion | Why not |

@@ -12,11 +12,21 @@ pub struct ServerId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GatewayId(pub u64);
 
+/// Stands for a rack's name where only sameness matters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RackId(pub u64);
+
 /// A manager's position in the cluster file's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ManagerId(pub u16);
 
 impl ServerId {
+    pub fn named(name: &str) -> Self {
+        Self(XxHash3_64::oneshot(name.as_bytes()))
+    }
+}
+
+impl RackId {
     pub fn named(name: &str) -> Self {
         Self(XxHash3_64::oneshot(name.as_bytes()))
     }

@@ -1,15 +1,16 @@
 //! Which drives hold a group, and which of them count.
 //!
 //! Invariant: every change to a [`GroupRecord`] raises `config` by one and is a compare-and-swap
-//! in etcd. The counted members always [suffice](GroupRecord::suffices), and include the primary.
+//! in etcd. The counted members include the primary, and no proposal is accepted unless they
+//! [suffice](GroupRecord::suffices).
 
 use std::net::SocketAddr;
 
-use holdfast_block::{DriveId, GroupId};
+use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 
-use crate::ShardId;
+use crate::{AcceptedLoss, RackId, ShardId};
 
 pub const MIN_COUNTED: usize = 2;
 
@@ -29,6 +30,11 @@ pub struct GroupRecord {
     pub moving: Option<Relocation>,
     /// Members that are about to be stopped. They are not counted while two others can be.
     pub excused: Vec<DriveId>,
+    /// An operator has sworn that this drive was not restored from an image, so its vote is enough
+    /// alone. Managers clear this once the group serves.
+    pub trusted: Option<DriveId>,
+    /// What reads as an error since an operator accepted a loss. It is never cleared.
+    pub lost: Option<AcceptedLoss>,
 }
 
 /// One member takes another's place. `from` stays counted until the group serves with `to`.
@@ -47,9 +53,17 @@ impl Relocation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub drive: DriveId,
+    /// Managers update this if the drive is carried to another rack.
+    pub rack: RackId,
     /// The config since which every write has waited for this copy. It votes only once it has
     /// activated an epoch of that config or a later one.
     pub counted_since: Option<u32>,
+}
+
+impl Member {
+    pub fn uncounted(drive: DriveId, rack: RackId) -> Self {
+        Self { drive, rack, counted_since: None }
+    }
 }
 
 /// A copy's request to change who leads and who counts.
@@ -68,33 +82,40 @@ pub struct Proposal {
 pub enum Rejection {
     #[error("the group has changed since")]
     Outdated,
-    #[error("it must count at least two members, the primary among them")]
+    #[error("it must count members in two racks, the primary among them")]
     Malformed,
 }
 
 impl GroupRecord {
     /// A new, empty group, led by the first of `drives`.
-    pub fn found(id: GroupId, drives: &[DriveId]) -> Self {
+    pub fn found(id: GroupId, drives: &[(DriveId, RackId)]) -> Self {
         assert!(drives.len() >= MIN_COUNTED);
-        let members =
-            drives.iter().map(|&drive| Member { drive, counted_since: Some(1) }).collect();
+        let members = drives
+            .iter()
+            .map(|&(drive, rack)| Member { drive, rack, counted_since: Some(1) })
+            .collect();
         Self {
             id,
             config: 1,
-            primary: drives[0],
+            primary: drives[0].0,
             members,
             history_from: 1,
             open_vote: true,
             moving: None,
             excused: Vec::new(),
+            trusted: None,
+            lost: None,
         }
     }
 
-    /// Whether the group may serve from these copies alone. The two ends of a move are not
-    /// enough, because they may share a rack, or even a server.
+    /// Whether the group may serve from these copies alone: they must stand in two racks. A move
+    /// or a rebuild can leave two members in one rack, or even in one server.
     pub fn suffices(&self, drives: &[DriveId]) -> bool {
-        let is_one_copy = self.moving.is_some_and(|it| drives.iter().all(|&d| it.involves(d)));
-        drives.len() >= MIN_COUNTED && (!is_one_copy || planted("both-ends-of-a-move-suffice"))
+        if planted("one-rack-suffices") {
+            return drives.len() >= MIN_COUNTED;
+        }
+        let mut racks = drives.iter().filter_map(|&drive| Some(self.member(drive)?.rack));
+        racks.next().is_some_and(|first| racks.any(|rack| rack != first))
     }
 
     pub fn member(&self, drive: DriveId) -> Option<&Member> {
@@ -107,6 +128,11 @@ impl GroupRecord {
 
     pub fn counts(&self, drive: DriveId) -> bool {
         self.counted().any(|counted| counted == drive)
+    }
+
+    /// The accepted loss, if there has been one since the volume was created.
+    pub fn loss_of(&self, volume: VolumeId) -> Option<AcceptedLoss> {
+        self.lost.filter(|loss| loss.concerns(volume))
     }
 
     /// The record that follows if `proposal` is accepted.
@@ -186,13 +212,17 @@ mod tests {
     const B: DriveId = DriveId(2);
     const C: DriveId = DriveId(3);
 
+    fn apart() -> GroupRecord {
+        GroupRecord::found(GroupId(0), &[A, B, C].map(|drive| (drive, RackId(drive.0))))
+    }
+
     fn proposal(config: u32, primary: DriveId, counted: &[DriveId]) -> Proposal {
         Proposal { group: GroupId(0), config, primary, counted: counted.into(), close_vote: true }
     }
 
     #[test]
     fn a_copy_that_rejoins_counts_only_from_then() {
-        let record = GroupRecord::found(GroupId(0), &[A, B, C]);
+        let record = apart();
         let record = record.after(&proposal(1, A, &[A, B])).unwrap();
         let record = record.after(&proposal(2, A, &[A, B, C])).unwrap();
         let since: Vec<_> = record.members.iter().map(|member| member.counted_since).collect();
@@ -200,16 +230,16 @@ mod tests {
     }
 
     #[test]
-    fn the_two_ends_of_a_move_are_one_copy() {
-        let moving = Some(Relocation { from: A, to: B });
-        let record = GroupRecord { moving, ..GroupRecord::found(GroupId(0), &[A, B, C]) };
+    fn two_copies_in_one_rack_are_not_enough() {
+        let drives = [(A, RackId(1)), (B, RackId(1)), (C, RackId(2))];
+        let record = GroupRecord::found(GroupId(0), &drives);
         assert_eq!(record.after(&proposal(1, A, &[A, B])), Err(Rejection::Malformed));
         assert!(record.after(&proposal(1, B, &[B, C])).is_ok());
     }
 
     #[test]
     fn unsound_proposals_are_rejected() {
-        let record = GroupRecord::found(GroupId(0), &[A, B, C]);
+        let record = apart();
         assert_eq!(record.after(&proposal(2, A, &[A, B])), Err(Rejection::Outdated));
         for (primary, counted) in [(A, &[A][..]), (A, &[A, A]), (C, &[A, B]), (A, &[A, DriveId(9)])]
         {

@@ -5,12 +5,14 @@
 
 mod endpoint;
 mod group;
+mod loss;
 mod permit;
 mod visits;
 mod volume;
 
-pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, ServerId, ShardId};
+pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, RackId, ServerId, ShardId};
 pub use group::{GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Relocation, Route, Site};
+pub use loss::AcceptedLoss;
 pub use permit::{Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
 pub use visits::{Asker, Handover, Move, Reason, Terms, Visitor, Visits};
 pub use volume::{Backing, CacheMode, Claim, Grant, RateLimits, Source, VolumeSpec};

@@ -76,7 +76,7 @@ pub struct ReplicaInfo {
     pub lineage: Lineage,
     pub settled: Version,
     pub outdated: bool,
-    /// It has not restarted since it was activated.
+    /// It has not restarted since it was activated, or an operator has sworn that it is no old image.
     pub unbroken: bool,
     /// The last epoch in which it finished a sync, since it started.
     pub caught_up_in: Epoch,

@@ -101,6 +101,7 @@ impl Iterator for Founder<'_> {
             (*self.preferred(drive) * COPIES).cast_signed() - load.cast_signed()
         });
         *self.preferred(drives[0]) += 1;
+        let drives: Vec<_> = drives.iter().map(|&it| (it, self.view.map.rack_id(it))).collect();
         let group = GroupRecord::found(self.next, &drives);
         self.next.0 += 1;
         Some(group)

@@ -3,7 +3,7 @@
 //! Invariant: it is refused for any group that could serve again without it.
 
 use holdfast_block::GroupId;
-use holdfast_map::{GroupRecord, MIN_COUNTED, Member};
+use holdfast_map::GroupRecord;
 use holdfast_wire::control::Stall;
 
 use super::Step;
@@ -52,14 +52,14 @@ pub fn accept(view: View, id: GroupId, first_config: &mut Option<u32>) -> Result
     survivors.sort_by_key(|drive| (!voters.contains(drive), !group.counts(*drive)));
 
     let mut padded = group.clone();
-    while survivors.len() < MIN_COUNTED {
+    while !padded.suffices(&survivors) {
         let taken = racks(view, survivors.iter().copied());
         let chosen = Placer::new(view, |_| true).best_outside(&taken).ok_or_else(|| {
             ErrorKind::Conflict.because(format!(
                 "{id} needs working drives in two racks; start or replace one, then try again"
             ))
         })?;
-        padded.members.push(Member { drive: chosen.drive, counted_since: None });
+        padded.members.push(view.map.newcomer(chosen.drive));
         survivors.push(chosen.drive);
     }
     let next = padded.after_accepting_loss(&survivors);

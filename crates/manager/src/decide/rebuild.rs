@@ -36,7 +36,7 @@ pub fn review<'a>(
     group: &GroupRecord,
     placer: &mut Option<Placer<'a>>,
 ) -> Option<GroupRecord> {
-    let mut next = GroupRecord { config: group.config + 1, ..group.clone() };
+    let mut next = group.clone();
     let (gone, kept): (Vec<Member>, Vec<Member>) =
         group.members.iter().partition(|member| is_written_off(view, config, group, member));
     if let Some(position) = surplus(view, config, group, &gone) {
@@ -44,15 +44,18 @@ pub fn review<'a>(
         let Member { drive, .. } = next.members.swap_remove(position);
         next.moving.take_if(|moving| moving.involves(drive) || next.members.len() == COPIES);
         tracing::info!(group = %group.id, %drive, "removing a surplus member");
-    } else if next.moving.take_if(|&mut moving| has_become_a_rebuild(view, moving, &gone)).is_none()
-    {
+    } else if next.moving.is_some() && !gone.is_empty() {
+        // Both ends of the move may be needed now, so it goes on as a rebuild.
+        next.moving = None;
+    } else {
         add_member(view, &mut next, (&gone, &kept), placer);
     }
+    next.members.iter_mut().for_each(|member| member.rack = view.map.rack_id(member.drive));
+    next.trusted.take_if(|_| view.is_serving(group));
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
     next.excused.sort_unstable();
-    let parts = |it: &GroupRecord| (it.members.clone(), it.moving, it.excused.clone());
-    (parts(&next) != parts(group)).then_some(next)
+    (next != *group).then(|| GroupRecord { config: group.config + 1, ..next })
 }
 
 fn add_member<'a>(
@@ -77,14 +80,8 @@ fn add_member<'a>(
     placer.take(chosen);
     tracing::info!(group = %group.id, drive = %chosen.drive, "adding a member to rebuild onto");
     group.members.retain(|member| Some(member) != evicted);
-    group.members.push(Member { drive: chosen.drive, counted_since: None });
+    group.members.push(view.map.newcomer(chosen.drive));
     Some(())
-}
-
-/// Once a member is gone, both ends of a move may be needed. Two in one rack stay tied, though.
-fn has_become_a_rebuild(view: View, moving: Relocation, gone: &[Member]) -> bool {
-    let is_apart = view.map.rack(moving.from) != view.map.rack(moving.to);
-    gone.iter().any(|member| is_apart || moving.involves(member.drive))
 }
 
 /// The position of the member that the group can best do without.

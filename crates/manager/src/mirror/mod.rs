@@ -15,7 +15,7 @@ mod summaries;
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GatewayId, GroupRecord, LaneId, Route, Site};
+use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, RackId, Route, Site};
 use holdfast_plant::planted;
 use holdfast_wire::control::{LayerTask, Purge};
 use holdfast_wire::notice::Serial;
@@ -138,6 +138,15 @@ impl Mirror {
 
     pub fn rack(&self, drive: DriveId) -> &str {
         self.drives.get(&drive).map_or("", |record| &record.rack)
+    }
+
+    pub fn rack_id(&self, drive: DriveId) -> RackId {
+        RackId::named(self.rack(drive))
+    }
+
+    /// The drive as a member that has yet to catch up.
+    pub fn newcomer(&self, drive: DriveId) -> Member {
+        Member::uncounted(drive, self.rack_id(drive))
     }
 
     pub fn route(&self, group: GroupId) -> Option<Route> {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{History, Notices};
 
 const PREFIX: &str = "holdfast/";
-pub const FORMAT: u8 = 2;
+pub const FORMAT: u8 = 3;
 
 /// In this order, a record refers only to earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -37,7 +37,13 @@ impl Mirror {
 
     fn is_regular(&self, group: &GroupRecord) -> bool {
         let [a, b, c] = group.members[..] else { return false };
-        let [x, y, z] = [a, b, c].map(|member| self.rack(member.drive));
-        group.counted().count() == COPIES && group.excused.is_empty() && x != y && y != z && x != z
+        let [x, y, z] = [a, b, c].map(|member| member.rack);
+        group.members.iter().all(|member| member.rack == self.rack_id(member.drive))
+            && group.trusted.is_none()
+            && group.counted().count() == COPIES
+            && group.excused.is_empty()
+            && x != y
+            && y != z
+            && x != z
     }
 }

@@ -1,5 +1,6 @@
 use holdfast_block::{DriveId, GroupId};
-use holdfast_manager::api::{ErrorKind, Request};
+use holdfast_manager::api::{ErrorKind, Place, PlaceKind, Request};
+use holdfast_map::RackId;
 use holdfast_wire::control::{CopyState, DriveState, Stall};
 
 use crate::server::Bay;
@@ -132,4 +133,40 @@ fn a_loss_is_accepted_only_for_a_group_that_has_lost_its_vote() {
     world.call(0, accept).unwrap();
     let group = &world.groups()[0];
     assert!(group.open_vote && group.history_from == group.config && group.primary == survivor);
+}
+
+#[test]
+fn a_move_within_a_rack_that_became_a_rebuild_never_leaves_one_rack_counted() {
+    let mut world = World::healthy(3, 6, 1);
+    world.script.slow_catch_up = true;
+    let place = Place { kind: PlaceKind::Server, name: "server0".into() };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(10);
+    let id = world.groups().iter().find(|group| group.moving.is_some()).unwrap().id;
+
+    // The old end is written off and returns, while the other two racks go dark.
+    world.servers[0].up = false;
+    world.run(GRACE_S);
+    (world.servers[0].up, world.script.slow_catch_up) = (true, false);
+    world.script.primaries_say = Some(CopyState::Peering);
+    world.run(5);
+    assert_eq!(world.groups()[id.0 as usize].counted().count(), 4);
+    [1, 2, 4, 5].into_iter().for_each(|server| world.servers[server].up = false);
+    world.run(5);
+    let counted: Vec<_> = world.groups()[id.0 as usize].counted().collect();
+    assert!(counted.iter().any(|drive| drive.0 / 256 % 3 != 0), "only {counted:?} count");
+}
+
+#[test]
+fn a_server_that_is_carried_to_another_rack_is_counted_there() {
+    let mut world = World::healthy(4, 8, 1);
+    let server = &mut world.servers[0];
+    server.rack = "rack1".into();
+    (server.bays[0].starts, server.bays[0].known_starts) = (2, None);
+    world.run(5);
+    world.run_until_healthy(20);
+    for group in world.groups() {
+        assert_eq!(world.racks_of(&group), 3);
+        assert!(group.member(DriveId(0)).is_none_or(|it| it.rack == RackId::named("rack1")));
+    }
 }

@@ -52,7 +52,8 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdi
         voters.contains(&drive) || said.caught_up_in >= best.activated.max(record_start(record))
     };
     let able_counted = drives(&|drive, said| record.counts(drive) && is_able(drive, said));
-    if able_counted.len() == record.counted().count() {
+    // Copies that were counted apart may since have been carried into one rack.
+    if able_counted.len() == record.counted().count() && record.suffices(&able_counted) {
         return Verdict::Proceed { authority };
     }
     if record.suffices(&voters) {
@@ -158,7 +159,7 @@ fn authority<'a>(
 #[cfg(test)]
 mod tests {
     use holdfast_block::GroupId;
-    use holdfast_map::Proposal;
+    use holdfast_map::{Proposal, RackId};
     use holdfast_wire::peer::Lineage;
 
     use super::*;
@@ -171,7 +172,9 @@ mod tests {
     fn record(counted: &[DriveId]) -> GroupRecord {
         let (group, counted) = (GroupId(0), counted.to_vec());
         let proposal = Proposal { group, config: 1, primary: A, counted, close_vote: true };
-        GroupRecord::found(group, &[A, B, C]).after(&proposal).unwrap()
+        GroupRecord::found(group, &[A, B, C].map(|drive| (drive, RackId(drive.0))))
+            .after(&proposal)
+            .unwrap()
     }
 
     fn at(sequence: u64) -> ReplicaInfo {

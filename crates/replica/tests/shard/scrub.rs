@@ -5,7 +5,7 @@
 use holdfast_block::{DriveId, Epoch, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, VolumeId};
 use holdfast_drive::sim::SimDrive;
 use holdfast_drive::{Drive, blocking};
-use holdfast_map::{Endpoint, GroupRecord, ManagerId, Route, ServerId, ShardId, Site};
+use holdfast_map::{Endpoint, GroupRecord, ManagerId, RackId, Route, ServerId, ShardId, Site};
 use holdfast_replica::Shard;
 use holdfast_store::{Change, Entry, OpenOptions, Recovery};
 use holdfast_wire::control::{FromManager, Orders, ToManager};
@@ -46,7 +46,7 @@ fn enrol(shard: &mut Shard, now: Time) {
         let server = ServerId::named(if drive == DriveId(1) { "server" } else { "other" });
         Site { drive, shard: ShardId { server, index: 0 }, address: ([127, 0, 0, 1], 1).into() }
     };
-    let record = GroupRecord::found(GROUP, &drives);
+    let record = GroupRecord::found(GROUP, &drives.map(|it| (it, RackId(it.0))));
     let route = Route { record, sites: drives.map(site).into(), sites_revision: 0 };
     while let Some(outgoing) = shard.poll_message() {
         if let Message::ToManager(ToManager::Enrol(it)) = outgoing.message {

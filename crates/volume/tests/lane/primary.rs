@@ -6,7 +6,7 @@ use bytes::Bytes;
 use holdfast_block::{
     BLOCK_BYTES, Block, ChecksumKey, Content, DriveId, Epoch, GroupId, LayerId, Version, VolumeId,
 };
-use holdfast_map::{Claim, GroupRecord, Route, ServerId, ShardId, Site};
+use holdfast_map::{Claim, GroupRecord, RackId, Route, ServerId, ShardId, Site};
 use holdfast_wire::stream::*;
 
 use crate::rig::VOLUME;
@@ -63,7 +63,7 @@ impl Primary {
             shard: ShardId { server: ServerId(drive.0), index: 0 },
             address: ([127, 0, 0, 1], 1).into(),
         };
-        let record = GroupRecord::found(GroupId(group), &drives);
+        let record = GroupRecord::found(GroupId(group), &drives.map(|it| (it, RackId(it.0))));
         let epoch = Epoch { config: 1, round: 1 };
         Self {
             key,

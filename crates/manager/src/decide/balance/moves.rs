@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
-use holdfast_map::{GroupRecord, Member, Relocation};
+use holdfast_map::{GroupRecord, Relocation};
 use holdfast_plant::planted;
 
 use super::scales::{Measure, Pan, Scales};
@@ -179,7 +179,7 @@ impl<'a, 'b> Round<'a, 'b> {
             GroupRecord { config: group.config + 1, moving: Some(moving), ..group.clone() };
         // The newcomer takes the other's place, and with it any turn to lead.
         let place = group.members.iter().position(|member| member.drive == moving.from);
-        next.members.push(Member { drive: moving.to, counted_since: None });
+        next.members.push(self.scales.view.map.newcomer(moving.to));
         next.members.swap(place.expect("the copy is a member"), group.members.len());
         self.scales.count(group, moving);
         self.taken.insert(moving.to);

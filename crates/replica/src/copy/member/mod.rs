@@ -247,7 +247,7 @@ impl Member {
             lineage: notes::lineage(store, group),
             settled: if is_void { Version::ZERO } else { hard_state.settled },
             outdated: hard_state.outdated,
-            unbroken,
+            unbroken: unbroken || record.trusted == Some(cx.me()),
             caught_up_in,
             resting: cx.now() < cx.local.resting_until,
             hears_primary: self.incarnation.is_some()

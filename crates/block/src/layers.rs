@@ -38,17 +38,29 @@ impl Layers {
         self.0.iter().flat_map(|&(first, last)| first..=last).map(LayerId)
     }
 
-    pub fn with(mut self, LayerId(layer): LayerId) -> Self {
+    pub fn with(mut self, layer: LayerId) -> Self {
+        self.insert(layer);
+        self
+    }
+
+    pub fn insert(&mut self, LayerId(layer): LayerId) {
         self.0.push((layer, layer));
-        self.0.into()
+        *self = std::mem::take(&mut self.0).into();
+    }
+
+    pub fn union<'a>(sets: impl Iterator<Item = &'a Self>) -> Self {
+        sets.flat_map(|set| set.0.iter().copied()).collect::<Runs>().into()
+    }
+
+    /// Where membership flips, ascending: at each run's start, and after its end.
+    pub fn edges(&self) -> impl Iterator<Item = u64> + '_ {
+        self.0.iter().flat_map(|&(first, last)| [first.into(), u64::from(last) + 1])
     }
 
     /// The layers that are in one of the two sets and not in the other.
     pub fn differences(&self, other: &Self) -> Self {
-        // Membership flips at each run's start and after its end, so equal edges cancel out.
-        let runs = self.0.iter().chain(&other.0);
-        let mut edges: Vec<u64> =
-            runs.flat_map(|&(first, last)| [first.into(), u64::from(last) + 1]).collect();
+        // Equal edges cancel out.
+        let mut edges: Vec<u64> = self.edges().chain(other.edges()).collect();
         edges.sort_unstable();
         let spans = edges.chunks_exact(2).filter(|edge| edge[0] < edge[1]);
         spans.map(|edge| (edge[0] as u32, (edge[1] - 1) as u32)).collect::<Runs>().into()

@@ -69,15 +69,17 @@ pub fn plan_restore(
     records: &Records,
     witnesses: &[Testimony],
 ) -> Result<Plan, Objection> {
-    let entries = records.iter().map(|(key, value)| {
-        let value = hex::decode(value).map_err(|why| Objection::Unreadable(why.to_string()))?;
-        Ok(Entry { key: key.clone(), value, modified: revision })
+    let records = records.iter().map(|(key, value)| {
+        let record = || Record::decode(Key::parse(key)?, &hex::decode(value).ok()?);
+        record().ok_or_else(|| Objection::Unreadable(format!("its record {key} is damaged")))
     });
-    let (entries, mut map) = (entries.collect::<Result<Vec<_>, _>>()?, Mirror::default());
-    let decode = |entry: &Entry| Record::decode(Key::parse(&entry.key)?, &entry.value);
-    if let Some(key) = find_unsound(&Vec::from_iter(entries.iter().filter_map(decode))) {
+    let (records, mut map) = (records.collect::<Result<Vec<_>, _>>()?, Mirror::default());
+    if let Some(key) = find_unsound(&records) {
         return Err(Objection::Unreadable(format!("its record {key} cannot be right")));
     }
+    let entries: Vec<_> = (records.iter().flat_map(Record::entries))
+        .filter_map(|it| Some(Entry { key: it.key, value: it.value?, modified: revision }))
+        .collect();
     map.reload(revision, &entries)
         .map_err(|why: Refusal| Objection::Unreadable(why.to_string()))?;
 

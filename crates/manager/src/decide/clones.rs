@@ -1,7 +1,7 @@
 //! Clones: making them, keeping what they read, and setting them free.
 //!
 //! Invariant: a snapshot that a clone's gateway may read, or copy from, is not deleted. The swap
-//! that makes a clone also lists it in each such snapshot, so a rival delete fails its compare.
+//! that makes a clone also rewrites each such snapshot's volume, so a rival delete fails its compare.
 
 use holdfast_block::{LayerId, Layers, VolumeId};
 use holdfast_map::Source;
@@ -11,7 +11,7 @@ use holdfast_wire::control::Parents;
 use super::snapshots::{self, Found};
 use super::{Step, layers, volumes};
 use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
-use crate::mirror::{Edit, Mirror, Record, Snapshot, VolumeRecord};
+use crate::mirror::{Edit, Mirror, Record, VolumeRecord};
 
 /// Each costs a round trip in a read that falls through, and an operation in one swap.
 const MOST_PARENTS: usize = 5;
@@ -44,33 +44,28 @@ pub fn create<'a>(
     clone.history.parents = parent.sources(snapshot).collect();
 
     let mut edit = map.put(Record::LastVolume(clone.spec.id));
-    for (volume, snapshot) in clone.history.parents.iter().filter_map(|it| snapshot_at(map, it)) {
-        let pinned = snapshots::with(volume, snapshot, |it| {
-            it.clones.retain(|&id| reader(map, id).is_some() || map.purges.contains_key(&id));
-            it.clones.push(clone.spec.id);
-        });
-        edit = edit.and(layers::save(map, pinned));
+    for (volume, _) in clone.history.parents.iter().filter_map(|it| snapshot_at(map, it)) {
+        edit = edit.and(map.put(Record::Volume(Box::new(volume.clone()))));
     }
     Ok(Step::Edit(edit.and(layers::save(map, clone))))
 }
 
 pub fn snapshot_at<'a>(map: &'a Mirror, source: &Source) -> Option<Found<'a>> {
     let volume = map.volumes.get(&source.volume)?;
-    Some((volume, volume.history.snapshots.iter().find(|it| it.layers == source.layers)?))
-}
-
-fn reader(map: &Mirror, clone: VolumeId) -> Option<&VolumeRecord> {
-    map.volumes.get(&clone).filter(|clone| !clone.history.parents.is_empty())
+    Some((volume, volume.history.snapshot_at(source.layers.highest()?)?))
 }
 
 /// The clones that read the snapshot.
-pub fn of<'a>(map: &'a Mirror, snapshot: &'a Snapshot) -> impl Iterator<Item = &'a VolumeRecord> {
-    snapshot.clones.iter().filter_map(|&id| reader(map, id))
+pub fn of<'a>(
+    map: &'a Mirror,
+    (volume, snapshot): Found,
+) -> impl Iterator<Item = &'a VolumeRecord> {
+    map.readers_of((volume.spec.id, snapshot.top())).filter_map(|id| map.volumes.get(&id))
 }
 
 pub fn check_unneeded(map: &Mirror, (volume, snapshot): Found) -> Result<(), Error> {
     let name = format!("{}@{}", volume.spec.name, snapshot.name);
-    let mut clones = of(map, snapshot).filter(|_| !planted("parent-deleted-under-clone"));
+    let mut clones = of(map, (volume, snapshot)).filter(|_| !planted("parent-deleted-under-clone"));
     if let Some(first) = clones.next() {
         let others = match clones.count() {
             0 => String::new(),
@@ -83,7 +78,7 @@ pub fn check_unneeded(map: &Mirror, (volume, snapshot): Found) -> Result<(), Err
         )));
     }
     // Until its groups have shut it out, a deleted clone's old gateway could still read through it.
-    if snapshot.clones.iter().any(|id| map.purges.contains_key(id)) {
+    if map.readers_of((volume.spec.id, snapshot.top())).any(|id| map.purges.contains_key(&id)) {
         let why = format!(
             "a clone of {name} is still being deleted; see `holdfast status`, and try again"
         );
@@ -123,7 +118,7 @@ pub fn flattened(map: &Mirror, id: VolumeId, parents: Parents) -> Option<Edit> {
     if !history.copied {
         (history.parents, history.flattening) = (Vec::new(), false);
         // From now on it is a layer like any other, so what the clone has overwritten can be freed.
-        history.occupied.insert(0, LayerId(0));
+        history.occupied.insert(LayerId(0));
     }
     Some(layers::save(map, volume))
 }

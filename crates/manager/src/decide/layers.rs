@@ -21,7 +21,7 @@ pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
     let is_sealed = volume.history.sealed_below >= volume.history.vacated_below
         || planted("tidied-before-sealed");
     let may_merge = volume.history.tidying.is_none() && is_sealed;
-    let merge = may_merge.then(|| next_merge(&volume)).flatten();
+    let merge = may_merge.then(|| next_merge(&volume, volume.history.sealed_below)).flatten();
     let VolumeRecord { spec, history, .. } = &mut volume;
     let shape = history.shape;
     let pending_task = |sealed_below, merge| {
@@ -39,7 +39,7 @@ pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
 
 /// Leaves the writing layer for a new one, through which `below` shows.
 pub fn start_layer(volume: &mut VolumeRecord, below: Layers) {
-    volume.history.occupied.push(volume.spec.layer);
+    volume.history.occupied.insert(volume.spec.layer);
     volume.spec.layer.0 += 1;
     volume.spec.below = below;
 }
@@ -52,27 +52,38 @@ pub fn live(volume: &VolumeRecord) -> Layers {
 /// Only sealed layers merge, so the writing layer must be left before it can join those that only
 /// the volume itself reads.
 pub fn absorb_writing_layer(volume: &mut VolumeRecord) {
-    let history = &volume.history;
-    let is_only_live = |&layer: &LayerId| {
-        volume.spec.below.contains(layer)
-            && !history.snapshots.iter().any(|snapshot| snapshot.layers.contains(layer))
-    };
-    if history.occupied.iter().any(is_only_live) {
+    if read_only_by_the_volume(volume).next().is_some() {
         start_layer(volume, live(volume));
     }
 }
 
-fn next_merge(volume: &VolumeRecord) -> Option<LayerMerge> {
+/// The occupied layers that the volume reads and no snapshot does.
+pub fn read_only_by_the_volume(volume: &VolumeRecord) -> impl Iterator<Item = LayerId> {
+    let in_snapshots = Layers::union(volume.history.snapshots.iter().map(|it| &it.layers));
+    let occupied = volume.history.occupied.iter();
+    occupied.filter(move |&it| volume.spec.below.contains(it) && !in_snapshots.contains(it))
+}
+
+/// The first merge or drop that is due among the layers beneath `sealed_below`.
+fn next_merge(volume: &VolumeRecord, sealed_below: LayerId) -> Option<LayerMerge> {
     let history = &volume.history;
-    let readers: Vec<_> =
-        history.snapshots.iter().map(|it| &it.layers).chain([&volume.spec.below]).collect();
+    let readers = history.snapshots.iter().map(|it| &it.layers).chain([&volume.spec.below]);
+    // Where each reader begins or ceases to read. One sweep then finds every layer's readers.
+    let mut edges: Vec<_> = (readers.enumerate())
+        .flat_map(|(reader, layers)| layers.edges().map(move |edge| (edge, reader)))
+        .collect();
+    edges.sort_unstable();
+    let (mut edges, mut reading) = (edges.into_iter().peekable(), BTreeSet::new());
     // Layers form a tree, so two with a reader in common and as many readers have the same ones.
     let mut by_readers = BTreeMap::<_, Vec<LayerId>>::new();
-    for &layer in history.occupied.iter().filter(|&&layer| layer < history.sealed_below) {
-        let first = readers.iter().position(|reader| reader.contains(layer));
-        let count = readers.iter().filter(|reader| reader.contains(layer)).count();
-        let count = if planted("merge-crosses-branch") { 0 } else { count };
-        by_readers.entry((first, count)).or_default().push(layer);
+    for layer in history.occupied.iter().take_while(|&layer| layer < sealed_below) {
+        while let Some((_, reader)) = edges.next_if(|&(edge, _)| edge <= layer.0.into()) {
+            if !reading.remove(&reader) {
+                reading.insert(reader);
+            }
+        }
+        let count = if planted("merge-crosses-branch") { 0 } else { reading.len() };
+        by_readers.entry((reading.first().copied(), count)).or_default().push(layer);
     }
     by_readers.into_iter().find_map(|((first_reader, _), layers)| match first_reader {
         None => Some(LayerMerge::Drop(layers.into_iter().collect())),
@@ -81,11 +92,7 @@ fn next_merge(volume: &VolumeRecord) -> Option<LayerMerge> {
 }
 
 pub fn is_tidying(volume: &VolumeRecord) -> bool {
-    volume.history.tidying.is_some() || {
-        let mut sealed = volume.clone();
-        sealed.history.sealed_below = volume.spec.layer;
-        next_merge(&sealed).is_some()
-    }
+    volume.history.tidying.is_some() || next_merge(volume, volume.spec.layer).is_some()
 }
 
 /// The gateway of this generation has finished with the layers beneath `layer`.
@@ -124,7 +131,8 @@ pub fn layer_tasks_done(
         history.tidying.take_if(finish).and_then(|pending_task| pending_task.layer_task.merge)
     {
         let kept = if let LayerMerge::Merge(layers) = &merge { layers.lowest() } else { None };
-        history.occupied.retain(|&layer| !merge.layers().contains(layer) || Some(layer) == kept);
+        let stays = |&layer: &LayerId| !merge.layers().contains(layer) || Some(layer) == kept;
+        history.occupied = history.occupied.iter().filter(stays).collect();
     }
     (volume != *old).then(|| save(map, volume))
 }

@@ -11,7 +11,7 @@ use crate::api::{Error, ErrorKind, ExportInfo, SnapshotInfo, SnapshotName, Snaps
 use crate::fleet::View;
 use crate::mirror::{Mirror, Record, Snapshot, VolumeRecord};
 
-/// They share one record in etcd.
+/// A volume and all its pages are deleted in one transaction, which etcd limits to 128 keys.
 const MOST_SNAPSHOTS: usize = 1000;
 /// Layers that wait to be merged or dropped count too, so that the record stays bounded.
 const MOST_LAYERS: usize = 4 * MOST_SNAPSHOTS;
@@ -67,7 +67,6 @@ pub fn create<'a>(
         unix_time,
         size_bytes: volume.spec.size_bytes,
         layers: layers.clone(),
-        clones: Vec::new(),
         exports: Vec::new(),
     });
     layers::start_layer(&mut volume, layers);
@@ -75,7 +74,7 @@ pub fn create<'a>(
 }
 
 pub fn check_room(volume: &VolumeRecord) -> Result<(), Error> {
-    (volume.history.occupied.len() < MOST_LAYERS).then_some(()).ok_or_else(|| {
+    (volume.history.occupied.iter().count() < MOST_LAYERS).then_some(()).ok_or_else(|| {
         ErrorKind::Conflict.because(format!(
             "{} has too many layers waiting to be merged; see `holdfast status`, and try later",
             volume.spec.name
@@ -95,9 +94,7 @@ pub fn delete(map: &Mirror, name: &SnapshotName, id: &mut Option<u64>) -> Result
     let mut volume = volume.clone();
     volume.history.snapshots.retain(|it| it.name != name.name);
     volume.history.shape += 1;
-    let is_read = |layer| volume.history.snapshots.iter().any(|it| it.layers.contains(layer));
-    let mut released = volume.history.occupied.iter().filter(|&&it| snapshot.layers.contains(it));
-    if released.any(|&layer| volume.spec.below.contains(layer) && !is_read(layer)) {
+    if layers::read_only_by_the_volume(&volume).any(|layer| snapshot.layers.contains(layer)) {
         layers::absorb_writing_layer(&mut volume);
     }
     Ok(Step::Edit(layers::save(map, volume)))
@@ -152,7 +149,7 @@ pub fn unexport<'a>(map: &'a Mirror, name: &SnapshotName) -> Result<Step<Found<'
 }
 
 /// The volume, with a change made to one of its snapshots.
-pub fn with(
+fn with(
     volume: &VolumeRecord,
     snapshot: &Snapshot,
     change: impl FnMut(&mut Snapshot),
@@ -191,7 +188,7 @@ pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
         size_bytes: snapshot.size_bytes,
         unix_time: snapshot.unix_time,
         state: if is_ready { SnapshotState::Ready } else { SnapshotState::Pending },
-        clones: clones::of(view.map, snapshot).map(|clone| clone.spec.name.clone()).collect(),
+        clones: (clones::of(view.map, (volume, snapshot)).map(|it| it.spec.name.clone())).collect(),
         exports: snapshot.exports.iter().filter_map(export).collect(),
     }
 }

@@ -14,7 +14,8 @@ use crate::LONGEST_NAME;
 use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
 use crate::fleet::View;
 use crate::mirror::{
-    Attachment, Edit, GatewayRecord, History, Key, Mirror, Provision, Record, VolumeRecord,
+    Attachment, Edit, GatewayRecord, History, Key, Mirror, Provision, PurgeRecord, Record,
+    VolumeRecord,
 };
 
 const LARGEST_BYTES: u64 = 256 << 40;
@@ -198,7 +199,8 @@ pub fn delete(map: &Mirror, name: &str, id: &mut Option<VolumeId>) -> Result<Ste
         clones::check_unneeded(map, (volume, snapshot))?;
     }
     let id = *id.insert(volume.spec.id);
-    let purge = Record::Purge(id, volume.spec.groups.clone());
+    let (groups, parents) = (volume.spec.groups.clone(), volume.history.parent_ids().collect());
+    let purge = Record::Purge(id, PurgeRecord { groups, parents });
     Ok(Step::Edit(map.delete(Key::Volume(id)).and(map.put(purge))))
 }
 
@@ -212,10 +214,10 @@ pub fn check_detached(map: &Mirror, volume: &VolumeRecord) -> Result<(), Error> 
 
 /// Strikes a group from those that still hold a deleted volume's data.
 pub fn purged(map: &Mirror, id: VolumeId, group: GroupId) -> Option<Edit> {
-    let mut groups = map.purges.get(&id).filter(|groups| groups.contains(&group))?.clone();
-    groups.retain(|&other| other != group);
-    let last = groups.is_empty();
-    Some(if last { map.delete(Key::Purge(id)) } else { map.put(Record::Purge(id, groups)) })
+    let mut purge = map.purges.get(&id).filter(|it| it.groups.contains(&group))?.clone();
+    purge.groups.retain(|&other| other != group);
+    let last = purge.groups.is_empty();
+    Some(if last { map.delete(Key::Purge(id)) } else { map.put(Record::Purge(id, purge)) })
 }
 
 pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {

@@ -21,7 +21,7 @@ pub enum Request {
     Transact { id: u64, swaps: Vec<Swap> },
 }
 
-/// One compare-and-swap. Every key that it writes is also guarded.
+/// One compare-and-swap. Every record that it writes is also guarded.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Swap {
     /// Each key must have been last modified at this revision, or be absent if that is 0.
@@ -34,6 +34,12 @@ pub struct Change {
     pub key: String,
     /// `None` deletes the key.
     pub value: Option<Vec<u8>>,
+}
+
+impl Change {
+    pub fn size_bytes(&self) -> usize {
+        self.key.len() + self.value.as_ref().map_or(0, Vec::len)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -12,11 +12,13 @@ use rustc_hash::FxHashMap;
 
 use super::{Change, Entry, Event, Request, Revision, Swap};
 use crate::Config;
-use crate::mirror::{Edit, Key, Mirror, Record, Refusal};
+use crate::mirror::{Edit, Key, Mirror, Refusal};
 
 const MAX_FLIGHTS: usize = 8;
 /// The operations in one swap that `swaps_per_transaction` leaves room for.
 const USUAL_WIDEST: usize = 8;
+/// A third of the largest request that etcd takes by default.
+const BATCH_BYTES: usize = 512 << 10;
 /// Doubles while answers come too late, so that a slow etcd is still of use.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 const LAST_TIMEOUT: Duration = Duration::from_secs(6);
@@ -61,6 +63,14 @@ struct Load {
     id: u64,
     /// etcd was at least here before the load was sent.
     floor: Revision,
+}
+
+/// The size of a transaction that is being filled.
+#[derive(Default)]
+struct Batch {
+    swaps: usize,
+    widest: usize,
+    bytes: usize,
 }
 
 struct Flight<T> {
@@ -264,13 +274,18 @@ impl<T> Session<T> {
         self.urgent.pop_front().or_else(|| self.background.pop_front())
     }
 
-    /// The next edit, if it fits beside `swaps` others. etcd adds the widest one's operations to
-    /// their number.
-    fn next_queued_if(&mut self, swaps: usize, widest: &mut usize) -> Option<(T, Edit)> {
+    /// The next edit, if one transaction has room for it beside those in `batch`.
+    fn next_queued_for(&mut self, batch: &mut Batch) -> Option<(T, Edit)> {
         let (_, next) = self.urgent.front().or(self.background.front())?;
-        *widest = next.0.len().max(*widest);
-        let taken = swaps + widest.saturating_sub(USUAL_WIDEST);
-        if swaps == 0 || taken < self.swaps_per_transaction { self.next_queued() } else { None }
+        let is_first = batch.swaps == 0;
+        let changes = || next.0.iter().flat_map(|write| &write.changes);
+        batch.swaps += usize::from(!next.0.is_empty());
+        batch.widest = batch.widest.max(changes().count());
+        batch.bytes += changes().map(Change::size_bytes).sum::<usize>();
+        // etcd adds the widest swap's operations to the number of swaps.
+        let operations = batch.swaps + batch.widest.saturating_sub(USUAL_WIDEST);
+        let fits = operations <= self.swaps_per_transaction && batch.bytes <= BATCH_BYTES;
+        if is_first || fits { self.next_queued() } else { None }
     }
 
     /// Sends what has been submitted, in as few transactions as will hold it.
@@ -287,11 +302,11 @@ impl<T> Session<T> {
         }
         while self.next_send().is_some_and(|at| at <= now) {
             let (mut tasks, mut keys, mut swaps) = (Vec::new(), Vec::new(), Vec::new());
-            let mut widest = 0;
-            while let Some((task, edit)) = self.next_queued_if(swaps.len(), &mut widest) {
+            let mut batch = Batch::default();
+            while let Some((task, edit)) = self.next_queued_for(&mut batch) {
                 tasks.push(task);
                 keys.extend(edit.keys());
-                swaps.extend(swap_for(&edit));
+                swaps.extend(swap_for(edit));
             }
             let (id, floor) = (self.draw_id(), self.highest_revision);
             self.flights.insert(id, Flight { tasks, keys, floor, sent_at: now, done: None });
@@ -318,14 +333,13 @@ impl<T> Session<T> {
     }
 }
 
-fn swap_for(edit: &Edit) -> Option<Swap> {
+fn swap_for(edit: Edit) -> Option<Swap> {
     let mut swap = Swap::default();
-    for write in &edit.0 {
-        let key = write.key.to_string();
+    for write in edit.0 {
         if !planted("manager-writes-without-compare") {
-            swap.guards.push((key.clone(), write.expected));
+            swap.guards.push((write.key.to_string(), write.expected));
         }
-        swap.writes.push(Change { key, value: write.record.as_ref().map(Record::encode) });
+        swap.writes.extend(write.changes);
     }
     (!swap.writes.is_empty()).then_some(swap)
 }

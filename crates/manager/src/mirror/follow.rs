@@ -8,6 +8,7 @@ use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GroupRecord, LaneId};
 use holdfast_wire::control::LayerTask;
 
+use super::layout::{PageNames, Parts, locate};
 use super::records::FORMAT;
 use super::{DriveRecord, GatewayRecord, Key, Mirror, Provision, Record, VolumeRecord};
 use crate::backup::UNFINISHED;
@@ -24,6 +25,13 @@ pub struct News {
     pub drive_added: bool,
     pub notices: bool,
     pub groups_changed: usize,
+}
+
+/// A record as etcd has it.
+struct Stored {
+    record: Record,
+    pages: PageNames,
+    modified: Revision,
 }
 
 /// Why a manager will not act on what etcd holds.
@@ -65,37 +73,66 @@ impl Mirror {
 
     /// Takes the revision after this one.
     pub fn apply(&mut self, changes: &[Change]) -> Result<(), Refusal> {
-        let mut records = BTreeMap::new();
+        let mut changed = BTreeMap::<Key, Parts>::new();
         for change in changes {
-            let Some(key) = Key::parse(&change.key) else { continue };
-            let record = change.value.as_ref().map(|value| decode(key, value)).transpose()?;
-            records.insert(key, record.map(|record| (record, self.revision + 1)));
+            let Some((key, page)) = locate(&change.key) else { continue };
+            changed.entry(key).or_default().add(page, change.value.as_deref());
         }
-        self.advance_to(self.revision + 1, records)
+        let revision = self.revision + 1;
+        let read = |(key, parts)| Ok((key, self.read(key, &parts, revision, false)?));
+        self.advance_to(revision, changed.into_iter().map(read).collect::<Result<_, _>>()?)
     }
 
     /// Takes a snapshot as the difference from what is here, so that its news is not lost.
     pub fn reload(&mut self, revision: Revision, entries: &[Entry]) -> Result<(), Refusal> {
-        let mut records: BTreeMap<_, _> = self.modified.keys().map(|&key| (key, None)).collect();
+        let mut found = BTreeMap::<Key, (Parts, Revision)>::new();
         for entry in entries {
-            let Some(key) = Key::parse(&entry.key) else { continue };
-            if self.modified.get(&key) == Some(&entry.modified) {
+            let Some((key, page)) = locate(&entry.key) else { continue };
+            let (parts, modified) = found.entry(key).or_default();
+            parts.add(page, Some(&entry.value));
+            *modified = entry.modified.max(*modified);
+        }
+        let mut records: BTreeMap<_, _> = self.modified.keys().map(|&key| (key, None)).collect();
+        for (key, (parts, modified)) in found {
+            if self.modified.get(&key) == Some(&modified) && self.has_pages(key, &parts) {
                 records.remove(&key);
             } else {
-                records.insert(key, Some((decode(key, &entry.value)?, entry.modified)));
+                records.insert(key, self.read(key, &parts, modified, true)?);
             }
         }
         self.advance_to(revision, records)
     }
 
+    /// `None` if the record has been deleted.
+    fn read(
+        &self,
+        key: Key,
+        parts: &Parts,
+        modified: Revision,
+        are_all: bool,
+    ) -> Result<Option<Stored>, Refusal> {
+        if parts.is_deletion() {
+            return Ok(None);
+        }
+        let value = parts.value.flatten().unwrap_or(&[FORMAT]);
+        let read = match key {
+            Key::Volume(id) => (self.assemble(id, parts, are_all))
+                .map(|(volume, pages)| (Record::Volume(Box::new(volume)), pages)),
+            _ => Record::decode(key, value).map(|record| (record, PageNames::new())),
+        };
+        let (record, pages) = read.ok_or_else(|| why_unreadable(key, value))?;
+        Ok(Some(Stored { record, pages, modified }))
+    }
+
     fn advance_to(
         &mut self,
         revision: Revision,
-        records: BTreeMap<Key, Option<(Record, Revision)>>,
+        records: BTreeMap<Key, Option<Stored>>,
     ) -> Result<(), Refusal> {
         for (&key, record) in &records {
             let Key::Group(group) = key else { continue };
-            let found = if let Some((Record::Group(new), _)) = record { new.config } else { 0 };
+            let record = record.as_ref().map(|it| &it.record);
+            let found = if let Some(Record::Group(new)) = record { new.config } else { 0 };
             if found < self.config(group) {
                 return Err(Refusal::Config { group, seen: self.config(group), found });
             }
@@ -103,13 +140,16 @@ impl Mirror {
         self.revision = revision;
         for (key, record) in records {
             if let Key::Volume(id) = key {
-                let new =
-                    if let Some((Record::Volume(new), _)) = &record { Some(&**new) } else { None };
+                let record = record.as_ref().map(|it| &it.record);
+                let new = if let Some(Record::Volume(new)) = record { Some(&**new) } else { None };
                 self.announce_volume(id, new);
                 self.restripe(id, new);
             }
             self.remove(key);
-            if let Some((record, modified)) = record {
+            if let Some(Stored { record, pages, modified }) = record {
+                if let Key::Volume(id) = key {
+                    self.page_names.insert(id, pages);
+                }
                 self.modified.insert(key, modified);
                 self.insert(record);
             }
@@ -123,8 +163,12 @@ impl Mirror {
         match key {
             Key::Volume(id) => self.remove_volume(id),
             Key::Purge(id) => {
-                for group in self.purges.remove(&id).unwrap_or_default() {
+                let purge = self.purges.remove(&id).unwrap_or_default();
+                for group in purge.groups {
                     self.purges_by_group.remove(&(group, id));
+                }
+                for parent in purge.parents {
+                    self.readers_by_snapshot.remove(&(parent, id));
                 }
             }
             _ => {}
@@ -137,9 +181,10 @@ impl Mirror {
             Record::Group(group) => self.insert_group(group),
             Record::Gateway(gateway) => self.insert_gateway(gateway),
             Record::Volume(volume) => self.insert_volume(*volume),
-            Record::Purge(id, groups) => {
-                self.purges_by_group.extend(groups.iter().map(|&group| (group, id)));
-                self.purges.insert(id, groups);
+            Record::Purge(id, purge) => {
+                self.purges_by_group.extend(purge.groups.iter().map(|&group| (group, id)));
+                self.readers_by_snapshot.extend(purge.parents.iter().map(|&parent| (parent, id)));
+                self.purges.insert(id, purge);
             }
             Record::LastVolume(id) => self.last_volume = id,
             Record::ScrubRound(round) => {
@@ -203,6 +248,7 @@ impl Mirror {
         self.served_by_gateway.extend(volume.served().map(|served| (served, id)));
         let owing = volume.history.errands().flat_map(|pending_task| &pending_task.groups);
         self.layer_tasks_by_group.extend(owing.map(|&group| (group, id)));
+        self.readers_by_snapshot.extend(volume.history.parent_ids().map(|parent| (parent, id)));
         self.volumes.insert(id, volume);
     }
 
@@ -210,6 +256,10 @@ impl Mirror {
         let Some(volume) = self.volumes.remove(&id) else { return };
         for &group in &volume.spec.groups {
             self.layer_tasks_by_group.remove(&(group, id));
+        }
+        self.page_names.remove(&id);
+        for parent in volume.history.parent_ids() {
+            self.readers_by_snapshot.remove(&(parent, id));
         }
         self.volumes_by_name.remove(&volume.spec.name);
         for served in volume.served() {
@@ -271,10 +321,10 @@ fn share(volume: &VolumeRecord) -> u64 {
     volume.spec.size_bytes / volume.spec.groups.len().max(1) as u64
 }
 
-fn decode(key: Key, value: &[u8]) -> Result<Record, Refusal> {
-    Record::decode(key, value).ok_or(match value.first() {
+fn why_unreadable(key: Key, value: &[u8]) -> Refusal {
+    match value.first() {
         Some(&format) if format < FORMAT => Refusal::OlderFormat(key, format),
         _ if value == UNFINISHED => Refusal::Restoring,
         _ => Refusal::Unreadable(key),
-    })
+    }
 }

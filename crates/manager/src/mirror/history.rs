@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
-    /// Oldest first.
+    /// Oldest first, and so in the order of their top layers.
     pub snapshots: Vec<Snapshot>,
-    /// The layers beneath the writing one that may hold something, ascending. A clone's layer 0 is
-    /// not among them until it has been flattened, so nothing merges it before.
-    pub occupied: Vec<LayerId>,
+    /// The layers beneath the writing one that may hold something. A clone's layer 0 is not
+    /// among them until it has been flattened, so nothing merges it before.
+    pub occupied: Layers,
     /// Rises whenever a snapshot is deleted.
     pub shape: u64,
     /// No gateway that has the volume still needs to write beneath this.
@@ -43,10 +43,11 @@ pub struct Snapshot {
     pub size_bytes: u64,
     /// The layer that was taking writes, and those that showed through it.
     pub layers: Layers,
-    /// Every volume that reads it, and some that no longer do.
-    pub clones: Vec<VolumeId>,
     pub exports: Vec<(GatewayId, VolumeId)>,
 }
+
+/// Names a snapshot for ever: its volume, and its top layer.
+pub type SnapshotId = (VolumeId, LayerId);
 
 /// A layer task, and the groups that have not yet done it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +63,14 @@ impl Snapshot {
 }
 
 impl History {
+    pub fn snapshot_at(&self, top: LayerId) -> Option<&Snapshot> {
+        Some(&self.snapshots[self.snapshots.binary_search_by_key(&top, Snapshot::top).ok()?])
+    }
+
+    pub fn parent_ids(&self) -> impl Iterator<Item = SnapshotId> {
+        self.parents.iter().filter_map(|it| Some((it.volume, it.layers.highest()?)))
+    }
+
     pub fn is_ready(&self, snapshot: &Snapshot) -> bool {
         snapshot.top() < self.sealed_below
     }

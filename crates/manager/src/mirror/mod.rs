@@ -6,6 +6,7 @@
 mod follow;
 mod grants;
 mod history;
+mod layout;
 mod notices;
 mod permits;
 mod records;
@@ -22,14 +23,15 @@ use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::Gap;
 
 pub use follow::{News, Refusal};
-pub use history::{History, PendingLayerTask, Snapshot};
+pub use history::{History, PendingLayerTask, Snapshot, SnapshotId};
 pub use notices::{Notices, Scope, Window};
 pub use records::{
-    Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, Record, VolumeRecord,
+    Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record,
+    VolumeRecord,
 };
 pub use soundness::find_unsound;
 
-use crate::etcd::Revision;
+use crate::etcd::{Change, Revision};
 
 #[derive(Default)]
 pub struct Mirror {
@@ -38,7 +40,7 @@ pub struct Mirror {
     pub groups: BTreeMap<GroupId, GroupRecord>,
     pub gateways: BTreeMap<GatewayId, GatewayRecord>,
     pub volumes: BTreeMap<VolumeId, VolumeRecord>,
-    pub purges: BTreeMap<VolumeId, Vec<GroupId>>,
+    pub purges: BTreeMap<VolumeId, PurgeRecord>,
     pub last_volume: VolumeId,
     pub scrub_round: u64,
     pub notices: Notices,
@@ -46,11 +48,14 @@ pub struct Mirror {
     pub revoked: BTreeSet<Serial>,
 
     modified: BTreeMap<Key, Revision>,
+    page_names: BTreeMap<VolumeId, layout::PageNames>,
     summaries: Vec<summaries::Summary>,
     groups_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
     volumes_by_name: BTreeMap<String, VolumeId>,
     /// Attached volumes and exports, each with the volume whose record has it.
     served_by_gateway: BTreeMap<(GatewayId, VolumeId), VolumeId>,
+    /// Clones, and deleted ones that are still being purged.
+    readers_by_snapshot: BTreeSet<(SnapshotId, VolumeId)>,
     volumes_by_group: BTreeSet<(GroupId, VolumeId)>,
     layer_tasks_by_group: BTreeSet<(GroupId, VolumeId)>,
     purges_by_group: BTreeSet<(GroupId, VolumeId)>,
@@ -70,7 +75,8 @@ pub struct Edit(pub Vec<Write>);
 pub struct Write {
     pub key: Key,
     pub expected: Revision,
-    pub record: Option<Record>,
+    /// To the record's key, and to any of its pages.
+    pub changes: Vec<Change>,
 }
 
 impl Edit {
@@ -95,7 +101,7 @@ impl Mirror {
 
     fn edit(&self, key: Key, record: Option<Record>) -> Edit {
         let expected = self.modified.get(&key).copied().unwrap_or(0);
-        Edit(vec![Write { key, expected, record }])
+        Edit(vec![Write { key, expected, changes: self.changes(key, record.as_ref()) }])
     }
 
     pub fn record_count(&self) -> usize {
@@ -175,6 +181,12 @@ impl Mirror {
 
     pub fn volumes_by_name(&self) -> impl Iterator<Item = &VolumeRecord> {
         self.volumes_by_name.values().filter_map(|id| self.volumes.get(id))
+    }
+
+    /// The clones that read the snapshot, with those that are deleted and not yet purged.
+    pub fn readers_of(&self, snapshot: SnapshotId) -> impl Iterator<Item = VolumeId> {
+        let readers = (snapshot, VolumeId(0))..=(snapshot, VolumeId(u32::MAX));
+        self.readers_by_snapshot.range(readers).map(|&(_, reader)| reader)
     }
 
     pub fn gateway_of(&self, volume: &VolumeRecord) -> Option<&GatewayRecord> {

@@ -10,9 +10,10 @@ use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Visits, VolumeSpec};
 use holdfast_wire::control::GatewayInfo;
 use holdfast_wire::notice::Serial;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{History, Notices};
+use super::{History, Notices, SnapshotId};
 
 const PREFIX: &str = "holdfast/";
 pub const FORMAT: u8 = 3;
@@ -38,8 +39,7 @@ pub enum Record {
     Group(GroupRecord),
     Gateway(GatewayRecord),
     Volume(Box<VolumeRecord>),
-    /// The groups that still hold data of a deleted volume.
-    Purge(VolumeId, Vec<GroupId>),
+    Purge(VolumeId, PurgeRecord),
     /// Every creation swaps this, which keeps names unique and ids from being reused.
     LastVolume(VolumeId),
     ScrubRound(u64),
@@ -85,6 +85,15 @@ pub struct VolumeRecord {
     pub attachment: Option<Attachment>,
     pub history: History,
     pub visits: Visits,
+}
+
+/// What is left of a deleted volume.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeRecord {
+    /// Those that still hold its data.
+    pub groups: Vec<GroupId>,
+    /// The snapshots that it read through to, if it was a clone.
+    pub parents: Vec<SnapshotId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,13 +166,21 @@ impl Record {
         }
     }
 
+    /// The whole record in one value. etcd has a volume in several: see [`Record::entries`].
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![FORMAT]).expect("a record is plain data")
+        encode(self)
     }
 
     pub fn decode(key: Key, value: &[u8]) -> Option<Self> {
-        let (record, rest) =
-            postcard::take_from_bytes::<Self>(value.strip_prefix(&[FORMAT])?).ok()?;
-        (rest.is_empty() && record.key() == key).then_some(record)
+        decode(value).filter(|record: &Self| record.key() == key)
     }
+}
+
+pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("a record is plain data")
+}
+
+pub(super) fn decode<T: DeserializeOwned>(value: &[u8]) -> Option<T> {
+    let (decoded, rest) = postcard::take_from_bytes(value.strip_prefix(&[FORMAT])?).ok()?;
+    rest.is_empty().then_some(decoded)
 }

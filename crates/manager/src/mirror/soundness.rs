@@ -13,6 +13,7 @@ use super::{Key, Record, VolumeRecord};
 const MOST_GROUPS: u32 = 1 << 20;
 const MOST_COUNTED: u64 = 1 << 56;
 const MOST_COUNTED_IN_32_BITS: u32 = u32::MAX - (1 << 20);
+const MOST_LAYERS: usize = 1 << 16;
 const MOST_BYTES: u64 = 1 << 50;
 
 /// The first record that cannot be right.
@@ -29,7 +30,7 @@ fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
         Record::Group(group) => is_sound_group(group, keys),
         Record::Gateway(gateway) => gateway.starts.values().all(|it| it.start < MOST_COUNTED),
         Record::Volume(volume) => is_sound_volume(volume, keys),
-        Record::Purge(_, groups) => all_exist(groups, keys),
+        Record::Purge(_, purge) => all_exist(&purge.groups, keys),
         Record::ScrubRound(round) | Record::BalanceRound(round) => *round < MOST_COUNTED,
         Record::LastVolume(_) | Record::Notices(_) | Record::Revoked(_) => true,
     }
@@ -58,6 +59,9 @@ fn is_sound_volume(volume: &VolumeRecord, keys: &BTreeSet<Key>) -> bool {
         && is_striped(&spec.groups)
         && is_used(&spec.below)
         && history.snapshots.iter().all(|snapshot| is_used(&snapshot.layers))
+        && history.snapshots.is_sorted_by(|a, b| a.top() < b.top())
+        && is_used(&history.occupied)
+        && history.occupied.iter().nth(MOST_LAYERS).is_none()
         && history.parents.iter().all(|parent| is_striped(&parent.groups))
         && history.errands().all(|pending_task| all_exist(&pending_task.groups, keys))
 }

@@ -6,6 +6,7 @@ mod etcd;
 mod founding;
 mod map;
 mod rebuild;
+mod scale;
 mod server;
 mod snapshots;
 mod status;

@@ -14,31 +14,31 @@ fn named(name: &str) -> SnapshotName {
     name.parse().unwrap()
 }
 
-fn take(name: &str) -> Request {
+pub fn take(name: &str) -> Request {
     Request::CreateSnapshot { snapshot: named(name), token: Some(1), unix_time: 0 }
 }
 
-fn delete(name: &str) -> Request {
+pub fn delete(name: &str) -> Request {
     Request::DeleteSnapshot { snapshot: named(name), id: None }
 }
 
-fn rollback(name: &str, token: u64) -> Request {
+pub fn rollback(name: &str, token: u64) -> Request {
     Request::Rollback { snapshot: named(name), token: Some(token) }
 }
 
-fn clone(of: &str, name: &str) -> Request {
+pub fn clone(of: &str, name: &str) -> Request {
     let clone = NewClone { name: name.into(), cache: Default::default(), token: Some(2) };
     Request::Clone { snapshot: named(of), clone }
 }
 
-fn run(world: &mut World, requests: impl IntoIterator<Item = Request>) {
+pub fn run(world: &mut World, requests: impl IntoIterator<Item = Request>) {
     for request in requests {
         world.call(0, request).unwrap();
         world.run(4);
     }
 }
 
-fn world_with(volume: &str) -> World {
+pub fn world_with(volume: &str) -> World {
     let mut world = World::healthy(3, 3, 1);
     world.volume(0, create(volume, SIZE, 1));
     world

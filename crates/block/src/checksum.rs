@@ -1,5 +1,6 @@
-//! Invariant: a payload's checksum depends on a secret that tenants lack and on the block's place
-//! in its volume, so neither chosen contents nor a misplaced block can pass for the right one.
+//! Invariant: a payload's checksum depends on a secret that tenants lack, on its volume's id and
+//! on its place in that volume. So neither chosen contents, nor a misplaced block, nor another
+//! volume's can pass for the right one.
 
 use std::fmt;
 
@@ -44,9 +45,9 @@ impl ChecksumKey {
         if planted("checksum-ignores-identity") {
             return self.of_bytes(data);
         }
-        let mut place = [0; 12];
-        place[..4].copy_from_slice(&object.volume.0.to_le_bytes());
-        place[4..].copy_from_slice(&object.volume_block(index).to_le_bytes());
+        let mut place = [0; 16];
+        place[..8].copy_from_slice(&object.volume.0.to_le_bytes());
+        place[8..].copy_from_slice(&object.volume_block(index).to_le_bytes());
         Checksum(self.of_bytes(data).0 ^ self.of_bytes(&place).0)
     }
 }

@@ -41,10 +41,6 @@ identifier!(
     GroupId(u32), "g{}"
 );
 identifier!(
-    /// A virtual disk.
-    VolumeId(u32), "v{}"
-);
-identifier!(
     /// One stratum of a volume's history. A volume without snapshots has only layer 0.
     LayerId(u32), "l{}"
 );

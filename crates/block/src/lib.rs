@@ -9,14 +9,16 @@ mod layers;
 mod object;
 mod time;
 mod version;
+mod volume_id;
 
 pub use checksum::{Checksum, ChecksumKey};
 pub use content::{Block, Content, Payload};
-pub use ids::{ClusterId, DriveId, GroupId, LayerId, VolumeId};
+pub use ids::{ClusterId, DriveId, GroupId, LayerId};
 pub use layers::Layers;
 pub use object::{BlockSet, Extent, ObjectKey};
 pub use time::Time;
 pub use version::{Epoch, Version};
+pub use volume_id::VolumeId;
 
 /// The unit of atomicity, checksumming and allocation.
 pub const BLOCK_BYTES: usize = 4096;

@@ -188,7 +188,7 @@ impl Server {
 
     /// Every kind of change comes round within twelve.
     fn change(&mut self, sequence: u64) {
-        let (volume, layer) = (VolumeId(sequence as u32 % 5 / 4), LayerId(sequence as u32 % 2));
+        let (volume, layer) = (VolumeId(sequence % 5 / 4), LayerId(sequence as u32 % 2));
         let object = ObjectKey { volume, index: sequence as u32 % 3, layer };
         let extent = Extent { object, first: (sequence * 37 % 250) as u16, count: 2 };
         let version = Epoch { config: 1, round: 1 }.at(sequence);

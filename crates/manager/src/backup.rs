@@ -96,7 +96,8 @@ pub fn plan_restore(
         return Err(Objection::TooFewWitnesses(some("rack", &Vec::from_iter(unheard))));
     }
 
-    let last_volume = Record::LastVolume(VolumeId(map.last_volume.0.saturating_add(IDS_SKIPPED)));
+    let number = map.last_volume.number().saturating_add(IDS_SKIPPED);
+    let last_volume = Record::LastVolume(VolumeId::new(number, u64::MAX));
     let last = Change { key: Key::LastVolume.to_string(), value: Some(last_volume.encode()) };
     let others = entries.into_iter().filter(|entry| entry.key != last.key);
     Ok(Plan {

@@ -24,7 +24,7 @@ pub struct Config {
 impl Config {
     /// Whether the volume would be this lane's, rather than another's of the same gateway.
     pub(crate) fn serves(&self, volume: VolumeId) -> bool {
-        volume.0 % u32::from(self.gateway.lanes) == u32::from(self.id.index)
+        volume.lane_among(self.gateway.lanes) == self.id.index
     }
 }
 

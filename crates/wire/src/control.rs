@@ -249,7 +249,7 @@ pub struct Loss {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayInfo {
     pub name: String,
-    /// A volume is served by lane `volume id % lanes`.
+    /// A volume is served by the lane that [`VolumeId::lane_among`] gives.
     pub lanes: u16,
     /// Where guests connect, with `{name}` for the volume's name.
     pub uri_template: String,

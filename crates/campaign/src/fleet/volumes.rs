@@ -116,7 +116,7 @@ impl<'a> Volumes<'a> {
 
 /// Each one's offset, and contents that no other has.
 fn samples(volume: &VolumeInfo) -> impl Iterator<Item = (u64, Vec<u8>)> {
-    let (id, stripes) = (u64::from(volume.id.0), volume.groups.len() as u64);
+    let (id, stripes) = (u64::from(volume.id.number()), volume.groups.len() as u64);
     let blocks = (volume.size_bytes + BYTES_PER_SAMPLE / 2) / BYTES_PER_SAMPLE;
     (0..stripes).filter_map(move |stripe| {
         let share = blocks / stripes + u64::from((stripe + id) % stripes < blocks % stripes);

@@ -161,7 +161,7 @@ fn volumes_and_snapshots(api: &mut Api) -> Result<()> {
     api.ask("detachVolume", db, json!({}))?;
     api.await_state("showVolume", db, "detached")?;
     api.ask("rollBack", then, json!({"token": 4}))?;
-    let id = |thing: &Value| format!("id={}", thing["id"]);
+    let id = |thing: &Value| format!("id={}", thing["id"].to_string().trim_matches('"'));
     api.ask("deleteVolume", &["copy", &id(&clone)], Value::Null)?;
     api.ask("deleteSnapshot", &["db", "then", &id(&snapshot)], Value::Null)?;
     api.ask("deleteVolume", &["db", &id(&volume)], Value::Null)?;

@@ -42,7 +42,8 @@ fn every_refusal_is_json_and_says_why() -> Result<()> {
     };
     for _ in 0..2 {
         let (code, volume) = ask(admin, "POST /v1/volumes", create)?;
-        assert_eq!((code, &volume["id"], &volume["state"]), (200, &1.into(), &"detached".into()));
+        assert_eq!((code, &volume["state"]), (200, &"detached".into()));
+        assert!(volume["id"].as_str().is_some_and(|id| id.starts_with("v1-")), "{volume}");
     }
     let refusals = [
         ("", "GET /v1/status", "", 401, "token"),

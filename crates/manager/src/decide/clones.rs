@@ -21,6 +21,7 @@ pub fn create<'a>(
     of: &SnapshotName,
     (new, token): (&NewClone, u64),
     stripes: usize,
+    entropy: u64,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
     if let Some(made) = volumes::made_before(map, &new.name, token)? {
         return Ok(Step::Done(made));
@@ -34,7 +35,7 @@ pub fn create<'a>(
         )));
     }
     let (name, size_bytes) = (new.name.clone(), snapshot.size_bytes);
-    let mut clone = volumes::Creation::new(map, 1, stripes).blank(
+    let mut clone = volumes::Creation::new(map, 1, stripes, entropy).blank(
         &NewVolume { name, size_bytes, cache: new.cache, limits: Default::default(), token: None },
         token,
     )?;

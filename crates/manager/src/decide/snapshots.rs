@@ -129,13 +129,14 @@ pub fn export<'a>(
     map: &'a Mirror,
     name: &SnapshotName,
     gateway: Option<&str>,
+    entropy: u64,
 ) -> Result<Step<Found<'a>>, Error> {
     let (volume, snapshot) = find_ready(map, name)?;
     let gateway = volumes::find_gateway(map, gateway)?.id();
     if snapshot.exports.iter().any(|&(at, _)| at == gateway) {
         return Ok(Step::Done((volume, snapshot)));
     }
-    let id = volumes::id_after(map.last_volume)?;
+    let id = volumes::id_after(map.last_volume, entropy)?;
     let exporting = with(volume, snapshot, |it| it.exports.push((gateway, id)));
     Ok(Step::Edit(map.put(Record::LastVolume(id)).and(layers::save(map, exporting))))
 }
@@ -194,5 +195,5 @@ pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
 }
 
 fn id_of((volume, snapshot): Found) -> u64 {
-    u64::from(volume.spec.id.0) << 32 | u64::from(snapshot.top().0)
+    u64::from(volume.spec.id.number()) << 32 | u64::from(snapshot.top().0)
 }

@@ -15,7 +15,7 @@ use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
 use crate::fleet::View;
 use crate::mirror::{
     Attachment, Edit, GatewayRecord, History, Key, Mirror, Provision, PurgeRecord, Record,
-    VolumeRecord,
+    VolumeRecord, shuffle,
 };
 
 const LARGEST_BYTES: u64 = 256 << 40;
@@ -35,15 +35,16 @@ pub fn find<'a>(map: &'a Mirror, name: &str) -> Result<&'a VolumeRecord, Error> 
 pub struct Creation<'a> {
     map: &'a Mirror,
     stripes: usize,
+    entropy: u64,
     emptiest: BTreeSet<Provision>,
     volumes: Vec<VolumeRecord>,
 }
 
 impl<'a> Creation<'a> {
-    pub fn new(map: &'a Mirror, most_volumes: usize, stripes: usize) -> Self {
+    pub fn new(map: &'a Mirror, most_volumes: usize, stripes: usize, entropy: u64) -> Self {
         let stripes = stripes.max(1);
         let emptiest = map.emptiest_groups().take(most_volumes * stripes).collect();
-        Self { map, stripes, emptiest, volumes: Vec::new() }
+        Self { map, stripes, entropy, emptiest, volumes: Vec::new() }
     }
 
     /// Gives the volume if an earlier try has made it.
@@ -60,7 +61,8 @@ impl<'a> Creation<'a> {
 
     /// It must be saved together with [`Record::LastVolume`].
     pub fn blank(&mut self, new: &NewVolume, token: u64) -> Result<VolumeRecord, Error> {
-        let id = id_after(self.volumes.last().map_or(self.map.last_volume, |last| last.spec.id))?;
+        let last = self.volumes.last().map_or(self.map.last_volume, |last| last.spec.id);
+        let id = id_after(last, self.entropy)?;
         let chosen: Vec<_> = (0..self.stripes).map_while(|_| self.emptiest.pop_first()).collect();
         if chosen.is_empty() {
             return Err(ErrorKind::Unavailable
@@ -104,8 +106,10 @@ pub fn made_before<'a>(
     }
 }
 
-pub fn id_after(last: VolumeId) -> Result<VolumeId, Error> {
-    let id = last.0.checked_add(1).map(VolumeId);
+/// `entropy` is the manager's own and fresh for each call. A caller's token would not do, because
+/// a caller may bring the same one twice.
+pub fn id_after(last: VolumeId, entropy: u64) -> Result<VolumeId, Error> {
+    let id = last.next(shuffle(last.0, entropy));
     id.ok_or(ErrorKind::Conflict.because("this cluster has used every volume id"))
 }
 

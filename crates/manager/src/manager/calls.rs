@@ -180,15 +180,19 @@ impl Manager {
                 snapshots::rollback(map, snapshot, token.unwrap_or(drawn))?.map(shown)
             }
             Request::Export { snapshot, gateway } => {
-                snapshots::export(map, snapshot, gateway.as_deref())?.map(snapshot_shown)
+                snapshots::export(map, snapshot, gateway.as_deref(), drawn)?.map(snapshot_shown)
             }
             Request::Unexport { snapshot } => {
                 snapshots::unexport(map, snapshot)?.map(snapshot_shown)
             }
-            Request::Clone { snapshot, clone } => {
-                clones::create(map, snapshot, (clone, clone.token.unwrap_or(drawn)), stripes)?
-                    .map(shown)
-            }
+            Request::Clone { snapshot, clone } => clones::create(
+                map,
+                snapshot,
+                (clone, clone.token.unwrap_or(drawn)),
+                stripes,
+                drawn,
+            )?
+            .map(shown),
             Request::Flatten { name } => {
                 clones::flatten(map, name, &mut call.first_number)?.map(shown)
             }

@@ -51,7 +51,9 @@ impl Manager {
         batch: &mut Vec<Call>,
         current: bool,
     ) -> Option<Edit> {
-        let mut creation = Creation::new(&self.map, batch.len(), self.config.groups_per_volume);
+        let entropy = batch.first().map_or(self.entropy, |call| self.token_for(call));
+        let mut creation =
+            Creation::new(&self.map, batch.len(), self.config.groups_per_volume, entropy);
         let mut answers = Vec::new();
         batch.retain(|call| {
             let Request::Create(new) = &call.request else { unreachable!("only these are queued") };

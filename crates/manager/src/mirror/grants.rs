@@ -10,7 +10,7 @@ use crate::LONGEST_NAME;
 
 impl Mirror {
     pub fn grants(&self, lane: LaneId) -> Vec<Grant> {
-        let served = (lane.gateway, VolumeId(0))..=(lane.gateway, VolumeId(u32::MAX));
+        let served = (lane.gateway, VolumeId(0))..=(lane.gateway, VolumeId::MAX);
         (self.served_by_gateway.range(served))
             .filter(|&(&(gateway, id), _)| self.lane_at(gateway, id) == Some(lane))
             .filter_map(|(&(_, id), owner)| {

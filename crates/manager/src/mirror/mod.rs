@@ -185,7 +185,7 @@ impl Mirror {
 
     /// The clones that read the snapshot, with those that are deleted and not yet purged.
     pub fn readers_of(&self, snapshot: SnapshotId) -> impl Iterator<Item = VolumeId> {
-        let readers = (snapshot, VolumeId(0))..=(snapshot, VolumeId(u32::MAX));
+        let readers = (snapshot, VolumeId(0))..=(snapshot, VolumeId::MAX);
         self.readers_by_snapshot.range(readers).map(|&(_, reader)| reader)
     }
 
@@ -203,7 +203,7 @@ impl Mirror {
     }
 
     pub fn purges_in(&self, group: GroupId) -> impl Iterator<Item = (GroupId, VolumeId)> + '_ {
-        self.purges_by_group.range((group, VolumeId(0))..=(group, VolumeId(u32::MAX))).copied()
+        self.purges_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX)).copied()
     }
 
     /// Ids are given out in rising order, and a volume's groups never change. So an id that has
@@ -212,20 +212,22 @@ impl Mirror {
         if planted("fences-never-collected") {
             return Purge { volume, gap: Gap::of(volume) };
         }
-        let live = |ids: std::ops::RangeInclusive<u32>| {
+        let live = |ids: std::ops::RangeInclusive<u64>| {
             let keys = (group, VolumeId(*ids.start()))..=(group, VolumeId(*ids.end()));
             self.volumes_by_group.range(keys).map(|(_, id)| id.0)
         };
-        let newest = if planted("gap-takes-future-ids") { u32::MAX } else { self.last_volume.0 };
+        let newest =
+            if planted("gap-takes-future-ids") { VolumeId::MAX.0 } else { self.last_volume.0 };
         let first = live(0..=volume.0).next_back().map_or(0, |below| below.saturating_add(1));
-        let last = live(volume.0..=u32::MAX).next().map_or(newest, |above| above.saturating_sub(1));
+        let last =
+            live(volume.0..=VolumeId::MAX.0).next().map_or(newest, |above| above.saturating_sub(1));
         Purge { volume, gap: Gap { first: VolumeId(first), last: VolumeId(last) } }
     }
 
     /// What the group has yet to do, for any volume.
     pub fn layer_tasks_in(&self, group: GroupId) -> impl Iterator<Item = &LayerTask> {
         let volumes =
-            self.layer_tasks_by_group.range((group, VolumeId(0))..=(group, VolumeId(u32::MAX)));
+            self.layer_tasks_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX));
         let errands = volumes.flat_map(|(_, id)| self.volumes[id].history.errands());
         errands
             .filter(move |pending_task| pending_task.groups.contains(&group))

@@ -108,8 +108,7 @@ impl GatewayRecord {
     }
 
     pub fn lane_of(&self, volume: VolumeId) -> LaneId {
-        let index = volume.0 % u32::from(self.info.lanes.max(1));
-        LaneId { gateway: self.id(), index: index as u16 }
+        LaneId { gateway: self.id(), index: volume.lane_among(self.info.lanes) }
     }
 }
 

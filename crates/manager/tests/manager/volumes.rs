@@ -171,5 +171,5 @@ fn creations_share_transactions_and_still_get_distinct_names_and_ids() {
     let mut shares = [0; 48];
     volumes.iter().flat_map(|it| &it.groups).for_each(|group| shares[group.0 as usize] += 1);
     assert_eq!(shares, [450 * 16 / 48; 48]);
-    assert_eq!(volumes.iter().map(|volume| volume.id.0).max(), Some(450));
+    assert_eq!(volumes.iter().map(|volume| volume.id.number()).max(), Some(450));
 }

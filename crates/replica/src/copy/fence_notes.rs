@@ -13,7 +13,7 @@ use holdfast_wire::peer::{Fence, FenceRoom, Gap, Holder};
 use super::notes::{self, FENCE};
 use crate::context::{Context, Rare, before_volume};
 
-const EVERY_ID: Gap = Gap { first: VolumeId(0), last: VolumeId(u32::MAX) };
+const EVERY_ID: Gap = Gap { first: VolumeId(0), last: VolumeId::MAX };
 
 /// The volume's own, or that of the gap that it lies in.
 pub fn get(cx: &Context, volume: VolumeId) -> Option<Fence> {
@@ -33,7 +33,7 @@ pub fn after(
     after: Option<VolumeId>,
 ) -> impl Iterator<Item = (VolumeId, Fence)> {
     let next = after.map_or(Some(0), |volume| volume.0.checked_add(1)).map(VolumeId);
-    next.into_iter().flat_map(move |next| {
+    next.into_iter().filter(|&next| next <= VolumeId::MAX).flat_map(move |next| {
         let first = gap_around(store, group, next).map_or(next, |(kept_under, _)| kept_under);
         within(store, group, Gap { first, ..EVERY_ID })
     })
@@ -46,7 +46,7 @@ pub fn within(
     ids: Gap,
 ) -> impl DoubleEndedIterator<Item = (VolumeId, Fence)> {
     let found = store.notes_among(group, name(ids.first)..=name(ids.last));
-    found.filter_map(|(name, bytes)| Some((VolumeId((name - FENCE) as u32), notes::decode(bytes)?)))
+    found.filter_map(|(name, bytes)| Some((VolumeId(name - FENCE), notes::decode(bytes)?)))
 }
 
 /// Sets or removes a fence. One that deletes volumes also drops their data.
@@ -112,7 +112,7 @@ pub fn finish_purges(store: &mut Store, group: GroupId) -> Result<(), Refusal> {
 /// What removes all that is left in a gap. Objects are sought by themselves, because a copy that
 /// was interrupted while it caught up may hold some without their fence.
 fn remains(store: &Store, group: GroupId, kept_under: VolumeId, gap: Gap) -> Vec<Change> {
-    let first_from = |id: u32| Some(store.next_object(group, before_volume(VolumeId(id)))?.volume);
+    let first_from = |id: u64| Some(store.next_object(group, before_volume(VolumeId(id)))?.volume);
     let with_data =
         std::iter::successors(first_from(gap.first.0), |it| first_from(it.0.checked_add(1)?));
     let deletes = with_data
@@ -130,5 +130,5 @@ fn gap_around(store: &Store, group: GroupId, volume: VolumeId) -> Option<(Volume
 }
 
 fn name(volume: VolumeId) -> u64 {
-    FENCE + u64::from(volume.0)
+    FENCE + volume.min(VolumeId::MAX).0
 }

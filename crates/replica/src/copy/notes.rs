@@ -15,7 +15,7 @@ const LINEAGE: u64 = 1;
 /// Never set.
 const NOTHING: u64 = 2;
 /// Plus a volume's id.
-pub const FENCE: u64 = 1 << 32;
+pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every note.
 const FORMAT: u8 = 1;

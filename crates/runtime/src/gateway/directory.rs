@@ -229,7 +229,7 @@ mod tests {
 
     use super::*;
 
-    fn volume(id: u32, name: &str) -> VolumeSpec {
+    fn volume(id: u64, name: &str) -> VolumeSpec {
         VolumeSpec {
             id: VolumeId(id),
             name: name.to_owned(),

@@ -78,7 +78,7 @@ impl Remote {
                 timeout(NEGOTIATION_LIMIT, self.greet_in_tls(stream, from)).await
             }
         }??;
-        self.knock(connection.volume.0 as usize, Knock::Client(Box::new(connection)))
+        self.knock(connection.volume.number() as usize, Knock::Client(Box::new(connection)))
     }
 
     async fn greet_anyone(&self, mut stream: TcpStream) -> io::Result<Connection> {

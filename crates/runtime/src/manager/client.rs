@@ -188,7 +188,7 @@ impl Client {
     }
 
     pub(super) fn ask_delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
-        let path = volume_path(name, &format!("?id={}", id.0));
+        let path = volume_path(name, &format!("?id={id}"));
         self.call(&Call::delete(path)).map(|IgnoredAny| ())
     }
 

@@ -46,6 +46,7 @@ const WRITE_EARLY_BYTES: usize = 128 << 10;
 const TIDY_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost every message an allocation")]
 pub enum Incoming {
     Message(Endpoint, Message),
     LinkDown(Endpoint),

@@ -44,9 +44,9 @@ pub struct Guest {
 impl Guest {
     /// `client` is its place among its lane's guests.
     pub fn connect(lane: &mut Lane, client: ClientId, volume: VolumeId) -> Self {
-        let origin = Origin::Local(GuestId(volume.0.into()));
+        let origin = Origin::Local(GuestId(volume.number().into()));
         lane.connect(client, volume, origin).expect("the lane has just attached it");
-        let mut history = History::new(volume.to_string(), volume.0.into());
+        let mut history = History::new(volume.to_string(), volume.number().into());
         Self {
             connection: history.connect(),
             history,

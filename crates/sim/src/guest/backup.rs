@@ -61,7 +61,7 @@ impl World<'_> {
     /// Reads all of the snapshot, and then compares it with another.
     pub fn start_backup(&mut self, snapshot: usize, host: MachineId, export: VolumeId) {
         let lanes = &self.machines[host].pids;
-        let pid = lanes.start + export.0 as usize % lanes.len();
+        let pid = lanes.start + usize::from(export.lane_among(lanes.len() as u16));
         let regions = self.disks[self.archive.snapshots[snapshot].disk].workload.regions();
         let mut unsent: VecDeque<_> = regions.map(|extent| Job { extent, since: None }).collect();
         if let since @ Some(_) = self.pick_baseline(snapshot) {

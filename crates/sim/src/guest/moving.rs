@@ -51,7 +51,7 @@ impl Disk {
 impl World<'_> {
     pub fn lane_of(&self, disk: usize, host: MachineId) -> Pid {
         let lanes = &self.machines[host].pids;
-        lanes.start + self.disks[disk].info.id.0 as usize % lanes.len()
+        lanes.start + usize::from(self.disks[disk].info.id.lane_among(lanes.len() as u16))
     }
 
     /// Of the lane's grant, if it is running and has one.

@@ -42,12 +42,12 @@ pub struct Name {
     pub object: ObjectKey,
 }
 
-/// The order of the fields, but in one comparison without branches: every search depends on it.
+/// The order of the fields, but in two comparisons and not four: every search depends on it.
 impl Ord for Name {
     fn cmp(&self, other: &Self) -> Ordering {
         let packed = |Self { group, object }: &Self| {
-            let fields = [group.0, object.volume.0, object.index, object.layer.0];
-            fields.into_iter().fold(0, |packed, field| packed << 32 | u128::from(field))
+            let place = u128::from(object.volume.0) << 32 | u128::from(object.index);
+            (u128::from(group.0) << 96 | place, object.layer)
         };
         packed(self).cmp(&packed(other))
     }
@@ -69,14 +69,12 @@ impl Name {
 
     /// The graveyard's `number`th place.
     pub fn grave(number: u64) -> Self {
-        let volume = VolumeId((number >> 32) as u32);
-        let object = ObjectKey { volume, index: number as u32, layer: LayerId(0) };
+        let object = ObjectKey { volume: VolumeId(number), ..ObjectKey::default() };
         Self { group: GRAVEYARD, object }
     }
 
     pub fn grave_number(self) -> Option<u64> {
-        let number = u64::from(self.object.volume.0) << 32 | u64::from(self.object.index);
-        (self.group == GRAVEYARD).then_some(number)
+        (self.group == GRAVEYARD).then_some(self.object.volume.0)
     }
 }
 
@@ -133,7 +131,7 @@ impl DiskMapRef {
 #[repr(C)]
 pub struct ObjectRow {
     group: U32,
-    volume: U32,
+    volume: U64,
     index: U32,
     layer: U32,
     /// No block of the object is newer.

@@ -10,7 +10,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligne
 use super::layout::{Layout, SUPERBLOCK_SLOTS, Tuning};
 use crate::Identity;
 
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 /// Just beyond what must be zeros on a blank drive, so that a torn [`mark`] leaves it blank.
 pub const MARK_ADDRESS: u64 = 256;
 pub const MAX_SESSIONS: usize = 64;

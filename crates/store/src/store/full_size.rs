@@ -28,8 +28,11 @@ const BLOCKS_PER_OBJECT: u64 = 258;
 const WRITES_PER_BATCH: usize = 6;
 
 fn name(number: u64) -> Name {
-    let (volume, index) = (VolumeId((number / 20_000) as u32), (number % 20_000) as u32);
-    Name { group: GroupId(volume.0 % 32), object: ObjectKey { volume, index, layer: LayerId(0) } }
+    let (volume, index) = (VolumeId(number / 20_000), (number % 20_000) as u32);
+    Name {
+        group: GroupId(volume.0 as u32 % 32),
+        object: ObjectKey { volume, index, layer: LayerId(0) },
+    }
 }
 
 #[test]

@@ -97,7 +97,7 @@ impl Workload {
         let most_objects = pick(&mut random, &[20, 100, 100, 400]);
         let objects = (capacity * fill_percent / 100 / u64::from(width)).clamp(2, most_objects);
         let places = (0..objects).map(|_| {
-            let volume = VolumeId(pick(&mut random, &[0, 1, u32::MAX]));
+            let volume = VolumeId(pick(&mut random, &[0, 1, VolumeId::MAX.0]));
             let layer = LayerId(pick(&mut random, &[0, 0, 1, u32::MAX]));
             let index = random.random_range(0..objects as u32).wrapping_sub(1);
             (

@@ -11,7 +11,7 @@ use crate::Region;
 
 /// The last byte is the format's version.
 pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\0") | (FORMAT as u64) << 56;
-pub const FORMAT: u8 = 2;
+pub const FORMAT: u8 = 3;
 pub const CHUNK_SLOTS: usize = 15;
 pub const CHUNK_BYTES: usize = (CHUNK_SLOTS + 1) * BLOCK_BYTES;
 /// The label comes before the first chunk's descriptors. Other chunks leave that space unused.
@@ -23,7 +23,7 @@ const WORD_BYTES: usize = 8;
 #[derive(Clone, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Label {
-    pub volume: U32,
+    pub volume: U64,
     pub generation: U64,
     /// Padded with zeros.
     pub name: [u8; 256],

@@ -5,14 +5,14 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use holdfast_block::BLOCK_BYTES;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 
-use crate::Buffer;
+use crate::{Buffer, alignment};
 
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 const LOCK_RETRY: Duration = Duration::from_millis(2);
@@ -27,6 +27,12 @@ pub enum AccessError {
     NotADrive { path: PathBuf },
     #[error("drive {} is locked or mounted; stop whatever is using it", path.display())]
     Locked { path: PathBuf },
+    #[error(
+        "drive {} does not begin on a physical sector, so a power cut could damage saved blocks \
+         beside those being written; use the whole device, or a partition that begins on a whole MiB",
+        path.display()
+    )]
+    Misaligned { path: PathBuf },
     #[error("{} already exists; remove it or choose another path", path.display())]
     Exists { path: PathBuf },
     #[error("cannot {action} {}: {error}", path.display())]
@@ -47,15 +53,19 @@ pub(crate) struct Locked {
 }
 
 pub(crate) fn lock(path: &Path) -> Result<Locked, AccessError> {
-    let kind = match fs::metadata(path) {
+    let metadata = match fs::metadata(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             return Err(AccessError::Missing { path: path.into() });
         }
-        other => other.map_err(AccessError::during("examine", path))?.file_type(),
+        other => other.map_err(AccessError::during("examine", path))?,
     };
+    let kind = metadata.file_type();
     let is_device = kind.is_block_device();
     if !is_device && !kind.is_file() {
         return Err(AccessError::NotADrive { path: path.into() });
+    }
+    if is_device && !alignment::is_aligned(metadata.rdev()) {
+        return Err(AccessError::Misaligned { path: path.into() });
     }
     let started = Instant::now();
     let mut file = loop {

@@ -4,6 +4,7 @@
 //! only those that completed before it was submitted.
 
 mod access;
+mod alignment;
 pub mod blocking;
 mod buffer;
 mod interface;

@@ -1,5 +1,7 @@
 //! Drives on real files: every engine behaves alike, and the simulated cache outlives its process.
 
+mod loop_device;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::mem::MaybeUninit;
@@ -13,6 +15,7 @@ use holdfast_drive::sim::{self, CutReport, Faults, Latency};
 use holdfast_drive::{
     AccessError, Buffer, Drive, DriveError, Kind, Operation, Request, create, open,
 };
+use loop_device::LoopDevice;
 use rustix::event::{Timespec, epoll};
 use tempfile::TempDir;
 
@@ -150,11 +153,13 @@ fn the_cache_survives_kills_and_not_a_cut() {
         let image = fs::read(&path).unwrap();
         assert!(image[..BLOCK_BYTES] == [1; BLOCK_BYTES]);
         assert!(image[2 * BLOCK_BYTES..][..BLOCK_BYTES] == [5; BLOCK_BYTES]);
-        seen.extend((cut.torn == 0).then_some(image[BLOCK_BYTES]));
+        seen.extend((cut.torn + cut.unreadable == 0).then_some(image[BLOCK_BYTES]));
+        let outcome = execute(&mut *open(&path, SIM).unwrap(), &mut Time(0), read(0, 3));
+        assert_eq!(outcome.is_err(), cut.unreadable > 0);
         assert_eq!(sim::power_cut(&path, seed).unwrap(), CutReport::default());
     }
     assert_eq!(seen, [0, 2, 3].into());
-    assert!(report.kept > 0 && report.dropped > 0 && report.torn > 0);
+    assert!(report.kept > 0 && report.dropped > 0 && report.torn > 0 && report.unreadable > 0);
 }
 
 #[test]
@@ -198,4 +203,14 @@ fn a_running_drive_can_be_watched_hung_and_failed_from_outside() {
     sim::set_faults(&path, Faults::dead()).unwrap();
     assert_eq!(wait(&mut *drive, &mut now).unwrap().result, Err(DriveError::IO));
     assert_eq!(sim::counters(&path).unwrap().barrier_errors, 1);
+}
+
+#[test]
+fn a_partition_that_straddles_physical_sectors_is_refused() {
+    let (_directory, path) = drive_file(Kind::File);
+    let Some(disk) = LoopDevice::attach(&path) else { return };
+    let (straddling, aligned) = (disk.add_partition(1, 63), disk.add_partition(2, 4096));
+    assert!(matches!(open(&straddling, Kind::File), Err(AccessError::Misaligned { .. })));
+    open(&aligned, Kind::File).unwrap();
+    open(disk.path(), Kind::File).unwrap();
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, Time};
 use holdfast_drive::blocking::{execute, wait};
-use holdfast_drive::sim::{Faults, Image, Latency, Sector, SimConfig, SimDrive};
+use holdfast_drive::sim::{Faults, Image, Latency, Sector, SimConfig, SimDrive, UNREADABLE};
 use holdfast_drive::{Buffer, Drive, DriveError, Operation, Request};
 
 struct Rig {
@@ -57,8 +57,13 @@ fn outcomes<const N: usize>(script: impl Fn(&mut Rig)) -> Vec<[u8; N]> {
         let mut rig = Rig::new(seed, Sector::Bytes4096);
         script(&mut rig);
         enumerated.extend(rig.drive.volatile().every_outcome().map(|image| first_bytes(&image)));
-        rig.drive.power_cut();
-        seeded.insert(first_bytes(rig.drive.image()));
+        let exposed = rig.drive.volatile().addresses();
+        let report = rig.drive.power_cut();
+        let image = rig.drive.image();
+        let ruined: Vec<_> = (0..256).filter(|at| *image.block(*at) == UNREADABLE).collect();
+        assert_eq!(ruined.len() as u64, report.unreadable);
+        assert!(ruined.iter().all(|block| exposed.contains(block)), "a durable block was ruined");
+        seeded.extend(ruined.is_empty().then(|| first_bytes(image)));
     }
     assert_eq!(seeded, enumerated);
     seeded.into_iter().collect()
@@ -132,6 +137,10 @@ fn small_sectors_tear_anywhere_and_spare_the_neighbours() {
         let report = rig.drive.power_cut();
         assert!(rig.drive.image().written().iter().all(|block| *block == 1));
         let sectors: Vec<_> = rig.drive.image().block(1).chunks(512).collect();
+        if report.unreadable == 1 {
+            assert_eq!(rig.drive.image().block(1), &UNREADABLE);
+            continue;
+        }
         assert!(report.torn == 1 || sectors.iter().all(|sector| *sector == sectors[0]));
         not_a_prefix += u32::from(sectors[0] == [0; 512] && sectors[7] == [1; 512]);
         garbage += u32::from(sectors[0] != [0; 512] && sectors[0] != [1; 512]);
@@ -173,6 +182,20 @@ fn a_bad_sector_fails_until_it_is_rewritten() {
     assert!(rig.run(read(3)).is_err() && rig.run(read(4)).is_ok());
     rig.run_all([write(3, 1, false), read(3)]);
     assert_eq!(rig.run(read(256)).unwrap_err(), DriveError::OutOfRange);
+}
+
+#[test]
+fn a_cut_can_leave_any_unflushed_blocks_unreadable_until_they_are_rewritten() {
+    let mut seen = BTreeSet::new();
+    for seed in 0..500 {
+        let mut rig = Rig::new(seed, Sector::Bytes4096);
+        rig.run_all([write(0, 1, false), Operation::Barrier, write(1, 2, false)]);
+        rig.start(write(2, 3, false));
+        rig.drive.power_cut();
+        seen.insert([0, 1, 2].map(|block| u8::from(rig.run(read(block)).is_err())));
+        rig.run_all([write(1, 4, false), write(2, 4, false), read(1), read(2)]);
+    }
+    assert_eq!(seen, [[0, 0, 0], [0, 0, 1], [0, 1, 0], [0, 1, 1]].into());
 }
 
 #[test]

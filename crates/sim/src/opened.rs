@@ -48,10 +48,7 @@ impl Opened {
         let config = SimConfig { latency: Latency::INSTANT, ..SimConfig::default() };
         let (mut drive, mut now) = (SimDrive::with_image(image, config), Time(0));
         unreadable.iter().for_each(|&block| drive.make_unreadable(block));
-        // An unreadable block just past the journal's end rightly makes a start suspect a loss.
-        let salvage = !unreadable.is_empty();
-        let recovery =
-            Recovery::new(drive.blocks(), OpenOptions { salvage, ..OpenOptions::default() });
+        let recovery = Recovery::new(drive.blocks(), OpenOptions::default());
         let store =
             blocking::run(&mut drive, &mut now, recovery).map_err(|error| error.to_string())?;
         Ok(Self { drive, store, now })

@@ -163,6 +163,11 @@ pub enum Failure {
          restart its server or replace it"
     )]
     Unreadable { maps: u64 },
+    #[error(
+        "reads fail even at blocks that are sound, so the journal cannot be replayed and the drive \
+         is offline. Check the kernel log, then restart its server or replace it"
+    )]
+    ErraticReads,
     #[error("every copy of {what} is damaged, so the drive is offline. Format or replace it")]
     Metadata { what: String },
 }

@@ -3,8 +3,9 @@
 //! Invariant: only sectors that a volatile write was aimed at can change, and none goes back
 //! beyond its last durable contents.
 
-use std::io;
+use std::collections::BTreeSet;
 use std::ops::AddAssign;
+use std::{fmt, io};
 
 use holdfast_block::BLOCK_BYTES;
 use rand::{Rng, RngCore};
@@ -38,6 +39,8 @@ pub struct CutReport {
     pub kept: u64,
     pub dropped: u64,
     pub torn: u64,
+    /// How many of those writes' blocks, whatever else became of them, can no longer be read.
+    pub unreadable: u64,
 }
 
 impl AddAssign for CutReport {
@@ -45,8 +48,28 @@ impl AddAssign for CutReport {
         self.kept += other.kept;
         self.dropped += other.dropped;
         self.torn += other.torn;
+        self.unreadable += other.unreadable;
     }
 }
+
+impl fmt::Display for CutReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { kept, dropped, torn, unreadable } = self;
+        write!(
+            f,
+            "{kept} writes kept, {dropped} dropped, {torn} torn; {unreadable} blocks unreadable"
+        )
+    }
+}
+
+/// What a block holds once a cut has ruined it: a drive fails every read of a block with these
+/// contents. As part of the contents, the damage ends when the block is written again, and it goes
+/// along with copies of the drive and through restarts with no records of its own.
+pub const UNREADABLE: [u8; BLOCK_BYTES] = {
+    let (mut block, label) = ([0; BLOCK_BYTES], b"a power cut has made this block unreadable");
+    block.split_at_mut(label.len()).0.copy_from_slice(label);
+    block
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fate {
@@ -73,6 +96,30 @@ pub(super) fn steps(cached: Vec<Cached>, mut current: impl FnMut(u64) -> Page) -
         .collect();
     steps.reverse();
     steps
+}
+
+/// Loses the cache. One cut in three also leaves blocks that were being written unreadable: just
+/// one, or each with some chance, or all of them.
+pub(super) fn cut_power(
+    medium: &mut impl Medium,
+    sector: Sector,
+    random: &mut Random,
+) -> io::Result<CutReport> {
+    let mut exposed = BTreeSet::new();
+    for Cached { block, forced, .. } in medium.cached()? {
+        _ = if forced { exposed.remove(&block) } else { exposed.insert(block) };
+    }
+    let mut ruined = Vec::from_iter(exposed);
+    let report = lose_cache(medium, sector, random)?;
+    match random.random_range(0..12) {
+        _ if ruined.is_empty() => {}
+        0..=1 => ruined = vec![ruined[random.random_range(0..ruined.len())]],
+        2 => ruined.retain(|_| random.random_bool(0.3)),
+        3 => {}
+        _ => ruined.clear(),
+    }
+    ruined.iter().try_for_each(|&block| medium.overwrite(block, &UNREADABLE))?;
+    Ok(CutReport { unreadable: ruined.len() as u64, ..report })
 }
 
 /// Keeps, drops or tears each volatile write, and leaves the cache empty.

@@ -12,7 +12,7 @@ use holdfast_block::{BLOCK_BYTES, Time};
 use rand::{Rng, SeedableRng};
 use rustc_hash::FxHashMap;
 
-use super::cut::{self, CutReport, Sector};
+use super::cut::{self, CutReport, Sector, UNREADABLE};
 use super::{Counters, Faults, Latency, Medium, Memory, Random};
 use crate::{Buffer, Completion, Drive, DriveError, Operation, Request};
 
@@ -79,7 +79,8 @@ impl<M: Medium> SimDrive<M> {
         self.faults = faults;
     }
 
-    /// Reads that touch `block` fail until it is written again.
+    /// Reads that touch `block` fail until it is written again. Unlike a cut, this spares what the
+    /// block holds, so that a test can take the fault back.
     pub fn make_unreadable(&mut self, block: u64) {
         self.unreadable.insert(block);
     }
@@ -108,8 +109,8 @@ impl<M: Medium> SimDrive<M> {
         operations.filter(|operation| self.holds(operation)).collect()
     }
 
-    pub(super) fn lose_cache(&mut self) -> io::Result<CutReport> {
-        let report = cut::lose_cache(&mut self.medium, self.config.sector, &mut self.random)?;
+    pub(super) fn cut_power(&mut self) -> io::Result<CutReport> {
+        let report = cut::cut_power(&mut self.medium, self.config.sector, &mut self.random)?;
         self.counters.volatile_writes += report;
         Ok(report)
     }
@@ -157,7 +158,10 @@ impl<M: Medium> SimDrive<M> {
             Operation::Read { .. } => latency.read.draw(random),
             Operation::Write { fua: false, .. } => latency.write.draw(random),
             Operation::Write { .. } => latency.write.draw(random) + latency.barrier.draw(random),
-            Operation::Barrier => latency.barrier.draw(random),
+            Operation::Barrier => {
+                latency.barrier.draw(random)
+                    + Duration::from_micros(self.faults.barrier_delay_micros)
+            }
         };
         if latency.straggler_one_in > 0 && random.random_ratio(1, latency.straggler_one_in) {
             span *= Latency::STRAGGLE;
@@ -178,8 +182,10 @@ impl<M: Medium> SimDrive<M> {
         let range = block..block + buffer.blocks() as u64;
         self.counters.reads += 1;
         self.counters.blocks_read += buffer.blocks() as u64;
-        if self.happens(self.faults.read_error) || self.unreadable.range(range.clone()).count() > 0
-        {
+        self.medium.read(block, buffer)?;
+        let is_ruined = buffer.as_chunks().0.contains(&UNREADABLE)
+            || self.unreadable.range(range.clone()).count() > 0;
+        if self.happens(self.faults.read_error) || is_ruined {
             self.counters.read_errors += 1;
             // A failed read promises nothing about the buffer.
             buffer.fill(0xEE);
@@ -188,8 +194,9 @@ impl<M: Medium> SimDrive<M> {
         if !range.is_empty() && self.happens(self.faults.bit_rot) {
             let victim = self.random.random_range(range);
             self.flip_bit(victim)?;
+            self.medium.read(block, buffer)?;
         }
-        Ok(self.medium.read(block, buffer)?)
+        Ok(())
     }
 
     fn write(&mut self, mut block: u64, buffer: &Buffer, mut fua: bool) -> Result<(), DriveError> {
@@ -227,7 +234,8 @@ impl<M: Medium> SimDrive<M> {
         self.counters.barriers += 1;
         if self.happens(self.faults.barrier_error) {
             self.counters.barrier_errors += 1;
-            self.lose_cache()?;
+            self.counters.volatile_writes +=
+                cut::lose_cache(&mut self.medium, self.config.sector, &mut self.random)?;
             return Err(DriveError::IO);
         }
         if self.happens(self.faults.ignored_barrier) {

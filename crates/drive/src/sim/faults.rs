@@ -25,6 +25,8 @@ pub struct Faults {
     pub ignored_barrier: f64,
     /// Added to each request's latency.
     pub delay_micros: u64,
+    /// Added to each barrier's latency besides, which keeps writes in the cache for that long.
+    pub barrier_delay_micros: u64,
     /// Nothing completes until this is cleared.
     pub hung: bool,
 }

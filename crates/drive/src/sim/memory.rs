@@ -1,6 +1,7 @@
 //! The simulated drive in memory, and what only a simulation can do to it.
 //!
-//! Invariant: [`Volatile`] can produce every state, at whole blocks, that a power cut could.
+//! Invariant: [`Volatile`] can produce every readable state, at whole blocks, that a power cut
+//! could.
 
 use std::collections::VecDeque;
 use std::io;
@@ -88,8 +89,9 @@ impl SimDrive {
         self.medium = Memory { image, cache: VecDeque::new(), flushed: 0 };
     }
 
-    /// Each write that is cached or in flight is kept, dropped or torn. Nothing in flight
-    /// completes. The drive is usable again at once, with the same [`Faults`](super::Faults).
+    /// Each write that is cached or in flight is kept, dropped or torn, and its blocks may be left
+    /// unreadable. Nothing in flight completes. The drive is usable again at once, with the same
+    /// [`Faults`](super::Faults).
     pub fn power_cut(&mut self) -> CutReport {
         if self.config.power_loss_protection {
             self.medium.flush(self.medium.mark()).expect(INFALLIBLE);
@@ -100,7 +102,7 @@ impl SimDrive {
             }
         }
         self.counters.power_cuts += 1;
-        self.lose_cache().expect(INFALLIBLE)
+        self.cut_power().expect(INFALLIBLE)
     }
 
     /// The process dies and the power stays on. The cache stays volatile, and most writes in flight

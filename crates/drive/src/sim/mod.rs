@@ -15,7 +15,7 @@ mod medium;
 mod memory;
 mod process;
 
-pub use cut::{CutReport, Sector};
+pub use cut::{CutReport, Sector, UNREADABLE};
 pub use drive::{SimConfig, SimDrive};
 pub use faults::{Counters, Faults};
 pub use image::Image;
@@ -23,6 +23,6 @@ pub use latency::{Latency, Span};
 pub use medium::Medium;
 pub use memory::{Memory, Volatile};
 pub(crate) use process::FileDrive;
-pub use process::{counters, power_cut, set_faults};
+pub use process::{FAULT_CHECK_INTERVAL, counters, power_cut, set_faults};
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;

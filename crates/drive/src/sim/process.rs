@@ -22,14 +22,15 @@ use super::{Counters, CutReport, Faults, Latency, SimConfig, SimDrive};
 use crate::access::{AccessError, beside};
 use crate::{Completion, Drive, Request};
 
-const FAULT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+pub const FAULT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const FAULTS_SUFFIX: &str = ".faults";
 const COUNTERS_SUFFIX: &str = ".counters";
 
-/// Keeps, drops or tears each volatile write of a drive whose process has just been killed.
+/// Keeps, drops or tears each volatile write of a drive whose process has just been killed, and
+/// may leave its blocks unreadable.
 pub fn power_cut(path: &Path, seed: u64) -> Result<CutReport, AccessError> {
     let mut drive = SimDrive::over(Files::open(path)?, SimConfig { seed, ..SimConfig::default() });
-    drive.lose_cache().map_err(AccessError::during("cut the power of", path))
+    drive.cut_power().map_err(AccessError::during("cut the power of", path))
 }
 
 /// Makes the drive misbehave, whether it is running or not, until the next call.

@@ -107,9 +107,7 @@ impl Drive {
                 for path in paths {
                     report += sim::power_cut(&path, entropy())?;
                 }
-                let sim::CutReport { kept, dropped, torn } = report;
-                let print = || println!("writes kept {kept}, dropped {dropped}, torn {torn}");
-                show(self.json, json!(report), print);
+                show(self.json, json!(report), || println!("{report}"));
             }
             Action::PullTest(step) => step.run(self.json)?,
             Action::Bench(bench) => {

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::{Args, Subcommand, ValueEnum};
-use holdfast_drive::sim::CutReport;
 use holdfast_local::{Cut, LocalCluster, Shape, Victims};
 use holdfast_runtime::{ClusterFile, Encryption, Termination, entropy};
 
@@ -140,7 +139,7 @@ struct PowerCut {
     /// Servers, gateways, managers and etcd.
     #[arg(long, group = "victims")]
     all: bool,
-    /// Decides which cached writes are kept, lost or torn. [default: a random one]
+    /// Decides which cached writes are kept, lost, torn or left unreadable. [default: a random one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
 }
@@ -253,8 +252,8 @@ impl PowerCut {
         let seed = self.seed.unwrap_or_else(entropy);
         let cuts = cluster.power_cut(&victims, seed)?;
         eprintln!("Cut the power, with seed {seed}. `holdfast local start` restores it.");
-        for Cut { drive, report: CutReport { kept, dropped, torn } } in cuts {
-            eprintln!("  {}: {kept} writes kept, {dropped} dropped, {torn} torn", drive.display());
+        for Cut { drive, report } in cuts {
+            eprintln!("  {}: {report}", drive.display());
         }
         Ok(())
     }

@@ -28,5 +28,6 @@ mod starvation;
 mod support;
 mod takeover;
 mod tools;
+mod unreadable;
 mod vhost_user;
 mod watching;

@@ -211,6 +211,7 @@ impl World<'_> {
                 ("cached-write-dropped", counters.volatile_writes.dropped),
                 ("cached-write-kept", counters.volatile_writes.kept),
                 ("cached-write-torn", counters.volatile_writes.torn),
+                ("cached-block-unreadable", counters.volatile_writes.unreadable),
                 ("write-landed-after-kill", counters.landed_after_kill),
                 ("request-overtaken", counters.reordered),
                 ("request-delayed", counters.delayed),

@@ -11,10 +11,11 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 
 pub use census::Census;
 use fold::Folder;
+use holdfast_plant::planted;
 pub use pages::rewrite_page;
 
 use crate::disk::rows::{GRAVEYARD, Name, NoteKey, NoteRow, Row};
-use crate::disk::superblock::Superblock;
+use crate::disk::superblock::{End, Superblock};
 use crate::io::{Finished, Purpose};
 use crate::journal::{BarrierNumber, Mark};
 use crate::space::Blocks;
@@ -47,8 +48,8 @@ enum Phase {
     Retire,
     WritePages,
     FlushPages(BarrierNumber),
-    WriteSuperblocks,
-    FlushSuperblocks(BarrierNumber),
+    WriteSuperblock(End),
+    FlushSuperblock(End, BarrierNumber),
     /// Waits for reads that may still refer to retired blocks.
     AwaitReaders,
     Release,
@@ -201,13 +202,18 @@ impl Checkpoint {
                 if self.superblock.maps_lost == 0 {
                     state.censuses_in_vain = 0;
                 }
-                self.writes_in_flight = state.io.write_superblock(&self.superblock);
-                Step::Next(Phase::WriteSuperblocks)
+                self.write_superblock(state, End::Front)
             }
-            Phase::WriteSuperblocks => {
-                Step::Next(Phase::FlushSuperblocks(state.journal.barriers.request()))
+            Phase::WriteSuperblock(end) => {
+                Step::Next(Phase::FlushSuperblock(end, state.journal.barriers.request()))
             }
-            Phase::FlushSuperblocks(barrier) => {
+            Phase::FlushSuperblock(End::Front, barrier) => {
+                match state.journal.barriers.has_completed(barrier) {
+                    true => self.write_superblock(state, End::Back),
+                    false => Step::Stop(Progress::Waiting),
+                }
+            }
+            Phase::FlushSuperblock(End::Back, barrier) => {
                 let is_durable = state.journal.barriers.has_completed(barrier);
                 if is_durable {
                     state.superblock = self.superblock.clone();
@@ -222,6 +228,15 @@ impl Checkpoint {
                 false => Step::Stop(Progress::Done),
             },
         }
+    }
+
+    fn write_superblock(&mut self, state: &mut State, end: End) -> Step {
+        state.io.write_superblock(&self.superblock, end);
+        self.writes_in_flight += 1;
+        if planted("superblocks-written-together") && end == End::Front {
+            return self.write_superblock(state, End::Back);
+        }
+        Step::Next(Phase::WriteSuperblock(end))
     }
 
     // Each of the following returns whether it found work, and leaves its place in `self.phase`.

@@ -75,7 +75,21 @@ pub enum Found {
     Unrecognised,
 }
 
+/// Where on the drive a copy of the superblock lies.
+///
+/// A new superblock goes to the front, and to the back only once the front is durable. A power cut
+/// can therefore ruin one copy but never both, which lets recovery tell a cut from a loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    Front,
+    Back,
+}
+
 impl Superblock {
+    pub fn address(&self, end: End) -> u64 {
+        self.addresses()[end as usize]
+    }
+
     pub fn addresses(&self) -> [u64; 2] {
         let slot = self.generation % SUPERBLOCK_SLOTS;
         [slot, self.layout.blocks - SUPERBLOCK_SLOTS + slot]

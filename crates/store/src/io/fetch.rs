@@ -18,6 +18,9 @@ use crate::index::PageRef;
 
 /// A verdict of damage can be final, so a passing fault must not bring it about.
 const ATTEMPTS: u8 = 3;
+/// For a block that recovery cannot read. It may take such a block for a torn write, and so drop
+/// changes for good.
+const ATTEMPTS_IN_RECOVERY: u8 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Want {
@@ -171,7 +174,11 @@ impl<T> Fetcher<T> {
                 let is_right = expect.is_met(key, &block);
                 job.fetched[n] = if is_right { Ok(block) } else { Err(Unavailable::Wrong) };
             }
-            if job.fetched[n].is_err() && part.attempt < ATTEMPTS {
+            let attempts = match self.purpose {
+                Purpose::ReadForRecovery if bytes.is_empty() => ATTEMPTS_IN_RECOVERY,
+                _ => ATTEMPTS,
+            };
+            if job.fetched[n].is_err() && part.attempt < attempts {
                 self.read(io, Part { job: part.job, wants: n..n + 1, attempt: part.attempt + 1 });
             }
         }

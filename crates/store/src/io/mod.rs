@@ -11,7 +11,7 @@ use holdfast_drive::{Buffer, Completion, Operation, Request};
 
 pub use fetch::{Expect, Fetched, Fetcher, Unavailable, Want};
 
-use crate::disk::superblock::Superblock;
+use crate::disk::superblock::{End, Superblock};
 use crate::{Failure, Stats};
 
 /// 1 MiB. Longer requests gain nothing and hold up the ones behind them.
@@ -31,6 +31,7 @@ pub enum Purpose {
     ReadToMove,
     ReadForAudit,
     ReadForRecovery,
+    ReadAsControl,
 }
 
 /// A completion, matched with its request.
@@ -121,10 +122,10 @@ impl Io {
         requests
     }
 
-    /// Writes both copies. Returns the number of requests.
-    pub fn write_superblock(&mut self, superblock: &Superblock) -> usize {
-        let block = superblock.encode();
-        self.write_blocks(Purpose::WritePages, 0, &superblock.addresses().map(|at| (at, &block)))
+    /// Writes one copy, in one request.
+    pub fn write_superblock(&mut self, superblock: &Superblock, end: End) {
+        let block = Buffer::copy_of(&superblock.encode());
+        self.write(Purpose::WritePages, 0, superblock.address(end), block);
     }
 
     fn push(&mut self, pending: Pending, operation: Operation) {

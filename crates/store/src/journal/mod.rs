@@ -71,10 +71,6 @@ pub struct Journal {
     unwritten: FxHashMap<u64, Bytes>,
     /// The last block's piece, for the next block to repeat.
     previous_piece: Vec<u8>,
-    /// Whether the next frame is the first of a session or the first after a cut. Such a frame
-    /// takes at least two blocks, so that recovery need not fear for an unreadable block just where
-    /// a quiet journal ends.
-    is_opening: bool,
     /// Whether no change is newer than the last seal or durable checkpoint.
     is_sealed: bool,
 
@@ -105,7 +101,6 @@ impl Journal {
             last_batch_blocks: 0,
             unwritten: FxHashMap::default(),
             previous_piece,
-            is_opening: true,
             is_sealed: end.sequence == superblock.journal_start,
             batches: VecDeque::new(),
             first_batch: 0,
@@ -204,7 +199,6 @@ impl Journal {
         if !self.records.is_empty() {
             self.close_batch(io, false);
         }
-        self.is_opening = true;
         if planted("trim-before-checkpoint") {
             self.start = self.closed.sequence;
             self.send_frames(io);
@@ -291,8 +285,7 @@ impl Journal {
     }
 
     fn encode_frame(&mut self) -> Buffer {
-        let fewest = 1 + usize::from(std::mem::take(&mut self.is_opening));
-        let count = self.records.len().div_ceil(PIECE_BYTES).max(fewest);
+        let count = self.records.len().div_ceil(PIECE_BYTES).max(1);
         let mut pieces = self.records.chunks(PIECE_BYTES);
         let mut blocks = Buffer::zeroed(count);
         let mut previous = Piece { bytes: &self.previous_piece, ends_frame: true };

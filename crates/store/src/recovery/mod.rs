@@ -3,12 +3,14 @@
 //! Invariant: nothing is written until the outcome is known to be good, and what is then written
 //! changes no outcome until it is durable, so recovery can be cut at any point and run again.
 
+mod control;
 mod pages;
 mod replay;
 mod superblocks;
 
 use std::collections::VecDeque;
 
+use control::Controls;
 use holdfast_block::DriveId;
 use holdfast_drive::blocking::Machine;
 use holdfast_drive::{Completion, Request};
@@ -18,7 +20,7 @@ use superblocks::{Newest, Search};
 
 use crate::checkpoint::rewrite_page;
 use crate::compaction::Compactor;
-use crate::disk::superblock::Superblock;
+use crate::disk::superblock::{End, Superblock};
 use crate::io::{Fetched, Fetcher, Io, Purpose, Want};
 use crate::journal::Journal;
 use crate::reader::Reader;
@@ -43,10 +45,11 @@ enum Stage {
     Superblocks(Search),
     Pages(Box<PageLoader>),
     Journal(Box<Replay>),
-    /// Writes alternate with barriers: repaired journal blocks, then the superblock.
+    /// Writes alternate with barriers: repairs, then each copy of the superblock.
     Commit {
         recovered: Box<Recovered>,
-        superblock_sent: bool,
+        /// The copy to write next.
+        unsent: Option<End>,
         is_flushed: bool,
     },
     Done(Box<Result<Store, OpenError>>),
@@ -70,6 +73,9 @@ pub struct Recovery {
     key: holdfast_block::ChecksumKey,
     /// Why the superblock in use may not be the whole story.
     doubt: Option<String>,
+    /// The copy of that superblock which needs repair.
+    ruined: Option<End>,
+    controls: Controls,
     /// Sets of blocks that the stage has asked for, oldest first, and the number of the first.
     reads: VecDeque<Option<Fetched>>,
     first_read: u64,
@@ -88,6 +94,8 @@ impl Recovery {
             fetcher: Fetcher::for_bulk(Purpose::ReadForRecovery, READ_THROUGH_BLOCKS),
             key: holdfast_block::ChecksumKey::new([0; 32]),
             doubt: None,
+            ruined: None,
+            controls: Controls::default(),
             reads: VecDeque::new(),
             first_read: 0,
             drive: None,
@@ -102,16 +110,23 @@ impl Recovery {
     pub fn handle_completion(&mut self, completion: Completion) {
         match self.io.finish(completion) {
             Ok(finished) if finished.purpose == Purpose::ReadForRecovery => {
+                if finished.buffer.is_empty() {
+                    self.controls.read_failed(&mut self.io);
+                }
                 if let Some((read, fetched)) =
                     self.fetcher.finish(&mut self.io, &self.key, finished)
                 {
                     self.reads[(read - self.first_read) as usize] = Some(fetched);
                 }
             }
+            Ok(finished) if finished.purpose == Purpose::ReadAsControl => {
+                self.controls.finish(&finished);
+            }
             Ok(_) => {}
             Err(failure) => self.stage = Stage::Done(Box::new(Err(failure.into()))),
         }
         while self.reads.front().map_or(self.io.is_idle(), Option::is_some)
+            && !self.controls.are_in_flight()
             && !matches!(self.stage, Stage::Done(_) | Stage::Taken)
         {
             let stage = std::mem::replace(&mut self.stage, Stage::Taken);
@@ -145,6 +160,7 @@ impl Recovery {
         let fetched = self.reads.pop_front().flatten();
         self.first_read += u64::from(fetched.is_some());
         let fetched = fetched.unwrap_or_default();
+        self.controls.confirm(&fetched)?;
         Ok(match stage {
             Stage::Flush => Stage::Superblocks(Search::new(self.blocks)?),
             Stage::Superblocks(mut search) => match search.advance(fetched, &self.options)? {
@@ -152,8 +168,8 @@ impl Recovery {
                     self.read(wants);
                     Stage::Superblocks(search)
                 }
-                Need::Nothing(Newest { superblock, doubt }) => {
-                    self.doubt = doubt;
+                Need::Nothing(Newest { superblock, doubt, ruined }) => {
+                    (self.doubt, self.ruined) = (doubt, ruined);
                     self.drive = Some(superblock.identity.drive);
                     self.key = superblock.identity.key.clone();
                     Stage::Pages(Box::new(PageLoader::new(superblock)))
@@ -166,6 +182,9 @@ impl Recovery {
                 }
                 Need::Nothing(()) => {
                     let (superblock, loaded) = loader.finish()?;
+                    let sound =
+                        if self.ruined == Some(End::Front) { End::Back } else { End::Front };
+                    self.controls.begin(superblock.address(sound));
                     Stage::Journal(Box::new(Replay::new(superblock, loaded, self.doubt.take())))
                 }
             },
@@ -175,21 +194,23 @@ impl Recovery {
                     Stage::Journal(replay)
                 }
                 Need::Nothing(()) => {
-                    let recovered = Box::new(replay.finish(&mut self.io, &self.options));
+                    let recovered =
+                        Box::new(replay.finish(&mut self.io, self.ruined, &self.options));
                     Stage::Commit {
                         recovered,
-                        superblock_sent: false,
+                        unsent: Some(End::Front),
                         is_flushed: self.io.is_idle(),
                     }
                 }
             },
-            Stage::Commit { recovered, superblock_sent, is_flushed: false } => {
+            Stage::Commit { recovered, unsent, is_flushed: false } => {
                 self.io.barrier();
-                Stage::Commit { recovered, superblock_sent, is_flushed: true }
+                Stage::Commit { recovered, unsent, is_flushed: true }
             }
-            Stage::Commit { recovered, superblock_sent: false, .. } => {
-                self.io.write_superblock(&recovered.superblock);
-                Stage::Commit { recovered, superblock_sent: true, is_flushed: false }
+            Stage::Commit { recovered, unsent: Some(end), .. } => {
+                self.io.write_superblock(&recovered.superblock, end);
+                let unsent = (end == End::Front).then_some(End::Back);
+                Stage::Commit { recovered, unsent, is_flushed: false }
             }
             Stage::Commit { recovered, .. } => Stage::Done(Box::new(Ok(recovered.into_store()))),
             Stage::Done(_) | Stage::Taken => stage,

@@ -3,6 +3,9 @@
 //! Invariant: below the durable point every frame counts, and one that is missing is an error.
 //! Above it, a frame counts only if it and its data are whole, and the first that is not ends the
 //! journal for good: the new session owns every block from there on.
+//!
+//! A power cut can leave a block that was being written unreadable as well as garbled, so the two
+//! are treated alike throughout.
 
 use std::collections::VecDeque;
 
@@ -12,7 +15,7 @@ use holdfast_plant::planted;
 use super::{Loaded, Need, Recovered};
 use crate::disk::journal_block::{JournalBlock, Piece};
 use crate::disk::record::Record;
-use crate::disk::superblock::{MAX_SESSIONS, Session, Superblock};
+use crate::disk::superblock::{End, MAX_SESSIONS, Session, Superblock};
 use crate::io::{Expect, Fetched, Io, Purpose, Unavailable, Want};
 use crate::reader::want_data;
 use crate::{Failure, OpenError, OpenOptions};
@@ -28,14 +31,6 @@ struct Frame {
     last_piece: Vec<u8>,
 }
 
-/// The first block that was not there.
-#[derive(Clone, Copy)]
-struct Gap {
-    sequence: u64,
-    /// Whether an acknowledged frame could be there, for all the drive would tell.
-    may_hide_frame: bool,
-}
-
 pub struct Replay {
     superblock: Superblock,
     loaded: Loaded,
@@ -43,7 +38,8 @@ pub struct Replay {
     /// The next block to examine, and the one after the last that was the journal's.
     scanned: u64,
     seen: u64,
-    gap: Option<Gap>,
+    /// The first block that was not there.
+    gap: Option<u64>,
     durable: u64,
     /// The newest superblock that any block speaks of.
     generation: u64,
@@ -93,8 +89,7 @@ impl Replay {
         options: &OpenOptions,
     ) -> Result<Need<()>, OpenError> {
         if self.is_checking_data {
-            // An unreadable block may have been written and acknowledged, so its frame stays.
-            if fetched.iter().any(|outcome| outcome == &Err(Unavailable::Wrong)) {
+            if is_torn(&fetched) {
                 self.frames.clear();
             } else if let Some(frame) = self.frames.pop_front() {
                 self.apply(frame)?;
@@ -135,10 +130,17 @@ impl Replay {
         window.map(want).collect()
     }
 
-    /// Starts writing the journal blocks that had to be rebuilt. The copies they came from may lie
-    /// beyond the end, where the new session will disown them.
-    pub fn finish(self, io: &mut Io, options: &OpenOptions) -> Recovered {
+    /// Starts the repairs that must be durable before the next superblock is written.
+    ///
+    /// Journal blocks that had to be rebuilt are among them, because the copies they came from may
+    /// lie beyond the end, where the new session will disown them. So is a `ruined` copy of the
+    /// present superblock, or a later cut could ruin the only other copy in its slot.
+    pub fn finish(self, io: &mut Io, ruined: Option<End>, options: &OpenOptions) -> Recovered {
         let Self { mut superblock, mut loaded, end, .. } = self;
+        // The ruined copy may be the evidence of a loss, which must stay until that is recorded.
+        if let Some(ruined) = ruined.filter(|_| !self.history_lost) {
+            io.write_superblock(&superblock, ruined);
+        }
         for (sequence, block) in self.rebuilt.into_iter().filter(|(sequence, _)| *sequence < end) {
             io.write(Purpose::WriteJournal, 0, superblock.layout.journal_address(sequence), block);
         }
@@ -168,12 +170,15 @@ impl Replay {
             self.generation = self.generation.max(block.generation.min(1 << 61));
         }
         let Some(block) = decoded.filter(|block| self.belongs_at(block, sequence)) else {
-            self.note_gap(sequence, bytes.is_none());
+            self.gap.get_or_insert(sequence);
+            if planted("unreadable-tail-is-a-loss") && bytes.is_none() {
+                self.doubt = Some("the end of the journal".into());
+            }
             return Ok(());
         };
         self.seen = sequence + 1;
         self.durable = self.durable.max(block.durable);
-        if self.gap.take_if(|gap| gap.sequence + 1 == sequence).is_some() {
+        if self.gap.take_if(|gap| *gap + 1 == sequence).is_some() {
             self.rebuild(sequence - 1, block.previous);
             self.accept(sequence - 1, block.previous)?;
         }
@@ -181,17 +186,6 @@ impl Replay {
             self.accept(sequence, block.own)?;
         }
         Ok(())
-    }
-
-    fn note_gap(&mut self, sequence: u64, is_unreadable: bool) {
-        let gap = self.gap.get_or_insert(Gap { sequence, may_hide_frame: is_unreadable });
-        let session_start = self.superblock.sessions.last().map(|session| session.first);
-        let is_opening =
-            [Some(self.superblock.journal_start), session_start].contains(&Some(gap.sequence));
-        // An opening frame has a second block, and without that it was never acknowledged.
-        if is_opening && sequence == gap.sequence + 1 && !is_unreadable {
-            gap.may_hide_frame = false;
-        }
     }
 
     /// A block of a newer generation may name space that this checkpoint still uses.
@@ -228,16 +222,13 @@ impl Replay {
         Ok(())
     }
 
-    /// What is missing that was, or may have been, durable.
+    /// What is missing that was durable.
     fn loss(&self) -> Option<String> {
-        let block = |sequence| {
-            format!("the journal at block {}", self.superblock.layout.journal_address(sequence))
-        };
         if self.generation > self.superblock.generation {
             return Some("the newest superblock".into());
         }
-        let gap = self.gap.unwrap_or(Gap { sequence: self.scanned, may_hide_frame: false });
-        (gap.may_hide_frame || self.end < self.durable).then(|| block(gap.sequence))
+        let address = self.superblock.layout.journal_address(self.gap.unwrap_or(self.scanned));
+        (self.end < self.durable).then(|| format!("the journal at block {address}"))
     }
 
     fn apply(&mut self, frame: Frame) -> Result<(), OpenError> {
@@ -268,6 +259,13 @@ impl Replay {
         let address = self.superblock.layout.journal_address(sequence);
         Failure::Metadata { what: format!("the journal's record at block {address}") }.into()
     }
+}
+
+fn is_torn(data: &Fetched) -> bool {
+    if planted("unreadable-data-is-kept") {
+        return data.contains(&Err(Unavailable::Wrong));
+    }
+    data.iter().any(Result::is_err)
 }
 
 fn data_of(frame: &Frame) -> Vec<Want> {

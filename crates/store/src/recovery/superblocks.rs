@@ -11,7 +11,7 @@ use holdfast_plant::planted;
 
 use super::Need;
 use crate::disk::layout::{MIN_BLOCKS, SUPERBLOCK_SLOTS};
-use crate::disk::superblock::{FORMAT_VERSION, Found, MARK_ADDRESS, Superblock, mark};
+use crate::disk::superblock::{End, FORMAT_VERSION, Found, MARK_ADDRESS, Superblock, mark};
 use crate::io::{Expect, Fetched, Want};
 use crate::{Failure, OpenError, OpenOptions};
 
@@ -42,6 +42,8 @@ pub struct Newest {
     pub superblock: Superblock,
     /// What suggests that durable changes may be missing from it and its journal.
     pub doubt: Option<String>,
+    /// The end whose copy of it is ruined, if there is one. The other end's was read.
+    pub ruined: Option<End>,
 }
 
 pub struct Search {
@@ -138,7 +140,7 @@ impl Search {
         })
     }
 
-    /// A power cut can tear one slot's two copies, but it cannot explain any of these.
+    /// A power cut can ruin one copy of the next superblock, but it cannot explain any of these.
     fn judge(&self, superblock: Superblock) -> Result<Newest, OpenError> {
         let (front, back) = self.places.split_at(SUPERBLOCK_SLOTS as usize);
         let next_slot = ((superblock.generation + 1) % SUPERBLOCK_SLOTS) as usize;
@@ -153,7 +155,10 @@ impl Search {
         } else {
             None
         };
-        Ok(Newest { superblock, doubt: doubt.map(String::from) })
+        let slot = (superblock.generation % SUPERBLOCK_SLOTS) as usize;
+        let copies = [(End::Front, front[slot]), (End::Back, back[slot])];
+        let ruined = copies.into_iter().find(|(_, it)| *it != Place::Valid).map(|(end, _)| end);
+        Ok(Newest { superblock, doubt: doubt.map(String::from), ruined })
     }
 
     fn saw_only_zeros(&self) -> bool {

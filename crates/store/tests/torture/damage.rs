@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use holdfast_block::{Block, Content, Extent, Payload, Time, VolumeId};
 use holdfast_drive::sim::{Faults, Image};
-use holdfast_store::{Change, Entry, Failure, OpenError, Tuning};
+use holdfast_store::{Change, Entry, Failure, Tuning};
 use rand::Rng;
 
 use crate::campaign::{Tally, campaign};
@@ -84,7 +84,6 @@ fn any_one_damaged_block_gives_right_data_or_a_named_loss() {
         let (mut source, previous) = used_store(seed);
         source.damage = Damage::Possible;
         let image = source.drive.image().clone();
-        let doubts = tally.count("journal's end in doubt");
         for (block, harm) in (0..SMALL).flat_map(|block| HARMS.map(|harm| (block, harm))) {
             let mut harmed = image.clone();
             match harm {
@@ -102,9 +101,8 @@ fn any_one_damaged_block_gives_right_data_or_a_named_loss() {
                 _ => {}
             }
             let _context = OnPanic(format!("block {block} was {harm:?}"));
-            survive(&mut rig, block, harm, tally);
+            survive(&mut rig, tally);
         }
-        assert!(tally.count("journal's end in doubt") - doubts <= 2 * (1 - seed % 2));
     });
     tally.require_each(&["harmless", "lost one block", "lost a map", "repaired"]);
 }
@@ -119,21 +117,8 @@ impl Drop for OnPanic {
     }
 }
 
-fn survive(rig: &mut Rig, block: u64, harm: Harm, tally: &mut Tally) {
-    match (rig.open(false), harm) {
-        (Ok(()), _) => {}
-        // Until a checkpoint empties the journal, its seal or the block after it might be one more
-        // commit. The store must say so, and salvage must then find all that there really was.
-        (Err(OpenError::HistoryLost { what }), Harm::Unreadable) => {
-            assert!(what.ends_with(&format!("block {block}")), "{what}");
-            tally.hit("journal's end in doubt");
-            rig.open(true).unwrap();
-            let found = rig.survey();
-            let whole = State { starts: 0, ..rig.history.current.clone() };
-            return assert_eq!(whole.difference(&found, Damage::None), None);
-        }
-        (Err(error), _) => panic!("one bad block must not cost the drive: {error}"),
-    }
+fn survive(rig: &mut Rig, tally: &mut Tally) {
+    rig.open(false).expect("one bad block must not cost the drive");
     let found = rig.verify_whole();
     let lost = losses(&rig.history.current, &found);
     let objects: BTreeSet<Place> = lost.iter().map(|(place, ..)| *place).collect();

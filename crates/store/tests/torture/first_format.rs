@@ -3,7 +3,7 @@
 //! Invariant: such a drive never needs an operator, and no other drive is taken for one.
 
 use holdfast_block::BLOCK_BYTES;
-use holdfast_drive::sim::Image;
+use holdfast_drive::sim::{Image, UNREADABLE};
 use holdfast_drive::{Drive, blocking};
 use holdfast_store::{Format, OpenError};
 
@@ -13,8 +13,8 @@ use crate::rig::{CLUSTER, Rig, SMALL, identity};
 
 const MARK: u64 = 256;
 
-/// Gives the format `completions`, and cuts the power with its next requests in flight.
-fn cut_short(rig: &mut Rig, mut format: Format, completions: u64) {
+/// Gives the format `completions`, and leaves its next requests in flight.
+fn interrupt(rig: &mut Rig, mut format: Format, completions: u64) {
     for done in 0..=completions {
         while let Some(request) = format.poll_io() {
             rig.drive.submit(rig.now, request);
@@ -24,7 +24,6 @@ fn cut_short(rig: &mut Rig, mut format: Format, completions: u64) {
         }
         format.handle_completion(blocking::wait(&mut rig.drive, &mut rig.now).unwrap());
     }
-    rig.power_cut();
 }
 
 #[test]
@@ -43,7 +42,8 @@ fn a_first_format_can_be_cut_anywhere_again_and_again() {
                 }
                 Err(error) => panic!("seed {seed}: {error}"),
             };
-            cut_short(&mut rig, format, (seed + attempt * (seed / 12 % 3) + attempt / 4) % 12);
+            interrupt(&mut rig, format, (seed + attempt * (seed / 12 % 3) + attempt / 4) % 12);
+            rig.power_cut();
         }
         rig.verify();
     }
@@ -53,14 +53,16 @@ fn a_first_format_can_be_cut_anywhere_again_and_again() {
 #[test]
 fn a_mark_invites_no_format_of_a_drive_that_has_been_used_since() {
     let mut rig = Rig::on(Image::blank(SMALL), 0);
-    cut_short(&mut rig, Format::new(SMALL, identity(1)).unwrap(), 2);
-    let marked = rig.drive.image().clone();
+    interrupt(&mut rig, Format::new(SMALL, identity(1)).unwrap(), 2);
+    let marked = rig.drive.volatile().image_keeping(|_| false);
     assert_eq!(refusal(marked.clone(), CLUSTER), OpenError::HalfFormatted);
 
     for signature in [0, 2, 16, MARK - 1] {
         let mut taken_over = marked.clone();
         taken_over.set_block(signature, &pattern(0xEF53));
-        assert_eq!(refusal(taken_over, CLUSTER), OpenError::Foreign);
+        assert_eq!(refusal(taken_over.clone(), CLUSTER), OpenError::Foreign);
+        taken_over.set_block(1, &UNREADABLE);
+        assert!(matches!(refusal(taken_over, CLUSTER), OpenError::Failed(_)));
     }
 
     // As if the drive had lost the mark's erasure, and later its first MiB.

@@ -8,6 +8,7 @@ mod campaign;
 mod layers;
 mod model;
 mod rig;
+mod unreadable;
 mod workload;
 
 mod bad_drives;

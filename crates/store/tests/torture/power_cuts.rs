@@ -23,6 +23,7 @@ fn a_hundred_thousand_cuts_lose_nothing_acknowledged() {
         "cuts during a journal wrap",
         "cuts during a recovery",
         "cuts of a full store",
+        "blocks left unreadable",
         "crashes that took changes",
         "kills",
         "writes dropped",
@@ -66,6 +67,7 @@ fn live_and_crash(seed: u64, tally: &mut Tally) -> Rig {
     tally.add("kills", counters.kills);
     tally.add("writes dropped", counters.volatile_writes.dropped);
     tally.add("writes torn", counters.volatile_writes.torn);
+    tally.add("blocks left unreadable", counters.volatile_writes.unreadable);
     tally.add("writes that landed after a kill", counters.landed_after_kill);
     rig
 }

@@ -1,0 +1,63 @@
+//! Whether a device's 4 KiB blocks line up with the physical sectors beneath them.
+//!
+//! If they do not, each physical sector holds parts of two blocks. A power cut that ruins the
+//! sector being written then takes a neighbour with it, which may be a block that was saved.
+//!
+//! Invariant: a device is refused only on the kernel's word. Where sysfs is missing, it is taken.
+
+use std::fs;
+use std::path::Path;
+
+use holdfast_block::BLOCK_BYTES;
+use rustix::fs::{major, minor};
+
+/// The unit of a partition's `start`, whatever the device's sectors are.
+const SYSFS_SECTOR_BYTES: i64 = 512;
+
+pub(crate) fn is_aligned(device: u64) -> bool {
+    is_aligned_at(Path::new(&format!("/sys/dev/block/{}:{}", major(device), minor(device))))
+}
+
+fn is_aligned_at(sysfs: &Path) -> bool {
+    let read = |name| fs::read_to_string(sysfs.join(name)).ok()?.trim().parse::<i64>().ok();
+    // A partition has no queue of its own.
+    let physical = read("queue/physical_block_size").or(read("../queue/physical_block_size"));
+    let block = BLOCK_BYTES as i64;
+    match physical.filter(|physical| *physical >= block) {
+        // The offset is -1 for a stack of devices that disagree with each other.
+        Some(physical) => read("alignment_offset").unwrap_or(0) % physical == 0,
+        // Many drives with 4 KiB sectors say that they have small ones.
+        None => read("start").unwrap_or(0) * SYSFS_SECTOR_BYTES % block == 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Judges a disk, or a partition of it that begins at `start`.
+    fn judge(physical: u32, start: Option<u64>, alignment_offset: i32) -> bool {
+        let disk = tempfile::tempdir().unwrap();
+        let device = disk.path().join(if start.is_some() { "partition" } else { "" });
+        fs::create_dir_all(&device).unwrap();
+        fs::create_dir(disk.path().join("queue")).unwrap();
+        fs::write(disk.path().join("queue/physical_block_size"), format!("{physical}\n")).unwrap();
+        fs::write(device.join("alignment_offset"), format!("{alignment_offset}\n")).unwrap();
+        if let Some(start) = start {
+            fs::write(device.join("start"), format!("{start}\n")).unwrap();
+        }
+        is_aligned_at(&device)
+    }
+
+    #[test]
+    fn only_blocks_that_straddle_physical_sectors_are_refused() {
+        assert!(judge(512, None, 0) && judge(4096, None, 0));
+        assert!(judge(512, Some(2048), 0) && judge(4096, Some(2048), 0));
+        assert!(!judge(512, Some(63), 0) && !judge(4096, Some(63), 512));
+        // A disk that is shifted to suit partitions at sector 63.
+        assert!(judge(4096, Some(63), 0) && !judge(4096, None, 3584));
+        // Off a RAID's stripe, which is slow but safe; and off a larger sector, which is not.
+        assert!(judge(4096, Some(8), 61440) && !judge(16384, Some(8), 12288));
+        assert!(!judge(4096, None, -1));
+    }
+}

@@ -14,7 +14,7 @@ use tracing::subscriber::{NoSubscriber, with_default};
 
 use crate::scenario::Scenario;
 use crate::world::World;
-use crate::{Failure, Outcome, Profile, Tally, Trace, story};
+use crate::{ExcuseRates, Failure, Outcome, Profile, Tally, Trace, story};
 
 thread_local! {
     /// `Some` while this thread simulates. It takes the place of a panic's message on stderr.
@@ -31,7 +31,8 @@ pub fn simulate(seed: u64, profile: Option<Profile>, trace: Option<Trace<'_>>) -
     let panicked = PANIC.take().flatten();
     let failure = ending.map_or(panicked, Result::err);
     let (profile, digest) = (world.scenario.profile, world.digest);
-    Outcome { seed, profile, failure, digest, tally: world.into_tally() }
+    let excuses = world.excuses.used.keys().copied().collect();
+    Outcome { seed, profile, failure, digest, excuses, tally: world.into_tally() }
 }
 
 fn catch_panics_of_simulations() {
@@ -68,6 +69,7 @@ pub struct Summary {
     /// The seeds that were started. When the campaign has ended, all of them have finished.
     pub seeds: Range<u64>,
     pub tally: Tally,
+    pub excuses: ExcuseRates,
     pub failed: Vec<Outcome>,
 }
 
@@ -92,6 +94,7 @@ impl Campaign {
                 let outcome = simulate(seed, self.profile, None);
                 let mut summary = lock();
                 summary.tally.merge(&outcome.tally);
+                summary.excuses.add(outcome.profile, &outcome.excuses);
                 if outcome.failure.is_some() {
                     summary.failed.push(outcome.clone());
                 }

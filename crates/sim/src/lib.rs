@@ -9,6 +9,7 @@
 mod auditor;
 mod campaign;
 mod dice;
+mod excuses;
 mod fleet;
 mod guest;
 mod nemesis;
@@ -20,6 +21,7 @@ mod trace;
 mod world;
 
 pub use campaign::{Campaign, Summary, simulate};
+pub use excuses::{Excuse, ExcuseRates};
 pub use fleet::{Costs, Fleet, FleetReport};
 pub use outcome::{Failure, Outcome, Tally};
 pub use scenario::Profile;

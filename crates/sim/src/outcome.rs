@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::Profile;
 use crate::nemesis::Fault;
+use crate::{Excuse, Profile};
 
 const WATCHED: [(&str, &[&str]); 6] = [
     ("audited", &["epoch-served", "fence", "settled", "vote", "write-durable"]),
@@ -37,6 +37,8 @@ pub struct Outcome {
     /// The first thing that went wrong.
     pub failure: Option<Failure>,
     pub tally: Tally,
+    /// Those that it used.
+    pub excuses: Vec<Excuse>,
     /// Of every event and its time. The same seed gives the same digest.
     pub digest: u64,
 }

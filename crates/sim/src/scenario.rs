@@ -12,7 +12,7 @@ use holdfast_drive::sim::{Latency, Span};
 use crate::dice::{Dice, micros, millis};
 use crate::nemesis::Fault;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Profile {
     /// Any mix of faults that the promises must survive.
     Mixed,

@@ -14,6 +14,7 @@ fn run(profile: Option<Profile>, seeds: Range<u64>) -> Tally {
             format!("holdfast simulate --profile {} --seed {}", outcome.profile, outcome.seed);
         panic!("{}\n{}\nReplay it with `{replay} --trace`.", failure.kind, failure.details);
     }
+    assert_eq!(summary.excuses.over_their_caps(), [""; 0], "an excuse may be hiding a bug");
     summary.tally
 }
 

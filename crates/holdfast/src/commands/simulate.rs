@@ -78,6 +78,8 @@ impl Simulate {
         self.report(&summary, started.elapsed())?;
 
         ensure!(summary.failed.is_empty(), "{} seeds failed", summary.failed.len());
+        let over = summary.excuses.over_their_caps();
+        ensure!(over.is_empty(), "excuses were used too often: {}", over.join("; "));
         let never = summary.tally.never_ran();
         ensure!(!self.every_path || never.is_empty(), "these never ran: {}", never.join(", "));
         Ok(())
@@ -102,6 +104,9 @@ impl Simulate {
         let mut out = io::stdout().lock();
         for ((source, name), count) in &summary.tally.counts {
             writeln!(out, "{count:>14}  {source}/{name}")?;
+        }
+        for line in summary.excuses.lines() {
+            writeln!(out, "{:>14}  {line}", "")?;
         }
         for (fault, stall) in &summary.tally.stalls {
             writeln!(out, "{:>11} ms  longest stall: {fault}", stall.as_millis())?;

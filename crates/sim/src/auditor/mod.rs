@@ -176,8 +176,8 @@ impl World<'_> {
     /// Checks the claims of the event that is just ending, as far as their budgets go.
     pub(crate) fn audit(&mut self) {
         while let Some(Breach { what, stream }) = self.auditor.breaches.pop() {
-            // Fences go with the rest when a loss is accepted.
-            if self.auditor.records.get(&stream.group).is_some_and(|it| it.history_from == 1) {
+            let record = self.auditor.records.get(&stream.group);
+            if record.is_some_and(|it| !self.excuses.forgotten_fence(it.history_from > 1)) {
                 return self.fail(what, format!("{stream:?}"));
             }
         }
@@ -215,7 +215,7 @@ impl World<'_> {
             .filter(|&drive| claim.only.is_none_or(|only| only == drive))
             .filter(|&drive| !self.auditor.has_proven(drive, claim))
             .filter_map(|drive| Some((drive, *self.auditor.slots.get(&drive)?)))
-            .filter(|&(_, slot)| !self.slots[slot].ever_harmed)
+            .filter(|&(_, slot)| !self.excuses.unaudited_drive(slot))
             .collect()
     }
 
@@ -231,7 +231,7 @@ impl World<'_> {
             }
             Fact::Holds(version, _) if head < version => Err(format!("its head is {head:?}")),
             Fact::Holds(_, Some(extent))
-                if !self.nemesis.is_exposed(group) && opened.has_lost(group, extent) =>
+                if opened.has_lost(group, extent) && !self.excuses.lost_write(group) =>
             {
                 Err("the data is lost".to_owned())
             }

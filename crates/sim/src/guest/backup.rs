@@ -153,7 +153,9 @@ impl World<'_> {
         let backup = &mut self.archive.backups[index];
         let job = backup.unanswered.remove(&tag).expect("answered only once");
         let (snapshot, may_end) = (backup.snapshot, backup.may_end);
-        let Snapshot { disk, record, ref name, .. } = self.archive.snapshots[snapshot];
+        let Snapshot { disk, record, .. } = self.archive.snapshots[snapshot];
+        let is_excused = result == Err(Error::Damaged) && self.excuses_damage(disk, job.extent);
+        let name = &self.archive.snapshots[snapshot].name;
         trace!(self, "backup", "of {name} gets {tag} {:?}", result.as_ref().map(drop));
         match (result, job.since) {
             (Ok(Answer::Data(data)), None) => {
@@ -165,7 +167,7 @@ impl World<'_> {
             (Err(Error::Revoked), _) if may_end => drop(self.archive.backups.remove(index)),
             // The gateway may not have heard of the baseline yet, or may have heard of its end.
             (Err(Error::NoBaseline), Some(_)) => {}
-            (Err(Error::Damaged), _) if self.may_be_damaged(disk) => {}
+            (Err(Error::Damaged), _) if is_excused => {}
             (other, _) => {
                 let details = format!("{name}, {job:?}: {:?}", other.map(drop));
                 self.fail("a backup got an error without cause", details);

@@ -164,13 +164,6 @@ impl World<'_> {
         }
     }
 
-    /// Whether it, or a snapshot that it rests on, may have lost the last copy of a block.
-    pub fn may_be_damaged(&self, disk: usize) -> bool {
-        let parents = self.disks[disk].ancestors.iter().map(|&it| self.archive.snapshots[it].disk);
-        let mut groups = parents.chain([disk]).flat_map(|disk| &self.disks[disk].info.groups);
-        groups.any(|&group| self.nemesis.is_exposed(group))
-    }
-
     /// With fewer than two drives running, no group has enough copies, wherever they are.
     pub(crate) fn track_outage(&mut self) {
         let up = (0..self.slots.len()).filter(|&s| self.machines[self.machine_of_slot(s)].is_up());

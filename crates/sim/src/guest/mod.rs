@@ -81,6 +81,15 @@ pub struct Guest {
     pub refusals: u32,
 }
 
+/// What may explain an error that a guest gets. `Guest` describes the fields.
+#[derive(Clone, Copy)]
+pub struct Circumstances {
+    pub disk: usize,
+    pub deposed: bool,
+    pub is_forced_out: bool,
+    pub is_rivalled: bool,
+}
+
 struct Sent {
     op: OpId,
     request: Request,

@@ -7,7 +7,7 @@ use holdfast_block::Time;
 use holdfast_checker::{Extent, Request, Scope};
 use holdfast_volume::{self as volume, Answer, ClientId, Completion, Error, Lane, Origin};
 
-use super::{Disk, Guest, Part, Sent};
+use super::{Circumstances, Disk, Guest, Part, Sent};
 use crate::trace::trace;
 use crate::world::{Pid, World};
 
@@ -144,14 +144,9 @@ impl World<'_> {
         if must_fail && result.is_ok() {
             self.fail("two guests shared a volume", format!("{op:?}, a {request} by {id:?}"));
         }
-        // A clone that was taken from its gateway no longer keeps its parents from being deleted.
-        let exposed = result.is_err()
-            && (self.may_be_damaged(number)
-                || deposed && !self.disks[number].info.parents.is_empty());
-        let is_surplus_trim =
-            self.nemesis.trims_too_much == Some(number) && matches!(request, Request::Zero { .. });
-        let is_full = result == Err(Error::NoSpace)
-            && (self.nemesis.has_filled_drives || is_surplus_trim || self.survivors_fill_a_drive());
+        let guest = Circumstances { disk: number, deposed, is_forced_out, is_rivalled };
+        let explained =
+            result.as_ref().is_err_and(|&error| self.excuses_guest_error(guest, request, error));
         self.nemesis.flush_returned |= request == Request::Flush && result.is_ok();
         let disk = &mut self.disks[number];
         trace!(
@@ -171,14 +166,13 @@ impl World<'_> {
                 disk.history.succeeded(elapsed, op);
             }
             Err(error) => {
-                let (name, explained) = match error {
-                    Error::NoSpace => ("no-space", is_full),
-                    Error::Damaged => ("damaged", exposed),
-                    Error::Revoked => ("revoked", deposed || is_forced_out),
-                    Error::WritesLost | Error::Releasing => ("revoked", deposed),
-                    Error::Superseded => ("superseded", is_rivalled),
+                let name = match error {
+                    Error::NoSpace => "no-space",
+                    Error::Damaged => "damaged",
+                    Error::Revoked | Error::WritesLost | Error::Releasing => "revoked",
+                    Error::Superseded => "superseded",
                     Error::Malformed | Error::OutOfRange | Error::ReadOnly | Error::NoBaseline => {
-                        ("malformed", false)
+                        "malformed"
                     }
                 };
                 if error == Error::Damaged {

@@ -52,10 +52,10 @@ impl World<'_> {
 
     pub fn list_as_harmed(&mut self, slot: usize, drive: DriveId) {
         self.nemesis.harmed.insert(drive);
-        self.slots[slot].ever_harmed = true;
+        self.excuses.note_harmed(slot);
         for process in &self.processes {
             if let Some(Core::Manager(manager)) = &process.core {
-                self.nemesis.watch(manager.groups());
+                self.nemesis.watch(manager.groups(), &mut self.excuses);
             }
         }
     }

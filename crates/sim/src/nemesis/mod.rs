@@ -17,6 +17,7 @@ use holdfast_wire::control::{CopyState, Report};
 
 use crate::Profile;
 use crate::dice::millis;
+use crate::excuses::Excuses;
 use crate::world::World;
 pub use faults::{Fault, Undo};
 pub use tripwire::{Danger, Tripwire};
@@ -34,11 +35,6 @@ pub struct Nemesis {
     pub victim: usize,
     /// The drives that have been harmed since the last calm.
     pub harmed: BTreeSet<DriveId>,
-    /// Groups that, at some time, had a harmed member and not two other voters. Only they may lose a
-    /// block or need an operator.
-    exposed: BTreeSet<GroupId>,
-    /// Those of them that were so since the last calm. A lost block lasts, but a stall may not.
-    pub exposed_lately: BTreeSet<GroupId>,
     /// The highest config in which each group was seen to serve. A copy counted since has no vote.
     served: BTreeMap<GroupId, u32>,
     /// Whether any manager has seen a group with an uncounted member, other than a move's new one.
@@ -51,10 +47,6 @@ pub struct Nemesis {
     excused: BTreeSet<DriveId>,
     /// The other two members of a group that was last seen to count both ends of a move.
     pub ripe_move: Option<Vec<DriveId>>,
-    /// Only then may a guest be told that there is no space.
-    pub has_filled_drives: bool,
-    /// The disk whose trims may be refused.
-    pub trims_too_much: Option<usize>,
     pub tripwire: Option<Tripwire>,
     /// For each slot. A rebuild is under way once it has added to these.
     pub objects_after_the_wipe: Vec<u64>,
@@ -85,10 +77,6 @@ enum Next {
 }
 
 impl Nemesis {
-    pub fn is_exposed(&self, group: GroupId) -> bool {
-        self.exposed.contains(&group)
-    }
-
     pub fn is_over(&self) -> bool {
         self.faults_left + self.in_force == 0
     }
@@ -101,7 +89,11 @@ impl Nemesis {
         }
     }
 
-    pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>) {
+    pub fn watch<'a>(
+        &mut self,
+        groups: impl Iterator<Item = &'a GroupRecord>,
+        excuses: &mut Excuses,
+    ) {
         for record in groups {
             let arriving = self.arriving(record);
             let mut settled = record.members.iter().filter(|member| Some(member.drive) != arriving);
@@ -115,8 +107,7 @@ impl Nemesis {
             if record.members.iter().any(is_harmed)
                 && record.members.iter().filter(votes).count() < MIN_COUNTED
             {
-                self.exposed.insert(record.id);
-                self.exposed_lately.insert(record.id);
+                excuses.note_exposed(record.id);
             }
         }
     }

@@ -321,7 +321,7 @@ impl<'a> World<'a> {
         self.revive(b);
         self.calm()?;
         // The space must really be back.
-        self.nemesis.has_filled_drives = false;
+        self.excuses.has_filled_drives = false;
         self.work()
     }
 

@@ -27,9 +27,9 @@ impl World<'_> {
         if !self.nemesis.harmed.is_empty() {
             self.scrub()?;
         }
-        self.await_identical_copies()?;
+        let lost = self.await_identical_copies()?;
         self.nemesis.harmed.clear();
-        self.nemesis.exposed_lately.clear();
+        self.excuses.note_calm(lost);
         for slot in &mut self.slots {
             // Bad sectors in free space would make a second victim in the next storm.
             slot.drive.make_all_readable();
@@ -103,7 +103,7 @@ impl World<'_> {
             }
         }
         for (slot, reason) in &failed {
-            if !self.slots[*slot].ever_harmed {
+            if !self.excuses.failed_drive(*slot) {
                 return Err(self.failure("a sound drive failed", format!("slot{slot}: {reason}")));
             }
             self.tally.add("operator", "replace-drive", 1);
@@ -114,7 +114,7 @@ impl World<'_> {
 
     fn accept_losses(&mut self, status: &Status) -> Result<(), Failure> {
         for &group in &status.stalled_groups {
-            if !self.nemesis.exposed_lately.contains(&group) {
+            if !self.excuses.need_of_operator(group) {
                 return Err(self.explain("a sound group needs an operator", String::new()));
             }
             if !status.problems.iter().any(|problem| problem.severity == Severity::Critical) {
@@ -148,7 +148,7 @@ impl World<'_> {
         maps.max_by_key(age).unwrap_or_default()
     }
 
-    pub(super) fn drive_reports(&mut self) -> Vec<(usize, DriveReport)> {
+    pub(crate) fn drive_reports(&mut self) -> Vec<(usize, DriveReport)> {
         let mut reports = Vec::new();
         for process in &mut self.processes {
             if let Some(Core::Shard(shard)) = &mut process.core {

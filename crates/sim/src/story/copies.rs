@@ -8,23 +8,25 @@ use holdfast_block::{DriveId, GroupId};
 
 use crate::Failure;
 use crate::dice::millis;
+use crate::excuses::LostBlocks;
 use crate::opened::{Contents, Held, Opened};
 use crate::world::World;
 
 impl World<'_> {
     /// Guests are at rest. Only erasing a surplus copy, or a repair, may still be under way.
-    pub(super) fn await_identical_copies(&mut self) -> Result<(), Failure> {
+    /// Returns the blocks that are lost.
+    pub(super) fn await_identical_copies(&mut self) -> Result<LostBlocks, Failure> {
         for _ in 0..5 {
             self.await_balance()?;
-            if self.compare_copies().is_ok() {
-                return Ok(());
+            if let Ok(lost) = self.compare_copies() {
+                return Ok(lost);
             }
             self.run_for(millis(1000))?;
         }
         self.compare_copies()
     }
 
-    fn compare_copies(&mut self) -> Result<(), Failure> {
+    fn compare_copies(&mut self) -> Result<LostBlocks, Failure> {
         let mut copies = BTreeMap::<(GroupId, DriveId), Contents>::new();
         for (number, slot) in self.slots.iter().enumerate() {
             if self.shelved.contains(&self.machine_of_slot(number)) {
@@ -42,7 +44,7 @@ impl World<'_> {
                 copies.insert((group, opened.store.identity().drive), opened.contents(group));
             }
         }
-        let (records, mut compared) = (self.groups(), 0);
+        let (records, mut compared, mut lost) = (self.groups(), 0, LostBlocks::new());
         for record in &records {
             let (group, primary) = (record.id, record.primary);
             let truth = copies.remove(&(group, primary)).unwrap_or_default();
@@ -66,7 +68,11 @@ impl World<'_> {
                         self.failure("a deleted volume remains", format!("{group} {place:?}"))
                     );
                 }
-                if *held == Held::Lost && !self.nemesis.is_exposed(group) {
+                let block = (place.0.volume, place.0.volume_block(place.1));
+                if *held == Held::Lost
+                    && lost.insert(block)
+                    && !self.excuses.lost_block(group, block)
+                {
                     return Err(self
                         .failure("a block was lost without cause", format!("{group} {place:?}")));
                 }
@@ -79,6 +85,6 @@ impl World<'_> {
             return Err(self.explain("a surplus copy is never erased", details));
         }
         self.tally.add("judged", "blocks-compared", compared);
-        Ok(())
+        Ok(lost)
     }
 }

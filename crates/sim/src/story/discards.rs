@@ -39,7 +39,7 @@ impl World<'_> {
     /// Over each new snapshot, every object that was ever written needs another marker.
     fn trim_too_much(&mut self, vast: usize) -> Result<(), Failure> {
         self.write_here_and_there(vast, 100)?;
-        self.nemesis.trims_too_much = Some(vast);
+        self.excuses.trims_too_much = Some(vast);
         let mut refused_rounds = 0;
         for _ in 0..MOST_SNAPSHOTS {
             self.take_snapshot_of(vast)?;

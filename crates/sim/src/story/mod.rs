@@ -20,19 +20,16 @@ mod snapshots;
 
 use std::time::Duration;
 
-use holdfast_checker::{BLOCK, Limits, Promise, judge};
+use holdfast_checker::{Limits, Promise, judge};
 
 use crate::dice::{micros, millis};
 use crate::guest::Workload;
 use crate::nemesis::Danger;
 use crate::world::World;
-use crate::{Failure, Profile};
+use crate::{Excuse, Failure, Profile};
 
 /// How long the cluster gets for anything, once no fault is in force.
 const PATIENCE: Duration = Duration::from_secs(60);
-
-/// What even the smallest drive keeps back: one resend, each block of it with a new map.
-const RESERVE_BLOCKS: u64 = 3 * holdfast_wire::stream::MAX_WRITE_BLOCKS as u64;
 
 pub fn tell(world: &mut World<'_>) -> Result<(), Failure> {
     let ending = world.live();
@@ -128,7 +125,7 @@ impl World<'_> {
     fn fill_drives(&mut self) -> Result<usize, Failure> {
         let blocks = self.scenario.topology.drive_blocks * self.slots.len() as u64 / 2;
         let workload = Workload::bulk(&mut self.dice, blocks);
-        (self.nemesis.has_filled_drives, self.nemesis.guests_rest) = (true, false);
+        (self.excuses.has_filled_drives, self.nemesis.guests_rest) = (true, false);
         let hog = self.create_volume(workload)?;
         for _ in 0..20 {
             if self.tally.count("guest-error", "no-space") == 0 {
@@ -146,34 +143,14 @@ impl World<'_> {
         self.storm()?;
         self.delete_volume(hog)?;
         self.calm()?;
+        self.excuses.has_filled_drives = false;
         let before = errors(self);
         self.rush(1000)?;
         self.calm()?;
-        if errors(self) != before {
-            if !self.survivors_fill_a_drive() {
-                return Err(self.explain("deleting did not bring space back", String::new()));
-            }
-            self.tally.add("excused", "no-space-after-a-delete", 1);
+        if errors(self) != before && !self.excuses_small_drives(Excuse::NoSpaceAfterDelete) {
+            return Err(self.explain("deleting did not bring space back", String::new()));
         }
         Ok(())
-    }
-
-    /// On the smallest drives, the volumes that stay can be too much by themselves.
-    pub(crate) fn survivors_fill_a_drive(&mut self) -> bool {
-        if self.scenario.topology.drive_blocks > 1024 {
-            return false;
-        }
-        let survivors = self.disks.iter().filter(|disk| !disk.deleted);
-        let regions: Vec<_> = survivors.flat_map(|disk| disk.workload.regions()).collect();
-        let data: u64 = regions.iter().map(|region| region.length / BLOCK).sum();
-        // A region touches two maps, and a store keeps room for two copies of each.
-        let maps = 4 * regions.len() as u64;
-        self.drive_reports().iter().any(|(_, drive)| {
-            // The groups' standing allowances take a sixteenth.
-            let kept_back = RESERVE_BLOCKS + drive.capacity_blocks / 16;
-            drive.used_blocks <= data
-                && drive.used_blocks + maps + kept_back > drive.capacity_blocks
-        })
     }
 
     /// Gives each history its verdict, once.

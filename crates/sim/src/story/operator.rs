@@ -78,9 +78,7 @@ impl World<'_> {
             trace!(world, "operator", "is told {response:?}");
             match response {
                 // It may be waiting for an accepted loss, which only the calm brings.
-                Err(error)
-                    if waits_for_purge(&error) && !world.nemesis.exposed_lately.is_empty() =>
-                {
+                Err(error) if waits_for_purge(&error) && world.excuses.has_exposed_groups() => {
                     Ok(Some(Err(error)))
                 }
                 Err(error) if error.kind == ErrorKind::Unavailable => Ok(None),

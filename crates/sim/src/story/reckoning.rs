@@ -53,12 +53,11 @@ impl World<'_> {
                     world.failure("a volume or snapshot came or went", format!("{volumes:?}"))
                 );
             }
-            // A lost block rightly keeps a clone from being flattened.
-            let is_busy = |it: &VolumeInfo| {
-                it.tidying
-                    || it.flattening && !disk_of(it).is_some_and(|it| world.may_be_damaged(it))
-            };
-            Ok((!volumes.iter().any(is_busy)).then_some(()))
+            let flattening: Vec<_> =
+                volumes.iter().filter(|it| it.flattening).filter_map(disk_of).collect();
+            let is_done = !volumes.iter().any(|it| it.tidying)
+                && flattening.into_iter().all(|disk| world.excuses_unfinished_flatten(disk));
+            Ok(is_done.then_some(()))
         })
     }
 

@@ -52,7 +52,6 @@ pub struct Slot {
     pub drive: SimDrive,
     /// An earlier image, to roll back to.
     pub snapshot: Option<Image>,
-    pub ever_harmed: bool,
 }
 
 impl World<'_> {
@@ -122,7 +121,7 @@ impl World<'_> {
             let is_large = self.scenario.profile == Profile::Reshape && self.dice.chance(0.3);
             let drive =
                 SimDrive::new(self.scenario.topology.drive_blocks << u8::from(is_large), config);
-            self.slots.push(Slot { pid, drive, snapshot: None, ever_harmed: false });
+            self.slots.push(Slot { pid, drive, snapshot: None });
         }
         self.processes[pid].slots = first..self.slots.len();
     }

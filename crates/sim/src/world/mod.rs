@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 
 use crate::auditor::Auditor;
 use crate::dice::Dice;
+use crate::excuses::Excuses;
 use crate::guest::{Archive, Disk};
 use crate::nemesis::{Nemesis, Undo};
 use crate::scenario::Scenario;
@@ -58,6 +59,7 @@ pub struct World<'a> {
     pub archive: Archive,
     pub nemesis: Nemesis,
     pub auditor: Auditor,
+    pub excuses: Excuses,
     /// The answer to the operator's one call.
     pub response: Option<(api::CallId, Result<api::Response, api::Error>)>,
     pub tally: Tally,
@@ -89,6 +91,7 @@ impl<'a> World<'a> {
             archive: Archive::default(),
             nemesis: Nemesis::default(),
             auditor: Auditor::default(),
+            excuses: Excuses::default(),
             response: None,
             tally: Tally::watching(),
             trace,
@@ -174,6 +177,9 @@ impl<'a> World<'a> {
     pub fn into_tally(mut self) -> Tally {
         (0..self.processes.len()).for_each(|pid| self.retire_core(pid));
         self.tally_drives();
+        for (excuse, &count) in &self.excuses.used {
+            self.tally.add("excused", excuse.name(), count);
+        }
         self.tally.add("work", "events", self.events);
         self.tally.virtual_time = self.elapsed();
         self.tally

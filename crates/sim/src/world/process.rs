@@ -314,7 +314,7 @@ impl World<'_> {
             self.response = Some(response);
             any = true;
         }
-        self.nemesis.watch(manager.groups());
+        self.nemesis.watch(manager.groups(), &mut self.excuses);
         self.auditor.watch(manager.groups());
         any
     }

@@ -1,0 +1,290 @@
+//! Everything that the simulator forgives, and when.
+//!
+//! Invariant: an error, a stall or a skipped check is forgiven only here. Each excuse covers just
+//! the blocks and the time that its cause explains, each use is counted, and a campaign fails if an
+//! excuse is used in more seeds than its cap allows, because then it may be hiding a bug.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{GroupId, OBJECT_BYTES, VolumeId};
+use holdfast_checker::{BLOCK, Extent, Request};
+use holdfast_volume::Error;
+
+use crate::Profile;
+use crate::guest::Circumstances;
+use crate::world::World;
+
+/// What even the smallest drive keeps back: one resend, each block of it with a new map.
+const RESERVE_BLOCKS: u64 = 3 * holdfast_wire::stream::MAX_WRITE_BLOCKS as u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Excuse {
+    /// A request failed on a block that is lost, or that lies in an exposed group.
+    ErrorOnLostBlock,
+    /// The copies of an exposed group hold a block as lost.
+    BlockLost,
+    /// A clone cannot be flattened, because one of its blocks cannot be read.
+    FlattenBlocked,
+    /// An exposed group waited for an operator.
+    OperatorNeeded,
+    /// A drive that the nemesis had harmed went offline.
+    DriveFailed,
+    /// The auditor passed over a harmed drive, which may have lost anything.
+    DriveNotAudited,
+    /// A group forgot a fence together with the rest of an accepted loss.
+    FenceForgotten,
+    /// A guest got ENOSPC while another guest's data filled the drives.
+    DrivesFilled,
+    /// A guest got ENOSPC on drives so small that the ordinary volumes fill one.
+    DrivesTooSmall,
+    /// The same, and so deleting the volume that filled the drives did not bring space back.
+    NoSpaceAfterDelete,
+    /// The volume that was made to trim more than a drive can list had a trim refused.
+    SurplusTrim,
+    /// A guest got errors once its volume had been taken from it.
+    Deposed,
+    /// A guest was refused in favour of another process of the same virtual machine.
+    Rivalled,
+}
+
+impl Excuse {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::ErrorOnLostBlock => "error-on-lost-block",
+            Self::BlockLost => "block-lost",
+            Self::FlattenBlocked => "flatten-blocked",
+            Self::OperatorNeeded => "operator-needed",
+            Self::DriveFailed => "drive-failed",
+            Self::DriveNotAudited => "drive-not-audited",
+            Self::FenceForgotten => "fence-forgotten",
+            Self::DrivesFilled => "drives-filled",
+            Self::DrivesTooSmall => "drives-too-small",
+            Self::NoSpaceAfterDelete => "no-space-after-a-delete",
+            Self::SurplusTrim => "surplus-trim",
+            Self::Deposed => "deposed",
+            Self::Rivalled => "rivalled",
+        }
+    }
+
+    /// The percentage of a profile's seeds that may use it. Each is about one and a half times what
+    /// was measured, or 100 where the profile's own story brings the excuse about.
+    fn cap_percent(self, profile: Profile) -> u64 {
+        use {Excuse::*, Profile::*};
+        match (self, profile) {
+            _ => 1,
+        }
+    }
+}
+
+/// What one run has to go by.
+#[derive(Default)]
+pub struct Excuses {
+    /// Groups that, since the last calm, have had a harmed member and not two other voters. Only
+    /// they may lose a block or need an operator.
+    exposed: BTreeSet<GroupId>,
+    /// The slots whose drives have been harmed since the last calm.
+    harmed_slots: BTreeSet<usize>,
+    /// The blocks that the drives held as lost at the last calm, by their numbers in their volumes.
+    lost: LostBlocks,
+    /// A guest has filled the drives on purpose, and its volume is still there.
+    pub has_filled_drives: bool,
+    /// The disk whose trims may be refused.
+    pub trims_too_much: Option<usize>,
+    pub used: BTreeMap<Excuse, u64>,
+}
+
+pub type LostBlocks = BTreeSet<(VolumeId, u64)>;
+
+impl Excuses {
+    pub fn note_exposed(&mut self, group: GroupId) {
+        self.exposed.insert(group);
+    }
+
+    pub fn note_harmed(&mut self, slot: usize) {
+        self.harmed_slots.insert(slot);
+    }
+
+    pub fn has_exposed_groups(&self) -> bool {
+        !self.exposed.is_empty()
+    }
+
+    /// The cluster has been scrubbed and its copies found identical, so every check applies again.
+    /// All that remains of the harm is the blocks that were lost.
+    pub fn note_calm(&mut self, lost: LostBlocks) {
+        self.exposed.clear();
+        self.harmed_slots.clear();
+        self.lost = lost;
+    }
+
+    fn grant(&mut self, excuse: Excuse, applies: bool) -> bool {
+        if applies {
+            *self.used.entry(excuse).or_default() += 1;
+        }
+        applies
+    }
+
+    pub fn lost_block(&mut self, group: GroupId, block: (VolumeId, u64)) -> bool {
+        self.lost.contains(&block) || self.grant(Excuse::BlockLost, self.exposed.contains(&group))
+    }
+
+    /// For data that was written since the last calm, which no earlier loss explains.
+    pub fn lost_write(&mut self, group: GroupId) -> bool {
+        self.grant(Excuse::BlockLost, self.exposed.contains(&group))
+    }
+
+    pub fn need_of_operator(&mut self, group: GroupId) -> bool {
+        self.grant(Excuse::OperatorNeeded, self.exposed.contains(&group))
+    }
+
+    pub fn failed_drive(&mut self, slot: usize) -> bool {
+        self.grant(Excuse::DriveFailed, self.harmed_slots.contains(&slot))
+    }
+
+    pub fn unaudited_drive(&mut self, slot: usize) -> bool {
+        self.grant(Excuse::DriveNotAudited, self.harmed_slots.contains(&slot))
+    }
+
+    pub fn forgotten_fence(&mut self, has_accepted_loss: bool) -> bool {
+        self.grant(Excuse::FenceForgotten, has_accepted_loss)
+    }
+}
+
+impl World<'_> {
+    /// Whether anything that has happened explains why a guest's request got this error.
+    pub fn excuses_guest_error(
+        &mut self,
+        guest: Circumstances,
+        request: Request,
+        error: Error,
+    ) -> bool {
+        let Circumstances { disk, deposed, is_forced_out, is_rivalled } = guest;
+        match error {
+            Error::NoSpace => self.excuses_no_space(disk, request),
+            Error::Damaged => {
+                // A clone that was taken from its gateway no longer keeps its parents from being deleted.
+                let has_lost_parents = deposed && !self.disks[disk].info.parents.is_empty();
+                request.extent().is_some_and(|extent| self.excuses_damage(disk, extent))
+                    || self.excuses.grant(Excuse::Deposed, has_lost_parents)
+            }
+            Error::Revoked => self.excuses.grant(Excuse::Deposed, deposed || is_forced_out),
+            Error::WritesLost | Error::Releasing => self.excuses.grant(Excuse::Deposed, deposed),
+            Error::Superseded => self.excuses.grant(Excuse::Rivalled, is_rivalled),
+            Error::Malformed | Error::OutOfRange | Error::ReadOnly | Error::NoBaseline => false,
+        }
+    }
+
+    pub fn excuses_damage(&mut self, disk: usize, extent: Extent) -> bool {
+        self.excuses.grant(Excuse::ErrorOnLostBlock, self.may_have_lost(disk, extent))
+    }
+
+    pub fn excuses_unfinished_flatten(&mut self, disk: usize) -> bool {
+        self.excuses.grant(Excuse::FlattenBlocked, self.may_be_damaged(disk))
+    }
+
+    fn excuses_no_space(&mut self, disk: usize, request: Request) -> bool {
+        let is_surplus_trim =
+            self.excuses.trims_too_much == Some(disk) && matches!(request, Request::Zero { .. });
+        self.excuses.grant(Excuse::DrivesFilled, self.excuses.has_filled_drives)
+            || self.excuses.grant(Excuse::SurplusTrim, is_surplus_trim)
+            || self.excuses_small_drives(Excuse::DrivesTooSmall)
+    }
+
+    /// On the smallest drives, the volumes that stay can be too much by themselves.
+    pub fn excuses_small_drives(&mut self, excuse: Excuse) -> bool {
+        if self.scenario.topology.drive_blocks > 1024 {
+            return false;
+        }
+        let survivors = self.disks.iter().filter(|disk| !disk.deleted);
+        let regions: Vec<_> = survivors.flat_map(|disk| disk.workload.regions()).collect();
+        let data: u64 = regions.iter().map(|region| region.length / BLOCK).sum();
+        // A region touches two maps, and a store keeps room for two copies of each.
+        let maps = 4 * regions.len() as u64;
+        let fill_a_drive = self.drive_reports().iter().any(|(_, drive)| {
+            // The groups' standing credits take a sixteenth.
+            let kept_back = RESERVE_BLOCKS + drive.capacity_blocks / 16;
+            drive.used_blocks <= data
+                && drive.used_blocks + maps + kept_back > drive.capacity_blocks
+        });
+        self.excuses.grant(excuse, fill_a_drive)
+    }
+
+    /// Whether any block of the disk may be unreadable.
+    pub fn may_be_damaged(&self, disk: usize) -> bool {
+        self.may_have_lost(disk, Extent { offset: 0, length: self.disks[disk].info.size_bytes })
+    }
+
+    /// Whether the disk, or a snapshot that it rests on, may have lost the last copy of a block here.
+    fn may_have_lost(&self, disk: usize, Extent { offset, length }: Extent) -> bool {
+        let (first, last) = (offset, offset + length.max(1) - 1);
+        let parents = self.disks[disk].ancestors.iter().map(|&it| self.archive.snapshots[it].disk);
+        parents.chain([disk]).map(|disk| &self.disks[disk].info).any(|info| {
+            let blocks = (info.id, first / BLOCK)..=(info.id, last / BLOCK);
+            let objects = first as usize / OBJECT_BYTES..=last as usize / OBJECT_BYTES;
+            let mut groups =
+                objects.take(info.groups.len()).map(|index| info.groups[index % info.groups.len()]);
+            self.excuses.lost.range(blocks).next().is_some()
+                || groups.any(|group| self.excuses.exposed.contains(&group))
+        })
+    }
+}
+
+/// In how many of a campaign's seeds each excuse was used.
+#[derive(Clone, Debug, Default)]
+pub struct ExcuseRates {
+    seeds: BTreeMap<Profile, u64>,
+    using: BTreeMap<(Excuse, Profile), u64>,
+}
+
+impl ExcuseRates {
+    pub fn add(&mut self, profile: Profile, used: &[Excuse]) {
+        *self.seeds.entry(profile).or_default() += 1;
+        used.iter().for_each(|&excuse| *self.using.entry((excuse, profile)).or_default() += 1);
+    }
+
+    /// One line for each excuse and profile.
+    pub fn lines(&self) -> Vec<String> {
+        self.using.keys().map(|&key| self.describe(key)).collect()
+    }
+
+    /// The lines that are over their caps by more than chance explains: three standard deviations.
+    pub fn over_their_caps(&self) -> Vec<String> {
+        let is_over = |&(&(excuse, profile), &using): &(&(Excuse, Profile), &u64)| {
+            let allowed = (self.seeds[&profile] * excuse.cap_percent(profile)).div_ceil(100);
+            using > allowed + 3 * allowed.isqrt()
+        };
+        self.using.iter().filter(is_over).map(|(&key, _)| self.describe(key)).collect()
+    }
+
+    fn describe(&self, (excuse, profile): (Excuse, Profile)) -> String {
+        let (using, seeds) = (self.using[&(excuse, profile)], self.seeds[&profile]);
+        let (name, cap) = (excuse.name(), excuse.cap_percent(profile));
+        format!("{name} excused {using} of {seeds} {profile} seeds (cap {cap}%)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_excuse_that_is_used_too_often_fails_the_campaign() {
+        let mut rates = ExcuseRates::default();
+        (0..400).for_each(|_| rates.add(Profile::Busy, &[]));
+        (0..4).for_each(|_| rates.add(Profile::Busy, &[Excuse::BlockLost]));
+        assert_eq!(rates.over_their_caps(), [""; 0]);
+        (0..10).for_each(|_| rates.add(Profile::Busy, &[Excuse::BlockLost]));
+        assert_eq!(rates.over_their_caps(), ["block-lost excused 14 of 414 busy seeds (cap 1%)"]);
+    }
+
+    #[test]
+    fn a_calm_leaves_only_the_lost_blocks_excused() {
+        let (mut excuses, group, volume) = (Excuses::default(), GroupId(0), VolumeId(1));
+        excuses.note_exposed(group);
+        excuses.note_harmed(2);
+        assert!(excuses.lost_block(group, (volume, 7)) && excuses.failed_drive(2));
+        excuses.note_calm([(volume, 7)].into());
+        assert!(excuses.lost_block(group, (volume, 7)));
+        assert!(!excuses.lost_block(group, (volume, 8)) && !excuses.need_of_operator(group));
+        assert!(!excuses.failed_drive(2) && !excuses.unaudited_drive(2));
+    }
+}

@@ -44,6 +44,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [Moving copies: drains, the balancer and maintenance](moving-copies.md)
 - [The event loop and the transport](epoll-and-one-connection-per-pair.md)
 - [A cluster on one machine](local-clusters.md)
+- [Three lies that a hypervisor could tell](a-hypervisors-lies.md)
 - [Trusting no hypervisor, and what TLS costs](trusting-no-hypervisor.md)
 
 ## Snapshots

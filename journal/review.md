@@ -104,8 +104,8 @@ give a wrong answer. Most of its findings need a hostile hypervisor.
 | An owner's and a visitor's counts of clients were added as they came. Past 32 bits, every manager that described the volume panicked. A failure's text, of any length and with any escapes, went into every status. | Fixed. `visits::no_report_from_a_gateway_spoils_the_managers_answers`. |
 | A permit bounded an object's index but not its group, so each of 16 groups would take the whole volume. | Fixed. `security::hostile` tries it. |
 | A migration's source stays a visitor until it says otherwise. It can read on, and a claim that a guest has arrived is always yielded to. The threat model said that the next attach ends a former holder's rights. | `holdfast volume dismiss` ends it, but nothing does unasked. [The threat model](../docs/security.md#the-threat-model) says so. |
-| Any write can call itself a resend, and so use the reserve. | **Open**, and there too. From reading. |
 | If one end of a move within a rack is written off and then returns, the two are no longer tied. Should the other two copies then go, the group serves from one rack. | Fixed. The record names each member's rack, and the counted copies must span two. That rule replaced the special case for moves. |
+| Any write can call itself a resend, and so use the reserve. | Fixed since: [each volume gets a share](a-hypervisors-lies.md). |
 | A gateway can name another's volume as stalled in `top` and the dashboard. Nothing is decided from that. | Left. |
 
 | Suspicion | Why not |
@@ -147,4 +147,4 @@ give a wrong answer. Most of its findings need a hostile hypervisor.
 | `6ce5b28`: `old-image-beside-damage` spares reused places | Sound. The old plot could damage the last batch, a limit that the README already stated, and no check changed. A little narrower than needed: it spares what any later batch reused, and nothing counts the seeds that still do damage. Only the planted `understudy-needs-no-second` would show that none do. |
 | `e8e4404`: churn with volumes that skip groups, until six refusals in a row | Stricter. The old workload was blind, not wrong. About half of twice as many seeds keep the old shape, both quotas doubled, and 1,200 fences are the old 400 volumes in three groups. Only "a delete found by a sync" still needs just one seed. |
 | `dcc4645`, read again: `lane/sharing.rs` | **Weaker** in two places, and the old test was not wrong: the design changed. A deep queue that must never be held back now writes 4,000 blocks a second, not 8,000, because the assured rate for 4 KiB writes fell from 20,000 to 5,000. A flood may be squeezed to 4 blocks, not 16. Its ceiling is stricter, 24 for 32, and the committer's test is new. Not a fault test. |
-| `10ff502`: the fuzz target `gateway` excuses a false claim of lost writes | **Weaker, and open.** The old check found a real defect, which was documented and not fixed. The excuse is also **too wide**: after one `Closure::Behind`, any group may be stalled for any reason. It should cover only that group, and only `Stall::BehindGateway`. The other tenant's reads and writes are still checked. |
+| `10ff502`: the fuzz target `gateway` excuses a false claim of lost writes | **Weaker**, and since undone, with [the defect fixed](a-hypervisors-lies.md). The old check found a real defect, which was documented and not fixed. The excuse is also **too wide**: after one `Closure::Behind`, any group may be stalled for any reason. It should cover only that group, and only `Stall::BehindGateway`. The other tenant's reads and writes are still checked. |

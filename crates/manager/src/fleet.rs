@@ -10,7 +10,8 @@ use holdfast_block::{DriveId, GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GroupRecord, LaneId, ServerId, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::control::{
-    CopyState, DriveReport, DriveState, LaneReport, Report, Stall, VolumeReport, VolumeState,
+    CopyReport, CopyState, DriveReport, DriveState, LaneReport, Report, Stall, VolumeReport,
+    VolumeState,
 };
 use holdfast_wire::traffic::Traffic;
 
@@ -191,11 +192,20 @@ impl<'a> View<'a> {
 
     /// What a copy says of itself, if its drive is up and it is speaking of this very config.
     pub fn copy(self, group: &GroupRecord, drive: DriveId) -> Option<&'a CopyState> {
+        self.copy_report(group, drive).map(|copy| &copy.state)
+    }
+
+    /// Whether the group's primary keeps the lead for a gateway that cannot reach the first member.
+    pub fn has_stand_in(self, group: &GroupRecord) -> bool {
+        self.copy_report(group, group.primary).is_some_and(|copy| copy.stands_in)
+    }
+
+    fn copy_report(self, group: &GroupRecord, drive: DriveId) -> Option<&'a CopyReport> {
         let bay =
             self.bay(drive).filter(|b| b.drive == Some(drive) && b.state == DriveState::Up)?;
         let position = bay.copies.binary_search_by_key(&group.id, |copy| copy.group).ok()?;
         let copy = &bay.copies[position];
-        (copy.route.0 == group.config).then_some(&copy.state)
+        (copy.route.0 == group.config).then_some(copy)
     }
 
     pub fn is_serving(self, group: &GroupRecord) -> bool {

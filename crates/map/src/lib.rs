@@ -7,6 +7,7 @@ mod endpoint;
 mod group;
 mod loss;
 mod permit;
+mod receipt;
 mod visits;
 mod volume;
 
@@ -14,5 +15,6 @@ pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, RackId, ServerId, Sha
 pub use group::{GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Relocation, Route, Site};
 pub use loss::AcceptedLoss;
 pub use permit::{Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
+pub use receipt::{ReceiptKey, SavedReceipt};
 pub use visits::{Asker, Handover, Move, Reason, Terms, Visitor, Visits};
 pub use volume::{Backing, CacheMode, Claim, Grant, RateLimits, Source, VolumeSpec};

@@ -11,7 +11,7 @@ use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
-use crate::GatewayId;
+use crate::{GatewayId, ReceiptKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit {
@@ -112,6 +112,10 @@ impl PermitKey {
 
     pub fn has_given(&self, receipt: Tag, revision: u64) -> bool {
         self.mac("revision", &revision).verify_truncated_left(&receipt.0).is_ok()
+    }
+
+    pub fn for_saved_receipts(&self) -> ReceiptKey {
+        ReceiptKey::new(&tag_of(self.mac("saved receipts", &())).0)
     }
 
     fn mac(&self, purpose: &str, value: &impl Serialize) -> Hmac<Sha256> {

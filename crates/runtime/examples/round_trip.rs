@@ -129,7 +129,7 @@ fn write_of(count: u16) -> Message {
         },
         payload: Some(Payload { checksums: vec![Checksum(1); blocks], bytes }),
         parent_relation: stream::ParentRelation::Ground,
-        resend: false,
+        acknowledged: false,
         report_held: false,
         heavy: false,
     };

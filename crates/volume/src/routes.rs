@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use holdfast_block::{Epoch, GroupId, Time, Version, VolumeId};
-use holdfast_map::{Claim, Route, ShardId, Site};
+use holdfast_block::{Epoch, GroupId, Time, VolumeId};
+use holdfast_map::{Claim, Route, SavedReceipt, ShardId, Site};
 use holdfast_wire::stream::{Request, StreamId};
 use rustc_hash::FxHashMap;
 
@@ -31,7 +31,7 @@ pub struct Group {
     /// The highest that any stream has opened in.
     pub epoch: Epoch,
     /// The highest that was ever reported durable.
-    pub saved: Version,
+    pub saved: SavedReceipt,
     /// A stream that speaks for the group when asking for its route.
     asker: Option<(VolumeId, Claim)>,
     streams: BTreeSet<RouteUser>,
@@ -86,8 +86,8 @@ impl Routes {
         if !is_news || !route.is_sound() {
             return Vec::new();
         }
-        if group.saved.epoch.config < route.record.history_from {
-            group.saved = Version::ZERO;
+        if group.saved.version.epoch.config < route.record.history_from {
+            group.saved = SavedReceipt::NONE;
         }
         let old = group.primary();
         (group.route, group.searched_at) = (Some(route), None);

@@ -207,6 +207,9 @@ pub struct CopyReport {
     pub state: CopyState,
     /// Roughly how much it holds, for the balancer.
     pub blocks: u64,
+    /// It keeps the lead for minutes, because a gateway has again and again failed to reach the
+    /// group's first member.
+    pub stands_in: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

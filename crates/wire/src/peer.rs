@@ -279,6 +279,9 @@ pub struct Ack {
     /// The data blocks that the primary may send, counted from the `Follow`.
     pub credits: u64,
     pub room: Room,
+    /// While room is short, how many blocks of the drive's reserve one volume may have used in this
+    /// group. It falls as the reserve is used, so that some is always left for other volumes.
+    pub reserve_share: Option<u64>,
     /// What is left of the drive's directory is kept for writes, so only modest trims may add objects.
     pub is_crowded: bool,
     /// Not even those may.

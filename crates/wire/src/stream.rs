@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Payload, Version, VolumeId};
-use holdfast_map::{Claim, Route, Signed};
+use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Payload, VolumeId};
+use holdfast_map::{Claim, Route, SavedReceipt, Signed};
 use serde::{Deserialize, Serialize};
 
 /// The most blocks of data in one write. Zeroes and reads may span a whole object.
@@ -42,7 +42,7 @@ pub enum Request {
     Open {
         /// The highest version that the lane was ever told is durable in this group. A group whose
         /// history is shorter has lost data, and refuses.
-        saved: Version,
+        saved: SavedReceipt,
         /// The generation before the claim's yielded the volume, and so has stopped reading.
         handed_over: bool,
     },
@@ -106,8 +106,8 @@ pub struct Write {
     /// `None` writes zeros.
     pub payload: Option<Payload>,
     pub parent_relation: ParentRelation,
-    /// It may have taken effect on an earlier stream, so it waits for room and is never refused.
-    pub resend: bool,
+    /// The guest has been told that it succeeded, so it waits for room and is never refused.
+    pub acknowledged: bool,
     /// Report when it is held, and not only when it is durable.
     pub report_held: bool,
     /// Its volume is writing as much as it can, so other floods need not make way for it.
@@ -126,7 +126,8 @@ pub enum Reply {
         epoch: Epoch,
     },
     Progress(Progress),
-    /// The write had no effect, because a copy's drive is full. Its number is used up.
+    /// The write was not carried out, because a copy's drive is full. Its number is used up. If an
+    /// earlier stream carried it out, that is durable by now.
     NoSpace {
         epoch: Epoch,
         number: u64,
@@ -154,7 +155,7 @@ pub struct Progress {
     /// not believe this report.
     pub refused: u64,
     /// The group's durable watermark.
-    pub saved: Version,
+    pub saved: SavedReceipt,
     /// Another volume, not a heavy one, has lately written to the primary's shard.
     pub crowded: bool,
 }

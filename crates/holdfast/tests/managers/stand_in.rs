@@ -200,6 +200,7 @@ impl StandIn {
             group: route.record.id,
             route: route.freshness(),
             blocks: 0,
+            stands_in: false,
             state: match route.record.primary == drive {
                 _ if self.proposal(&route.record).is_some() => CopyState::Peering,
                 true => CopyState::Serving,

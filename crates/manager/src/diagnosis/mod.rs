@@ -7,6 +7,7 @@ mod drives;
 mod groups;
 mod notices;
 
+use holdfast_map::GroupRecord;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
@@ -70,10 +71,19 @@ fn examine_balance(view: View, need: &Need, status: &mut Status) {
         groups => Some(format!("Groups that are moving a copy to another drive: {groups}.")),
     };
     status.notes.extend(note);
+    let stand_ins = view.map.groups.values().filter(|group| view.has_stand_in(group)).count();
+    if stand_ins > 0 {
+        status.notes.push(format!(
+            "Groups that are led from another drive, because a gateway has repeatedly failed to \
+             reach their usual primary: {stand_ins}. Check the hypervisors' networks."
+        ));
+    }
+    let is_led_as_planned =
+        |group: &GroupRecord| group.primary == group.members[0].drive || view.has_stand_in(group);
     status.balanced = status.healthy
         && matches!(need, Need::Nothing)
         && status.drains.iter().all(|drain| drain.copies_left == 0)
-        && view.map.groups.values().all(|group| group.primary == group.members[0].drive);
+        && view.map.groups.values().all(is_led_as_planned);
 }
 
 /// Whether the cluster has all the groups that it is going to have for now.

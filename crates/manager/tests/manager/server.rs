@@ -176,6 +176,7 @@ impl Server {
                     group: route.record.id,
                     route: route.freshness(),
                     blocks: script.size(route.record.id),
+                    stands_in: false,
                     state: state(&route.record, bay.drive, working, script),
                 })
                 .collect(),

@@ -10,12 +10,13 @@ mod pace;
 mod post;
 mod rare;
 mod room;
+mod stand_ins;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, GroupId, Time, Version};
-use holdfast_map::{LaneId, Proposal, Route};
+use holdfast_map::{LaneId, Proposal, ReceiptKey, Route};
 use holdfast_store::{Change, Entry, Refusal, Store, Ticket};
 use holdfast_wire::control::DriveCounters;
 use holdfast_wire::peer::{Body, Envelope, FenceRoom};
@@ -28,6 +29,7 @@ pub use pace::{Pace, Slot};
 pub use post::Post;
 pub use rare::{Rare, RarePaths};
 pub use room::Reservations;
+pub use stand_ins::StandIns;
 
 use crate::config::Timing;
 
@@ -38,6 +40,7 @@ pub struct Shared {
     pub post: Post,
     pub links: Links,
     pub crowd: Crowd,
+    pub receipts: ReceiptKey,
     pub rare: RarePaths,
     pub last_nonce: u64,
 }
@@ -62,8 +65,7 @@ pub struct Local {
     pub patient_until: Time,
     /// Until then, the drive asks not to be counted again.
     pub resting_until: Time,
-    /// Until then, it hands no group back: some gateway cannot reach their usual primary.
-    pub stays_primary_until: Time,
+    pub stand_ins: StandIns,
     /// Whom to wake as changes become durable, in order.
     pub awaiting: VecDeque<(Ticket, GroupId)>,
 }

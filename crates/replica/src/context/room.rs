@@ -3,6 +3,9 @@
 //! Invariant: the credits outstanding never add up to more than the store will accept, and new
 //! writes stop while there is still a reserve for resends and for peering.
 
+use std::collections::BTreeMap;
+
+use holdfast_block::{GroupId, VolumeId};
 use holdfast_store::Space;
 use holdfast_wire::peer::{FenceRoom, Room};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
@@ -20,6 +23,9 @@ const NOTES_FOR_DELETES: u64 = 32;
 pub struct Reservations {
     outstanding: u64,
     pub groups: usize,
+    /// In the groups that this drive leads: the blocks that each volume has been allowed out of the
+    /// copies' reserves, since they last had plenty of room.
+    pub reserve_used: BTreeMap<GroupId, BTreeMap<VolumeId, u64>>,
 }
 
 impl Reservations {
@@ -37,6 +43,12 @@ impl Reservations {
         } else {
             Room::Full
         }
+    }
+
+    /// A volume that goes on taking its share in every group stops with half of the reserve left.
+    pub fn reserve_share(&self, space: Space) -> Option<u64> {
+        let is_short = self.room(space) != Room::Plenty;
+        is_short.then(|| self.spare(space) / self.groups.max(1) as u64)
     }
 
     /// Each group may add a few more after it has been told of the last room.

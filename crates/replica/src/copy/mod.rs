@@ -47,6 +47,12 @@ impl Roles {
     /// Takes up whatever role the route gives this copy.
     pub fn take_role(&mut self, cx: &mut Context) {
         let record = &cx.route.record;
+        cx.local.stand_ins.note_record(
+            cx.shared.now,
+            cx.shared.timing.silence,
+            record,
+            cx.local.id,
+        );
         self.role = if record.primary == cx.me() {
             Role::Primary(Box::new(Primary::start(cx, self.member.promised())))
         } else if record.counts(cx.me()) {
@@ -134,7 +140,12 @@ impl Roles {
                     return cx.reply(lane, stream, Reply::Located(cx.route.clone()));
                 }
                 if let Role::Watch(watch) = role {
-                    watch.handle_complaint(cx, unheard_for, self.member.is_adrift());
+                    watch.handle_complaint(
+                        cx,
+                        (lane, stream.volume),
+                        unheard_for,
+                        self.member.is_adrift(),
+                    );
                 }
                 // Until after the lane has asked again, so that it always has a question waiting.
                 let until = cx.now() + cx.timing().heartbeat * 2;

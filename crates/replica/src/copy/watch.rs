@@ -5,16 +5,15 @@
 
 use std::time::Duration;
 
-use holdfast_block::{DriveId, Time};
+use holdfast_block::{DriveId, Time, VolumeId};
+use holdfast_map::LaneId;
+use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
 
 use super::config_proposal::ConfigProposal;
 use super::prepare_round::{Answer, PrepareRound, Question};
 use super::votes::Verdict;
 use crate::context::{Context, Rare};
-
-/// In units of the timing's silence: how long a copy that took over for a gateway's sake stays.
-const STAND_IN_FOR: u32 = 32;
 
 #[derive(Default)]
 pub struct Watch {
@@ -48,7 +47,13 @@ impl Watch {
     }
 
     /// A gateway is waiting for the primary. If only their link is broken, it would wait for ever.
-    pub fn handle_complaint(&mut self, cx: &mut Context, unheard_for: Duration, adrift: bool) {
+    pub fn handle_complaint(
+        &mut self,
+        cx: &mut Context,
+        (lane, volume): (LaneId, VolumeId),
+        unheard_for: Duration,
+        adrift: bool,
+    ) {
         self.handle_rumour(cx, adrift);
         let (now, timing) = (cx.now(), cx.timing());
         // After a power cut, gateways find the servers again in no particular order.
@@ -59,9 +64,19 @@ impl Watch {
         let since = *self.complained.get_or_insert(now);
         // One complaint proves nothing: the gateway may itself have been paused.
         let is_lasting = unheard_for > timing.silence && now - since > timing.heartbeat * 2;
-        if is_lasting && self.answered > since && !adrift {
-            cx.local.stays_primary_until = now + timing.silence * STAND_IN_FOR;
+        if !is_lasting || self.answered <= since || adrift {
+            return;
+        }
+        let mut has_budget =
+            cx.local.stand_ins.admit(now, cx.shared.timing.silence, &cx.route.record, lane.gateway);
+        if planted("complaints-unlimited") {
+            has_budget = true;
+        }
+        if has_budget {
             self.config_proposal.hand_over(cx, cx.me(), Rare::PrimaryMovedForGateway);
+        } else {
+            let why = "it has complained of one primary after another";
+            cx.shared.post.note_refusal(now, lane, volume, why);
         }
     }
 

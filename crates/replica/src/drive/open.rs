@@ -58,7 +58,7 @@ impl OpenDrive {
             counters: Default::default(),
             patient_until: shared.now,
             resting_until: shared.now,
-            stays_primary_until: shared.now,
+            stand_ins: Default::default(),
             awaiting: VecDeque::new(),
         });
         Self {
@@ -275,6 +275,7 @@ impl OpenDrive {
                 route: cx.route.freshness(),
                 state: roles.state(cx),
                 blocks: cx.local.store.blocks_of(cx.group()),
+                stands_in: cx.local.stand_ins.stays_long(cx.now(), cx.timing().silence, cx.group()),
             });
         });
         copies.extend(self.copies.gone_backwards.iter().map(|(&group, &route)| CopyReport {
@@ -282,6 +283,7 @@ impl OpenDrive {
             route,
             state: CopyState::Stalled(Stall::MapWentBackwards),
             blocks: 0,
+            stands_in: false,
         }));
         let losses = self.copies.iter().flat_map(|(route, roles)| roles.losses(route));
         let (local, space) = (&self.copies.local, self.store().space());

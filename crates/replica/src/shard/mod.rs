@@ -46,6 +46,7 @@ impl Shard {
             timing: config.timing.clone(),
             post: Post::new(config.id),
             links: Links::default(),
+            receipts: config.permits.for_saved_receipts(),
             rare: RarePaths::new(),
             crowd: Default::default(),
             last_nonce: config.entropy,

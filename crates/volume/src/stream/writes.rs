@@ -24,10 +24,9 @@ struct Unsaved {
     payload: Option<Payload>,
     covers_parents: bool,
     debt: Debt,
-    /// These three are of its latest sending.
+    /// These two are of its latest sending.
     number: u64,
     sent_at: Time,
-    resent: bool,
 }
 
 /// What the gateway owes for a write.
@@ -75,15 +74,7 @@ impl Writes {
     }
 
     fn push(&mut self, extent: Extent, (payload, covers_parents): Contents, debt: Debt) {
-        let write = Unsaved {
-            extent,
-            payload,
-            covers_parents,
-            debt,
-            number: 0,
-            sent_at: Time(0),
-            resent: false,
-        };
+        let write = Unsaved { extent, payload, covers_parents, debt, number: 0, sent_at: Time(0) };
         self.queue.push_back(write);
     }
 
@@ -112,7 +103,7 @@ impl Writes {
                 Debt::Durability(_) => cx.rare.count(Rare::AcknowledgedWriteResent),
                 Debt::Answer(..) => cx.rare.count(Rare::UnansweredWriteResent),
             }
-            self.transmit(cx, channel, true);
+            self.transmit(cx, channel);
         }
         true
     }
@@ -139,10 +130,10 @@ impl Writes {
     ) {
         assert!(self.all_sent(), "a new write must not overtake a resend");
         self.push(extent, contents, Debt::Answer(request, ack));
-        self.transmit(cx, channel, false);
+        self.transmit(cx, channel);
     }
 
-    fn transmit(&mut self, cx: &mut Context, channel: &Channel, resend: bool) {
+    fn transmit(&mut self, cx: &mut Context, channel: &Channel) {
         if self.sent == 0 {
             self.moved_at = cx.now;
         }
@@ -150,14 +141,14 @@ impl Writes {
         self.sent += 1;
         self.last_number += 1;
         self.window_blocks += write.window_blocks();
-        (write.number, write.sent_at, write.resent) = (self.last_number, cx.now, resend);
+        (write.number, write.sent_at) = (self.last_number, cx.now);
         let message = Write {
             epoch: channel.epoch,
             number: write.number,
             extent: write.extent,
             payload: write.payload.clone(),
             parent_relation: write.parent_relation(),
-            resend,
+            acknowledged: matches!(write.debt, Debt::Durability(_)),
             heavy: self.is_heavy,
             report_held: !matches!(write.debt, Debt::Answer(_, Ack::WhenDurable | Ack::CopyUp)),
         };
@@ -240,7 +231,7 @@ impl Writes {
         };
         let write = &self.queue[position];
         let Debt::Answer(request, _) = write.debt else { return Err(OutOfStep) };
-        if write.resent || position < self.held {
+        if position < self.held {
             return Err(OutOfStep);
         }
         let extent = write.extent;

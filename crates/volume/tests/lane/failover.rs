@@ -1,7 +1,7 @@
 //! Streams that end, and primaries that change.
 
-use holdfast_block::Version;
 use holdfast_map::Endpoint;
+use holdfast_map::SavedReceipt;
 use holdfast_volume::Request;
 use holdfast_wire::Node;
 use holdfast_wire::stream::{self, Progress, Reply, ToLane};
@@ -76,8 +76,14 @@ fn a_report_from_an_earlier_stream_is_ignored() {
     rig.groups[0].reply(Reply::Closed(stream::Closure::Reset));
     rig.settle();
     assert_eq!(rig.ask(write(0, 1)), DONE);
-    let late =
-        Progress { epoch, held: 1, durable: 1, refused: 0, saved: Version::ZERO, crowded: false };
+    let late = Progress {
+        epoch,
+        held: 1,
+        durable: 1,
+        refused: 0,
+        saved: SavedReceipt::NONE,
+        crowded: false,
+    };
     rig.groups[0].outbox.push_back(ToLane { stream, reply: Reply::Progress(late) });
     assert_eq!(rig.ask(Request::Flush), None);
 }
@@ -100,7 +106,8 @@ fn a_new_stream_names_what_was_saved() {
     let mut rig = Rig::new();
     assert_eq!(rig.ask(write(0, 1)), DONE);
     rig.save();
-    let saved = rig.groups[0].epoch.at(1);
+    let mut saved = SavedReceipt::NONE;
+    saved.version = rig.groups[0].epoch.at(1);
     rig.groups[0].cut_power();
     rig.groups[0].frozen = true;
     rig.settle();

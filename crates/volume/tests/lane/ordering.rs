@@ -113,6 +113,7 @@ fn a_refusal_that_goes_missing_is_not_taken_for_success() {
     rig.collect();
     rig.groups[0].step();
     rig.groups[0].outbox.clear();
+    rig.groups[0].full = false;
     rig.groups[0].report();
     assert_eq!((rig.answer(tag), rig.ask(read(0))), (DONE, filled(1)));
 }

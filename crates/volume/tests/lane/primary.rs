@@ -6,7 +6,7 @@ use bytes::Bytes;
 use holdfast_block::{
     BLOCK_BYTES, Block, ChecksumKey, Content, DriveId, Epoch, GroupId, LayerId, Version, VolumeId,
 };
-use holdfast_map::{Claim, GroupRecord, RackId, Route, ServerId, ShardId, Site};
+use holdfast_map::{Claim, GroupRecord, RackId, Route, SavedReceipt, ServerId, ShardId, Site};
 use holdfast_wire::stream::*;
 
 use crate::rig::VOLUME;
@@ -52,7 +52,7 @@ fn blocks_of(write: &Write) -> impl Iterator<Item = (u64, Content)> {
 }
 
 fn no_progress(epoch: Epoch) -> Progress {
-    Progress { epoch, held: 0, durable: 0, refused: 0, saved: Version::ZERO, crowded: false }
+    Progress { epoch, held: 0, durable: 0, refused: 0, saved: SavedReceipt::NONE, crowded: false }
 }
 
 impl Primary {
@@ -149,7 +149,7 @@ impl Primary {
             assert!(payload.verifies(&self.key, write.extent));
         }
         (self.progress.held, self.last_was_heavy) = (write.number, write.heavy);
-        if self.full && !write.resend && write.payload.is_some() {
+        if self.full && !write.acknowledged && write.payload.is_some() {
             self.progress.refused += 1;
             return self.reply(Reply::NoSpace { epoch: self.epoch, number: write.number });
         }
@@ -219,7 +219,7 @@ impl Primary {
                 }
             }
             self.progress.durable = self.progress.durable.max(write.number);
-            self.progress.saved = self.epoch.at(write.number);
+            self.progress.saved.version = self.epoch.at(write.number);
         }
     }
 

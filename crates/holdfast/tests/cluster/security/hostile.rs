@@ -1,9 +1,11 @@
 //! A hypervisor with a valid credential, and volumes of its own, goes after another's.
 
 use anyhow::{Context, Result};
-use holdfast_block::{Epoch, Extent, LayerId, Layers, ObjectKey, Payload, Version, VolumeId};
+use holdfast_block::{Epoch, Extent, LayerId, Layers, ObjectKey, Payload, VolumeId};
 use holdfast_campaign::{Cluster, eventually};
-use holdfast_map::{Claim, Endpoint, ManagerId, Permit, PermitKey, Right, Route, Signed};
+use holdfast_map::{
+    Claim, Endpoint, ManagerId, Permit, PermitKey, Right, Route, SavedReceipt, Signed,
+};
 use holdfast_runtime::manager::Client;
 use holdfast_trust::Role;
 use holdfast_wire::Message;
@@ -18,7 +20,7 @@ use super::{await_audit, soon};
 use crate::support::{BLOCK, MIB, connect, expect_at, noise, save, spec, spec_with};
 
 const EVIL: &str = "hypervisor-evil";
-const OPEN: Request = Request::Open { saved: Version::ZERO, handed_over: false };
+const OPEN: Request = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
 
 /// Talks to the primary of the group that holds the victim's first object.
 struct Attacker {
@@ -110,14 +112,14 @@ fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
         |layer| Request::ReadSealed { read: read(first_block(victim, layer, 0)), shape: 0 };
     let write = |epoch: Epoch, number, extent, parent_relation| {
         let payload = Some(Payload::seal(&file.checksum_key(), extent, vec![6; BLOCK].into()));
-        let (resend, report_held, heavy) = (false, true, false);
+        let (acknowledged, report_held, heavy) = (false, true, false);
         Request::Write(Write {
             epoch,
             number,
             extent,
             payload,
             parent_relation,
-            resend,
+            acknowledged,
             report_held,
             heavy,
         })

@@ -421,6 +421,7 @@ fn with_room(cx: &Context, ack: Ack) -> Ack {
     let (space, reservations) = (cx.local.store.space(), &cx.local.reservations);
     Ack {
         room: reservations.room(space),
+        reserve_share: reservations.reserve_share(space),
         is_crowded: space.is_crowded,
         is_overcrowded: space.is_overcrowded,
         room_for_fences: cx.local.room_for_fences(),

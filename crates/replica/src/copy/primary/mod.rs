@@ -307,6 +307,9 @@ impl Serving {
         if reading_since.is_some_and(|since| cx.now() - since > cx.timing().retry()) {
             self.sequencer.sound_out(cx);
         }
+        if self.sequencer.reserve_share().is_none() {
+            cx.local.reservations.reserve_used.remove(&cx.route.record.id);
+        }
         self.sequencer.tick(cx);
         self.roster.tick(cx, &mut self.sequencer);
         let is_waiting =

@@ -3,7 +3,7 @@
 //! Invariant: all that makes a store grow is charged to the credits. A copy that had to refuse a
 //! numbered operation would end the epoch, and the resend would end the next one too.
 
-use holdfast_block::LayerId;
+use holdfast_block::{LayerId, VolumeId};
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Ack, Room};
 use holdfast_wire::stream::{ParentRelation, Write};
@@ -54,6 +54,27 @@ impl Need {
             Self::Data { blocks } => blocks.into(),
             Self::Markers { room, .. } => room.into(),
             Self::Nothing => 0,
+        }
+    }
+
+    /// A write that its guest was told had succeeded is never refused, and may use the reserve. But
+    /// only the gateway knows which writes those are, so beyond its volume's share it waits.
+    pub fn room_in_reserve(self, cx: &Context, sequencer: &Sequencer, volume: VolumeId) -> Room {
+        if planted("reserve-unshared") {
+            return Room::Plenty;
+        }
+        let used =
+            cx.local.reservations.reserve_used.get(&cx.group()).and_then(|it| it.get(&volume));
+        match used.zip(sequencer.reserve_share()) {
+            Some((&used, share)) if used > share && self.blocks() > 0 => Room::Reclaiming,
+            _ => Room::Plenty,
+        }
+    }
+
+    pub fn charge_to_reserve(self, cx: &mut Context, sequencer: &Sequencer, volume: VolumeId) {
+        if sequencer.reserve_share().is_some() {
+            let group = cx.local.reservations.reserve_used.entry(cx.route.record.id).or_default();
+            *group.entry(volume).or_default() += self.blocks();
         }
     }
 

@@ -119,7 +119,7 @@ impl Roster {
             self.config_proposal.recount(cx, staying, Rare::ExcusedCopyDropped);
         } else if first != cx.me()
             && !record.excused.contains(&first)
-            && cx.now() >= cx.local.stays_primary_until
+            && !cx.local.stand_ins.stays(cx.now(), record.id)
             && sequencer
                 .counted()
                 .any(|progress| progress.drive == first && progress.debt.is_zero())

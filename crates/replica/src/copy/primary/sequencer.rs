@@ -106,6 +106,11 @@ impl Sequencer {
         self.counted().map(|progress| progress.ack.room).max().unwrap_or_default()
     }
 
+    /// `None` while every counted copy has plenty of room.
+    pub fn reserve_share(&self) -> Option<u64> {
+        self.counted().filter_map(|progress| progress.ack.reserve_share).min()
+    }
+
     /// Whether an object exists in its layer or any down to `lowest`, or will once this copy has
     /// applied all that is numbered.
     pub fn may_hold(&self, cx: &Context, object: ObjectKey, lowest: LayerId) -> bool {

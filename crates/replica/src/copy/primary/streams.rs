@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use holdfast_block::{Epoch, LayerId, Version, VolumeId};
-use holdfast_map::{LaneId, Right, Scope, Stripe};
+use holdfast_block::{Epoch, LayerId, VolumeId};
+use holdfast_map::{LaneId, Right, SavedReceipt, Scope, Stripe};
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Holder, Operation, Room};
 use holdfast_wire::stream::{
@@ -26,7 +26,7 @@ use crate::context::{Context, Rare};
 pub struct Opening {
     pub lane: LaneId,
     pub id: StreamId,
-    pub saved: Version,
+    pub saved: SavedReceipt,
     pub handed_over: bool,
     pub scope: Scope,
     pub stripe: Stripe,
@@ -76,6 +76,8 @@ pub struct Stream {
     state: State,
     queue: VecDeque<Write>,
     received: u64,
+    /// The group's last operation before this stream, which may be a write that it sends again.
+    opened_after: u64,
     objects_added_by_trims: u64,
     progress: Progress,
     write_blocks: u32,
@@ -180,7 +182,7 @@ impl Streams {
         let current = self.streams.get(&id.volume);
         let asking = current.map_or(Holder::Unclaimed, |stream| Holder::Gateway(stream.id.claim));
         let highest = fences.get(cx, id.volume).holder.max(asking);
-        let is_forgiven = saved.epoch.config < cx.route.record.history_from;
+        let is_forgiven = saved.version.epoch.config < cx.route.record.history_from;
         let refusal = match current {
             _ if highest.is_nobody() => Closure::Deleted,
             _ if highest > Holder::Gateway(id.claim) && !planted("old-claim-accepted") => {
@@ -196,18 +198,29 @@ impl Streams {
                     _ => Closure::Reset,
                 }
             }
-            _ if !is_forgiven && !sequencer.lineage().contains(saved) => {
-                self.is_behind = true;
-                let why = "it says that the group has lost saved writes";
-                cx.shared.post.note_refusal(cx.shared.now, lane, id.volume, why);
-                Closure::Behind
+            _ if !is_forgiven && !sequencer.lineage().contains(saved.version) => {
+                self.judge_claim_of_loss(cx, &opening)
             }
-            _ => return self.replace(cx, sequencer.epoch, opening),
+            _ => return self.replace(cx, sequencer, opening),
         };
         cx.reply(lane, id, Reply::Closed(refusal));
     }
 
-    fn replace(&mut self, cx: &mut Context, epoch: Epoch, opening: Opening) {
+    fn judge_claim_of_loss(&mut self, cx: &mut Context, opening: &Opening) -> Closure {
+        let mut is_genuine = cx.shared.receipts.has_signed(cx.group(), opening.saved);
+        if planted("claim-of-loss-believed") {
+            is_genuine = true;
+        }
+        self.is_behind |= is_genuine;
+        let (closure, why) = match is_genuine {
+            true => (Closure::Behind, "it has a receipt for saved writes that the group lacks"),
+            false => (Closure::Forbidden, "its receipt for saved writes is forged"),
+        };
+        cx.shared.post.note_refusal(cx.shared.now, opening.lane, opening.id.volume, why);
+        closure
+    }
+
+    fn replace(&mut self, cx: &mut Context, sequencer: &Sequencer, opening: Opening) {
         let Opening { lane, id, handed_over, scope, stripe, .. } = opening;
         let stream = Stream {
             lane,
@@ -220,12 +233,13 @@ impl Streams {
             queue: VecDeque::new(),
             received: 0,
             objects_added_by_trims: 0,
+            opened_after: sequencer.last,
             progress: Progress {
-                epoch,
+                epoch: sequencer.epoch,
                 held: 0,
                 durable: 0,
                 refused: 0,
-                saved: Version::ZERO,
+                saved: SavedReceipt::NONE,
                 crowded: false,
             },
             write_blocks: 0,
@@ -319,15 +333,17 @@ impl Streams {
             let Some(write) = stream.queue.front() else { continue };
             let need = Need::of(cx, sequencer, write);
             let blocks = need.blocks();
-            let room = if write.resend {
-                Room::Plenty
+            let room = if write.acknowledged {
+                need.room_in_reserve(cx, sequencer, volume)
             } else {
                 need.room(cx, sequencer, stream.objects_added_by_trims)
             };
+            // The guest may read whatever a refusal leaves in place, so that must be durable.
+            let may_refuse = sequencer.durable >= stream.opened_after;
             let may_go = room == Room::Plenty && (blocks == 0 || waiting_for_room.is_none());
             if is_sealed(cx, fences, write) {
                 stream.close(cx, Closure::Sealed);
-            } else if room == Room::Full {
+            } else if room == Room::Full && may_refuse {
                 if sequencer.room() != Room::Full {
                     cx.count(Rare::MarkerRefused);
                 }
@@ -370,14 +386,8 @@ impl Streams {
         for volume in self.to_report.drain(..) {
             let stream = &self.streams[&volume];
             let crowded = cx.shared.crowd.surrounds(cx.now(), volume);
-            stream.reply(
-                cx,
-                Reply::Progress(Progress {
-                    saved: sequencer.settled(),
-                    crowded,
-                    ..stream.progress
-                }),
-            );
+            let saved = cx.shared.receipts.sign(cx.group(), sequencer.settled());
+            stream.reply(cx, Reply::Progress(Progress { saved, crowded, ..stream.progress }));
         }
     }
 
@@ -423,7 +433,10 @@ fn refuse(cx: &mut Context, stream: &mut Stream) {
 fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need: Need) {
     let write = stream.queue.pop_front().expect("the caller looked at it");
     let blocks = window_cost(&write);
-    let Write { number, extent, payload, report_held, .. } = write;
+    let Write { number, extent, payload, report_held, acknowledged, .. } = write;
+    if acknowledged {
+        need.charge_to_reserve(cx, sequencer, stream.id.volume);
+    }
     let operation = match (payload, need) {
         (Some(payload), _) => Operation::Write { extent, payload },
         (None, Need::Markers { room, .. }) => Operation::Zero { extent, room },

@@ -4,6 +4,9 @@
 //! Invariant: afterwards no group is stalled, and another tenant can read what it wrote before
 //! and write again.
 
+#[cfg(test)]
+mod attacks;
+
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
@@ -15,7 +18,7 @@ use holdfast_volume::{self as guest, Answer, ClientId, GuestId, Origin};
 use holdfast_wire::Message;
 use holdfast_wire::control::{FromManager, LaneReport, ToManager};
 use holdfast_wire::relay::{Body, QuestionId, Relay};
-use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToLane, ToPrimary};
+use holdfast_wire::stream::{Reply, Request, StreamId, ToLane, ToPrimary};
 use serde::Deserialize;
 
 use crate::cluster::{Cluster, HONEST, MANAGER, VOLUME_BYTES, gateway_info, lane_of};
@@ -86,11 +89,10 @@ struct Intruder {
     permits: Vec<Signed>,
     opened: Option<(StreamId, Epoch)>,
     written: HashMap<StreamId, u64>,
+    durable: HashMap<StreamId, u64>,
     /// The honest gateway's last question.
     asked: Option<QuestionId>,
     shared: VolumeId,
-    /// It has claimed that a group lost its writes, a false alarm that docs/security.md owns up to.
-    has_cried_wolf: bool,
 }
 
 pub fn run(bytes: &[u8]) {
@@ -120,17 +122,8 @@ impl Intruder {
         let mut cluster = Cluster::healthy();
         let start = ToManager::StartLane { nonce: 1, gateway: gateway_info(HOSTILE) };
         cluster.send(Endpoint::Lane(lane_of(HOSTILE)), MANAGER, Message::ToManager(start));
-        let (revision, permits, opened, written, asked, shared) = Default::default();
-        let mut this = Self {
-            cluster,
-            revision,
-            permits,
-            opened,
-            written,
-            asked,
-            shared,
-            has_cried_wolf: false,
-        };
+        let (revision, permits, opened, written, durable, asked, shared) = Default::default();
+        let mut this = Self { cluster, revision, permits, opened, written, durable, asked, shared };
         this.take(Step::Wait { millis: 0 });
         this.take(Step::Report(LaneReport::default()));
         let victim = this.cluster.create("victim", HONEST);
@@ -160,7 +153,7 @@ impl Intruder {
             serde_json::to_vec(&response).expect("in JSON");
         }
         let status = self.cluster.manager.status(self.cluster.now);
-        assert!(status.stalled_groups.is_empty() || self.has_cried_wolf, "{:?}", status.problems);
+        assert!(status.stalled_groups.is_empty(), "{:?}", status.problems);
     }
 
     fn send(&mut self, to: Endpoint, message: Message) {
@@ -289,8 +282,8 @@ impl Intruder {
                 Message::ToLane(ToLane { stream, reply: Reply::Opened { epoch } }) => {
                     self.opened = Some((stream, epoch));
                 }
-                Message::ToLane(ToLane { reply: Reply::Closed(Closure::Behind), .. }) => {
-                    self.has_cried_wolf = true;
+                Message::ToLane(ToLane { stream, reply: Reply::Progress(progress) }) => {
+                    self.durable.insert(stream, progress.durable);
                 }
                 Message::Relay(Relay { id, body: Body::Question(_), .. }) => self.asked = Some(id),
                 _ => {}

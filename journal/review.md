@@ -73,7 +73,7 @@ not serve, and kept running its copies' roles. It now fails, with a message that
 | Simulator: snapshots' seeds must do named deeds | The old check was wrong: it demanded deeds that this profile never does. |
 | Simulator: one harmed drive between two calms; a replaced drive stops lying | Narrower, but it is the fault model that the excuses assume. `disaster` still harms several. |
 | Simulator: a delete may wait for a purge | Sound. It is allowed only while some group may need an operator. |
-| `disaster`'s rack cut rests its guests once they are served again | **Weaker**, to spare the host's disk. The cuts still fall under load, but the rest of that rebuild does not. `blank_drives_are_rebuilt_under_load` covers it at a small size. |
+| `disaster`'s rack cut rests its guests once they are served again | **Weaker**, to spare the host's disk. The cuts still fall under load, but the rest of that rebuild does not. Undone since: the guests work until the rebuild has finished. |
 | Rebuilds are cut only on the wiped drive, and once well under way | Stricter. |
 | The test of a stray gateway start was dropped | Its mechanism is gone, and the two-step release has a test of its own. |
 | `9320c43`: power cuts and gateway kills over 40 ms flushes, on smaller drives | Stricter against early promises. But no test killed a gateway over fast drives any more, so one does again. `a_flush_reaches_the_media` asks for two copies, not three, which is all that is promised. |

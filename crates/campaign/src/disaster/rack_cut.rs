@@ -49,9 +49,8 @@ pub fn rack_cut(plan: &Plan, ballast: Ballast) -> Result<Report> {
             for (deed, count) in operator.finish()? {
                 *deeds.entry(deed).or_default() += count;
             }
-            // A store writes to fresh blocks while it has any, so load would fill the sparse files.
-            stage.load.read_back()?;
             await_rebuild(&stage, &mut lookout)?;
+            stage.load.read_back()?;
         }
         in_parallel(&holds, Hold::read_back)?;
         let (objects, least) = (lookout.look()?.objects, 3 * ballast.objects());

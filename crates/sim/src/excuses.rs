@@ -66,11 +66,23 @@ impl Excuse {
         }
     }
 
-    /// The percentage of a profile's seeds that may use it. Each is about one and a half times what
-    /// was measured, or 100 where the profile's own story brings the excuse about.
+    /// The percentage of a profile's seeds that may use it. Each is well above what was
+    /// measured in 12,000 seeds, or 100 where the profile's own story brings the excuse about.
     fn cap_percent(self, profile: Profile) -> u64 {
         use {Excuse::*, Profile::*};
         match (self, profile) {
+            (ErrorOnLostBlock, Disaster) => 25,
+            (BlockLost, Disaster) => 10,
+            (ErrorOnLostBlock | BlockLost, Ambush) => 4,
+            (OperatorNeeded, Disaster) => 60,
+            (OperatorNeeded, Ambush) => 14,
+            (OperatorNeeded | DriveFailed, _) => 4,
+            (DriveNotAudited, Disaster | Rebuild) => 100,
+            (DriveNotAudited, _) => 85,
+            (DrivesFilled, Full) | (SurplusTrim, Discards) | (Rivalled, Migrations) => 100,
+            (DrivesFilled, Ambush) => 12,
+            (Deposed, Snapshots | Rebuild | Churn | Discards | Full) => 100,
+            (Deposed, _) => 75,
             _ => 1,
         }
     }

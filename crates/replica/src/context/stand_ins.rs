@@ -88,7 +88,10 @@ mod tests {
     #[test]
     fn a_gateway_with_a_broken_path_is_never_refused_and_moves_the_primary_seldom() {
         let (me, gateway) = (DriveId(2), GatewayId(1));
-        let mut record = GroupRecord::found(GroupId(0), &[DriveId(1), me, DriveId(3)]);
+        let mut record = GroupRecord::found(
+            GroupId(0),
+            &[1, 2, 3].map(|n| (DriveId(n), holdfast_map::RackId::named(&n.to_string()))),
+        );
         let (mut stand_ins, mut now, mut takeovers) = (StandIns::default(), Time(0), 0);
         while now < Time(0) + Duration::from_secs(3600) {
             assert!(stand_ins.admit(now, SILENCE, &record, gateway));

@@ -154,10 +154,10 @@ both `--all` and `--authority`. With that corrected its seed ran for 170 s more,
 
 1. **Over vhost-user-blk, a write to a full cluster could take effect twice.** Part of it landed and was read, later writes covered that
    part, and then the retry wrote it all again. Fixed in `5eb394b`: only the refused parts are retried. They may still land after
-   later overlapping writes, which [vhost-user.md](../docs/vhost-user.md) now says.
+   later overlapping writes, which [was fixed later](resent-writes.md).
 2. **The same can happen when a gateway restarts** while a write is half done, because one of its groups is stalled. Random load did not
    show it in 36 such rounds; a directed test did, in all 7 blocks that reached that state. It needs a guest that overlaps its own unanswered
-   write. It is not fixed, and is now among the README's limits.
+   write. [It was fixed later](resent-writes.md).
 3. **A SIGHUP during a reload ended the gateway**, silently. The campaign saw it with three reloads a second apart, and bursts of signals
    did it five times in five. Nothing was lost. Fixed in `0f1c4de`, where it survived all five bursts.
 

@@ -78,10 +78,18 @@ pub(crate) struct Op {
     pub connection: ConnectionId,
     pub request: Request,
     pub sent: Moment,
+    /// When and where it was sent again, after lost connections.
+    #[serde(default)]
+    resent: Vec<(Moment, ConnectionId)>,
     pub outcome: Outcome,
 }
 
 impl Op {
+    /// Oldest first.
+    pub fn sendings(&self) -> impl DoubleEndedIterator<Item = (Moment, ConnectionId)> {
+        [(self.sent, self.connection)].into_iter().chain(self.resent.iter().copied())
+    }
+
     pub fn success(&self) -> Option<Moment> {
         match self.outcome {
             Outcome::Succeeded(at) | Outcome::Returned(at, _) => Some(at),
@@ -196,7 +204,7 @@ impl History {
     }
 
     /// The disk's end of the connection is gone. Its unanswered writes may or may not have landed,
-    /// but none may land after a request that is sent from now on. To resend one, `send` it anew.
+    /// but none may land after a request that is sent from now on, unless it is resent.
     pub fn connection_lost(&mut self, connection: ConnectionId) {
         let step = self.step();
         let lost = &mut self.connections[connection.0 as usize].lost;
@@ -215,7 +223,28 @@ impl History {
         assert!(request.extent().is_none_or(Extent::is_well_formed), "cannot judge a {request}");
         let id = OpId(u32::try_from(self.ops.len()).expect("a history holds 2^32 requests"));
         let sent = self.moment(now);
-        self.ops.push(Op { connection, request, sent, outcome: Outcome::Unanswered });
+        self.ops.push(Op {
+            connection,
+            request,
+            sent,
+            resent: Vec::new(),
+            outcome: Outcome::Unanswered,
+        });
+        id
+    }
+
+    /// Sends again a request that a lost connection left unanswered. A guest never learns of the
+    /// loss, so a write stays one write, with the same data: it may take effect only once. Anything
+    /// else is recorded as a new request. Returns the id under which to record the answer.
+    pub fn resend(&mut self, now: Duration, connection: ConnectionId, id: OpId) -> OpId {
+        let op = self.op(id);
+        assert!(op.answer().is_none(), "only an unanswered request is resent");
+        let is_same_guest = self.guest(op) == self.connections[connection.0 as usize].guest;
+        if !op.request.modifies() || !is_same_guest {
+            return self.send(now, connection, op.request);
+        }
+        let at = self.moment(now);
+        self.ops[id.0 as usize].resent.push((at, connection));
         id
     }
 
@@ -293,7 +322,7 @@ impl History {
             && self.inherited.len() <= self.ops.len()
             && self.ops.is_sorted_by_key(|op| op.sent.step)
             && self.ops.iter().all(|op| {
-                (op.connection.0 as usize) < self.connections.len()
+                op.sendings().all(|(_, on)| (on.0 as usize) < self.connections.len())
                     && op.request.extent().is_none_or(Extent::is_well_formed)
                     && has_its_data(op)
             })
@@ -337,8 +366,19 @@ impl History {
 
     /// The step by which `op` has taken effect, if it ever does.
     pub(crate) fn deadline(&self, op: &Op) -> Step {
-        let lost = self.connections[op.connection.0 as usize].lost;
-        op.answer().map_or(if lost > op.sent.step { lost } else { NEVER }, |at| at.step)
+        self.end_of_sending(op, op.sendings().next_back().expect("it was sent"))
+    }
+
+    /// When one sending of `op` was answered, or was lost with its connection.
+    pub(crate) fn end_of_sending(
+        &self,
+        op: &Op,
+        (sent, connection): (Moment, ConnectionId),
+    ) -> Step {
+        let lost = self.connections[connection.0 as usize].lost;
+        let is_last = op.resent.last().is_none_or(|(last, _)| last.step == sent.step);
+        let answer = op.answer().filter(|_| is_last);
+        answer.map_or(if lost > sent.step { lost } else { NEVER }, |at| at.step)
     }
 
     pub(crate) fn needs_no_flush(&self, op: &Op) -> bool {

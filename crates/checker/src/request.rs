@@ -86,6 +86,10 @@ impl Request {
         matches!(self, Self::Write { .. } | Self::Zero { .. })
     }
 
+    pub fn overlaps(self, other: Self) -> bool {
+        self.extent().zip(other.extent()).is_some_and(|(own, other)| own.overlaps(other))
+    }
+
     pub(crate) fn is_fua(self) -> bool {
         matches!(self, Self::Write { fua: true, .. } | Self::Zero { fua: true, .. })
     }

@@ -334,3 +334,20 @@ fn a_deposed_guest_neither_writes_nor_reads_stale_data() {
         }
     }
 }
+
+#[test]
+fn a_resent_write_takes_effect_only_once() {
+    for was_seen_before in [false, true] {
+        let mut s = Script::new();
+        let (op, first) = s.start_write();
+        if was_seen_before {
+            s.read(&first);
+        }
+        s.write();
+        s.reconnect();
+        let op = s.history.resend(s.now, s.connection, op);
+        s.history.succeeded(s.now, op);
+        s.read(&s.payload(op, 4096));
+        s.expect(if was_seen_before { &[FreshReads] } else { &[] });
+    }
+}

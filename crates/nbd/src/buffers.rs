@@ -98,6 +98,8 @@ pub struct Outbox {
     sealed: VecDeque<Bytes>,
     sealed_bytes: usize,
     open: BytesMut,
+    /// Since the connection began.
+    pub sent_bytes: u64,
 }
 
 impl Outbox {
@@ -134,6 +136,7 @@ impl Outbox {
     }
 
     pub fn sent(&mut self, mut bytes: usize) {
+        self.sent_bytes += bytes as u64;
         while let Some(front) = self.sealed.front_mut() {
             let part = bytes.min(front.len());
             self.sealed_bytes -= part;

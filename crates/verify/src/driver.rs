@@ -3,7 +3,7 @@
 //! Invariant: a request is in the history before its first byte is sent, and an answer enters it
 //! only after its last byte has arrived.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, TryRecvError};
@@ -63,8 +63,10 @@ pub(crate) struct Driver {
     activity: Activity,
     deposed: bool,
     links: Vec<Link>,
-    /// Resends and read-backs. They go ahead of new load.
-    backlog: VecDeque<(Request, Option<Instant>)>,
+    /// What lost connections left unanswered. It goes first, in order, and on one connection.
+    resends: BTreeMap<OpId, Flight>,
+    /// Read-backs. They go ahead of new load.
+    backlog: VecDeque<Request>,
     /// New load waits until all that is in the backlog has been answered.
     reading_back: bool,
     audit_due: bool,
@@ -89,6 +91,7 @@ impl Driver {
             activity: Activity::Mixed,
             deposed: false,
             links: Vec::new(),
+            resends: BTreeMap::new(),
             backlog: VecDeque::new(),
             reading_back: false,
             audit_due: false,
@@ -132,6 +135,7 @@ impl Driver {
             Order::Reboot => {
                 self.links.clear();
                 self.gauge.in_flight.store(0, Ordering::Relaxed);
+                self.resends.clear();
                 self.backlog.clear();
                 self.recorder.with(|history, _| history.guest_died());
                 self.read_back();
@@ -144,14 +148,14 @@ impl Driver {
     }
 
     pub fn read_back(&mut self) {
-        self.backlog.extend(self.generator.read_back().map(|read| (read, None)));
+        self.backlog.extend(self.generator.read_back());
         self.reading_back = true;
     }
 
     fn report(&self) -> Progress {
         let flights = self.links.iter().flat_map(|link| link.flights.values());
         Progress {
-            outstanding: self.in_flight() + self.backlog.len(),
+            outstanding: self.in_flight() + self.resends.len() + self.backlog.len(),
             oldest_unanswered: flights.map(|flight| flight.since).min(),
             ..self.progress.clone()
         }
@@ -185,17 +189,20 @@ impl Driver {
         if self.links.is_empty() {
             return;
         }
+        for Flight { op, request, since } in std::mem::take(&mut self.resends).into_values() {
+            let op = self.recorder.with(|history, now| history.resend(now, self.links[0].id, op));
+            self.transmit(0, Flight { op, request, since });
+        }
         if std::mem::take(&mut self.audit_due) && self.backlog.len() < MAXIMUM_PROBES {
-            self.backlog.extend(self.generator.audit().map(|read| (read, None)));
+            self.backlog.extend(self.generator.audit());
         }
         self.reading_back &= self.in_flight() + self.backlog.len() > 0;
         let now = Instant::now();
         while self.in_flight() < self.workload.depth {
-            let Some((request, since)) = self.backlog.pop_front().or_else(|| self.new_load(now))
-            else {
+            let Some(request) = self.backlog.pop_front().or_else(|| self.new_load(now)) else {
                 break;
             };
-            self.send(request, since.unwrap_or(now));
+            self.send(request, now);
         }
         // A stall fills the queue with requests from before it, which say nothing of promise 5.
         if now.saturating_duration_since(self.last_sent) > SUSPICIOUS
@@ -217,7 +224,7 @@ impl Driver {
         }
     }
 
-    fn new_load(&mut self, now: Instant) -> Option<(Request, Option<Instant>)> {
+    fn new_load(&mut self, now: Instant) -> Option<Request> {
         if self.reading_back || self.next_due > now {
             return None;
         }
@@ -238,15 +245,20 @@ impl Driver {
             let longest_burst = Duration::from_millis(10);
             self.next_due = self.next_due.max(now - longest_burst) + Duration::from_secs(1) / rate;
         }
-        Some((request, None))
+        Some(request)
     }
 
     fn send(&mut self, request: Request, since: Instant) {
+        let index = self.cookie as usize % self.links.len();
+        let op =
+            self.recorder.with(|history, now| history.send(now, self.links[index].id, request));
+        self.transmit(index, Flight { op, request, since });
+    }
+
+    fn transmit(&mut self, index: usize, Flight { op, request, since }: Flight) {
         self.cookie += 1;
         self.last_sent = Instant::now();
-        let index = self.cookie as usize % self.links.len();
         let link = &mut self.links[index];
-        let op = self.recorder.with(|history, now| history.send(now, link.id, request));
         let (offset, length) = request.extent().map_or((0, 0), |it| (it.offset, it.length as u32));
         let command = match request {
             Request::Read(_) => Command::Read { offset, length },
@@ -334,12 +346,10 @@ impl Driver {
         let link = self.links.remove(index);
         self.recorder.with(|history, _| history.connection_lost(link.id));
         self.progress.connections_lost += 1;
-        let mut flights: Vec<_> = link.flights.into_values().collect();
-        flights.sort_unstable_by_key(|flight| flight.op);
-        for flight in flights.into_iter().rev() {
+        for flight in link.flights.into_values() {
             let flushes = usize::from(flight.request == Request::Flush);
             self.gauge.in_flight.fetch_sub(flushes, Ordering::Relaxed);
-            self.backlog.push_front((flight.request, Some(flight.since)));
+            self.resends.insert(flight.op, flight);
         }
         self.audit_due = true;
     }

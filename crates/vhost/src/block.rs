@@ -60,6 +60,14 @@ pub enum Command {
 }
 
 impl Command {
+    pub(crate) fn changed_bytes(&self) -> Option<Range<u64>> {
+        match *self {
+            Self::Write { offset, ref data, .. } => Some(offset..offset + data.len() as u64),
+            Self::Zero { offset, length, .. } => Some(offset..offset + u64::from(length)),
+            Self::Read { .. } | Self::Flush => None,
+        }
+    }
+
     /// A guest that has changed its request meanwhile gets all of the new one.
     pub(crate) fn narrowed_to(self, part: Range<u64>) -> Self {
         let covers = |offset: u64, length: u64| offset <= part.start && part.end - offset <= length;

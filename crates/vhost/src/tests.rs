@@ -267,6 +267,27 @@ fn only_the_refused_parts_of_a_write_are_tried_again() {
 }
 
 #[test]
+fn no_write_overtakes_one_that_waits_for_space() {
+    let mut rig = Rig::new(true);
+    let zero = |block: u64| Command::Zero { offset: block * 4096, length: 8192, fua: false };
+    rig.offer([write(0)]);
+    let refused = rig.take_all().0[0];
+    rig.device.defer(refused, Vec::new()).unwrap();
+    // The third overlaps only the second, which must wait for the first.
+    for (cookie, command) in (1..).zip([zero(0), write(1), zero(2)]) {
+        rig.client.submit(cookie, command);
+    }
+    rig.client.send().unwrap();
+    assert_eq!(rig.take_all().1, [zero(2)]);
+    rig.device.retry_deferred();
+    for next in [write(0), zero(0), write(1)] {
+        let (tags, commands) = rig.take_all();
+        assert_eq!(commands, [next]);
+        rig.finish(tags[0]);
+    }
+}
+
+#[test]
 fn a_stop_waits_for_every_answer_and_then_for_a_flush() {
     let mut rig = Rig::new(true);
     rig.offer([write(0)]);

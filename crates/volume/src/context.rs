@@ -147,6 +147,8 @@ rare_paths! {
     WritesDiscarded => "gateway: retained writes discarded",
     RetentionFull => "gateway: no room to retain",
     WriteRefused => "gateway: write refused for lack of space",
+    RequestFollowed => "gateway: request waited for an overlapping write's answer",
+    FollowerRefused => "gateway: write refused behind a refused write",
     BlockMerged => "gateway: partial block merged",
     BlockLost => "gateway: lost block reported",
     FloodRestrained => "gateway: flood held back for others",

@@ -8,6 +8,8 @@ use bytes::Bytes;
 use holdfast_block::VolumeId;
 use holdfast_map::VolumeSpec;
 
+use crate::Receipt;
+
 /// Offsets and lengths are multiples of this.
 pub const SECTOR_BYTES: u64 = 512;
 /// The longest read or write, and the most that one status request describes.
@@ -67,6 +69,18 @@ impl Request {
     pub(crate) fn is_write(&self) -> bool {
         matches!(self, Self::Write { .. } | Self::Zero { .. })
     }
+
+    /// The bytes that it reads or changes, if there are any. They may lie outside the volume.
+    pub(crate) fn bytes(&self) -> Option<Range<u64>> {
+        let (offset, length) = match *self {
+            Self::Write { offset, ref data, .. } => (offset, data.len() as u64),
+            Self::Read { offset, length }
+            | Self::Zero { offset, length, .. }
+            | Self::Status { offset, length } => (offset, length.into()),
+            Self::Flush | Self::Changes { .. } => return None,
+        };
+        Some(offset..offset.checked_add(length)?).filter(|bytes| !bytes.is_empty())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,8 +89,10 @@ pub struct Completion {
     pub tag: u64,
     pub result: Result<Answer, Error>,
     /// With [`Error::NoSpace`], the bytes that were not written. The others have taken effect, so a
-    /// retry must leave them out.
+    /// retry must leave them out. If none are named, nothing was written.
     pub refused: Vec<Range<u64>>,
+    /// Until it is given back, no request that overlaps this write starts.
+    pub receipt: Option<Receipt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

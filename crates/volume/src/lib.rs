@@ -27,6 +27,6 @@ pub use guest::{
     SECTOR_BYTES, Span,
 };
 pub use host::{Host, Program, Region, Resident, SimulatedHost};
-pub use lane::{Lane, Outlook};
+pub use lane::{Lane, Outlook, Receipt};
 pub use meter::{Meter, Totals};
 pub use retention::FORMAT as RETENTION_FORMAT;

@@ -7,31 +7,39 @@
 use std::collections::VecDeque;
 
 use super::{Finding, Limits};
-use crate::history::Op;
+use crate::history::{Moment, Op, Step};
 use crate::{History, Promise, Request, Verdict};
 
 pub(super) fn judge(history: &History, limits: &Limits, verdict: &mut Verdict) {
+    if history.outages.is_empty() {
+        return;
+    }
+    let each = history.ops().flat_map(|(id, op)| op.sendings().map(move |sending| (sending, id)));
+    let mut sendings: Vec<_> = each.collect();
+    sendings.sort_by_key(|((sent, _), _)| sent.step);
     for outage in &history.outages {
         let began = outage.began.time();
-        let mut stuck_writes = VecDeque::<&Op>::new();
-        let during = history.ops().skip_while(|(_, op)| op.sent.step < outage.began.step);
-        for (id, op) in during.take_while(|(_, op)| op.sent.step < outage.ended) {
+        // Each with when it was sent, and until when it went unanswered.
+        let mut stuck_writes = VecDeque::<(&Op, Moment, Step)>::new();
+        let before = |step| sendings.partition_point(|((sent, _), _)| sent.step < step);
+        for &(sending, id) in &sendings[before(outage.began.step)..before(outage.ended)] {
+            let op = history.op(id);
             let forbidden = match op.request {
                 Request::Write { extent, .. } | Request::Zero { extent, .. }
                     if outage.scope.touches(extent) =>
                 {
-                    stuck_writes.push_back(op);
+                    stuck_writes.push_back((op, sending.0, history.end_of_sending(op, sending)));
                     true
                 }
                 Request::Flush => {
-                    while stuck_writes.front().is_some_and(|w| history.deadline(w) < op.sent.step) {
+                    while stuck_writes.front().is_some_and(|&(.., end)| end < op.sent.step) {
                         stuck_writes.pop_front();
                     }
                     let since = |time| op.sent.time().saturating_sub(time);
                     since(began) > limits.silence
-                        || stuck_writes.front().is_some_and(|write| {
+                        || stuck_writes.front().is_some_and(|(write, sent, _)| {
                             history.guest(write) == history.guest(op)
-                                && since(write.sent.time()) > limits.unanswered
+                                && since(sent.time()) > limits.unanswered
                         })
                 }
                 _ => continue,

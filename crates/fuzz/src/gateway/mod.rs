@@ -140,7 +140,11 @@ impl Intruder {
         self.cluster.lane.submit(self.cluster.now, VICTIM, 0, request);
         let mut answer = None;
         self.cluster.run_until(PATIENCE, |cluster| {
-            let mut completions = std::iter::from_fn(|| cluster.lane.poll_completion());
+            let mut completions = std::iter::from_fn(|| {
+                let completion = cluster.lane.poll_completion()?;
+                completion.receipt.into_iter().for_each(|it| cluster.lane.confirm_delivery(it));
+                Some(completion)
+            });
             answer = completions.find(|it| it.client == VICTIM);
             answer.is_some()
         });

@@ -285,6 +285,11 @@ impl Session {
         !self.outbox.is_empty()
     }
 
+    /// The output that has yet to be written, as positions among all the bytes of the connection.
+    pub fn unsent_output(&self) -> std::ops::Range<u64> {
+        self.outbox.sent_bytes..self.outbox.sent_bytes + self.outbox.len() as u64
+    }
+
     pub fn requests_in_flight(&self) -> usize {
         self.requests_in_flight
     }

@@ -3,13 +3,14 @@
 //! Invariant: one turn takes a bounded amount from it and never waits for it, so a client that
 //! floods, dribbles or reads nothing slows only its own volume.
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 
 use holdfast_block::VolumeId;
 use holdfast_nbd::server::{Event, Exports, Limits, Session};
 use holdfast_trust::Certificate;
-use holdfast_volume::{Answer, ClientId, Error, Lane, Origin, Request};
+use holdfast_volume::{ClientId, Completion, Lane, Origin, Receipt, Request};
 use mio::event::Source;
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
@@ -52,6 +53,8 @@ pub struct Connection {
     session: Session,
     /// By the tag that the lane knows the request by.
     tickets: Slab<Unanswered>,
+    /// Of the answers that are not yet in the socket, each with where it ends in the output.
+    receipts: VecDeque<(u64, Receipt)>,
     pub origin: Origin,
     pub volume: VolumeId,
     /// Of a client that came over TCP.
@@ -92,6 +95,7 @@ impl Connection {
             session,
             client: None,
             tickets: Slab::new(),
+            receipts: VecDeque::new(),
             origin,
             volume,
             may_have_input: true,
@@ -157,10 +161,20 @@ impl Connection {
     }
 
     /// Returns the tag and request to submit next, if the client's answer needs more.
-    pub fn answer(&mut self, tag: u64, result: Result<Answer, Error>) -> Option<(u64, Request)> {
+    pub fn answer(&mut self, completion: Completion) -> Option<(u64, Request)> {
+        let Completion { tag, result, receipt, .. } = completion;
         let ticket = self.tickets.remove(tag as usize);
-        let (ticket, next) = translate::reply(&mut self.session, ticket, result)?;
-        Some((self.tickets.insert(ticket) as u64, next))
+        let next = translate::reply(&mut self.session, ticket, result);
+        self.receipts.extend(receipt.map(|it| (self.session.unsent_output().end, it)));
+        next.map(|(ticket, next)| (self.tickets.insert(ticket) as u64, next))
+    }
+
+    /// Tells the lane which answers [`Self::write`] has got into the socket.
+    pub fn confirm_deliveries(&mut self, lane: &mut Lane) {
+        let sent = self.session.unsent_output().start;
+        while let Some((_, receipt)) = self.receipts.pop_front_if(|(end, _)| *end <= sent) {
+            lane.confirm_delivery(receipt);
+        }
     }
 
     pub fn write(&mut self, registry: &Registry, token: Token) -> io::Result<()> {

@@ -266,6 +266,7 @@ impl World {
             }
         }
         while let Some(done) = lane.poll_completion() {
+            done.receipt.into_iter().for_each(|it| lane.confirm_delivery(it));
             let guest = &mut guests[done.client.0 as usize];
             guest.handle(*now, *mood, done, dice);
             due = Some(due.map_or(guest.due, |other| other.min(guest.due)));

@@ -38,6 +38,7 @@ impl World<'_> {
             deposed: false,
             connections: Vec::new(),
             unanswered: BTreeMap::new(),
+            resends: VecDeque::new(),
             backlog: own.workload.regions().map(Request::Read).collect(),
             credit: 0,
             refusals: 0,
@@ -87,7 +88,7 @@ impl World<'_> {
                 self.disks[guest.disk].history.connection_lost(connection);
             }
             let unanswered = std::mem::take(&mut guest.unanswered).into_values();
-            unanswered.rev().for_each(|sent| guest.backlog.push_front(sent.request));
+            unanswered.rev().for_each(|sent| guest.resends.push_front((sent.op, sent.request)));
         }
         guests.retain(|guest| !guest.deposed && !guest.is_forced_out);
     }
@@ -104,7 +105,7 @@ impl World<'_> {
             for guest in &mut self.processes[pid].guests {
                 if !self.disks[guest.disk].remote {
                     guest.id = GuestId(id << 32 | guest.disk as u64);
-                    guest.backlog = VecDeque::new();
+                    (guest.resends, guest.backlog) = Default::default();
                 }
             }
         }

@@ -73,7 +73,9 @@ pub struct Guest {
     /// Empty while it is not connected.
     connections: Vec<(ClientId, ConnectionId)>,
     unanswered: BTreeMap<u64, Sent>,
-    /// Resends and read-backs, which go before anything new.
+    /// What a lost connection left unanswered, which goes before the backlog.
+    resends: VecDeque<(OpId, Request)>,
+    /// Read-backs and a story's requests, which go before anything new.
     backlog: VecDeque<Request>,
     /// How many new requests it may send.
     credit: u32,
@@ -96,11 +98,17 @@ struct Sent {
     at: Time,
     /// Another process had written since this one.
     must_fail: bool,
+    /// It is a write, and an earlier one that it overlaps has meanwhile been refused for space.
+    follows_refusal: bool,
 }
 
 impl Guest {
     pub fn is_idle(&self) -> bool {
-        self.unanswered.is_empty() && self.backlog.is_empty()
+        self.unanswered.is_empty() && self.unsent() == 0
+    }
+
+    fn unsent(&self) -> usize {
+        self.resends.len() + self.backlog.len()
     }
 
     pub fn is_connected(&self) -> bool {
@@ -119,14 +127,14 @@ impl Guest {
     pub fn is_served_since(&self, time: Time) -> bool {
         self.deposed
             || !self.connections.is_empty()
-                && self.backlog.is_empty()
+                && self.unsent() == 0
                 && self.unanswered.values().all(|sent| sent.at >= time)
     }
 
     pub fn describe(&self) -> String {
         let waiting: Vec<_> =
             self.unanswered.values().map(|sent| sent.request.to_string()).collect();
-        let (connections, backlog) = (self.connections.len(), self.backlog.len());
+        let (connections, backlog) = (self.connections.len(), self.unsent());
         format!("{connections} connections, {backlog} requests unsent, waiting for {waiting:?}")
     }
 }

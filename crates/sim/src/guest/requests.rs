@@ -64,19 +64,23 @@ impl World<'_> {
         // A source that has left flushes now and then, with nothing to save.
         let eager =
             eager && guest.part != Part::Stopped && (guest.part != Part::Left || guest.credit > 0);
-        let has_work = eager && guest.refusals < MAX_REFUSALS || !guest.backlog.is_empty();
+        let has_work = eager && guest.refusals < MAX_REFUSALS || guest.unsent() > 0;
         if !has_work || !lane.has_room(client) {
             return false;
         }
         let (tag, elapsed) = (self.fresh_number(), self.elapsed());
         let disk = &mut self.disks[guest.disk];
-        let request = guest.backlog.pop_front().unwrap_or_else(|| {
+        let (lost, resend) = guest.resends.pop_front().unzip();
+        let request = resend.or_else(|| guest.backlog.pop_front()).unwrap_or_else(|| {
             guest.credit = guest.credit.saturating_sub(1);
             let usual =
                 if only_flushes { Request::Flush } else { disk.workload.next(&mut self.dice) };
             guest.part.adapt(usual, disk, &mut self.dice)
         });
-        let op = disk.history.send(elapsed, connection, request);
+        let op = match lost {
+            Some(op) => disk.history.resend(elapsed, connection, op),
+            None => disk.history.send(elapsed, connection, request),
+        };
         trace!(self, disk.info.name, "guest {} sends {op:?} {request}", guest.id.0);
         if let Some(extent) = request.extent().filter(|_| request.modifies()) {
             disk.touched.retain(|earlier| *earlier != extent);
@@ -99,7 +103,9 @@ impl World<'_> {
         };
         let must_fail =
             request != Request::Flush && !guest.deposed && disk.has_superseded(guest.id);
-        guest.unanswered.insert(tag, Sent { op, request, at: self.now, must_fail });
+        guest
+            .unanswered
+            .insert(tag, Sent { op, request, at: self.now, must_fail, follows_refusal: false });
         lane.submit(now, client, tag, translated);
         true
     }
@@ -114,7 +120,9 @@ impl World<'_> {
             if self.machines[self.processes[pid].machine].memory.is_killed() {
                 break;
             }
+            let receipt = completion.receipt;
             self.answer_guest(pid, completion);
+            receipt.into_iter().for_each(|it| lane.confirm_delivery(it));
             any = true;
         }
         // The guests may have room, or a volume to connect to.
@@ -133,8 +141,14 @@ impl World<'_> {
             return self.answer_backup(completion);
         };
         let result = completion.result;
-        let Sent { op, request, at, must_fail } =
+        let Sent { op, request, at, must_fail, follows_refusal } =
             guest.unanswered.remove(&tag).expect("answered only once");
+        if result == Err(Error::NoSpace) {
+            let later = guest.unanswered.range_mut(tag..).map(|(_, sent)| sent);
+            for sent in later.filter(|it| it.request.modifies() && it.request.overlaps(request)) {
+                sent.follows_refusal = true;
+            }
+        }
         guest.refusals +=
             u32::from((guest.deposed && result.is_err()) || result == Err(Error::Superseded));
         let Guest { deposed, disk: number, id, may_be_refused, is_forced_out, depends_on, .. } =
@@ -143,6 +157,10 @@ impl World<'_> {
             || depends_on.is_some_and(|(pid, life)| self.processes[pid].life != life);
         if must_fail && result.is_ok() {
             self.fail("two guests shared a volume", format!("{op:?}, a {request} by {id:?}"));
+        }
+        // QEMU tries a refused write again, and it would then land on top of this one.
+        if follows_refusal && result.is_ok() {
+            self.fail("a write overtook a refused one", format!("{op:?}, a {request} by {id:?}"));
         }
         let guest = Circumstances { disk: number, deposed, is_forced_out, is_rivalled };
         let explained =

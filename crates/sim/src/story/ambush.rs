@@ -25,9 +25,13 @@ use crate::world::{Contents, Role, World};
 type Cast = [usize; 3];
 type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
 
+fn is_guests_write(message: &Message) -> bool {
+    matches!(message, Message::ToPrimary(ToPrimary { request: Request::Write(_), .. }))
+}
+
 impl<'a> World<'a> {
     pub(super) fn ambush(&mut self) -> Result<(), Failure> {
-        let plots: [(_, Plot<'a>); 14] = [
+        let plots: [(_, Plot<'a>); 15] = [
             ("old-image-leads", Self::old_image_leads),
             ("old-image-returns-first", Self::old_image_returns_first),
             ("two-old-images", Self::two_old_images),
@@ -36,6 +40,7 @@ impl<'a> World<'a> {
             ("cut-while-recruiting", Self::cut_while_recruiting),
             ("old-stream-replayed", Self::old_stream_replayed),
             ("one-write-lost", Self::one_write_lost),
+            ("half-done-write-resent", Self::half_done_write_resent),
             ("damaged-copy-is-ahead", Self::damaged_copy_is_ahead),
             ("catch-up-from-a-damaged-copy", Self::catch_up_from_a_damaged_copy),
             ("recruit-has-no-room", Self::recruit_has_no_room),
@@ -285,20 +290,31 @@ impl<'a> World<'a> {
     /// On its way to the primary, or from it. Nobody is told, and little is written afterwards.
     fn one_write_lost(&mut self, _: Cast) -> Result<(), Failure> {
         self.nemesis.guests_rest = false;
-        let writes: [fn(&Message) -> bool; 2] = [
-            |it| matches!(it, Message::ToPrimary(ToPrimary { request: Request::Write(_), .. })),
-            |it| {
-                matches!(
-                    it,
-                    Message::Peer(Envelope {
-                        body: Body::Order { order: Order::Append { .. }, .. },
-                        ..
-                    })
-                )
-            },
-        ];
+        let writes: [fn(&Message) -> bool; 2] = [is_guests_write, |it| {
+            matches!(
+                it,
+                Message::Peer(Envelope {
+                    body: Body::Order { order: Order::Append { .. }, .. },
+                    ..
+                })
+            )
+        }];
         self.network.loses_next = Some(self.dice.pick(&writes));
         self.rush(100)?;
+        self.quiesce()
+    }
+
+    /// One half of a write goes missing. The guest reads and overwrites the other half without
+    /// waiting, and then the gateway restarts, so that the guest sends the whole write again.
+    fn half_done_write_resent(&mut self, _: Cast) -> Result<(), Failure> {
+        use holdfast_checker::{BLOCK, Request as Asked};
+        let border = holdfast_block::OBJECT_BYTES as u64;
+        self.network.loses_next = Some(is_guests_write);
+        let (read, write) = (Asked::read(border, BLOCK), Asked::write(border, BLOCK));
+        self.dictate(0, &[Asked::write(border - BLOCK, 2 * BLOCK), read, write, read]);
+        self.run_for(self.silence() / 2)?;
+        self.kill_for(self.disks[0].host.expect("it is attached"), micros(100));
+        self.wait_out_storm()?;
         self.quiesce()
     }
 

@@ -184,6 +184,8 @@ impl Device {
             queue.base = running.ring.used_index();
         }
         let state = VhostUserVringState::new(index as u32, queue.base.into());
+        let freed = self.write_order.forget(index);
+        self.offer_again(freed);
         channel::reply(&self.socket, Ask::GET_VRING_BASE, state.as_slice()).map(|()| true)
     }
 

@@ -9,6 +9,7 @@ mod channel;
 mod control;
 mod foreign;
 mod signal;
+mod write_order;
 
 use std::ops::Range;
 use std::os::fd::OwnedFd;
@@ -22,12 +23,13 @@ use self::bells::{Interrupt, Kick};
 use self::channel::Inbox;
 pub use self::foreign::Closer;
 use self::foreign::Keeper;
+use self::write_order::WriteOrder;
 use crate::memory::Memory;
 use crate::ring::{Addresses, Misuse, Ring};
 use crate::{Command, Disk, Error, Outcome};
 
 /// Names a command until it is finished.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Tag(pub u64);
 
 impl Tag {
@@ -46,7 +48,7 @@ impl Tag {
 pub enum Taken {
     /// Carry it out, and call [`Device::finish`] or [`Device::defer`] once.
     Command(Tag, Command),
-    /// The request needed no command.
+    /// The request needed no command, or must wait for an earlier one.
     Settled,
 }
 
@@ -95,6 +97,7 @@ pub struct Device {
     queues: Vec<Queue>,
     /// The queue to take from next, so that none starves another.
     turn: usize,
+    write_order: WriteOrder,
     stop: Option<Stop>,
     /// For messages from us to QEMU.
     back_channel: Option<OwnedFd>,
@@ -126,6 +129,7 @@ impl Device {
             memory: Memory::default(),
             queues: Vec::new(),
             turn: 0,
+            write_order: WriteOrder::default(),
             stop: None,
             back_channel: None,
             size_told: None,
@@ -176,11 +180,16 @@ impl Device {
         }
         match taken {
             Ok(Some((head, Ok(command)))) => {
+                let tag = Tag::new(queue, head);
+                if command.changed_bytes().is_some_and(|it| !self.write_order.admit(tag, it)) {
+                    running.ring.hold(head);
+                    return Ok(Some(Taken::Settled));
+                }
                 let command = match running.ring.part_to_retry(head) {
                     Some(part) => command.narrowed_to(part),
                     None => command,
                 };
-                return Ok(Some(Taken::Command(Tag::new(queue, head), command)));
+                return Ok(Some(Taken::Command(tag, command)));
             }
             Ok(Some((head, Err(outcome)))) => self.finish(Tag::new(queue, head), &outcome)?,
             Ok(None) => {}
@@ -208,7 +217,17 @@ impl Device {
         if running.ring.goes_on(head, outcome) {
             return Ok(());
         }
-        running.ring.finish(memory, head, outcome)
+        running.ring.finish(memory, head, outcome)?;
+        let freed = self.write_order.finish(tag);
+        self.offer_again(freed);
+        Ok(())
+    }
+
+    fn offer_again(&mut self, held: Vec<Tag>) {
+        for (queue, head) in held.into_iter().map(Tag::parts) {
+            let running = self.queues[queue].running.as_mut();
+            running.expect("a stopped ring's writes are forgotten").ring.offer_again(head);
+        }
     }
 
     /// Leaves the request unanswered, until [`retry_deferred`](Self::retry_deferred) offers it again:
@@ -217,6 +236,7 @@ impl Device {
         if tag == Tag::LAST_FLUSH || planted("vhost-no-space-is-an-error") {
             return self.finish(tag, &Outcome::Failed);
         }
+        self.write_order.defer(tag);
         let (queue, head) = tag.parts();
         self.queues[queue]
             .running

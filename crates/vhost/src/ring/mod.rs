@@ -34,7 +34,7 @@ pub struct Addresses {
 
 pub struct Ring {
     queue: Queue,
-    /// Each is being worked on, or owed, or deferred.
+    /// Each is being worked on, or owed, or deferred, or held behind an earlier write.
     unanswered: Unanswered,
     /// By head.
     working: Vec<Option<Reply>>,
@@ -145,8 +145,17 @@ impl Ring {
             unwritten.pop();
             unwritten.extend(refused);
         }
-        self.working[usize::from(head)].take().expect("each is finished once");
+        self.hold(head);
         self.deferred.push(head);
+    }
+
+    /// Puts the request aside, unanswered, until [`Self::offer_again`].
+    pub fn hold(&mut self, head: u16) {
+        self.working[usize::from(head)].take().expect("each is finished once");
+    }
+
+    pub fn offer_again(&mut self, head: u16) {
+        self.owed.push_back(head);
     }
 
     /// The part of a deferred write that is to be tried next. The rest must not take effect twice.
@@ -161,8 +170,8 @@ impl Ring {
         let goes_on = *outcome == Outcome::Done && !unwritten.is_empty();
         if goes_on {
             self.unwritten.insert(head, unwritten);
-            self.working[usize::from(head)].take().expect("each is finished once");
-            self.owed.extend([head]);
+            self.hold(head);
+            self.offer_again(head);
         }
         goes_on
     }

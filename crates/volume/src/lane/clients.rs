@@ -100,8 +100,9 @@ impl Lane {
         }
         if state != ClientState::Ended {
             self.count_clients(volume, -1);
-            self.unpark(volume);
         }
+        self.open_writes.forget_answers_to(volume, id);
+        self.unpark(volume);
     }
 
     fn count_clients(&mut self, id: VolumeId, change: i32) {
@@ -136,7 +137,7 @@ impl Lane {
         self.cx.now = now;
         let Some(client) = self.clients.get(&id) else { return };
         let stamp = Some(self.cx.meter.arrive(now, client.volume, &request));
-        self.route(Waiting { caller: Caller { client: id, tag, stamp }, request });
+        self.route(Waiting { caller: Caller { client: id, tag, stamp, receipt: None }, request });
     }
 
     pub(super) fn route(&mut self, waiting: Waiting) {
@@ -144,7 +145,7 @@ impl Lane {
             return waiting.caller.stamp.into_iter().for_each(|it| self.cx.meter.abandon(it));
         };
         let is_flush = matches!(waiting.request, Request::Flush);
-        let refusal = match (self.volumes.get_mut(&client.volume), client.state) {
+        let refusal = match (self.volumes.get(&client.volume), client.state) {
             _ if client.barred => Error::WritesLost,
             (_, ClientState::Ended) => Error::Revoked,
             (None, _) => return self.route_visiting(client, waiting),
@@ -156,16 +157,25 @@ impl Lane {
                 } else if visits.handover.is_some() && !planted("owner-works-on-after-yielding") {
                     return self.park(client.volume, waiting);
                 } else {
-                    let under_way = volume.requests_under_way();
-                    self.demand.note(self.cx.now, &waiting.request, under_way, &mut volume.depth);
-                    self.with_volume(client.volume, |volume, cx| {
-                        volume.submit(cx, waiting.caller, client.origin, waiting.request);
-                    });
-                    return;
+                    return self.start(client, waiting);
                 }
             }
         };
         waiting.caller.answer(&mut self.cx, Err(refusal));
+    }
+
+    /// Hands a request to its volume, unless it must follow an earlier one.
+    fn start(&mut self, client: Client, Waiting { mut caller, request }: Waiting) {
+        if self.must_follow(client.volume, &request) {
+            self.cx.rare.count(Rare::RequestFollowed);
+            return self.parked.push(client.volume, Waiting { caller, request });
+        }
+        caller.receipt = self.open_writes.begin(client.volume, caller.client, &request);
+        let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
+        self.demand.note(self.cx.now, &request, volume.requests_under_way(), &mut volume.depth);
+        self.with_volume(client.volume, |volume, cx| {
+            volume.submit(cx, caller, client.origin, request);
+        });
     }
 
     fn route_visiting(&mut self, client: Client, waiting: Waiting) {

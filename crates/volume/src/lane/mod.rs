@@ -5,6 +5,7 @@
 
 mod clients;
 mod moving;
+mod order;
 mod outlook;
 mod steering;
 
@@ -23,8 +24,10 @@ use crate::migration::{Parked, ProxiedRequests, Residents, Visit};
 use crate::sealed::{Sealed, is_sealed_read};
 use crate::stream::Revocation;
 use crate::volume::Volume;
-use crate::{ClientId, Completion, Config, Event, Host, Meter};
+use crate::{ClientId, Config, Event, Host, Meter};
 use clients::Client;
+use order::OpenWrites;
+pub use order::Receipt;
 use outlook::Demand;
 pub use outlook::{Depth, Outlook};
 use steering::Steering;
@@ -35,6 +38,7 @@ pub struct Lane {
     volumes: FxHashMap<VolumeId, Volume>,
     visits: BTreeMap<VolumeId, Visit>,
     parked: Parked,
+    open_writes: OpenWrites,
     proxied: ProxiedRequests,
     residents: Residents,
     sealed: Sealed,
@@ -68,6 +72,7 @@ impl Lane {
             cx,
             visits: BTreeMap::new(),
             parked: Parked::default(),
+            open_writes: OpenWrites::default(),
             proxied: ProxiedRequests::default(),
             volumes: FxHashMap::default(),
             sealed: Sealed::default(),
@@ -80,12 +85,6 @@ impl Lane {
 
     pub fn volume(&self, volume: VolumeId) -> Option<&VolumeSpec> {
         self.grant_of(volume).map(|grant| &grant.volume)
-    }
-
-    /// Drain it after `advance`.
-    pub fn poll_completion(&mut self) -> Option<Completion> {
-        std::iter::from_fn(|| self.cx.completions.pop_front())
-            .find(|completion| self.clients.contains_key(&completion.client))
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -1,4 +1,5 @@
-//! Guests' requests that wait for a handover to be decided.
+//! Guests' requests that have yet to start: they wait for a handover to be decided, or for the
+//! answer to a write that they overlap.
 //!
 //! Invariant: none has had any effect, and each volume's keep their order.
 

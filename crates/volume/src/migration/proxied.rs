@@ -54,7 +54,7 @@ impl ProxiedRequests {
         (busy < MOST_FOR_A_VOLUME).then(|| {
             self.last_tag += 1;
             self.under_way.insert(self.last_tag, ProxiedRequest { visitor, id, via });
-            (Caller { client: VISITORS, tag: self.last_tag, stamp: None }, request)
+            (Caller { client: VISITORS, tag: self.last_tag, stamp: None, receipt: None }, request)
         })
     }
 

@@ -41,6 +41,7 @@ pub struct Retention {
 /// Proof that a write is retained. Only [`Retention::release`] uses it up.
 #[must_use]
 pub struct Kept {
+    pub guest: GuestId,
     ticket: u64,
     slots: SmallVec<[Slot; 4]>,
 }
@@ -81,7 +82,8 @@ impl Retention {
         let recovered = remains.writes.into_iter().map(|write| {
             self.kept.insert(write.ticket, write.guest);
             self.next_ticket = write.ticket + 1;
-            let kept = Kept { ticket: write.ticket, slots: smallvec![write.slot] };
+            let kept =
+                Kept { guest: write.guest, ticket: write.ticket, slots: smallvec![write.slot] };
             Recovered {
                 extent: write.extent,
                 payload: write.payload,
@@ -108,7 +110,7 @@ impl Retention {
         }
         let region = self.region.as_deref_mut().expect("free slots are in a region");
         let slots = self.free.drain(self.free.len() - needed..).collect();
-        let kept = Kept { ticket: self.next_ticket, slots };
+        let kept = Kept { guest, ticket: self.next_ticket, slots };
         for (block, (&slot, index)) in kept.slots.iter().zip(extent.indices()).enumerate() {
             let descriptor = Descriptor {
                 guest: guest.0.into(),

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, Extent, LayerId};
 use holdfast_plant::planted;
 
-use crate::GuestId;
 use crate::volume::{Beneath, RequestKey};
+use crate::{GuestId, Origin};
 
 pub struct Piece {
     pub request: RequestKey,
@@ -31,7 +31,7 @@ pub struct Piece {
 pub enum Work {
     Read {
         with_data: bool,
-        durable_only: bool,
+        reader: Origin,
     },
     /// Whole blocks. Without data, zeros.
     Write {

@@ -113,14 +113,13 @@ impl Pipeline {
             self.readings.iter().any(|reading| reading.piece.conflicts_with(piece))
                 && !planted("write-overtakes-read")
         };
-        let must_wait = |durable_only| {
-            self.writes.must_delay_read(piece.extent, durable_only)
-                && !planted("read-overtakes-write")
+        let must_wait = |reader| {
+            self.writes.must_delay_read(piece.extent, reader) && !planted("read-overtakes-write")
         };
         let unready = match piece.work {
-            Work::Read { durable_only, .. } => !can_read || must_wait(durable_only),
+            Work::Read { reader, .. } => !can_read || must_wait(Some(reader)),
             Work::Write { .. } => !self.writes.has_room(blocks),
-            Work::Patch { .. } => !can_read || !self.writes.has_room(blocks) || must_wait(false),
+            Work::Patch { .. } => !can_read || !self.writes.has_room(blocks) || must_wait(None),
         };
         unready
             || piece.awaits_parents

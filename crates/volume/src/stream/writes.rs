@@ -12,6 +12,7 @@ use holdfast_wire::stream::{ParentRelation, Request, WINDOW_BLOCKS, Write};
 
 use super::Channel;
 use super::piece::{Ack, overlap};
+use crate::Origin;
 use crate::context::{Context, Rare};
 use crate::retention::{Kept, Recovered};
 use crate::volume::{Ledger, RequestKey};
@@ -55,6 +56,16 @@ pub struct Writes {
 pub struct OutOfStep;
 
 impl Unsaved {
+    /// Only the guest that made a write knows that it is unsaved. Any other would take it for the
+    /// disk's settled contents, and could see it undone by a power cut.
+    fn may_be_shown_to(&self, reader: Option<Origin>) -> bool {
+        let Debt::Durability(kept) = &self.debt else { return false };
+        if planted("unsaved-write-shown-to-another-guest") {
+            return reader != Some(Origin::Remote);
+        }
+        reader.is_none_or(|reader| reader == Origin::Local(kept.guest))
+    }
+
     fn parent_relation(&self) -> ParentRelation {
         match self.debt {
             Debt::Answer(_, Ack::CopyUp) => ParentRelation::CopyUp,
@@ -245,11 +256,11 @@ impl Writes {
     }
 
     /// Whether a read of `extent` must wait: it could miss a write that has been acknowledged, or
-    /// see one that might yet vanish.
-    pub fn must_delay_read(&self, extent: Extent, durable_only: bool) -> bool {
+    /// see one that might yet vanish. A patch has no `reader`, since it shows nobody what it reads.
+    pub fn must_delay_read(&self, extent: Extent, reader: Option<Origin>) -> bool {
         self.queue.iter().enumerate().any(|(position, write)| {
-            let readable = position < self.held && matches!(write.debt, Debt::Durability(_));
-            overlap(write.extent, extent) && (durable_only || !readable)
+            overlap(write.extent, extent)
+                && !(position < self.held && write.may_be_shown_to(reader))
         })
     }
 

@@ -10,10 +10,10 @@ use holdfast_map::{Grant, Source};
 use holdfast_plant::planted;
 
 use super::Volume;
-use crate::Error;
 use crate::context::{Context, Rare};
 use crate::sealed::{Obstacle, ParentRead, Purpose};
 use crate::stream::{Piece, Work};
+use crate::{Error, Origin};
 
 /// Where a read looks for a block that its own layer lacks. Each piece keeps the one it began with.
 pub struct Beneath {
@@ -164,7 +164,7 @@ impl Volume {
         }
         let object = ObjectKey { layer: self.spec().layer, ..parent_read.extent.object };
         let extent = Extent { object, count: 1, ..parent_read.extent };
-        let work = Work::Read { with_data: false, durable_only: false };
+        let work = Work::Read { with_data: false, reader: Origin::Remote };
         let probe = Piece::new(self.ledger.requests.begin_probe(parent_read), extent, work, &None);
         self.ledger.requests.add_piece(probe.request, 0);
         // At the front, since what is queued may be waiting for this very parent read.

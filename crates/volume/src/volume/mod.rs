@@ -223,7 +223,7 @@ impl Volume {
         if self.spec().is_export() {
             return self.read_sources(cx, range, data, request, Purpose::Read(request));
         }
-        let work = Work::Read { with_data: data, durable_only: origin == Origin::Remote };
+        let work = Work::Read { with_data: data, reader: origin };
         let spec = &self.grant.volume;
         let pieces = split::read(spec, range).map(|extent| (extent, work.clone()));
         self.held_back.extend(self.ledger.requests.pieces(request, pieces, &self.beneath));

@@ -17,7 +17,7 @@ use crate::meter::Stamp;
 use crate::migration::VISITORS;
 use crate::sealed::ParentRead;
 use crate::stream::{Piece, Work};
-use crate::{Answer, ClientId, Completion, Error, Span};
+use crate::{Answer, ClientId, Completion, Error, Receipt, Span};
 
 /// What a piece costs beyond its data, generously.
 const PIECE_BYTES: usize = 1024;
@@ -32,6 +32,8 @@ pub struct Caller {
     pub tag: u64,
     /// Absent for another gateway's proxied request, which that gateway counts.
     pub stamp: Option<Stamp>,
+    /// Of a write that has started.
+    pub receipt: Option<Receipt>,
 }
 
 impl Caller {
@@ -56,6 +58,7 @@ impl Caller {
             tag: self.tag,
             result,
             refused,
+            receipt: self.receipt,
         });
     }
 }

@@ -1,7 +1,7 @@
 //! What reads see, and how requests of odd shapes and failed requests end.
 
 use holdfast_block::Content;
-use holdfast_volume::{Answer, ClientId, Error, Origin, Request, Span};
+use holdfast_volume::{Answer, ClientId, Error, GuestId, Origin, Request, Span};
 
 use crate::rig::*;
 
@@ -28,13 +28,61 @@ fn a_read_never_sees_a_write_that_could_still_vanish() {
 }
 
 #[test]
-fn a_write_waits_for_an_earlier_read_but_not_for_an_earlier_write() {
+fn a_write_waits_for_an_earlier_read_but_not_for_an_earlier_write_to_be_durable() {
     let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(1, 2)), DONE);
     rig.groups[0].frozen = true;
-    for request in [read(0), write(0, 1), write(1, 2), write(1, 3)] {
+    for request in [read(0), write(0, 1), write(1, 3), write(2, 4)] {
         rig.begin(request);
     }
     assert_eq!(rig.groups[0].inbox.len(), 3);
+}
+
+#[test]
+fn a_write_waits_until_the_answer_to_an_overlapping_one_has_left_the_gateway() {
+    let mut rig = Rig::new();
+    rig.undelivered = Some(Vec::new());
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    let behind = rig.begin(write(0, 2));
+    assert_eq!((rig.answer(behind), rig.ask(write(1, 3))), (None, DONE));
+    rig.undelivered.take().unwrap().into_iter().for_each(|it| rig.lane.confirm_delivery(it));
+    assert_eq!(rig.answer(behind), DONE);
+
+    // An answer that can no longer be delivered holds nobody up.
+    rig.undelivered = Some(Vec::new());
+    assert_eq!(rig.ask(write(0, 4)), DONE);
+    rig.lane.connect(ClientId(2), VOLUME, Origin::Local(GUEST)).unwrap();
+    let behind = rig.submit_as(ClientId(2), read(0));
+    rig.lane.disconnect(CLIENT);
+    assert_eq!(rig.answer(behind), filled(4));
+}
+
+#[test]
+fn a_write_that_is_retried_for_space_lands_over_no_later_one() {
+    let mut rig = Rig::new();
+    rig.groups[0].full = true;
+    let requests = [across_groups(1), write(FAR, 2), write(FAR + 1, 3)];
+    let tags = requests.map(|request| rig.submit_as(CLIENT, request));
+    let refused = Some(Err(Error::NoSpace));
+    assert_eq!(tags.map(|tag| rig.answer(tag)), [refused.clone(), refused, DONE]);
+}
+
+#[test]
+fn a_new_guest_is_shown_no_unsaved_write_of_a_dead_one() {
+    for gateway_restarts in [false, true] {
+        let mut rig = Rig::new();
+        assert_eq!(rig.ask(write(0, 1)), DONE);
+        if gateway_restarts {
+            rig.restart();
+        }
+        rig.lane.disconnect(CLIENT);
+        rig.host.end_guest(GUEST);
+        rig.lane.connect(ClientId(2), VOLUME, Origin::Local(GuestId(78))).unwrap();
+        let tag = rig.submit_as(ClientId(2), read(0));
+        assert_eq!(rig.answer(tag), None);
+        rig.save();
+        assert_eq!(rig.answer(tag), filled(1));
+    }
 }
 
 #[test]
@@ -84,9 +132,7 @@ fn bad_requests_are_refused() {
 fn the_first_error_sticks() {
     let mut rig = Rig::new();
     rig.groups[0].full = true;
-    let offset = (FAR - 1) * BLOCK;
-    let across = Request::Write { offset, data: vec![1; 8192].into(), fua: false };
-    assert_eq!(rig.ask(across), Some(Err(Error::NoSpace)));
+    assert_eq!(rig.ask(across_groups(1)), Some(Err(Error::NoSpace)));
 }
 
 #[test]

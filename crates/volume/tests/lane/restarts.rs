@@ -53,6 +53,22 @@ fn no_kill_takes_a_block_back() {
 }
 
 #[test]
+fn a_half_done_write_that_is_resent_lands_over_no_later_one() {
+    let mut rig = Rig::new();
+    rig.groups[0].frozen = true;
+    let requests = [across_groups(1), read(FAR), write(FAR, 2)];
+    let tags = requests.clone().map(|request| rig.begin(request));
+    let unanswered = requests.into_iter().zip(tags).filter(|&(_, tag)| rig.answer(tag).is_none());
+    let unanswered: Vec<_> = unanswered.collect();
+    rig.groups[0].frozen = false;
+    rig.restart();
+    for (request, _) in unanswered {
+        assert!(matches!(rig.ask(request), Some(Ok(_))));
+    }
+    assert_eq!([FAR - 1, FAR].map(|block| rig.ask(read(block))), [1, 2].map(filled));
+}
+
+#[test]
 fn a_stale_list_of_grants_discards_nothing() {
     let mut rig = Rig::new();
     assert_eq!(rig.ask(write(0, 1)), DONE);

@@ -33,6 +33,8 @@ pub struct Rig {
     /// Messages other than pings that the lane has sent to shards.
     pub messages: u64,
     pub answers: BTreeMap<u64, Result<Answer, Error>>,
+    /// While this is set, answers get no further than the gateway's own buffers.
+    pub undelivered: Option<Vec<Receipt>>,
     pub relayed: Vec<Relay>,
     limits: Limits,
     starts: u64,
@@ -58,6 +60,12 @@ fn start_lane(now: Time, host: &SimulatedHost, limits: Limits, entropy: u64) -> 
 
 pub fn write(block: u64, byte: u8) -> Request {
     Request::Write { offset: block * BLOCK, data: vec![byte; BLOCK_BYTES].into(), fua: false }
+}
+
+/// Of the first group's last block, and of block [`FAR`].
+pub fn across_groups(byte: u8) -> Request {
+    let data = vec![byte; 2 * BLOCK_BYTES].into();
+    Request::Write { offset: (FAR - 1) * BLOCK, data, fua: false }
 }
 
 pub fn read(block: u64) -> Request {
@@ -105,6 +113,7 @@ impl Rig {
             managers_up: true,
             messages: 0,
             answers: BTreeMap::new(),
+            undelivered: None,
             relayed: Vec::new(),
             limits,
             starts: 0,
@@ -232,9 +241,14 @@ impl Rig {
             spoke = true;
         }
         while !self.host.is_killed()
-            && let Some(Completion { tag, result, .. }) = self.lane.poll_completion()
+            && let Some(Completion { tag, result, receipt, .. }) = self.lane.poll_completion()
         {
             assert!(self.answers.insert(tag, result).is_none());
+            match &mut self.undelivered {
+                Some(receipts) => receipts.extend(receipt),
+                None => receipt.into_iter().for_each(|it| self.lane.confirm_delivery(it)),
+            }
+            spoke = true;
         }
         spoke
     }

@@ -154,7 +154,9 @@ fn held_back_writes_keep_their_place_before_reads_and_snapshots() {
     let data = vec![7; 200 * BLOCK as usize].into();
     let long = rig.begin(Request::Write { offset: 0, data, fua: false });
     let last = rig.begin(read(199));
-    rig.change_grant(|grant| grant.volume.layer = LayerId(1));
+    rig.change_grant(|grant| {
+        (grant.volume.layer, grant.volume.below) = (LayerId(1), [LayerId(0)].into_iter().collect());
+    });
     let mut saves = 0;
     while rig.lane.report().volumes[0].vacated_below == LayerId(0) {
         rig.save();

@@ -145,6 +145,8 @@ impl LaneThread {
         self.lane.advance(now());
         self.reactor.dispatch(&mut self.lane);
         self.write_answers();
+        // The answers may have started requests.
+        self.reactor.dispatch(&mut self.lane);
     }
 
     fn list_for_work(&mut self, token: Token) {
@@ -192,29 +194,46 @@ impl LaneThread {
         }
     }
 
-    /// One write to each connection that has something to be told.
+    /// A delivered answer lets other requests start, and some of those are answered at once.
     fn write_answers(&mut self) {
+        self.take_completions();
+        self.write_to_clients();
+        while self.take_completions() {
+            self.write_to_clients();
+        }
+    }
+
+    /// Returns whether there were any.
+    fn take_completions(&mut self) -> bool {
+        let mut any = false;
         while let Some(completion) = self.lane.poll_completion() {
-            let token = Token(completion.client.0 as usize);
+            any = true;
+            let (token, receipt) = (Token(completion.client.0 as usize), completion.receipt);
             let Some(connection) = self.connections.get_mut(&token) else {
                 self.devices.answer(token, completion);
+                receipt.into_iter().for_each(|it| self.lane.confirm_delivery(it));
                 continue;
             };
-            if let Some((tag, next)) = connection.answer(completion.tag, completion.result) {
-                self.lane.submit(now(), completion.client, tag, next);
-                // `speak` may already have sent this turn's messages.
-                self.reactor.dispatch(&mut self.lane);
+            if let Some((tag, next)) = connection.answer(completion) {
+                self.lane.submit(now(), client(token), tag, next);
             }
             if !mem::replace(&mut connection.listed_to_write, true) {
                 self.to_write.push(token);
             }
         }
+        any
+    }
+
+    /// One write to each connection that has something to be told.
+    fn write_to_clients(&mut self) {
         self.notify_devices();
         let mut to_write = mem::take(&mut self.to_write);
         for token in to_write.drain(..) {
             let Some(connection) = self.connections.get_mut(&token) else { continue };
             connection.listed_to_write = false;
-            match connection.write(self.reactor.registry(), token) {
+            let written = connection.write(self.reactor.registry(), token);
+            connection.confirm_deliveries(&mut self.lane);
+            match written {
                 Err(error) => self.abandon(token, &error),
                 Ok(()) if connection.is_finished() => self.close(token),
                 Ok(()) if connection.has_backlog() && !connection.listed_to_read => {

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BLOCK_BYTES, Checksum, ChecksumKey, Extent, Version};
+use crate::{BLOCK_BYTES, Checksum, ChecksumKey, Epoch, Extent, Version};
 
 /// One block of one copy, and the write that made it so.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,18 @@ pub enum Content {
 
 impl Block {
     pub const ABSENT: Self = Self { version: Version::ZERO, content: Content::Absent };
+
+    /// What a primary serves in place of a block whose loss an operator has accepted. The bound on
+    /// its version is the start of the present epoch.
+    pub fn given_up(epoch: Epoch) -> Self {
+        Self { version: epoch.at(0), content: Content::Lost }
+    }
+
+    /// Whether it is lost for good. A block that is merely damaged has the version of some write,
+    /// and may yet be repaired.
+    pub fn is_given_up(&self) -> bool {
+        self.version != Version::ZERO && *self == Self::given_up(self.version.epoch)
+    }
 }
 
 /// The data of consecutive blocks, with one checksum for each.

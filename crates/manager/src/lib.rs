@@ -26,6 +26,7 @@ mod manager;
 mod mirror;
 
 pub use config::Config;
+pub use diagnosis::some;
 pub use manager::Manager;
 pub use mirror::FORMAT as MAP_FORMAT;
 

@@ -147,7 +147,8 @@ impl GroupRecord {
     /// The record that follows an operator's decision to go on with the best of `survivors`.
     pub fn after_accepting_loss(&self, survivors: &[DriveId]) -> Result<Self, Rejection> {
         let primary = *survivors.first().ok_or(Rejection::Malformed)?;
-        let mut next = Self { moving: None, ..self.clone() }.recounted(primary, survivors)?;
+        let mut next =
+            Self { moving: None, trusted: None, ..self.clone() }.recounted(primary, survivors)?;
         for member in &mut next.members {
             member.counted_since = member.counted_since.and(Some(next.config));
         }

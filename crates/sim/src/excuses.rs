@@ -21,6 +21,8 @@ const RESERVE_BLOCKS: u64 = 3 * holdfast_wire::stream::MAX_WRITE_BLOCKS as u64;
 pub enum Excuse {
     /// A request failed on a block that is lost, or that lies in an exposed group.
     ErrorOnLostBlock,
+    /// The same, for a block that was in a group when an operator accepted the loss of that group.
+    ErrorAfterAcceptedLoss,
     /// The copies of an exposed group hold a block as lost.
     BlockLost,
     /// A clone cannot be flattened, because one of its blocks cannot be read.
@@ -51,6 +53,7 @@ impl Excuse {
     pub fn name(self) -> &'static str {
         match self {
             Self::ErrorOnLostBlock => "error-on-lost-block",
+            Self::ErrorAfterAcceptedLoss => "error-after-accepted-loss",
             Self::BlockLost => "block-lost",
             Self::FlattenBlocked => "flatten-blocked",
             Self::OperatorNeeded => "operator-needed",
@@ -73,15 +76,19 @@ impl Excuse {
         match (self, profile) {
             (ErrorOnLostBlock, Disaster) => 25,
             (BlockLost, Disaster) => 10,
+            (ErrorOnLostBlock | BlockLost, Loss) => 30,
+            (FlattenBlocked, Loss) => 8,
+            (ErrorAfterAcceptedLoss, Disaster | Loss) => 60,
+            (ErrorAfterAcceptedLoss, Ambush) => 14,
             (ErrorOnLostBlock | BlockLost, Ambush) => 4,
-            (OperatorNeeded, Disaster) => 60,
+            (OperatorNeeded, Disaster | Loss) => 60,
             (OperatorNeeded, Ambush) => 14,
             (OperatorNeeded | DriveFailed, _) => 4,
-            (DriveNotAudited, Disaster | Rebuild) => 100,
+            (DriveNotAudited, Disaster | Loss | Rebuild) => 100,
             (DriveNotAudited, _) => 85,
             (DrivesFilled, Full) | (SurplusTrim, Discards) | (Rivalled, Migrations) => 100,
             (DrivesFilled, Ambush) => 12,
-            (Deposed, Snapshots | Rebuild | Churn | Discards | Full) => 100,
+            (Deposed, Snapshots | Loss | Rebuild | Churn | Discards | Full) => 100,
             (Deposed, _) => 75,
             _ => 1,
         }
@@ -98,6 +105,8 @@ pub struct Excuses {
     harmed_slots: BTreeSet<usize>,
     /// The blocks that the drives held as lost at the last calm, by their numbers in their volumes.
     lost: LostBlocks,
+    /// Each group whose loss was accepted, with each volume that existed then.
+    pub given_up: BTreeSet<(GroupId, VolumeId)>,
     /// A guest has filled the drives on purpose, and its volume is still there.
     pub has_filled_drives: bool,
     /// The disk whose trims may be refused.
@@ -186,7 +195,17 @@ impl World<'_> {
     }
 
     pub fn excuses_damage(&mut self, disk: usize, extent: Extent) -> bool {
-        self.excuses.grant(Excuse::ErrorOnLostBlock, self.may_have_lost(disk, extent))
+        self.excuses.grant(Excuse::ErrorAfterAcceptedLoss, self.was_given_up(disk, extent))
+            || self.excuses.grant(Excuse::ErrorOnLostBlock, self.may_have_lost(disk, extent))
+    }
+
+    /// Flattening marks a clone's block as lost if its parent's was given up.
+    pub fn excuses_lost_block(&mut self, group: GroupId, block: (VolumeId, u64)) -> bool {
+        let extent = Extent { offset: block.1 * BLOCK, length: BLOCK };
+        let mut disks = (0..self.disks.len()).filter(|&it| self.disks[it].info.id == block.0);
+        let was_given_up = disks.any(|disk| self.was_given_up(disk, extent));
+        self.excuses.grant(Excuse::ErrorAfterAcceptedLoss, was_given_up)
+            || self.excuses.lost_block(group, block)
     }
 
     pub fn excuses_unfinished_flatten(&mut self, disk: usize) -> bool {
@@ -226,16 +245,30 @@ impl World<'_> {
     }
 
     /// Whether the disk, or a snapshot that it rests on, may have lost the last copy of a block here.
-    fn may_have_lost(&self, disk: usize, Extent { offset, length }: Extent) -> bool {
-        let (first, last) = (offset, offset + length.max(1) - 1);
-        let parents = self.disks[disk].ancestors.iter().map(|&it| self.archive.snapshots[it].disk);
-        parents.chain([disk]).map(|disk| &self.disks[disk].info).any(|info| {
-            let blocks = (info.id, first / BLOCK)..=(info.id, last / BLOCK);
-            let objects = first as usize / OBJECT_BYTES..=last as usize / OBJECT_BYTES;
-            let mut groups =
-                objects.take(info.groups.len()).map(|index| info.groups[index % info.groups.len()]);
+    fn may_have_lost(&self, disk: usize, extent: Extent) -> bool {
+        let (first, last) = (extent.offset, extent.offset + extent.length.max(1) - 1);
+        self.stripes_under(disk, extent).any(|(group, volume)| {
+            let blocks = (volume, first / BLOCK)..=(volume, last / BLOCK);
             self.excuses.lost.range(blocks).next().is_some()
-                || groups.any(|group| self.excuses.exposed.contains(&group))
+                || self.excuses.exposed.contains(&group)
+        })
+    }
+
+    fn was_given_up(&self, disk: usize, extent: Extent) -> bool {
+        self.stripes_under(disk, extent).any(|stripe| self.excuses.given_up.contains(&stripe))
+    }
+
+    /// The groups that hold this extent of the disk, and of the snapshots that it rests on.
+    fn stripes_under(
+        &self,
+        disk: usize,
+        Extent { offset, length }: Extent,
+    ) -> impl Iterator<Item = (GroupId, VolumeId)> {
+        let (first, last) = (offset as usize, (offset + length.max(1) - 1) as usize);
+        let parents = self.disks[disk].ancestors.iter().map(|&it| self.archive.snapshots[it].disk);
+        parents.chain([disk]).map(|disk| &self.disks[disk].info).flat_map(move |info| {
+            let objects = (first / OBJECT_BYTES..=last / OBJECT_BYTES).take(info.groups.len());
+            objects.map(|index| (info.groups[index % info.groups.len()], info.id))
         })
     }
 }

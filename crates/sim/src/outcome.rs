@@ -24,8 +24,10 @@ const WATCHED: [(&str, &[&str]); 6] = [
             "grow",
             "orderly-move",
             "replace-drive",
+            "saw-damaged-volume",
             "saw-lost-blocks",
             "scrub",
+            "trust-survivor",
         ],
     ),
 ];

@@ -46,12 +46,14 @@ pub enum Profile {
     Reshape,
     /// Growth, a drain and a rolling restart with the shipped timers, which guests must not notice.
     Rolling,
+    /// A disaster among snapshots and clones, which are read, cloned, flattened and merged afterwards.
+    Loss,
     /// The network flips bits in guests' data. Only on request.
     Garbled,
 }
 
 impl Profile {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -68,9 +70,10 @@ impl Profile {
         Self::Migrations,
         Self::Reshape,
         Self::Rolling,
+        Self::Loss,
         Self::Garbled,
     ];
-    const WEIGHTS: [u32; 17] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1, 0];
+    const WEIGHTS: [u32; 18] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 0];
 }
 
 impl fmt::Display for Profile {
@@ -220,7 +223,9 @@ impl Topology {
                 drive_blocks: 2048,
                 ..usual
             },
-            Profile::Snapshots | Profile::Rebuild => Self { drive_blocks: 1 << 14, ..usual },
+            Profile::Snapshots | Profile::Rebuild | Profile::Loss => {
+                Self { drive_blocks: 1 << 14, ..usual }
+            }
             // Likewise, so that the story knows what fills them.
             Profile::Churn | Profile::Discards => Self {
                 racks: 3,

@@ -47,6 +47,11 @@ fn disasters() {
 }
 
 #[test]
+fn losses_among_snapshots_and_clones() {
+    run(Some(Profile::Loss), 0..100);
+}
+
+#[test]
 fn stalls_stay_within_their_budgets() {
     assert_eq!(run(Some(Profile::Stall), 0..100).stalls.len(), 8);
 }

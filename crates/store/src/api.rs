@@ -150,12 +150,12 @@ pub enum Event {
 pub enum Failure {
     #[error(
         "a flush failed ({0}); recent writes may be lost on this copy, so the drive is offline. \
-         Check the kernel log, then replace it"
+         Check the kernel log, then restart its server. Replace it if it fails again"
     )]
     Barrier(DriveError),
     #[error(
         "writing block {block} failed ({source}), so the drive is offline. Check the kernel log, \
-         then replace it"
+         then restart its server. Replace it if it fails again"
     )]
     Write { block: u64, source: DriveError },
     #[error(

@@ -175,7 +175,7 @@ pub enum Operation {
         volume: VolumeId,
         fence: Fence,
     },
-    /// Moves blocks (indices ascending) down from a layer that is being merged.
+    /// Moves blocks (indices ascending) down from a layer that is being merged, or marks them lost.
     Set {
         object: ObjectKey,
         blocks: Vec<(u16, Content)>,
@@ -189,14 +189,16 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// In blocks. Markers alone may still need both.
+    pub const MAPS_OF_AN_OBJECT: u64 = 2;
+
     /// How much of a copy's credits it uses.
     pub fn data_blocks(&self) -> u64 {
         match self {
             Self::Write { extent, .. } => extent.count.into(),
             Self::Set { blocks, .. } => {
                 let data = blocks.iter().filter(|(_, it)| matches!(it, Content::Data { .. }));
-                // Markers alone may still need both of an object's maps.
-                data.count().max(2) as u64
+                (data.count() as u64).max(Self::MAPS_OF_AN_OBJECT)
             }
             Self::Zero { room, .. } => (*room).into(),
             Self::Fence { .. } | Self::Prune { .. } | Self::Nothing => 0,

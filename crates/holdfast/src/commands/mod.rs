@@ -13,6 +13,7 @@ mod hypervisor;
 mod init;
 mod libvirt_hook;
 mod local;
+mod loss;
 mod manager;
 mod map;
 mod migrations;
@@ -70,8 +71,13 @@ pub enum Command {
     Balancer(places::Balancer),
     /// Check every block on every drive now, and repair what is damaged.
     Scrub(repair::Scrub),
-    /// Restart groups whose missing copies will never return, even if saved writes are undone.
-    AcceptLoss(repair::AcceptLoss),
+    /// Restart groups that have one counted copy left. Nothing is lost, unless its drive was
+    /// restored from an image.
+    TrustSurvivor(loss::Groups),
+    /// Restart groups that have no whole copy left. Their data reads as errors until it is rewritten.
+    AcceptLoss(loss::AcceptLoss),
+    /// Stop listing volumes as damaged by an accepted loss, once they have been restored.
+    DismissLoss(loss::DismissLoss),
     /// Back up and restore the map: all that etcd holds.
     #[command(subcommand)]
     Map(map::Map),
@@ -138,7 +144,9 @@ impl Command {
             Self::Maintenance(maintenance) => maintenance.run(cluster),
             Self::Balancer(balancer) => balancer.run(cluster),
             Self::Scrub(args) => repair::scrub(args, cluster),
-            Self::AcceptLoss(args) => repair::accept_loss(args, cluster),
+            Self::TrustSurvivor(args) => loss::trust_survivor(args, cluster),
+            Self::AcceptLoss(args) => loss::accept_loss(args, cluster),
+            Self::DismissLoss(args) => loss::dismiss_loss(args, cluster),
             Self::Manager(args) => manager::run(args, cluster),
             Self::Map(map) => map.run(cluster),
             Self::Openapi => about::openapi(),

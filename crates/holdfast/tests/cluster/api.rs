@@ -128,7 +128,10 @@ fn every_operation_fits_the_document_and_is_safe_to_repeat() -> Result<()> {
     api.ask("setBalancer", &[], json!({"paused": true}))?;
     api.ask("revoke", &[], json!({"serials": ["00000000000000ab"]}))?;
     api.ask("createToken", &[], json!({"seconds": 60}))?;
-    api.twice("acceptLoss", &["0"], Value::Null, 409)?;
+    api.twice("acceptLoss", &[], json!({"groups": [0]}), 409)?;
+    api.ask("trustSurvivors", &[], json!({"groups": [0]}))?;
+    api.cluster.run("volume create whole --size 1M")?;
+    api.ask("dismissLoss", &["whole"], Value::Null)?;
     for id in "scrub ready openapi status activity map testimony credentials audit".split(' ') {
         api.ask(id, &[], Value::Null)?;
     }

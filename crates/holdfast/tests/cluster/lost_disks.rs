@@ -4,17 +4,16 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, Problem, Role, Spec, Status, eventually, shell};
+use holdfast_campaign::{Cluster, Problem, Role, Status, eventually, shell};
 use holdfast_nbd::Command;
 use holdfast_nbd::client::{Answer, Client, Completion, Options};
 
-use crate::support::{MIB, connect, expect_at, loaded, noise, refused, save, spec};
+use crate::support::{
+    MIB, await_stalled_groups, connect, expect_at, loaded, noise, one_drive_each, refused, save,
+    spec,
+};
 
 const STALL: Duration = Duration::from_secs(5);
-
-fn one_drive_each() -> Spec {
-    Spec { drives_per_server: 1, ..spec() }
-}
 
 /// Reads from every mebibyte, so from every group, and checks that none answers for a while.
 fn expect_no_answers(disk: &mut Client, mebibytes: u64) -> Result<()> {
@@ -87,7 +86,7 @@ fn a_spoilt_copy_does_not_vote(spoil: impl Fn(&mut Cluster, &Path) -> Result<()>
         let status = cluster.status()?;
         if status.drives.iter().any(|it| it.server == "server1" && it.condition == "up") {
             std::thread::sleep(STALL);
-            shell::attempt(&mut cluster.command("accept-loss --all --yes"))?;
+            shell::attempt(&mut cluster.command("trust-survivor --all --yes"))?;
         }
         Ok(status.healthy.then_some(()))
     })?;
@@ -106,7 +105,7 @@ fn an_outdated_copy_does_not_vote() -> Result<()> {
 }
 
 #[test]
-fn only_an_operator_accepts_a_loss() -> Result<()> {
+fn only_an_operator_trusts_a_lone_survivor() -> Result<()> {
     let mut cluster = Cluster::up(one_drive_each())?;
     let uri = cluster.volume("disk", "--size 16M")?;
     let data = noise(1, 16 * MIB);
@@ -116,12 +115,14 @@ fn only_an_operator_accepts_a_loss() -> Result<()> {
     cluster.start(&cluster.out_of_action())?;
 
     eventually("status to ask for a decision", || {
-        let asks = |it: &Status| it.problems.iter().any(|it| it.remedy.contains("accept-loss"));
+        let asks = |it: &Status| it.problems.iter().any(|it| it.remedy.contains("trust-survivor"));
         Ok(Some(cluster.status()?).filter(asks))
     })?;
     expect_no_answers(&mut connect(&uri)?, 16)?;
-    refused(&mut cluster.command("accept-loss --all"), "--yes")?;
-    cluster.run("accept-loss --all --yes")?;
+    await_stalled_groups(&cluster)?;
+    refused(&mut cluster.command("accept-loss g0 --yes"), "trust-survivor")?;
+    refused(&mut cluster.command("trust-survivor --all"), "restored from an image")?;
+    cluster.run("trust-survivor --all --yes")?;
     cluster.wait_healthy()?;
     // The one copy that is left had everything, so in fact nothing was lost.
     expect_at(&mut connect(&uri)?, 0, &data)?;

@@ -3,6 +3,7 @@
 //! Invariant: each test has a cluster of its own, and asserts nothing about speed. A test that
 //! fails keeps its cluster's folder, and prints where that is.
 
+mod accepted_loss;
 mod api;
 mod bad_input;
 mod campaign;

@@ -17,6 +17,10 @@ pub fn spec() -> Spec {
     Spec::new(env!("CARGO_BIN_EXE_holdfast"))
 }
 
+pub fn one_drive_each() -> Spec {
+    Spec { drives_per_server: 1, ..spec() }
+}
+
 pub fn spec_with(options: &str) -> Spec {
     Spec { options: options.split(' ').map(String::from).collect(), ..spec() }
 }
@@ -86,6 +90,15 @@ pub fn await_merge(cluster: &Cluster, volume: &str) -> Result<()> {
     let is_tidy =
         || anyhow::Ok(json(cluster, &format!("volume show {volume}"))?["tidying"] == false);
     eventually("layers to be merged", || Ok(is_tidy()?.then_some(())))
+}
+
+/// Waits until every group needs an operator's decision.
+pub fn await_stalled_groups(cluster: &Cluster) -> Result<()> {
+    eventually("every group to stall", || {
+        let status = json(cluster, "status")?;
+        let stalled = status["stalled_groups"].as_array().map_or(0, Vec::len);
+        Ok((status["groups"]["total"] == stalled).then_some(()))
+    })
 }
 
 /// Of one copy, since every rack holds one.

@@ -59,8 +59,8 @@ fn every_refusal_is_json_and_says_why() -> Result<()> {
         (admin, "POST /v1/volumes", r#"{"name": "../a", "size_bytes": 4096}"#, 400, "cannot name"),
         (admin, "POST /v1/volumes", r#"{"name": "db", "size_bytes": 4096}"#, 409, "already exists"),
         (admin, "POST /v1/volumes/db/resize", r#"{"size_bytes": 5000}"#, 400, "multiple of 4K"),
-        (admin, "POST /v1/groups/x/accept-loss", "", 400, "Cannot parse"),
-        (admin, "POST /v1/groups/0/accept-loss", "", 409, "no loss to accept"),
+        (admin, "POST /v1/groups/accept-loss", r#"{"groups": ["x"]}"#, 422, "groups"),
+        (admin, "POST /v1/groups/accept-loss", r#"{"groups": [0]}"#, 409, "no loss to accept"),
     ];
     for (who, line, body, code, words) in refusals {
         let answer = ask(who, line, body)?;

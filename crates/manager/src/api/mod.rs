@@ -5,6 +5,7 @@
 
 mod activity;
 mod backup;
+mod losses;
 mod places;
 mod snapshots;
 mod status;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
 pub use backup::{Excerpt, Records, Testimony};
+pub use losses::{AcceptLoss, Affected, TrustSurvivors};
 pub use places::{DrainStatus, Duty, Maintenance, MaintenanceStatus, Place, PlaceKind};
 pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
 pub use status::{
@@ -155,9 +157,14 @@ pub enum Request {
     Revoke {
         serials: Vec<Serial>,
     },
-    /// Lets a group that has lost its vote go on with the best copy that is left.
-    AcceptLoss {
-        group: GroupId,
+    /// Lets each group go on with the one counted copy that is left, which loses nothing unless its
+    /// drive was restored from an image.
+    TrustSurvivors(TrustSurvivors),
+    /// Lets groups that have no whole copy go on. Their blocks read as errors until rewritten.
+    AcceptLoss(AcceptLoss),
+    /// Stops status from naming a volume, and its snapshots, for the losses accepted so far.
+    DismissLoss {
+        name: String,
     },
 }
 
@@ -199,6 +206,7 @@ pub enum Response {
     Testimony(Testimony),
     Scrub(ScrubRound),
     Place(Place),
+    Affected(Affected),
     Done {},
 }
 

@@ -9,7 +9,7 @@ use holdfast_wire::control::DriveCounters;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{DrainStatus, Duty, MaintenanceStatus};
+use super::{Affected, DrainStatus, Duty, MaintenanceStatus};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
@@ -32,8 +32,12 @@ pub struct Status {
     /// Whether that map is known to be the current one.
     pub map_current: bool,
     pub groups: GroupCounts,
-    /// The groups that only `holdfast accept-loss`, or a missing drive's return, can restart.
+    /// The groups that only an operator's decision, or a missing drive's return, can restart.
     pub stalled_groups: Vec<GroupId>,
+    /// Those of them that `holdfast trust-survivor` restarts. The rest need `holdfast accept-loss`.
+    pub groups_with_survivor: Vec<GroupId>,
+    /// What has lost data to `holdfast accept-loss`, and reads errors where it has not written since.
+    pub damaged: Affected,
     pub volumes: usize,
     pub attached_volumes: usize,
     /// The sum of the volumes' sizes.

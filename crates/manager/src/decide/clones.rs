@@ -9,7 +9,7 @@ use holdfast_plant::planted;
 use holdfast_wire::control::Parents;
 
 use super::snapshots::{self, Found};
-use super::{Step, layers, volumes};
+use super::{Step, affected, layers, volumes};
 use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
 use crate::mirror::{Edit, Mirror, Record, VolumeRecord};
 
@@ -114,10 +114,12 @@ pub fn is_news(volume: &VolumeRecord, parents: Parents) -> bool {
 /// its successor been told to read the parents.
 pub fn flattened(map: &Mirror, id: VolumeId, parents: Parents) -> Option<Edit> {
     let mut volume = map.volumes.get(&id).filter(|it| is_news(it, parents))?.clone();
+    let losses = affected::losses(map, &volume);
     let history = &mut volume.history;
     history.copied = parents == Parents::Copied && !planted("parents-released-once-copied");
     if !history.copied {
         (history.parents, history.flattening) = (Vec::new(), false);
+        history.copied_losses = losses;
         // From now on it is a layer like any other, so what the clone has overwritten can be freed.
         history.occupied.insert(LayerId(0));
     }

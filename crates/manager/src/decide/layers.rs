@@ -67,9 +67,10 @@ pub fn read_only_by_the_volume(volume: &VolumeRecord) -> impl Iterator<Item = La
 /// The first merge or drop that is due among the layers beneath `sealed_below`.
 fn next_merge(volume: &VolumeRecord, sealed_below: LayerId) -> Option<LayerMerge> {
     let history = &volume.history;
-    let readers = history.snapshots.iter().map(|it| &it.layers).chain([&volume.spec.below]);
+    let readers: Vec<_> =
+        history.snapshots.iter().map(|it| &it.layers).chain([&volume.spec.below]).collect();
     // Where each reader begins or ceases to read. One sweep then finds every layer's readers.
-    let mut edges: Vec<_> = (readers.enumerate())
+    let mut edges: Vec<_> = (readers.iter().enumerate())
         .flat_map(|(reader, layers)| layers.edges().map(move |edge| (edge, reader)))
         .collect();
     edges.sort_unstable();
@@ -87,8 +88,20 @@ fn next_merge(volume: &VolumeRecord, sealed_below: LayerId) -> Option<LayerMerge
     }
     by_readers.into_iter().find_map(|((first_reader, _), layers)| match first_reader {
         None => Some(LayerMerge::Drop(layers.into_iter().collect())),
-        Some(_) => (layers.len() > 1).then(|| LayerMerge::Merge(layers.into_iter().collect())),
+        Some(_) if layers.len() == 1 => None,
+        Some(reader) => Some(LayerMerge::Merge(spanning(readers[reader], &layers))),
     })
+}
+
+/// All of the reader's layers from the first of `occupied` to the last. The others among them were
+/// merged away before, but a copy that an accepted loss brought back may have missed that. Left
+/// where they are, its old blocks would hide the newer ones that move beneath them.
+fn spanning(reader: &Layers, occupied: &[LayerId]) -> Layers {
+    if planted("merge-skips-leftover-layers") {
+        return occupied.iter().copied().collect();
+    }
+    let span = occupied[0]..=occupied[occupied.len() - 1];
+    reader.iter().filter(|layer| span.contains(layer)).collect()
 }
 
 pub fn is_tidying(volume: &VolumeRecord) -> bool {

@@ -1,69 +1,186 @@
-//! An operator's decision to go on without copies that may have held the only saved writes.
+//! An operator's decisions for groups that cannot restart by themselves: to trust the one copy that
+//! survived, or to give their data up.
 //!
-//! Invariant: it is refused for any group that could serve again without it.
+//! Invariant: trusting a survivor marks nothing as lost, and accepting a loss marks all that cannot
+//! be proven. A loss is refused for any group that could serve again without it.
 
-use holdfast_block::GroupId;
-use holdfast_map::GroupRecord;
+use std::collections::BTreeMap;
+
+use holdfast_block::{DriveId, GroupId};
+use holdfast_map::{AcceptedLoss, GroupRecord};
+use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
 
-use super::Step;
 use super::placement::Placer;
 use super::rebuild::racks;
-use crate::api::{DriveCondition, Error, ErrorKind};
+use super::{Step, affected};
+use crate::api::{AcceptLoss, Affected, DriveCondition, Error, ErrorKind};
 use crate::fleet::View;
-use crate::mirror::Record;
+use crate::mirror::{Edit, Record};
 
-/// Whether only a missing drive's return, or an acceptance of loss, can restart the group.
-pub fn has_lost_its_vote(view: View, group: &GroupRecord) -> bool {
-    match view.stall(group.id) {
-        Some(Stall::TooFewVotes { .. } | Stall::BehindGateway | Stall::NewestIsDamaged { .. }) => {
-            true
-        }
-        _ => !group.counted().any(|drive| view.is_up(drive)),
-    }
+/// They go in one transaction, which etcd limits.
+const GROUPS_AT_ONCE: usize = 32;
+
+/// Why a group cannot prove that it has every saved write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// This drive is still there and may have the proof, although the group cannot use it now.
+    Awaits(DriveId),
+    /// This copy has every saved write, unless its drive was restored from an image.
+    Survivor(DriveId),
+    /// No copy that answers has them all.
+    Lost,
 }
 
-/// `first_config` remembers the config in which this request found the group.
-pub fn accept(view: View, id: GroupId, first_config: &mut Option<u32>) -> Result<Step<()>, Error> {
-    let group = view.map.groups.get(&id).ok_or_else(|| {
-        ErrorKind::NotFound.because(format!("there is no group {id}; see `holdfast status`"))
-    })?;
-    if group.history_from > *first_config.get_or_insert(group.config) {
+/// `None` if the group serves, or will without an operator's decision.
+pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
+    let (survivor, unheard) = match view.stall(group.id) {
+        // An open vote is given to old and empty copies too.
+        Some(Stall::TooFewVotes { voters, missing, .. }) => match voters[..] {
+            [survivor] if !group.open_vote => (Some(survivor), &missing[..]),
+            _ => (None, &missing[..]),
+        },
+        Some(&Stall::NewestIsDamaged { intact }) => (Some(intact), &[][..]),
+        Some(Stall::BehindGateway) => (None, &[][..]),
+        _ if group.counted().any(|drive| view.is_up(drive)) => return None,
+        _ => (None, &[][..]),
+    };
+    let may_return = |&drive: &DriveId| match view.condition(drive) {
+        DriveCondition::Up => unheard.contains(&drive),
+        DriveCondition::Starting | DriveCondition::Hung => true,
+        DriveCondition::Failed => restart_may_cure(view, drive),
+        DriveCondition::Silent | DriveCondition::Replaced => false,
+    };
+    let awaited = group.counted().find(may_return).map(Doubt::Awaits);
+    Some(awaited.or(survivor.map(Doubt::Survivor)).unwrap_or(Doubt::Lost))
+}
+
+/// Whether the drive failed while it was open, as after one failed flush. All that it had saved is
+/// probably still on it. A drive that fails to open is reported without its id.
+pub fn restart_may_cure(view: View, drive: DriveId) -> bool {
+    view.condition(drive) == DriveCondition::Failed
+        && view.bay(drive).is_some_and(|bay| bay.drive == Some(drive))
+        && !planted("failed-drive-given-up")
+}
+
+/// Groups that need no such decision, or no longer do, are passed over.
+pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
+    let mut trusting = BTreeMap::new();
+    for &id in ids {
+        let group = find(view, id)?;
+        match doubt(view, group) {
+            Some(Doubt::Survivor(drive)) if group.trusted != Some(drive) => {
+                let (config, trusted) = (group.config + 1, Some(drive));
+                trusting.insert(id, GroupRecord { config, trusted, ..group.clone() });
+            }
+            None | Some(Doubt::Survivor(_)) => {}
+            Some(Doubt::Awaits(drive)) => return Err(awaits(id, drive)),
+            Some(Doubt::Lost) => {
+                let why = format!("{id} has no counted copy to trust; see `holdfast status`");
+                return Err(ErrorKind::Conflict.because(why));
+            }
+        }
+    }
+    if trusting.is_empty() {
         return Ok(Step::Done(()));
     }
-    if !has_lost_its_vote(view, group) {
-        return Err(ErrorKind::Conflict.because(format!(
-            "{id} has not lost its history, so there is no loss to accept; see `holdfast status`"
-        )));
-    }
-    let drives = || group.members.iter().map(|member| member.drive);
-    if let Some(drive) = drives().find(|&drive| view.condition(drive) == DriveCondition::Starting) {
-        return Err(ErrorKind::Conflict.because(format!(
-            "drive {drive} of {id} is starting and may bring the data back; wait for it"
-        )));
-    }
+    let batch = trusting.into_values().take(GROUPS_AT_ONCE);
+    Ok(Step::Edit(batch.fold(Edit::default(), |edit, next| {
+        tracing::warn!(group = %next.id, drive = ?next.trusted, "an operator trusts a survivor");
+        edit.and(view.map.put(Record::Group(next)))
+    })))
+}
 
-    // The first will lead, and a primary always hears itself, so the best copy goes first.
-    let voters = match view.stall(id) {
-        Some(Stall::TooFewVotes { voters, .. }) => &voters[..],
-        _ => &[],
+/// `first_configs` remembers the config in which this request found each group.
+pub fn accept(
+    view: View,
+    request: &AcceptLoss,
+    first_configs: &mut BTreeMap<GroupId, u32>,
+) -> Result<Step<Affected>, Error> {
+    let mut pending = BTreeMap::new();
+    for &id in &request.groups {
+        let group = find(view, id)?;
+        if group.history_from <= *first_configs.entry(id).or_insert(group.config) {
+            check_is_lost(view, group, request)?;
+            pending.insert(id, group);
+        }
+    }
+    if pending.is_empty() || request.dry_run {
+        let groups = request.groups.iter().copied().collect();
+        return Ok(Step::Done(affected::by_groups(view.map, &groups)));
+    }
+    let (mut edit, mut placer) = (Edit::default(), Placer::new(view, |_| true));
+    for group in pending.into_values().take(GROUPS_AT_ONCE) {
+        let next = after_loss(view, group, request.keep_old_data, &mut placer)?;
+        tracing::warn!(group = %group.id, loss = ?next.lost, "an operator is accepting a loss");
+        edit = edit.and(view.map.put(Record::Group(next)));
+    }
+    Ok(Step::Edit(edit))
+}
+
+fn check_is_lost(view: View, group: &GroupRecord, request: &AcceptLoss) -> Result<(), Error> {
+    let id = group.id;
+    let why = match doubt(view, group) {
+        Some(Doubt::Lost) => return Ok(()),
+        Some(Doubt::Survivor(_)) if request.distrust_survivors => return Ok(()),
+        Some(Doubt::Awaits(drive)) => return Err(awaits(id, drive)),
+        Some(Doubt::Survivor(drive)) => format!(
+            "{id} has lost nothing, unless drive {drive} was restored from an image. Run \
+             `holdfast trust-survivor {id}`, or add --distrust-survivors if it was"
+        ),
+        None => format!(
+            "{id} has not lost its history, so there is no loss to accept; see `holdfast status`"
+        ),
     };
-    let mut survivors: Vec<_> = drives().filter(|&drive| view.is_up(drive)).collect();
-    survivors.sort_by_key(|drive| (!voters.contains(drive), !group.counts(*drive)));
+    Err(ErrorKind::Conflict.because(why))
+}
+
+fn after_loss<'a>(
+    view: View<'a>,
+    group: &GroupRecord,
+    keep_old_data: bool,
+    placer: &mut Placer<'a>,
+) -> Result<GroupRecord, Error> {
+    let id = group.id;
+    let drives = group.members.iter().map(|member| member.drive);
+    let mut survivors: Vec<_> = drives.filter(|&drive| view.is_up(drive)).collect();
+    // The first will lead, and a primary always hears itself, so the best copy goes first.
+    survivors.sort_by_key(|&drive| !group.counts(drive));
 
     let mut padded = group.clone();
     while !padded.suffices(&survivors) {
         let taken = racks(view, survivors.iter().copied());
-        let chosen = Placer::new(view, |_| true).best_outside(&taken).ok_or_else(|| {
+        let chosen = placer.best_outside(&taken).ok_or_else(|| {
             ErrorKind::Conflict.because(format!(
                 "{id} needs working drives in two racks; start or replace one, then try again"
             ))
         })?;
+        placer.take(chosen);
         padded.members.push(view.map.newcomer(chosen.drive));
         survivors.push(chosen.drive);
     }
     let next = padded.after_accepting_loss(&survivors);
-    let next = next.map_err(|why| ErrorKind::Conflict.because(format!("{id}: {why}")))?;
-    tracing::warn!(group = %id, ?survivors, "an operator is accepting a loss");
-    Ok(Step::Edit(view.map.put(Record::Group(next))))
+    let mut next = next.map_err(|why| ErrorKind::Conflict.because(format!("{id}: {why}")))?;
+    let has_never_served = group.open_vote && group.history_from == 1;
+    if has_never_served || planted("accepted-loss-not-recorded") {
+        return Ok(next);
+    }
+    // Configs count from 1, so believing all of them leaves out only the blocks that are absent.
+    let believed_from = if keep_old_data { 1 } else { next.config };
+    let loss = AcceptedLoss { last_volume: view.map.last_volume, believed_from };
+    next.lost = Some(group.lost.map_or(loss, |earlier| earlier.and(loss)));
+    Ok(next)
+}
+
+fn find(view: View<'_>, id: GroupId) -> Result<&GroupRecord, Error> {
+    view.map.groups.get(&id).ok_or_else(|| {
+        ErrorKind::NotFound.because(format!("there is no group {id}; see `holdfast status`"))
+    })
+}
+
+fn awaits(group: GroupId, drive: DriveId) -> Error {
+    ErrorKind::Conflict.because(format!(
+        "drive {drive} of {group} is still there, and may bring the data back; `holdfast status` \
+         says how. If it cannot, take it out of its server first"
+    ))
 }

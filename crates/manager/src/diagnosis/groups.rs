@@ -8,17 +8,20 @@ use holdfast_wire::control::{CopyState, Stall};
 
 use super::some;
 use crate::COPIES;
-use crate::api::Status;
-use crate::decide::{loss, rebuild};
+use crate::api::{DriveCondition, Status};
+use crate::decide::loss::{self, Doubt};
+use crate::decide::{affected, rebuild};
 use crate::fleet::View;
 
 /// The worst first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Verdict {
     BehindGateway,
-    NewestIsDamaged,
     TooFewVotes,
     Unheard,
+    NewestIsDamaged,
+    LoneSurvivor,
+    AwaitsDrive,
     MapWentBackwards,
     NoSecondCopy,
     NeedsManager,
@@ -50,8 +53,12 @@ pub fn examine(view: View, is_map_old: bool, status: &mut Status) -> bool {
             status.groups.degraded += 1;
         } else {
             status.groups.not_serving += 1;
-            let needs_operator = !is_map_old && loss::has_lost_its_vote(view, group);
-            status.stalled_groups.extend(needs_operator.then_some(group.id));
+        }
+        if verdict <= Verdict::LoneSurvivor {
+            status.stalled_groups.push(group.id);
+        }
+        if matches!(verdict, Verdict::NewestIsDamaged | Verdict::LoneSurvivor) {
+            status.groups_with_survivor.push(group.id);
         }
     }
     for (&verdict, groups) in &ailing {
@@ -62,15 +69,17 @@ pub fn examine(view: View, is_map_old: bool, status: &mut Status) -> bool {
 
 fn judge(view: View, group: &GroupRecord) -> Verdict {
     if !view.is_serving(group) {
-        return match view.stall(group.id) {
-            _ if !group.counted().any(|drive| view.is_up(drive)) => Verdict::Unheard,
-            Some(Stall::BehindGateway) => Verdict::BehindGateway,
-            Some(Stall::TooFewVotes { .. }) => Verdict::TooFewVotes,
-            Some(Stall::NewestIsDamaged { .. }) => Verdict::NewestIsDamaged,
-            Some(Stall::MapWentBackwards) => Verdict::MapWentBackwards,
-            Some(Stall::NoSecondCopy { .. }) => Verdict::NoSecondCopy,
-            Some(Stall::NeedsManager) => Verdict::NeedsManager,
-            None => Verdict::Peering,
+        return match (loss::doubt(view, group), view.stall(group.id)) {
+            (Some(Doubt::Awaits(_)), _) => Verdict::AwaitsDrive,
+            (Some(Doubt::Lost), Some(Stall::BehindGateway)) => Verdict::BehindGateway,
+            (Some(Doubt::Lost), Some(Stall::TooFewVotes { .. })) => Verdict::TooFewVotes,
+            (Some(Doubt::Lost), _) => Verdict::Unheard,
+            (Some(_), Some(Stall::NewestIsDamaged { .. })) => Verdict::NewestIsDamaged,
+            (Some(Doubt::Survivor(_)), _) => Verdict::LoneSurvivor,
+            (None, Some(Stall::MapWentBackwards)) => Verdict::MapWentBackwards,
+            (None, Some(Stall::NoSecondCopy { .. })) => Verdict::NoSecondCopy,
+            (None, Some(Stall::NeedsManager)) => Verdict::NeedsManager,
+            (None, _) => Verdict::Peering,
         };
     }
     let mut followers = group.counted().filter(|&drive| drive != group.primary);
@@ -94,14 +103,13 @@ fn judge(view: View, group: &GroupRecord) -> Verdict {
 fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status) {
     let named = some("group", groups);
     let stalled = |why: &str| format!("No service from {named}: {why}.{}", victims(view, groups));
-    let bring_back = || match missing(view, groups).as_slice() {
-        [] => "Check the network between the servers.".to_owned(),
-        drives => format!("Bring back {}.", some("drive", drives)),
-    };
+    let bring_back = || bring_back(view, groups);
     let or_accept = || {
-        let last_resort = "If the data is gone for good, `holdfast accept-loss` goes on with what \
-                           is left, which may undo saved writes.";
-        format!("{} {last_resort}", bring_back())
+        format!(
+            "{} If the data is gone for good, `holdfast accept-loss` goes on without it, and it \
+             reads as errors until it is rewritten.",
+            bring_back()
+        )
     };
     match verdict {
         Verdict::BehindGateway => status.critical(
@@ -114,8 +122,20 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         ),
         Verdict::NewestIsDamaged => status.critical(
             stalled("the last writes before a restart are damaged on every copy that has them"),
-            "`holdfast accept-loss` goes on without those writes. They were never saved, unless the \
-             intact copy's drive was restored from an image or lies about flushes.",
+            "`holdfast trust-survivor` goes on with the intact copy. Those writes were never saved, \
+             so nothing is lost, unless that copy's drive was restored from an image.",
+        ),
+        Verdict::LoneSurvivor => status.critical(
+            stalled("one counted copy is left, and alone it cannot prove that it is up to date"),
+            format!(
+                "{} If they are dead, run `holdfast trust-survivor --all`. Nothing is lost, unless \
+                 a surviving drive was restored from an image; only then use `holdfast accept-loss`.",
+                bring_back()
+            ),
+        ),
+        Verdict::AwaitsDrive => status.critical(
+            stalled("a copy that may have every saved write is there, but cannot be used yet"),
+            bring_back(),
         ),
         Verdict::Unheard => status.critical(stalled("no counted copy is reporting"), or_accept()),
         Verdict::MapWentBackwards => status.critical(
@@ -153,8 +173,8 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
     }
 }
 
-/// The members that are not up, or that their group cannot reach.
-fn missing(view: View, groups: &[GroupId]) -> Vec<String> {
+/// Advice on the members that are not up, or that their group cannot reach.
+fn bring_back(view: View, groups: &[GroupId]) -> String {
     let mut drives = BTreeSet::<DriveId>::new();
     for id in groups {
         let members = view.map.groups[id].members.iter().map(|member| member.drive);
@@ -165,15 +185,29 @@ fn missing(view: View, groups: &[GroupId]) -> Vec<String> {
             drives.extend(missing);
         }
     }
-    let records = drives.iter().filter_map(|id| Some((id, view.map.drives.get(id)?)));
-    records.map(|(id, drive)| format!("{id} ({}:{})", drive.server, drive.slot)).collect()
+    let mut by_advice = BTreeMap::<_, Vec<_>>::new();
+    for (id, drive) in drives.into_iter().filter_map(|id| Some((id, view.map.drives.get(&id)?))) {
+        let advice = match view.condition(id) {
+            DriveCondition::Up => "Check the network around",
+            DriveCondition::Starting => "Wait for",
+            DriveCondition::Hung => "Restart the server of",
+            _ if loss::restart_may_cure(view, id) => "Restart the server of",
+            _ => "Bring back",
+        };
+        by_advice
+            .entry(advice)
+            .or_default()
+            .push(format!("{id} ({}:{})", drive.server, drive.slot));
+    }
+    if by_advice.is_empty() {
+        return "Check the network between the servers.".to_owned();
+    }
+    let sentences = by_advice.iter().map(|(advice, it)| format!("{advice} {}.", some("drive", it)));
+    sentences.collect::<Vec<_>>().join(" ")
 }
 
-/// `groups` is in order.
 fn victims(view: View, groups: &[GroupId]) -> String {
-    let specs = view.map.volumes_by_name().map(|volume| &volume.spec);
-    let hit = specs.filter(|spec| spec.groups.iter().any(|id| groups.binary_search(id).is_ok()));
-    match hit.map(|spec| &spec.name).collect::<Vec<_>>().as_slice() {
+    match affected::by_groups(view.map, &groups.iter().copied().collect()).volumes.as_slice() {
         [] => String::new(),
         names => format!(" This stalls {}.", some("volume", names)),
     }

@@ -17,7 +17,7 @@ use holdfast_wire::control;
 
 use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
-use crate::decide::{visits, volumes};
+use crate::decide::{affected, visits, volumes};
 use crate::fleet::View;
 use crate::mirror::Refusal;
 use crate::{COPIES, Config};
@@ -52,6 +52,7 @@ pub fn status(view: View, config: &Config, current: bool, refusal: Option<&Refus
     list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
     examine_losses(view, &mut status);
+    examine_accepted_losses(view, &mut status);
     status.healthy = settled && groups_well;
     examine_balance(view, &need, &mut status);
     status.problems.sort_by_key(|problem| problem.severity);
@@ -167,6 +168,26 @@ fn examine_volumes(view: View, status: &mut Status) {
             "Start it, or move its volumes with `holdfast volume attach --force`.",
         );
     }
+}
+
+fn examine_accepted_losses(view: View, status: &mut Status) {
+    let damaged = affected::by_accepted_losses(view.map);
+    if !damaged.volumes.is_empty() {
+        let snapshots = match damaged.snapshots.as_slice() {
+            [] => String::new(),
+            names => format!(", and from {}", some("snapshot", names)),
+        };
+        status.critical(
+            format!(
+                "An accepted loss took data from {}{snapshots}. It reads as errors until it is \
+                 rewritten.",
+                some("volume", &damaged.volumes)
+            ),
+            "`holdfast status --json` lists them all under `damaged`. Restore each from a backup, \
+             then run `holdfast dismiss-loss VOLUME`, or delete it.",
+        );
+    }
+    status.damaged = damaged;
 }
 
 fn examine_losses(view: View, status: &mut Status) {

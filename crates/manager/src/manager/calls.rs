@@ -3,16 +3,19 @@
 //! Invariant: each gets exactly one response. One that judges the cluster's health first waits
 //! for reports written after it arrived, so a server that has just died cannot vouch for itself.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_block::Time;
+use holdfast_block::{GroupId, Time};
 use holdfast_map::Endpoint;
 use holdfast_wire::Message;
 
 use super::{Job, Manager};
 use crate::api::{CallId, Error, ErrorKind, Request, Response, ScrubRound};
 use crate::backup;
-use crate::decide::{Step, clones, loss, notices, revocations, snapshots, visits, volumes};
+use crate::decide::{
+    Step, affected, clones, loss, notices, revocations, snapshots, visits, volumes,
+};
 use crate::fleet::View;
 use crate::mirror::{Edit, Record, VolumeRecord, Window, shuffle};
 
@@ -27,14 +30,17 @@ pub struct Call {
     arrived: Time,
     /// What the request found on its first look, to tell its own effect from an earlier one's.
     first_number: Option<u64>,
-    first_config: Option<u32>,
+    first_configs: BTreeMap<GroupId, u32>,
 }
 
 impl Call {
     fn reports_since(&self) -> Option<Time> {
         let judges = matches!(
             self.request,
-            Request::Status { fresh: true } | Request::AcceptLoss { .. } | Request::Drain { .. }
+            Request::Status { fresh: true }
+                | Request::TrustSurvivors(_)
+                | Request::AcceptLoss(_)
+                | Request::Drain { .. }
         );
         judges.then_some(self.arrived)
     }
@@ -46,7 +52,8 @@ impl Manager {
         if let Some(response) = self.answer_from_memory(now, &request) {
             return self.responses.push_back((id, Ok(response)));
         }
-        let call = Call { id, request, arrived: now, first_number: None, first_config: None };
+        let call =
+            Call { id, request, arrived: now, first_number: None, first_configs: BTreeMap::new() };
         if matches!(call.request, Request::Create(_)) {
             return self.queue_creation(now, call);
         }
@@ -218,9 +225,11 @@ impl Manager {
             }
             Request::PauseBalancer { paused } => notices::pause_balancer(map, *paused).map(done),
             Request::Revoke { serials } => revocations::revoke(map, serials)?.map(done),
-            Request::AcceptLoss { group } => {
-                loss::accept(view, *group, &mut call.first_config)?.map(done)
+            Request::TrustSurvivors(it) => loss::trust_survivors(view, &it.groups)?.map(done),
+            Request::AcceptLoss(request) => {
+                loss::accept(view, request, &mut call.first_configs)?.map(Response::Affected)
             }
+            Request::DismissLoss { name } => affected::dismiss(map, name)?.map(shown),
         })
     }
 }

@@ -3,6 +3,8 @@
 //! Invariant: `sealed_below <= vacated_below <=` the writing layer, and all three only rise. The
 //! layers of a snapshot never change; only what each of them holds does.
 
+use std::collections::BTreeSet;
+
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{GatewayId, Source};
 use holdfast_wire::control::LayerTask;
@@ -32,6 +34,11 @@ pub struct History {
     pub copied: bool,
     /// The tokens of the latest rollbacks.
     pub rollbacks: Vec<u64>,
+    /// The accepted losses that a clone had suffered when it let go of its parents. Each is a group,
+    /// and the config in which its loss was accepted.
+    pub copied_losses: BTreeSet<(GroupId, u32)>,
+    /// The accepted losses that an operator has dealt with, so that status no longer names them.
+    pub dismissed_losses: BTreeSet<(GroupId, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

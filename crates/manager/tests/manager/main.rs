@@ -4,6 +4,7 @@
 mod balance;
 mod etcd;
 mod founding;
+mod loss;
 mod map;
 mod rebuild;
 mod scale;

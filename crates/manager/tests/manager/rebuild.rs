@@ -1,7 +1,7 @@
-use holdfast_block::{DriveId, GroupId};
-use holdfast_manager::api::{ErrorKind, Place, PlaceKind, Request};
+use holdfast_block::DriveId;
+use holdfast_manager::api::{Place, PlaceKind, Request};
 use holdfast_map::RackId;
-use holdfast_wire::control::{CopyState, DriveState, Stall};
+use holdfast_wire::control::{CopyState, DriveState};
 
 use crate::server::Bay;
 use crate::world::{GRACE_S, World, assert_says};
@@ -110,29 +110,6 @@ fn a_manager_does_not_count_its_own_absence() {
     world.managers[1].deaf_to.clear();
     world.run(GRACE_S / 2);
     assert_eq!(members(&world), before);
-}
-
-#[test]
-fn a_loss_is_accepted_only_for_a_group_that_has_lost_its_vote() {
-    let mut world = World::healthy(3, 3, 1);
-    let accept = Request::AcceptLoss { group: GroupId(0) };
-    assert_eq!(world.call(0, accept.clone()).unwrap_err().kind, ErrorKind::Conflict);
-
-    let survivor = world.groups()[0].primary;
-    let stall = Stall::TooFewVotes { voters: vec![survivor], outdated: vec![], missing: vec![] };
-    world.script.primaries_say = Some(CopyState::Stalled(stall));
-    for server in world.servers.iter_mut().filter(|server| server.bays[0].drive != survivor) {
-        server.bays[0] = Bay::blank(DriveId(server.bays[0].drive.0 + 1));
-    }
-    world.run(2 * GRACE_S);
-    let status = world.status(0);
-    assert_says(&status, "accept-loss");
-    assert!(status.stalled_groups.contains(&GroupId(0)));
-    assert_eq!(world.groups()[0].history_from, 1);
-
-    world.call(0, accept).unwrap();
-    let group = &world.groups()[0];
-    assert!(group.open_vote && group.history_from == group.config && group.primary == survivor);
 }
 
 #[test]

@@ -128,7 +128,8 @@ fn only_layers_with_the_same_readers_are_merged() {
         [LayerMerge::Merge(layers(&[0, 4])), LayerMerge::Drop(layers(&[1]))]
     );
     run(&mut world, [delete("db@d")]);
-    assert_eq!(merges(&mut world), [LayerMerge::Merge(layers(&[0, 5]))]);
+    // Layer 4 is named again, for any copy that missed its merge.
+    assert_eq!(merges(&mut world), [LayerMerge::Merge(layers(&[0, 4, 5]))]);
     assert!(!world.volume(0, Request::Show { name: "db".into() }).tidying);
     world.run(10);
     assert_eq!(merges(&mut world), []);

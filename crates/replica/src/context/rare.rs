@@ -50,6 +50,7 @@ rare_paths! {
     TakeoverWaitedForLease "volume takeover waited for the lease",
     ClaimFenced "claim fenced",
     StreamGap "gap in a stream",
+    LossCopiedUp "lost blocks copied into a clone",
     MarkerSpared "trim over nothing in a higher layer",
     MarkerRefused "trim refused to keep room for writes",
     WriteRefusedFull "write refused for space",

@@ -25,6 +25,11 @@ impl ConfigProposal {
         self.send(cx, primary, cx.route.record.counted().collect(), false, Some(why));
     }
 
+    /// Proposes a config that differs from this one only in its number.
+    pub fn renew(&mut self, cx: &mut Context) {
+        self.send(cx, cx.me(), cx.route.record.counted().collect(), false, None);
+    }
+
     pub fn close_vote(&mut self, cx: &mut Context) {
         self.send(cx, cx.me(), cx.route.record.counted().collect(), true, None);
     }

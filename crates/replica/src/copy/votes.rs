@@ -45,6 +45,10 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdi
     let voters = drives(&|drive, said| votes(record, drive, said));
 
     let Some((authority, best)) = authority(record, answers, missing.is_empty()) else {
+        // An operator is offered only a survivor that nobody can show to be an old image.
+        let is_exposed = |own: &ReplicaInfo| answers.iter().any(|(_, said)| exposes(said, own));
+        let exposed = drives(&|drive, said| voters.contains(&drive) && is_exposed(said));
+        let voters = if exposed.is_empty() { voters } else { Vec::new() };
         let outdated = drives(&|drive, _| !voters.contains(&drive));
         return Verdict::Stalled(Stall::TooFewVotes { voters, outdated, missing });
     };

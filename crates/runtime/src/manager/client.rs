@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_manager::api::{
-    Activity, Attach, Error, ErrorKind, Excerpt, NewVolume, ScrubRound, Status, Testimony,
-    VolumeInfo,
+    AcceptLoss, Activity, Affected, Attach, Error, ErrorKind, Excerpt, NewVolume, ScrubRound,
+    Status, Testimony, TrustSurvivors, VolumeInfo,
 };
 use holdfast_map::{CacheMode, RateLimits};
 use holdfast_trust::{Keyring, distrust_in};
@@ -159,8 +159,17 @@ impl Client {
         self.call(&Call::post("scrub", &())).map(|ScrubRound { round }| round)
     }
 
-    pub fn accept_loss(&self, group: GroupId) -> Result<(), Error> {
-        self.call(&Call::post(format!("groups/{}/accept-loss", group.0), &())).map(|IgnoredAny| ())
+    pub fn trust_survivors(&self, groups: Vec<GroupId>) -> Result<(), Error> {
+        let call = Call::post("groups/trust-survivors", &TrustSurvivors { groups });
+        self.call(&call).map(|IgnoredAny| ())
+    }
+
+    pub fn accept_loss(&self, loss: &AcceptLoss) -> Result<Affected, Error> {
+        self.call(&Call::post("groups/accept-loss", loss))
+    }
+
+    pub fn dismiss_loss(&self, name: &str) -> Result<VolumeInfo, Error> {
+        self.call(&Call::post(volume_path(name, "/dismiss-loss"), &()))
     }
 
     pub(super) fn ask_resize(&self, name: &str, size_bytes: u64) -> Result<VolumeInfo, Error> {

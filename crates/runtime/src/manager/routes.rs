@@ -8,10 +8,11 @@ use std::time::{Duration, UNIX_EPOCH};
 use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use holdfast_block::{GroupId, VolumeId};
+use holdfast_block::VolumeId;
 use holdfast_manager::api::{
-    self, Activity, Attach, ErrorKind, Excerpt, Maintenance, NewClone, NewVolume, Place, PlaceKind,
-    Request as Call, ScrubRound, SnapshotInfo, SnapshotName, Status, Testimony, VolumeInfo,
+    self, AcceptLoss, Activity, Affected, Attach, ErrorKind, Excerpt, Maintenance, NewClone,
+    NewVolume, Place, PlaceKind, Request as Call, ScrubRound, SnapshotInfo, SnapshotName, Status,
+    Testimony, TrustSurvivors, VolumeInfo,
 };
 use holdfast_map::RateLimits;
 use holdfast_trust::Token;
@@ -93,10 +94,18 @@ fn cluster(api: &mut Routes) {
     let balancer = |core, Json(Balancer { paused })| call(core, Call::PauseBalancer { paused });
     api.add("POST /v1/balancer", "setBalancer", "Pause or resume the balancer", balancer)
         .takes::<Balancer>().gives::<Done>();
-    let accept = |core, Path(id)| call(core, Call::AcceptLoss { group: GroupId(id) });
-    let summary = "Restart a stalled group, even if saved writes are undone. A conflict if it serves";
-    api.add("POST /v1/groups/{id}/accept-loss", "acceptLoss", summary, accept)
-        .gives::<Done>();
+    let trust = |core, Json(groups)| call(core, Call::TrustSurvivors(groups));
+    let summary = "Restart stalled groups from the one counted copy that each has left";
+    api.add("POST /v1/groups/trust-survivors", "trustSurvivors", summary, trust)
+        .takes::<TrustSurvivors>().gives::<Done>();
+    let accept = |core, Json(loss)| call(core, Call::AcceptLoss(loss));
+    let summary = "Restart stalled groups without their data. A conflict if any has not lost it";
+    api.add("POST /v1/groups/accept-loss", "acceptLoss", summary, accept)
+        .takes::<AcceptLoss>().gives::<Affected>();
+    let dismiss = |core, Path(name)| call(core, Call::DismissLoss { name });
+    let summary = "Stop listing it as damaged by the losses accepted so far";
+    api.add("POST /v1/volumes/{volume}/dismiss-loss", "dismissLoss", summary, dismiss)
+        .gives::<VolumeInfo>();
     let map = |core, Query(MapQuery { after })| call(core, Call::Map { after });
     api.add("GET /v1/map", "map", "This manager's map, for a backup", map)
         .query::<u64>("after", "Only records that have changed since this revision")

@@ -29,6 +29,7 @@ impl Figures for ManagerFigures {
             ("volumes", "All volumes", status.volumes as u64),
             ("volumes_attached", "Volumes that a gateway holds", status.attached_volumes as u64),
             ("lost_blocks", "Blocks with no good copy", status.lost_blocks.len() as u64),
+            ("damaged_volumes", "Hit by an accepted loss", status.damaged.volumes.len() as u64),
             ("rebuild_copies", "Copies that are catching up", rebuild.copies_left),
             ("rebuild_left_bytes", "What they still lack", rebuild.bytes_left),
         ] {

@@ -40,8 +40,8 @@ pub struct Disk {
     pub rolled_back: bool,
     /// The snapshots that it may read through to, by their places in the archive.
     pub ancestors: Vec<usize>,
-    /// Its history has had its verdict, because an operator then accepted a loss.
-    pub judged: bool,
+    /// A guest was told that a block is damaged, since this was last cleared.
+    pub met_damage: bool,
     /// What was written since the last read-back.
     pub touched: Vec<Extent>,
     /// It has a write that no flush has followed.

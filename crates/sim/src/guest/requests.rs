@@ -194,6 +194,7 @@ impl World<'_> {
                     }
                 };
                 if error == Error::Damaged {
+                    disk.met_damage = true;
                     disk.history.damaged(Scope::Extents(request.extent().into_iter().collect()));
                 }
                 // The checker expects the reads of a guest that it was not told is dead to succeed.

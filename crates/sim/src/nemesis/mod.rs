@@ -52,6 +52,8 @@ pub struct Nemesis {
     pub objects_after_the_wipe: Vec<u64>,
     /// In the event that is just ending.
     pub flush_returned: bool,
+    /// So no lone survivor is to be trusted.
+    pub operator_knows_of_old_image: bool,
     /// What the operator is in the middle of.
     pub deed: Option<&'static str>,
     /// When a rush that outlasts its fault ends.

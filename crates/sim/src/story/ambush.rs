@@ -243,8 +243,8 @@ impl<'a> World<'a> {
         self.wait_out_storm()?;
         self.read_back(true);
         self.run_for(millis(3000))?;
-        // In the calm an operator may accept a loss, and then the image does become the source.
-        self.judge()
+        self.nemesis.operator_knows_of_old_image = true;
+        Ok(())
     }
 
     /// A copy that was away must not keep its old version of a block that its source has lost.

@@ -7,7 +7,7 @@ use std::fmt::Write;
 
 use holdfast_drive::Drive;
 use holdfast_drive::sim::Image;
-use holdfast_manager::api::{Request, Response, Severity, Status};
+use holdfast_manager::api::{AcceptLoss, Request, Response, Severity, Status, TrustSurvivors};
 use holdfast_map::GroupRecord;
 use holdfast_wire::control::{DriveReport, DriveState};
 
@@ -120,8 +120,20 @@ impl World<'_> {
             if !status.problems.iter().any(|problem| problem.severity == Severity::Critical) {
                 return Err(self.failure("status gives no reason", format!("{status:?}")));
             }
-            self.tally.add("operator", "accept-loss", 1);
-            self.call(Request::AcceptLoss { group })?;
+            let (groups, distrust_survivors) =
+                (vec![group], self.nemesis.operator_knows_of_old_image);
+            if status.groups_with_survivor.contains(&group) && !distrust_survivors {
+                self.tally.add("operator", "trust-survivor", 1);
+                self.call(Request::TrustSurvivors(TrustSurvivors { groups }))?;
+            } else {
+                self.tally.add("operator", "accept-loss", 1);
+                self.excuses.given_up.extend(self.disks.iter().map(|disk| (group, disk.info.id)));
+                self.call(Request::AcceptLoss(AcceptLoss {
+                    groups,
+                    distrust_survivors,
+                    ..AcceptLoss::default()
+                }))?;
+            }
         }
         Ok(())
     }

@@ -71,7 +71,7 @@ impl World<'_> {
                 let block = (place.0.volume, place.0.volume_block(place.1));
                 if *held == Held::Lost
                     && lost.insert(block)
-                    && !self.excuses.lost_block(group, block)
+                    && !self.excuses_lost_block(group, block)
                 {
                     return Err(self
                         .failure("a block was lost without cause", format!("{group} {place:?}")));

@@ -1,17 +1,19 @@
 //! More damage than three copies can survive.
 //!
-//! Invariant: until an operator accepts a loss, guests get right answers, errors or nothing. The
-//! damage is of kinds that can be noticed: nothing survives every copy lying in the same way.
+//! Invariant: before and after an operator accepts a loss, guests get right answers, errors or
+//! nothing. The damage is of kinds that can be noticed: nothing survives every copy lying in the same way.
 
 use holdfast_drive::sim::Image;
 
-use crate::Failure;
+use super::snapshots::Deed;
 use crate::dice::millis;
 use crate::trace::trace;
 use crate::world::{Role, World};
+use crate::{Failure, Profile};
 
 impl World<'_> {
     pub(super) fn disaster(&mut self) -> Result<(), Failure> {
+        self.work_with_snapshots(10)?;
         self.rush(1500)?;
         self.quiesce()?;
         // A restart after the snapshots is what lets the start counts expose them.
@@ -22,6 +24,7 @@ impl World<'_> {
             self.await_health()?;
         }
         self.nemesis.guests_rest = false;
+        self.work_with_snapshots(5)?;
         self.rush(1500)?;
         self.quiesce()?;
         // An idle store seals its journal, after which damage cannot pass for a torn tail.
@@ -50,21 +53,53 @@ impl World<'_> {
         self.nemesis.guests_rest = false;
         self.wait_out_storm()?;
         self.run_for(millis(3000))?;
-        self.judge()?;
         self.calm()?;
+        if self.scenario.profile == Profile::Loss {
+            // The calm ended by making bad sectors readable, so some lost blocks can be repaired.
+            self.scrub()?;
+        }
+        self.work_with_snapshots(16)?;
         self.check_that_losses_are_named()
     }
 
-    /// If blocks read as errors, status must name lost blocks.
+    /// Does up to this many things to snapshots and clones, and then reads them all.
+    fn work_with_snapshots(&mut self, most_deeds: u64) -> Result<(), Failure> {
+        if self.scenario.profile != Profile::Loss {
+            return Ok(());
+        }
+        let deeds = [
+            (Deed::Snapshot, 5),
+            (Deed::Clone, 5),
+            (Deed::DeleteSnapshot, 3),
+            (Deed::Flatten, 2),
+            (Deed::Rollback, 1),
+            (Deed::Grow, 1),
+        ];
+        for _ in 0..self.dice.within(most_deeds / 2..=most_deeds) {
+            let deed = self.dice.weighted(&deeds);
+            self.perform(deed)?;
+            self.run_for(self.scenario.timers.shard.silence / 4)?;
+        }
+        self.settle_archive()
+    }
+
+    /// If a volume's blocks read as errors, status must name it for an accepted loss, or else name
+    /// blocks that have no good copy.
     fn check_that_losses_are_named(&mut self) -> Result<(), Failure> {
-        let errors = |world: &Self| world.tally.count("guest-error", "damaged");
-        let before = errors(self);
+        self.disks.iter_mut().for_each(|disk| disk.met_damage = false);
         self.quiesce()?;
-        if errors(self) != before {
-            self.insist("status does not name a lost block", |world| {
-                Ok((!world.status()?.lost_blocks.is_empty()).then_some(()))
+        for disk in self.live_disks() {
+            if !self.disks[disk].met_damage {
+                continue;
+            }
+            let name = self.disks[disk].info.name.clone();
+            let how = self.insist("status does not name a lost block", |world| {
+                let status = world.status()?;
+                let is_named = status.damaged.volumes.contains(&name);
+                let lost_blocks = (!status.lost_blocks.is_empty()).then_some("saw-lost-blocks");
+                Ok(is_named.then_some("saw-damaged-volume").or(lost_blocks))
             })?;
-            self.tally.add("operator", "saw-lost-blocks", 1);
+            self.tally.add("operator", how, 1);
         }
         Ok(())
     }

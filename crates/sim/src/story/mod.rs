@@ -50,7 +50,7 @@ impl World<'_> {
             }
             Profile::Full => self.overfill(),
             Profile::Ambush => self.ambush(),
-            Profile::Disaster => self.disaster(),
+            Profile::Disaster | Profile::Loss => self.disaster(),
             Profile::Stall => self.measure_stalls(),
             Profile::Busy => self.overload(),
             Profile::Snapshots => self.snapshot_storms(),
@@ -153,14 +153,13 @@ impl World<'_> {
         Ok(())
     }
 
-    /// Gives each history its verdict, once.
+    /// Gives each history its verdict.
     fn judge(&mut self) -> Result<(), Failure> {
         // A slow clock stretches the delays that promise 5 allows.
         let stretch = |span: Duration| span * 1000 / (1000 - self.scenario.physics.skew as u32);
         let Limits { silence, unanswered } = Limits::default();
         let limits = Limits { silence: stretch(silence), unanswered: stretch(unanswered) };
-        for disk in self.disks.iter_mut().filter(|disk| !disk.judged) {
-            disk.judged = true;
+        for disk in &self.disks {
             let verdict = judge(&disk.history, &limits);
             let counts = verdict.counts;
             for (name, count) in [

@@ -146,7 +146,7 @@ impl World<'_> {
             deleted: false,
             rolled_back: false,
             ancestors: Vec::new(),
-            judged: false,
+            met_damage: false,
             touched: Vec::new(),
             dirty: false,
             outage: None,

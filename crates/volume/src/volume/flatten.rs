@@ -112,8 +112,8 @@ impl Volume {
     /// Writes what the parents hold of one object.
     pub(super) fn underlay(&mut self, cx: &mut Context, at: Extent, blocks: &[Block]) {
         let Some(copying) = &mut self.flattening else { return };
-        let is_damaged = blocks.iter().any(|block| block.content == Content::Lost);
-        let pieces = data_runs(at, blocks);
+        let is_damaged = blocks.iter().any(|it| it.content == Content::Lost && !it.is_given_up());
+        let pieces = copies(at, blocks);
         if is_damaged {
             let volume = &self.grant.volume.name;
             tracing::warn!(
@@ -131,10 +131,24 @@ impl Volume {
     }
 }
 
-/// Zeros need no copy: layer 0 is the bottom.
-fn data_runs(at: Extent, blocks: &[Block]) -> Vec<(Extent, Work)> {
+/// Zeros need no copy: layer 0 is the bottom. Blocks that are lost for good must stay so.
+fn copies(at: Extent, blocks: &[Block]) -> Vec<(Extent, Work)> {
     let layer = if planted("flatten-covers-guest") { at.object.layer } else { LayerId(0) };
-    let object = ObjectKey { layer, ..at.object };
+    let at = Extent { object: ObjectKey { layer, ..at.object }, ..at };
+    let mut pieces = data_runs(at, blocks);
+    if planted("flatten-zeroes-lost-blocks") {
+        return pieces;
+    }
+    let lost = at.indices().zip(blocks).filter(|(_, block)| block.is_given_up());
+    let lost: Vec<_> = lost.map(|(index, _)| index).collect();
+    pieces.extend(lost.chunk_by(|a, b| a + 1 == *b).map(|run| {
+        let extent = Extent { first: run[0], count: run.len() as u16, ..at };
+        (extent, Work::Write { data: None, ack: Ack::CopyUp })
+    }));
+    pieces
+}
+
+fn data_runs(at: Extent, blocks: &[Block]) -> Vec<(Extent, Work)> {
     let data = at.indices().zip(blocks).filter_map(|(index, block)| match &block.content {
         Content::Data { bytes, .. } => Some((index, &bytes[..])),
         _ => None,
@@ -144,7 +158,7 @@ fn data_runs(at: Extent, blocks: &[Block]) -> Vec<(Extent, Work)> {
         data.chunk_by(|a, b| a.0 + 1 == b.0).flat_map(|run| run.chunks(MAX_WRITE_BLOCKS.into()));
     let piece = |run: &[(u16, &[u8])]| {
         let bytes = run.iter().map(|&(_, bytes)| bytes).collect::<Vec<_>>().concat();
-        let extent = Extent { object, first: run[0].0, count: run.len() as u16 };
+        let extent = Extent { first: run[0].0, count: run.len() as u16, ..at };
         (extent, Work::Write { data: Some(bytes.into()), ack: Ack::CopyUp })
     };
     runs.map(piece).collect()

@@ -182,7 +182,8 @@ impl LayerMerger {
                 self.pass.take_page(&self.merge, self.layer_task.volume, &objects, more);
                 self.step = Step::Next;
             }
-            (&Step::Reading { was_repaired, .. }, Found::Blocks(blocks)) => {
+            (&Step::Reading { was_repaired, .. }, Found::Blocks(mut blocks)) => {
+                leave_out_accepted_loss(cx, self.layer_task.volume, &mut blocks);
                 let lost = lost_among(BlockSet::ALL, &blocks);
                 let object = self.pass.objects[0];
                 let is_hopeless =
@@ -228,6 +229,17 @@ impl Pass {
                     Some(self.next_layer.map_or(object.layer, |it| it.min(object.layer)));
             }
         }
+    }
+}
+
+/// A block that moves gets a new version, which would make it believed again.
+fn leave_out_accepted_loss(cx: &Context, volume: VolumeId, blocks: &mut [Block]) {
+    if planted("merge-revives-lost-blocks") {
+        return;
+    }
+    if let Some(loss) = cx.route.record.loss_of(volume) {
+        let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));
+        lost.for_each(|block| *block = Block::ABSENT);
     }
 }
 

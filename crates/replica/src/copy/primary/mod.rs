@@ -57,7 +57,7 @@ struct Serving {
 impl Primary {
     pub fn start(cx: &mut Context, above: Epoch) -> Self {
         Self {
-            phase: Phase::Peering(Box::new(Peering::start(cx, above, Vec::new()))),
+            phase: Phase::Peering(Box::new(Peering::start(cx, above, None))),
             waiting: BTreeMap::new(),
         }
     }
@@ -88,14 +88,15 @@ impl Primary {
     }
 
     fn restart(&mut self, cx: &mut Context, above: Epoch) {
-        let damaged = match &mut self.phase {
-            Phase::Peering(peering) => std::mem::take(&mut peering.damaged),
+        let above = above.max(self.epoch());
+        let last_attempt = match &mut self.phase {
+            Phase::Peering(peering) => Some(&**peering),
             Phase::Serving(serving) => {
                 serving.close_all(cx, &Closure::Reset);
-                Vec::new()
+                None
             }
         };
-        self.phase = Phase::Peering(Box::new(Peering::start(cx, above.max(self.epoch()), damaged)));
+        self.phase = Phase::Peering(Box::new(Peering::start(cx, above, last_attempt)));
     }
 
     /// The copy may no longer be following.

@@ -5,7 +5,7 @@
 
 use holdfast_block::{LayerId, VolumeId};
 use holdfast_plant::planted;
-use holdfast_wire::peer::{Ack, Room};
+use holdfast_wire::peer::{Ack, Operation, Room};
 use holdfast_wire::stream::{ParentRelation, Write};
 
 use super::sequencer::Sequencer;
@@ -23,19 +23,29 @@ pub enum Need {
         room: u8,
         is_new_object: bool,
     },
-    /// Zeros over nothing, with nothing beneath to hide.
+    /// A clone that is being flattened records that its parent has lost these blocks.
+    LossMarkers,
+    /// Zeros over nothing, with nothing beneath to hide; or a parent's blocks that must not show.
     Nothing,
 }
 
 impl Need {
     pub fn of(cx: &Context, sequencer: &Sequencer, write: &Write) -> Self {
-        if write.payload.is_some() {
-            return Self::Data { blocks: write.extent.count };
-        }
         let object = write.extent.object;
+        let has_lost_data = cx.route.record.loss_of(object.volume).is_some();
+        let is_copy_up = write.parent_relation == ParentRelation::CopyUp;
+        // The parent's blocks would show through where the clone's own are lost.
+        if is_copy_up && has_lost_data && !planted("flatten-fills-lost-blocks") {
+            return Self::Nothing;
+        } else if write.payload.is_some() {
+            return Self::Data { blocks: write.extent.count };
+        } else if is_copy_up {
+            return Self::LossMarkers;
+        }
         let is_new_object = !sequencer.may_hold(cx, object, object.layer);
         let must_hide = || {
             let has_beneath = write.parent_relation == ParentRelation::Covering
+                || has_lost_data
                 || sequencer.may_hold(cx, object, LayerId(0))
                 || (object.layer > LayerId(0) && planted("markers-over-nothing"));
             has_beneath && !planted("trim-uncovers-ancestor")
@@ -53,6 +63,7 @@ impl Need {
         match self {
             Self::Data { blocks } => blocks.into(),
             Self::Markers { room, .. } => room.into(),
+            Self::LossMarkers => Operation::MAPS_OF_AN_OBJECT,
             Self::Nothing => 0,
         }
     }
@@ -91,7 +102,9 @@ impl Need {
         };
         match self {
             Self::Markers { is_new_object: true, .. } if is_crowded() => Room::Full,
-            Self::Data { .. } | Self::Markers { is_new_object: true, .. } => sequencer.room(),
+            Self::Data { .. } | Self::LossMarkers | Self::Markers { is_new_object: true, .. } => {
+                sequencer.room()
+            }
             Self::Markers { .. } | Self::Nothing => Room::Plenty,
         }
     }

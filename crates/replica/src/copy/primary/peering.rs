@@ -17,15 +17,20 @@ use crate::copy::votes::{self, Source, Verdict};
 
 /// In units of the timing's silence. A read error may pass, so damage is looked at again.
 const REREAD_AFTER: u32 = 32;
+/// Only a peer that names an absurd round gets a group beyond this. The primary then asks for no
+/// promise, and proposes a new config, in which rounds start again from 1.
+const LAST_ROUND: u32 = u32::MAX - 1;
 
 pub struct Peering {
     pub epoch: Epoch,
     /// Sources that a copy has objected to since the group last served.
-    pub damaged: Vec<DriveId>,
+    damaged: Vec<DriveId>,
     prepare_round: PrepareRound,
     syncing: Option<Syncing>,
     config_proposal: ConfigProposal,
     stall: Option<Stall>,
+    /// Why the last attempt stalled. An operator's decision may arrive while damage is read again.
+    earlier_stall: Option<Stall>,
 }
 
 struct Syncing {
@@ -50,28 +55,36 @@ pub enum Outcome {
 }
 
 impl Peering {
-    pub fn start(cx: &mut Context, above: Epoch, damaged: Vec<DriveId>) -> Self {
+    pub fn start(cx: &mut Context, above: Epoch, last_attempt: Option<&Self>) -> Self {
         let config = cx.route.record.config;
-        let epoch =
-            Epoch { config, round: if above.config == config { above.round + 1 } else { 1 } };
-        let prepare_round = PrepareRound::start(cx, Question::Prepare(epoch));
+        let round = if above.config == config { above.round.saturating_add(1) } else { 1 };
+        let epoch = Epoch { config, round };
+        let question = if round > LAST_ROUND {
+            Question::Poll { adrift: false }
+        } else {
+            Question::Prepare(epoch)
+        };
+        let prepare_round = PrepareRound::start(cx, question);
+        let earlier_stall =
+            last_attempt.and_then(|it| it.stall.clone().or(it.earlier_stall.clone()));
         Self {
             epoch,
-            damaged,
+            damaged: last_attempt.map_or(Vec::new(), |it| it.damaged.clone()),
             prepare_round,
             syncing: None,
             config_proposal: ConfigProposal::default(),
             stall: None,
+            earlier_stall: earlier_stall.filter(|it| matches!(it, Stall::NewestIsDamaged { .. })),
         }
     }
 
     pub fn stall(&self, cx: &Context) -> Option<Stall> {
-        self.stall.clone().or_else(|| self.config_proposal.stall(cx))
+        self.stall.clone().or_else(|| self.config_proposal.stall(cx)).or(self.earlier_stall.clone())
     }
 
     /// If the copy has promised too much to take this epoch, returns what it has promised.
     pub fn handle_answer(&mut self, nonce: u64, answer: Answer) -> Option<Epoch> {
-        if !self.prepare_round.asked(nonce) {
+        if !self.prepare_round.asked(nonce) || self.epoch.round > LAST_ROUND {
             return None;
         }
         if answer.incarnation.is_none() {
@@ -107,6 +120,10 @@ impl Peering {
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Outcome {
+        if self.epoch.round > LAST_ROUND {
+            self.config_proposal.renew(cx);
+            return Outcome::Pending;
+        }
         if self.syncing.is_none() {
             self.act_on_verdict(cx);
         }
@@ -163,6 +180,7 @@ impl Peering {
     fn act_on_verdict(&mut self, cx: &mut Context) {
         let Some(verdict) = self.prepare_round.verdict(cx) else { return };
         let last_stall = self.stall.take();
+        self.earlier_stall.take_if(|_| !matches!(verdict, Verdict::Proceed { .. }));
         let sole = |drive| Source { drive, has_fallback_source: false };
         match verdict {
             Verdict::Proceed { authority } => {

@@ -2,7 +2,8 @@
 //! anyone.
 //!
 //! Invariant: the store is read only under the lease, and a damaged block is reported lost only
-//! if the other counted copies have been asked for it and lack it too.
+//! if the other counted copies have been asked for it and lack it too. No block that an accepted
+//! loss includes is ever served.
 
 use std::collections::BTreeMap;
 
@@ -171,9 +172,14 @@ impl Reads {
         cx: &mut Context,
         judges: &mut Judges,
         read: &GuestRead,
-        blocks: Vec<Block>,
+        mut blocks: Vec<Block>,
     ) {
-        let reply = Reply::Blocks { epoch: judges.sequencer.epoch, id: read.read.id, blocks };
+        let epoch = judges.sequencer.epoch;
+        if let Some(loss) = cx.route.record.loss_of(read.stream.volume) {
+            let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));
+            lost.for_each(|block| *block = Block::given_up(epoch));
+        }
+        let reply = Reply::Blocks { epoch, id: read.read.id, blocks };
         self.answer(cx, judges.streams, read, reply);
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use holdfast_block::{Epoch, LayerId, VolumeId};
+use holdfast_block::{Content, Epoch, LayerId, VolumeId};
 use holdfast_map::{LaneId, Right, SavedReceipt, Scope, Stripe};
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Holder, Operation, Room};
@@ -438,9 +438,14 @@ fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, n
         need.charge_to_reserve(cx, sequencer, stream.id.volume);
     }
     let operation = match (payload, need) {
-        (Some(payload), _) => Operation::Write { extent, payload },
+        (Some(payload), Need::Data { .. }) => Operation::Write { extent, payload },
+        (None, Need::LossMarkers) => {
+            cx.count(Rare::LossCopiedUp);
+            let blocks = extent.indices().map(|index| (index, Content::Lost)).collect();
+            Operation::Set { object: extent.object, blocks }
+        }
         (None, Need::Markers { room, .. }) => Operation::Zero { extent, room },
-        (None, _) => Operation::Nothing,
+        _ => Operation::Nothing,
     };
     stream.objects_added_by_trims +=
         u64::from(matches!(need, Need::Markers { is_new_object: true, .. }));

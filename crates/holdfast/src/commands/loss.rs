@@ -1,0 +1,138 @@
+//! `holdfast trust-survivor`, `holdfast accept-loss` and `holdfast dismiss-loss`.
+//!
+//! Invariant: data is given up only in groups that have no counted copy left to trust, and only
+//! after the operator has been shown all that depends on them, and has confirmed.
+
+use std::path::Path;
+
+use anyhow::{bail, ensure};
+use holdfast_block::GroupId;
+use holdfast_manager::api;
+use holdfast_manager::some;
+use holdfast_runtime::ClusterFile;
+use holdfast_runtime::manager::Client;
+
+/// Few enough that a manager finishes with them well within one call's time.
+const GROUPS_PER_CALL: usize = 512;
+
+#[derive(clap::Args)]
+pub struct Groups {
+    /// As `holdfast status` names them, such as g12.
+    #[arg(value_parser = parse_group, required_unless_present = "all")]
+    groups: Vec<GroupId>,
+    /// Every group that is waiting for this decision.
+    #[arg(long, conflicts_with = "groups")]
+    all: bool,
+    /// Do it. Without this, the command only says what it would do.
+    #[arg(long)]
+    yes: bool,
+}
+
+#[derive(clap::Args)]
+pub struct AcceptLoss {
+    #[command(flatten)]
+    chosen: Groups,
+    /// Serve what an outdated copy still has, to salvage it. Guests then read old data with no
+    /// error wherever it had been overwritten since.
+    #[arg(long)]
+    keep_old_data: bool,
+    /// Give up even groups that have a counted copy left, because its drive was restored from an
+    /// image. Without this, --all restarts those as `holdfast trust-survivor` does.
+    #[arg(long)]
+    distrust_survivors: bool,
+}
+
+#[derive(clap::Args)]
+pub struct DismissLoss {
+    #[arg(required = true)]
+    volumes: Vec<String>,
+}
+
+pub fn trust_survivor(args: Groups, cluster: Option<&Path>) -> anyhow::Result<()> {
+    let client = Client::new(&ClusterFile::find(cluster)?);
+    let groups = if args.all { client.status(true)?.groups_with_survivor } else { args.groups };
+    ensure!(!groups.is_empty(), "no group is waiting with one copy left; see `holdfast status`");
+    explain_trust(&groups);
+    ensure!(args.yes, "nothing was done. If none of those drives was, repeat it with --yes");
+    trust(&client, &groups)
+}
+
+pub fn accept_loss(args: AcceptLoss, cluster: Option<&Path>) -> anyhow::Result<()> {
+    let client = Client::new(&ClusterFile::find(cluster)?);
+    let AcceptLoss { chosen, keep_old_data, distrust_survivors } = args;
+    let (mut lost, mut surviving) = (chosen.groups, Vec::new());
+    if chosen.all {
+        let status = client.status(true)?;
+        let is_given_up = |group: &GroupId| {
+            distrust_survivors || status.groups_with_survivor.binary_search(group).is_err()
+        };
+        (lost, surviving) = status.stalled_groups.iter().copied().partition(is_given_up);
+        ensure!(lost.len() + surviving.len() > 0, "no group is waiting; see `holdfast status`");
+    }
+    let request = |groups: &[GroupId], dry_run| api::AcceptLoss {
+        groups: groups.to_vec(),
+        keep_old_data,
+        distrust_survivors,
+        dry_run,
+    };
+    if !surviving.is_empty() {
+        explain_trust(&surviving);
+    }
+    if !lost.is_empty() {
+        explain_loss(&lost, keep_old_data, &client.accept_loss(&request(&lost, true))?);
+    }
+    if !chosen.yes {
+        bail!(
+            "nothing was done. This cannot be undone, even if the missing drives return. Stop \
+             those volumes' guests, then repeat it with --yes"
+        );
+    }
+    trust(&client, &surviving)?;
+    for groups in lost.chunks(GROUPS_PER_CALL) {
+        client.accept_loss(&request(groups, false))?;
+        eprintln!("Restarted without the lost data: {}.", some("group", groups));
+    }
+    Ok(())
+}
+
+pub fn dismiss_loss(args: DismissLoss, cluster: Option<&Path>) -> anyhow::Result<()> {
+    let client = Client::new(&ClusterFile::find(cluster)?);
+    for name in args.volumes {
+        client.dismiss_loss(&name)?;
+        eprintln!("{name} is no longer listed. Lost blocks that were not rewritten still fail.");
+    }
+    Ok(())
+}
+
+fn trust(client: &Client, groups: &[GroupId]) -> anyhow::Result<()> {
+    for groups in groups.chunks(GROUPS_PER_CALL) {
+        client.trust_survivors(groups.to_vec())?;
+        eprintln!("Restarted from the surviving copy: {}.", some("group", groups));
+    }
+    Ok(())
+}
+
+fn explain_trust(groups: &[GroupId]) {
+    eprintln!(
+        "One counted copy is left of {}.\nEvery saved write waited for that copy, so nothing is \
+         lost, unless its drive was restored from an image.",
+        some("group", groups)
+    );
+}
+
+fn explain_loss(groups: &[GroupId], keep_old_data: bool, affected: &api::Affected) {
+    let fate = match keep_old_data {
+        true => "will read as it was on the outdated copy, or as errors where that has nothing",
+        false => "will read as errors until it is rewritten",
+    };
+    eprintln!("No whole copy is left of {}. Their data {fate}.", some("group", groups));
+    eprintln!("Volumes and clones that lose data: {}", affected.volumes.join(" "));
+    if !affected.snapshots.is_empty() {
+        eprintln!("Snapshots that lose data: {}", affected.snapshots.join(" "));
+    }
+}
+
+fn parse_group(text: &str) -> Result<GroupId, String> {
+    let number = text.strip_prefix('g').unwrap_or(text).parse();
+    number.map(GroupId).map_err(|_| format!("`{text}` is not a group; write one like g12"))
+}

@@ -1,0 +1,93 @@
+//! After an accepted loss, every block gives the right data or an error, and all who lost data are named.
+
+use anyhow::{Result, ensure};
+use holdfast_campaign::{Cluster, shell};
+use holdfast_nbd::client::Client;
+use serde_json::json;
+
+use crate::support::*;
+
+const SIZE: usize = 4 * MIB;
+
+fn expect_errors(disk: &mut Client, offsets: &[usize]) -> Result<()> {
+    for &offset in offsets {
+        let outcome = disk.read(offset as u64, BLOCK as u32).map(drop);
+        ensure!(outcome.is_err(), "the lost block at {offset} was served");
+    }
+    Ok(())
+}
+
+/// `image` is cloned as `vm`, and that as `nested`. Every drive then goes back to when `image` had
+/// other contents, which the managers notice.
+fn lose_the_newest_data(cluster: &mut Cluster) -> Result<()> {
+    let mut image = connect(&cluster.volume("image", "--size 4M")?)?;
+    save(&mut image, &noise(1, SIZE / 2))?;
+    let (servers, drives) = (["server1", "server2", "server3"], cluster.drive_paths()?);
+    cluster.freeze(&servers)?;
+    drives.iter().try_for_each(|drive| cluster.save_drive(drive))?;
+    cluster.start(&servers)?;
+    cluster.cut_servers(1)?;
+    cluster.start(&servers)?;
+    cluster.wait_healthy()?;
+    save(&mut image, &noise(2, SIZE))?;
+    cluster.run("snapshot create image@gold")?;
+    cluster.run("volume clone image@gold vm")?;
+    cluster.run("snapshot create vm@later")?;
+    cluster.run("volume clone vm@later nested")?;
+    cluster.cut_servers(2)?;
+    drives.iter().try_for_each(|drive| cluster.roll_back_drive(drive))?;
+    cluster.start(&servers)?;
+    await_stalled_groups(cluster)
+}
+
+#[test]
+fn lost_blocks_are_errors_until_rewritten() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    lose_the_newest_data(&mut cluster)?;
+    let warning = shell::attempt(&mut cluster.command("accept-loss --all"))?.stderr;
+    assert!(warning.contains("image nested vm") && warning.contains("image@gold vm@later"));
+    refused(&mut cluster.command("trust-survivor g0 --yes"), "no counted copy")?;
+    cluster.run("accept-loss --all --yes")?;
+    cluster.wait_healthy()?;
+    let damaged =
+        json!({"volumes": ["image", "nested", "vm"], "snapshots": ["image@gold", "vm@later"]});
+    assert_eq!(json(&cluster, "status")?["damaged"], damaged);
+    refused(&mut cluster.command("scrub --wait"), "accepted loss")?;
+
+    // A clone made now has lost nothing of its own, and must keep its parent's loss when flattened.
+    cluster.run("volume clone image@gold fresh")?;
+    for name in ["image@gold", "vm@later", "image", "vm", "nested", "fresh"] {
+        expect_errors(&mut open(&cluster, name)?, &[0, MIB, 3 * MIB])?;
+    }
+    for name in ["image", "nested", "fresh"] {
+        let (mut disk, mut data) = (open(&cluster, name)?, vec![0; SIZE]);
+        change(&mut disk, &mut data, 0, 2 * BLOCK, Some(3))?;
+        change(&mut disk, &mut data, 3 * MIB, BLOCK, None)?;
+        cluster.run(&format!("snapshot create {name}@passing"))?;
+        cluster.run(&format!("snapshot delete {name}@passing"))?;
+        cluster.run(&format!("volume flatten {name}"))?;
+        await_merge(&cluster, name)?;
+        expect_at(&mut disk, 0, &data[..2 * BLOCK])?;
+        expect_at(&mut disk, 3 * MIB, &[0; BLOCK])?;
+        expect_errors(&mut disk, &[2 * BLOCK, MIB, 3 * MIB + BLOCK])?;
+    }
+    cluster.run("snapshot rollback image@gold")?;
+    expect_errors(&mut open(&cluster, "image")?, &[0, 3 * MIB])?;
+
+    expect_at(&mut connect(&cluster.volume("new", "--size 4M")?)?, 0, &vec![0; SIZE])?;
+    cluster.run("dismiss-loss image vm")?;
+    assert_eq!(json(&cluster, "status")?["damaged"]["volumes"], json!(["fresh", "nested"]));
+    cluster.finish()
+}
+
+#[test]
+fn old_data_can_be_salvaged_on_request() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    lose_the_newest_data(&mut cluster)?;
+    cluster.run("accept-loss --all --keep-old-data --yes")?;
+    cluster.wait_healthy()?;
+    let mut disk = open(&cluster, "image")?;
+    expect_at(&mut disk, 0, &noise(1, SIZE / 2))?;
+    expect_errors(&mut disk, &[SIZE / 2])?;
+    cluster.finish()
+}

@@ -1,0 +1,124 @@
+use holdfast_block::{DriveId, GroupId};
+use holdfast_manager::api::{
+    AcceptLoss, Affected, ErrorKind, NewClone, Request, Response, SnapshotName, TrustSurvivors,
+};
+use holdfast_wire::control::{CopyState, DriveState, Stall};
+
+use crate::server::Bay;
+use crate::world::{GRACE_S, World, assert_says, create};
+
+fn accept(groups: &[GroupId]) -> AcceptLoss {
+    AcceptLoss { groups: groups.to_vec(), ..AcceptLoss::default() }
+}
+
+fn trust(groups: &[GroupId]) -> Request {
+    Request::TrustSurvivors(TrustSurvivors { groups: groups.to_vec() })
+}
+
+/// Every drive but the first group's primary is replaced. Returns that one.
+fn leave_one_drive(world: &mut World, it_votes: bool) -> DriveId {
+    let survivor = world.groups()[0].primary;
+    let voters = it_votes.then_some(survivor).into_iter().collect();
+    let stall = Stall::TooFewVotes { voters, outdated: vec![], missing: vec![] };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    for server in world.servers.iter_mut().filter(|server| server.bays[0].drive != survivor) {
+        server.bays[0] = Bay::blank(DriveId(server.bays[0].drive.0 + 1));
+    }
+    world.run(2 * GRACE_S);
+    survivor
+}
+
+#[test]
+fn a_loss_is_accepted_only_for_a_group_that_has_lost_its_vote() {
+    let mut world = World::healthy(3, 3, 1);
+    let accept = Request::AcceptLoss(accept(&[GroupId(0)]));
+    assert_eq!(world.call(0, accept.clone()).unwrap_err().kind, ErrorKind::Conflict);
+
+    let survivor = leave_one_drive(&mut world, false);
+    let status = world.status(0);
+    assert_says(&status, "accept-loss");
+    assert!(status.stalled_groups.contains(&GroupId(0)) && status.groups_with_survivor.is_empty());
+    assert_eq!(world.call(0, trust(&[GroupId(0)])).unwrap_err().kind, ErrorKind::Conflict);
+    assert_eq!(world.groups()[0].history_from, 1);
+
+    world.call(0, accept).unwrap();
+    let group = &world.groups()[0];
+    assert!(group.open_vote && group.history_from == group.config && group.primary == survivor);
+    assert_eq!(group.lost.unwrap().believed_from, group.config);
+}
+
+#[test]
+fn a_counted_survivor_is_trusted_and_nothing_is_given_up() {
+    let mut world = World::healthy(3, 3, 1);
+    let survivor = leave_one_drive(&mut world, true);
+    let status = world.status(0);
+    assert_says(&status, "Nothing is lost, unless a surviving drive was restored from an image");
+    assert!(status.groups_with_survivor.contains(&GroupId(0)));
+    let refusal = world.call(0, Request::AcceptLoss(accept(&[GroupId(0)]))).unwrap_err();
+    assert!(refusal.message.contains("trust-survivor"), "{refusal}");
+
+    world.call(0, trust(&[GroupId(0)])).unwrap();
+    let group = &world.groups()[0];
+    assert_eq!((group.trusted, group.lost, group.history_from), (Some(survivor), None, 1));
+
+    // The operator's word is for this once.
+    world.script.primaries_say = None;
+    world.run_until_healthy(20);
+    assert_eq!(world.groups()[0].trusted, None);
+}
+
+#[test]
+fn one_call_decides_for_more_groups_than_one_transaction_holds() {
+    let mut world = World::healthy(3, 6, 6);
+    let stall = Stall::NewestIsDamaged { intact: DriveId(0) };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    let groups = world.status(0).groups_with_survivor;
+    assert!(groups.len() > 256, "{}", groups.len());
+    world.call(0, trust(&groups)).unwrap();
+    assert!(world.groups().iter().all(|group| group.trusted.is_some()));
+
+    world.run(1);
+    let loss = AcceptLoss { distrust_survivors: true, ..accept(&groups) };
+    world.call(0, Request::AcceptLoss(loss)).unwrap();
+    assert!(world.groups().iter().all(|group| group.lost.is_some() && group.trusted.is_none()));
+}
+
+#[test]
+fn drives_that_failed_a_flush_are_to_be_restarted_and_not_given_up() {
+    let mut world = World::healthy(3, 3, 1);
+    for server in &mut world.servers {
+        server.bays[0].state = DriveState::Failed("a flush failed".into());
+    }
+    let status = world.status(0);
+    assert_says(&status, "Restart the server of drives");
+    assert!(!status.problems.iter().any(|it| it.remedy.contains("accept-loss")), "{status:#?}");
+    assert_eq!(status.stalled_groups, []);
+    let refusal = world.call(0, Request::AcceptLoss(accept(&[GroupId(0)]))).unwrap_err();
+    assert!(refusal.message.contains("may bring the data back"), "{refusal}");
+}
+
+#[test]
+fn a_clone_is_named_although_only_its_parent_is_in_the_group() {
+    let mut world = World::healthy(3, 6, 6);
+    let image = world.volume(0, create("image", 1 << 30, 1));
+    let snapshot: SnapshotName = "image@gold".parse().unwrap();
+    let take = Request::CreateSnapshot { snapshot: snapshot.clone(), token: None, unix_time: 0 };
+    world.call(0, take).unwrap();
+    world.run(5);
+    let clone = NewClone { name: "vm".into(), cache: Default::default(), token: None };
+    let clone = world.volume(0, Request::Clone { snapshot, clone });
+    world.volume(0, create("bystander", 1 << 30, 2));
+    let group = *image.groups.iter().find(|group| !clone.groups.contains(group)).unwrap();
+
+    world.script.primaries_say = Some(CopyState::Stalled(Stall::BehindGateway));
+    let expected = Affected {
+        volumes: vec!["image".into(), "vm".into()],
+        snapshots: vec!["image@gold".into()],
+    };
+    for dry_run in [true, false] {
+        assert_eq!(world.status(0).damaged, Affected::default());
+        let answer = world.call(0, Request::AcceptLoss(AcceptLoss { dry_run, ..accept(&[group]) }));
+        assert_eq!(answer, Ok(Response::Affected(expected.clone())));
+    }
+    assert_eq!(world.status(0).damaged, expected);
+}

@@ -138,6 +138,42 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No manager reaches etcd, so the next failure will stall guests."}
 
+  - name: control plane
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_manager_ready{instance="m1",address="c"}', values: 0x12}
+      - {series: 'holdfast_manager_ready{instance="m2",address="c"}', values: 1x4 0x7}
+      - {series: 'holdfast_etcd_member_ready{instance="m1",address="e"}', values: 0x12}
+      - {series: 'holdfast_etcd_member_ready{instance="m2",address="e"}', values: 1x4 0x7}
+      - {series: 'holdfast_etcd_member_used_bytes{instance="m1",address="f"}', values: 50 70x11}
+      - {series: 'holdfast_etcd_quota_bytes{instance="m1"}', values: 100x12}
+      - {series: 'holdfast_etcd_member_full{instance="m1",address="f"}', values: 0x11 1}
+    alert_rule_test:
+      - {alertname: HoldfastManagerNotReady, eval_time: 4m}
+      - alertname: HoldfastManagerNotReady
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, address: c}
+            exp_annotations: {summary: "The manager at c is not ready. Stop no other."}
+      - {alertname: HoldfastEtcdMemberNotReady, eval_time: 4m}
+      - alertname: HoldfastEtcdMemberNotReady
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, address: e}
+            exp_annotations: {summary: "The etcd member at e is not ready. Stop no other."}
+      - {alertname: HoldfastEtcdFilling, eval_time: 10m}
+      - alertname: HoldfastEtcdFilling
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "etcd uses over 60% of its quota. At 75%, new volumes and snapshots are refused."}
+      - {alertname: HoldfastEtcdFull, eval_time: 11m}
+      - alertname: HoldfastEtcdFull
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "etcd is full, so the next failure will stall guests. Run `holdfast status`."}
+
   - name: credentials
     interval: 1m
     input_series:

@@ -97,6 +97,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No manager reaches etcd, so the next failure will stall guests."
+      - alert: HoldfastManagerNotReady
+        # By the manager that sees it best, since one that is cut off sees no other.
+        expr: max by (address) (holdfast_manager_ready) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The manager at {{ $labels.address }} is not ready. Stop no other."
+      - alert: HoldfastEtcdMemberNotReady
+        expr: max by (address) (holdfast_etcd_member_ready) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The etcd member at {{ $labels.address }} is not ready. Stop no other."
+      - alert: HoldfastEtcdFilling
+        expr: max(holdfast_etcd_member_used_bytes) > 0.6 * min(holdfast_etcd_quota_bytes)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "etcd uses over 60% of its quota. At 75%, new volumes and snapshots are refused."
+      - alert: HoldfastEtcdFull
+        expr: max(holdfast_etcd_member_full) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "etcd is full, so the next failure will stall guests. Run `holdfast status`."
       - alert: HoldfastCredentialExpiring
         expr: holdfast_credential_expiry_seconds - time() < 30 * 86400
         labels: {severity: warning}

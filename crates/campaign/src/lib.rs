@@ -7,19 +7,23 @@
 //! - [`campaign`] draws faults from a seed, and [`stall`] times the guests' wait after one fault.
 //! - [`disaster`] cuts the power at three dangerous moments.
 //! - [`guests`] cuts it under PostgreSQL in a real virtual machine, and migrates that machine.
-//! - [`fleet`] measures the managers and etcd with hundreds of servers.
+//! - [`fleet`] measures the managers and etcd with hundreds of servers, and [`large_map`] with
+//!   millions of snapshots, which it writes into etcd itself.
 
 pub mod campaign;
 mod cluster;
 pub mod disaster;
 pub mod fleet;
 pub mod guests;
+pub mod large_map;
 mod load;
 mod operator;
 pub mod rolling;
 pub mod shell;
 pub mod stall;
 
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 pub use cluster::{
@@ -47,4 +51,22 @@ pub fn eventually<T>(
         let pause = start.elapsed() / 10;
         std::thread::sleep(pause.clamp(Duration::from_millis(1), Duration::from_millis(500)));
     }
+}
+
+/// Acts on each number in turn, on so many threads, until one fails.
+fn in_parallel(
+    threads: usize,
+    range: Range<usize>,
+    act: impl Fn(usize) -> anyhow::Result<()> + Sync,
+) -> anyhow::Result<()> {
+    let next = AtomicUsize::new(range.start);
+    let work = || {
+        let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        let outcome = numbers.take_while(|&number| number < range.end).try_for_each(&act);
+        outcome.inspect_err(|_| next.store(range.end, Ordering::Relaxed))
+    };
+    std::thread::scope(|scope| {
+        let callers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        callers.into_iter().try_for_each(|caller| caller.join().expect("it does not panic"))
+    })
 }

@@ -146,9 +146,9 @@ pub fn run_backup(bytes: &[u8]) {
     cluster.run_until(Duration::from_millis(300), |_| false);
     let name = || "volume".to_owned();
     for request in [
-        Request::List,
+        Request::List { after: None },
         Request::Status { fresh: false },
-        Request::ListSnapshots { volume: None },
+        Request::ListAllSnapshots { after: None },
         take_snapshot("second"),
         Request::Detach { name: name(), force: true },
         Request::Delete { name: name(), id: None },

@@ -18,13 +18,17 @@ use holdfast_plant::planted;
 use crate::process::{Process, wait_until};
 use crate::{LocalCluster, Member, Role, write_durably};
 
-/// An election has to fit inside a guest's stall. The package's unit repeats these.
-const TUNING: [&str; 7] = [
+/// An election has to fit inside a guest's stall. Managers compact etcd's history, so its own
+/// compaction is only a backstop. It keeps its log, in memory too, until its next snapshot. The
+/// package's unit repeats these.
+const TUNING: [&str; 9] = [
     "--heartbeat-interval=20",
     "--election-timeout=150",
     "--pre-vote=true",
     "--auto-compaction-mode=revision",
     "--auto-compaction-retention=100000",
+    "--snapshot-count=10000",
+    "--quota-backend-bytes=8589934592",
     "--logger=zap",
     "--log-level=warn",
 ];

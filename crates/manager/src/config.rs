@@ -22,6 +22,8 @@ pub struct Config {
     pub probe_period: Duration,
     /// At most etcd's `--max-txn-ops`, less eight for the operations inside a swap.
     pub swaps_per_transaction: usize,
+    /// etcd's `--quota-backend-bytes`, which it cannot be asked for. The map may fill three quarters.
+    pub etcd_quota_bytes: u64,
 }
 
 impl Default for Config {
@@ -36,6 +38,7 @@ impl Default for Config {
             groups_per_volume: 16,
             probe_period: Duration::from_millis(200),
             swaps_per_transaction: 120,
+            etcd_quota_bytes: 8 << 30,
         }
     }
 }

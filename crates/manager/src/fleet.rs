@@ -18,6 +18,7 @@ use holdfast_wire::traffic::Traffic;
 use crate::api::DriveCondition;
 use crate::etcd::Revision;
 use crate::mirror::{Mirror, Window};
+use crate::peers::Peers;
 
 /// Reports come each second.
 const REPORT_LIFE: Duration = Duration::from_secs(3);
@@ -26,6 +27,7 @@ const LONGEST_FAILURE: usize = 1024;
 
 #[derive(Default)]
 pub struct Fleet {
+    pub peers: Peers,
     shards: BTreeMap<ShardId, HeardShard>,
     lanes: BTreeMap<LaneId, HeardLane>,
     last_up: BTreeMap<DriveId, Time>,

@@ -7,11 +7,13 @@
 //! |---|---|
 //! | `mirror` | etcd's contents at one revision, indexed |
 //! | `fleet` | What servers and gateways have lately told this manager |
-//! | `decide` | Pure functions from those two to the next edit |
+//! | `peers` | The part of that which is about the other managers and etcd's members |
+//! | `decide` | Pure functions from the mirror and the fleet to the next edit |
 //! | `diagnosis` | A pure function from those two to [`api::Status`] |
 //! | `chronicle` | The last few minutes of traffic and events, as [`api::Activity`] |
 //! | [`backup`] | Copies the mirror out, and judges whether a copy may be restored |
 //! | [`etcd`] | Batches edits into transactions |
+//! | [`synthetic`] | Makes up old snapshots, for benchmarks |
 //! | `manager` | Turns messages and calls into tasks, and steps each until it is done |
 
 pub mod api;
@@ -24,6 +26,8 @@ pub mod etcd;
 mod fleet;
 mod manager;
 mod mirror;
+mod peers;
+pub mod synthetic;
 
 pub use config::Config;
 pub use diagnosis::some;

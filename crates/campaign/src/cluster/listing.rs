@@ -34,6 +34,13 @@ pub struct Process {
 }
 
 impl Process {
+    /// A figure of the kernel's, such as `VmRSS`. `None` if the process has stopped.
+    pub fn memory_bytes(&self, figure: &str) -> Option<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid?)).ok()?;
+        let line = status.lines().find_map(|line| line.strip_prefix(figure)?.strip_prefix(':'))?;
+        Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+    }
+
     pub fn is_in_rack(&self, number: usize) -> bool {
         self.role != Role::Gateway && self.rack == Some(format!("rack{number}"))
     }

@@ -139,10 +139,6 @@ fn fullest(status: &Status, bytes: impl Fn(&DriveStatus) -> u64) -> f64 {
 }
 
 fn resident_bytes(processes: &[Process]) -> Result<u64> {
-    let of = |process: &Process| {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", process.pid?)).ok()?;
-        let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-        Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
-    };
+    let of = |process: &Process| process.memory_bytes("VmRSS");
     processes.iter().map(of).sum::<Option<_>>().context("a gateway has stopped")
 }

@@ -3,17 +3,13 @@
 //! Invariant: each stripe of each volume gets blocks in proportion to the volume's size, give or
 //! take one. So the drives fill as they would if all were written in full, only a lot less.
 
-use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
-
 use anyhow::{Context, Result, ensure};
 use holdfast_manager::api::{Attach, VolumeInfo, VolumeState};
 use holdfast_nbd::client::{self as nbd, Options};
 use holdfast_runtime::manager::Client;
 
 use super::Plan;
-use crate::{PATIENCE, Process, eventually};
+use crate::{PATIENCE, Process, eventually, in_parallel};
 
 const WAVE: usize = 250;
 const BLOCK_BYTES: u64 = 4096;
@@ -34,7 +30,7 @@ impl<'a> Volumes<'a> {
 
     /// Of 50G to 500G.
     pub fn create(&self) -> Result<()> {
-        self.for_each(0..self.plan.volumes, |number| {
+        in_parallel(self.plan.callers, 0..self.plan.volumes, |number| {
             let size_bytes = (50 + number as u64 * 7919 % 451) << 30;
             Ok(self
                 .client
@@ -48,12 +44,12 @@ impl<'a> Volumes<'a> {
         let (volumes, gateways) = (self.plan.attached, self.gateways);
         for first in (0..volumes).step_by(WAVE) {
             let wave = first..volumes.min(first + WAVE);
-            self.for_each(wave.clone(), |number| {
+            in_parallel(self.plan.callers, wave.clone(), |number| {
                 let gateway = Some(gateways[number * gateways.len() / volumes].name.clone());
                 let how = Attach { gateway, ..Attach::default() };
                 Ok(self.client.ask_attach(&format!("v{number}"), &how).map(drop)?)
             })?;
-            self.for_each(wave, |number| {
+            in_parallel(self.plan.callers, wave, |number| {
                 eventually("a volume to serve", || {
                     let state = self.client.show(&format!("v{number}"))?.state;
                     Ok((state == VolumeState::Serving).then_some(()))
@@ -86,30 +82,13 @@ impl<'a> Volumes<'a> {
         let mut volumes = self.client.list()?;
         volumes.retain(|volume| volume.uri.is_some());
         let options = Options { timeout: PATIENCE, ..Options::default() };
-        self.for_each(0..volumes.len(), |number| {
+        in_parallel(self.plan.callers, 0..volumes.len(), |number| {
             let volume = &volumes[number];
             let uri = volume.uri.as_deref().unwrap_or_default().parse()?;
             let mut disk = nbd::Client::connect_with(&uri, &options)?;
             act(&mut disk, volume).with_context(|| format!("volume {}", volume.name))?;
             disk.disconnect();
             Ok(())
-        })
-    }
-
-    fn for_each(
-        &self,
-        range: Range<usize>,
-        act: impl Fn(usize) -> Result<()> + Sync,
-    ) -> Result<()> {
-        let next = AtomicUsize::new(range.start);
-        let work = || {
-            let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            let outcome = numbers.take_while(|&number| number < range.end).try_for_each(&act);
-            outcome.inspect_err(|_| next.store(range.end, Ordering::Relaxed))
-        };
-        thread::scope(|scope| {
-            let callers: Vec<_> = (0..self.plan.callers).map(|_| scope.spawn(work)).collect();
-            callers.into_iter().try_for_each(|caller| caller.join().expect("it does not panic"))
         })
     }
 }

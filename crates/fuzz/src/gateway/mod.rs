@@ -152,7 +152,9 @@ impl Intruder {
     }
 
     fn check_manager(&mut self) {
-        for request in [api::Request::List, api::Request::Activity, api::Request::Testimony] {
+        for request in
+            [api::Request::List { after: None }, api::Request::Activity, api::Request::Testimony]
+        {
             let response = self.cluster.call(request).expect("the manager still answers");
             serde_json::to_vec(&response).expect("in JSON");
         }

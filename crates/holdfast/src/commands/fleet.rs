@@ -2,12 +2,12 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::value_parser;
 use holdfast_campaign::Spec;
 use holdfast_campaign::fleet::{self, Plan, Report};
 
-use crate::listing::{print_json, print_table};
+use super::figures::{self, Figure};
 use crate::units::parse_size;
 
 #[derive(clap::Args)]
@@ -74,30 +74,17 @@ impl Fleet {
             rack_failures: self.rack_failures,
             servers_patience: *self.heartbeat * 18,
         })?;
-        let figures = figures(&report);
-        if self.json {
-            print_json(&report)?;
-        } else {
+        if !self.json {
             println!(
                 "{} drives, {} groups, {} volumes",
                 report.drives, report.groups, self.volumes
             );
-            let row = |(name, value, budget): &Figure| {
-                let budget = budget.map_or(String::new(), |budget| format!("at most {budget}"));
-                [(*name).to_owned(), ((value * 1000.0).round() / 1000.0).to_string(), budget]
-            };
-            print_table(figures.iter().map(row))?;
         }
-        let within = |(_, value, budget): &Figure| budget.is_none_or(|budget| *value <= budget);
-        ensure!(figures.iter().all(within), "a figure was over its budget");
-        Ok(())
+        figures::conclude(&figures_of(&report), self.json.then_some(&report))
     }
 }
 
-/// With its budget.
-type Figure = (&'static str, f64, Option<f64>);
-
-fn figures(report: &Report) -> Vec<Figure> {
+fn figures_of(report: &Report) -> Vec<Figure> {
     let slowest_status = report.status_ms.iter().max().map_or(0.0, |&ms| ms as f64);
     let kibibytes = (report.gateway_bytes_per_volume >> 10) as f64;
     let mut figures = vec![

@@ -10,6 +10,8 @@ use holdfast_runtime::manager::Process;
 use holdfast_runtime::{ClusterFile, become_daemon};
 use humantime::parse_duration;
 
+use crate::units::parse_size;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Which of the cluster file's managers this is, counting from 0.
@@ -27,6 +29,10 @@ pub struct Args {
     /// The most copies that one drive pulls, or supplies, for drains and balancing. [default: 2]
     #[arg(long, value_name = "N")]
     moves_per_drive: Option<NonZeroUsize>,
+    /// etcd's --quota-backend-bytes. New volumes and snapshots are refused once three quarters of
+    /// it are in use. [default: 8G]
+    #[arg(long, value_parser = parse_size, value_name = "SIZE")]
+    etcd_quota: Option<u64>,
     #[command(flatten)]
     metrics: super::Metrics,
 }
@@ -38,6 +44,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
     config.urgent_grace = args.urgent_grace.unwrap_or(config.urgent_grace);
     config.balance_after = args.balance_after.unwrap_or(config.balance_after);
     config.moves_per_drive = args.moves_per_drive.map_or(config.moves_per_drive, usize::from);
+    config.etcd_quota_bytes = args.etcd_quota.unwrap_or(config.etcd_quota_bytes);
     let mut termination = become_daemon()?;
     let mut process =
         Process::start(&cluster, ManagerId(args.index), config, args.metrics.metrics_listen)?;

@@ -6,11 +6,13 @@ mod campaign;
 mod credential;
 mod disaster;
 mod drive;
+mod figures;
 mod fleet;
 mod gateway;
 mod guests;
 mod hypervisor;
 mod init;
+mod large_map;
 mod libvirt_hook;
 mod local;
 mod loss;
@@ -114,6 +116,8 @@ pub enum Command {
     Stall(campaign::Stall),
     /// Run 300 servers and 40,000 volumes on this machine, and time the managers and etcd.
     Fleet(fleet::Fleet),
+    /// Give a small cluster 40,000 volumes of 100 snapshots, cut its power, and time the managers.
+    LargeMap(large_map::LargeMap),
     /// Run whole clusters through faults in virtual time, each from one seed.
     Simulate(simulate::Simulate),
     /// Count what idling and power cuts cost a fleet of hundreds of servers, in virtual time.
@@ -168,6 +172,7 @@ impl Command {
             Self::LibvirtHook(hook) => hook.run(cluster),
             Self::Stall(stall) => stall.run(),
             Self::Fleet(fleet) => fleet.run(),
+            Self::LargeMap(benchmark) => benchmark.run(),
             Self::Simulate(simulate) => simulate.run(),
             Self::SimulateFleet(simulate) => simulate.run(),
         }

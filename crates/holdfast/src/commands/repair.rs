@@ -58,6 +58,6 @@ pub fn scrub(args: Scrub, cluster: Option<&Path>) -> anyhow::Result<()> {
     let unscrubbed = status.unscrubbed(round).map(|d| format!("{}:{}", d.server, d.slot));
     let unscrubbed = unscrubbed.collect::<Vec<_>>().join(", ");
     ensure!(unscrubbed.is_empty(), "not scrubbed: {unscrubbed}; see `holdfast status`");
-    ensure!(status.map_current, "etcd does not answer; see `holdfast status`");
+    ensure!(status.map_current, "the manager has no current map; see `holdfast status`");
     Ok(())
 }

@@ -84,7 +84,7 @@ fn list(snapshots: &[SnapshotInfo]) -> anyhow::Result<()> {
             format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(snapshot.unix_time))
                 .to_string(),
             word(&snapshot.state),
-            snapshot.clones.len().to_string(),
+            snapshot.clone_count.to_string(),
             snapshot.exports.len().to_string(),
         ]
     })))

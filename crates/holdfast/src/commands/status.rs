@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use holdfast_manager::api::{DriveCondition, DriveStatus, Duty, Severity, Status};
+use holdfast_manager::api::{DriveCondition, DriveStatus, Duty, PeerStatus, Severity, Status};
 use holdfast_runtime::ClusterFile;
 use holdfast_runtime::manager::Client;
 use humantime::parse_duration;
@@ -30,6 +30,11 @@ pub struct Args {
 pub enum Wait {
     /// Until every group serves with all three of its copies counted.
     Healthy {
+        #[arg(long, default_value = "120s", value_parser = parse_duration)]
+        timeout: Duration,
+    },
+    /// Until every manager and etcd member is ready. Run it before you stop one of them.
+    ControlPlane {
         #[arg(long, default_value = "120s", value_parser = parse_duration)]
         timeout: Duration,
     },
@@ -70,6 +75,23 @@ pub fn wait(wait: Wait, cluster: Option<&Path>) -> anyhow::Result<()> {
         Wait::Healthy { timeout } => {
             let status = client.wait_healthy(timeout, |status| say(ailment(status)))?;
             eprintln!("Healthy: all {} groups have three copies.", status.groups.total);
+            if !status.control_plane_whole {
+                eprintln!(
+                    "But not every manager and etcd member is ready. Stop none of them until \
+                     `holdfast wait control-plane` succeeds."
+                );
+            }
+        }
+        Wait::ControlPlane { timeout } => {
+            let status = client.wait_control_plane(timeout, |status| {
+                say(status
+                    .problems
+                    .first()
+                    .filter(|_| !status.control_plane_whole)
+                    .map(|it| &it.what));
+            })?;
+            let (managers, members) = (status.managers.len(), status.etcd_members.len());
+            eprintln!("Ready: all {managers} managers and all {members} etcd members.");
         }
         Wait::Balanced { timeout } => {
             let status = client.wait_balanced(timeout, |status| {
@@ -118,6 +140,12 @@ fn summary(status: &Status) -> Vec<String> {
             status.gateways.iter().filter(|gateway| gateway.up).count(),
             status.gateways.len()
         ),
+        format!("managers  {}", readiness(&status.managers)),
+        format!(
+            "etcd      {}{}",
+            readiness(&status.etcd_members),
+            etcd_usage(status).unwrap_or_default()
+        ),
         format!(
             "volumes   {} with {} in all, {} attached, {} being purged",
             status.volumes,
@@ -127,6 +155,16 @@ fn summary(status: &Status) -> Vec<String> {
         ),
     ]);
     lines
+}
+
+fn readiness(peers: &[PeerStatus]) -> String {
+    format!("{} of {} ready", peers.iter().filter(|peer| peer.is_ready()).count(), peers.len())
+}
+
+fn etcd_usage(status: &Status) -> Option<String> {
+    let databases = status.etcd_members.iter().filter_map(|member| member.state.database);
+    let used = databases.map(|database| database.used_bytes).max()?;
+    Some(format!(", {} of {} used", format_size(used), format_size(status.etcd_quota_bytes)))
 }
 
 fn state(drive: &DriveStatus) -> String {

@@ -8,6 +8,7 @@ mod api;
 mod bad_input;
 mod campaign;
 mod clones;
+mod control_plane;
 mod corruption;
 mod disasters;
 mod failover;

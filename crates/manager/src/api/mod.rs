@@ -6,6 +6,7 @@
 mod activity;
 mod backup;
 mod losses;
+mod peers;
 mod places;
 mod snapshots;
 mod status;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
 pub use backup::{Excerpt, Records, Testimony};
 pub use losses::{AcceptLoss, Affected, TrustSurvivors};
+pub use peers::{EtcdDatabase, Peer, PeerCondition, PeerState, PeerStatus};
 pub use places::{DrainStatus, Duty, Maintenance, MaintenanceStatus, Place, PlaceKind};
 pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
 pub use status::{
@@ -26,13 +28,19 @@ pub use status::{
     Severity, Status,
 };
 
+/// Listings come in pages, so that neither an answer nor the time to make it grows with the map.
+pub const PAGE_ITEMS: usize = 1000;
+
 /// Chosen by the caller, to match a response to its request.
 pub type CallId = u64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     Create(NewVolume),
-    List,
+    /// The next volumes in the order of their names, at most [`PAGE_ITEMS`].
+    List {
+        after: Option<String>,
+    },
     Show {
         name: String,
     },
@@ -81,7 +89,12 @@ pub enum Request {
         snapshot: SnapshotName,
     },
     ListSnapshots {
-        volume: Option<String>,
+        volume: String,
+    },
+    /// Those of the next volumes that have any, in the order of the volumes' names. It ends with the
+    /// volume that brings it to [`PAGE_ITEMS`].
+    ListAllSnapshots {
+        after: Option<String>,
     },
     /// Refused while a clone needs it. `id` is as in `Delete`.
     DeleteSnapshot {

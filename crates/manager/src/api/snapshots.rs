@@ -53,8 +53,9 @@ pub struct SnapshotInfo {
     /// When it was asked for, in seconds since 1970.
     pub unix_time: u64,
     pub state: SnapshotState,
-    /// The volumes that read it, and so keep it from being deleted.
+    /// The volumes that read it, and so keep it from being deleted. Only the first 100 are named.
     pub clones: Vec<String>,
+    pub clone_count: usize,
     pub exports: Vec<ExportInfo>,
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Invariant: whenever `healthy` is false, `problems` says why.
 
+use std::fmt;
 use std::time::Duration;
 
 use holdfast_block::GroupId;
@@ -9,16 +10,19 @@ use holdfast_wire::control::DriveCounters;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Affected, DrainStatus, Duty, MaintenanceStatus};
+use super::{Affected, DrainStatus, Duty, MaintenanceStatus, PeerStatus};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     /// Every group serves with three counted copies in three racks, on drives that are up. It has
     /// no other copy, unless the balancer or a drain is making one.
-    /// There may still be problems: a full drive, a lost block, a gateway that is down.
+    /// There may still be problems: a full drive, a lost block, a gateway, a manager or an etcd
+    /// member that is down.
     pub healthy: bool,
     /// It is healthy, and nothing is being moved, founded or handed over, nor is about to be.
     pub balanced: bool,
+    /// Every manager and every etcd member is ready. Only then is it safe to stop one.
+    pub control_plane_whole: bool,
     /// The worst first.
     pub problems: Vec<Problem>,
     /// What is going on that is no problem, in plain words.
@@ -48,6 +52,9 @@ pub struct Status {
     pub lost_blocks: Vec<LostBlock>,
     pub drives: Vec<DriveStatus>,
     pub gateways: Vec<GatewayStatus>,
+    pub managers: Vec<PeerStatus>,
+    pub etcd_members: Vec<PeerStatus>,
+    pub etcd_quota_bytes: u64,
 }
 
 impl Status {
@@ -96,6 +103,12 @@ pub struct Problem {
     pub severity: Severity,
     pub what: String,
     pub remedy: String,
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.what, self.remedy)
+    }
 }
 
 #[derive(

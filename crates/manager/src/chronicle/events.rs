@@ -138,7 +138,7 @@ fn cluster(_: View, then: &Scene, now: &Scene) -> Changes {
     let mut changes = Vec::new();
     let mut note = |tone, text: &str| changes.push((tone, text.to_owned()));
     match (then.reaches_etcd, now.reaches_etcd) {
-        (true, false) => note(Tone::Bad, "etcd does not answer."),
+        (true, false) => note(Tone::Bad, "This manager has lost touch with etcd."),
         (false, true) => note(Tone::Good, "etcd answers."),
         _ => {}
     }

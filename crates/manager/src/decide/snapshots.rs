@@ -7,7 +7,9 @@ use holdfast_block::VolumeId;
 use holdfast_plant::planted;
 
 use super::{Step, clones, layers, volumes};
-use crate::api::{Error, ErrorKind, ExportInfo, SnapshotInfo, SnapshotName, SnapshotState};
+use crate::api::{
+    Error, ErrorKind, ExportInfo, PAGE_ITEMS, SnapshotInfo, SnapshotName, SnapshotState,
+};
 use crate::fleet::View;
 use crate::mirror::{Mirror, Record, Snapshot, VolumeRecord};
 
@@ -15,6 +17,7 @@ use crate::mirror::{Mirror, Record, Snapshot, VolumeRecord};
 const MOST_SNAPSHOTS: usize = 1000;
 /// Layers that wait to be merged or dropped count too, so that the record stays bounded.
 const MOST_LAYERS: usize = 4 * MOST_SNAPSHOTS;
+const MOST_CLONES_NAMED: usize = 100;
 const ROLLBACKS_REMEMBERED: usize = 16;
 
 pub type Found<'a> = (&'a VolumeRecord, &'a Snapshot);
@@ -160,13 +163,19 @@ fn with(
     volume
 }
 
-pub fn list(view: View, volume: Option<&str>) -> Result<Vec<SnapshotInfo>, Error> {
-    let volumes = match volume {
-        Some(name) => vec![volumes::find(view.map, name)?],
-        None => view.map.volumes_by_name().collect(),
-    };
-    let all = volumes.into_iter().flat_map(|it| it.history.snapshots.iter().map(move |s| (it, s)));
-    Ok(all.map(|found| describe(view, found)).collect())
+pub fn list(view: View, volume: &VolumeRecord) -> impl Iterator<Item = SnapshotInfo> {
+    volume.history.snapshots.iter().map(move |snapshot| describe(view, (volume, snapshot)))
+}
+
+pub fn list_all(view: View, after: Option<&str>) -> Vec<SnapshotInfo> {
+    let mut page = Vec::new();
+    for volume in view.map.volumes_after(after) {
+        page.extend(list(view, volume));
+        if page.len() >= PAGE_ITEMS {
+            break;
+        }
+    }
+    page
 }
 
 pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
@@ -181,6 +190,7 @@ pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
                 .is_some_and(|it| it.state == holdfast_wire::control::VolumeState::Serving),
         })
     };
+    let readers = || clones::of(view.map, (volume, snapshot));
     let is_ready = volume.history.is_ready(snapshot);
     SnapshotInfo {
         id: id_of((volume, snapshot)),
@@ -189,7 +199,8 @@ pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
         size_bytes: snapshot.size_bytes,
         unix_time: snapshot.unix_time,
         state: if is_ready { SnapshotState::Ready } else { SnapshotState::Pending },
-        clones: (clones::of(view.map, (volume, snapshot)).map(|it| it.spec.name.clone())).collect(),
+        clones: readers().take(MOST_CLONES_NAMED).map(|it| it.spec.name.clone()).collect(),
+        clone_count: readers().count(),
         exports: snapshot.exports.iter().filter_map(export).collect(),
     }
 }

@@ -3,6 +3,7 @@
 //!
 //! Invariant: nothing is presumed well. Health needs a report from every copy of every group.
 
+mod control_plane;
 mod drives;
 mod groups;
 mod notices;
@@ -15,6 +16,7 @@ use holdfast_block::BLOCK_BYTES;
 use holdfast_map::LaneId;
 use holdfast_wire::control;
 
+pub use self::control_plane::{etcd_is_crowded, why_not_current};
 use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
 use crate::decide::{affected, visits, volumes};
@@ -25,9 +27,14 @@ use crate::{COPIES, Config};
 /// A sentence names this many things, and counts the rest.
 const MOST_NAMED: usize = 6;
 
-/// `current` is whether etcd has just confirmed the map.
-pub fn status(view: View, config: &Config, current: bool, refusal: Option<&Refusal>) -> Status {
-    let map = view.map;
+/// `hindrance` is why etcd has not just confirmed the map, if it has not.
+pub fn status(
+    view: View,
+    config: &Config,
+    hindrance: Option<Problem>,
+    refusal: Option<&Refusal>,
+) -> Status {
+    let (map, current) = (view.map, hindrance.is_none());
     let mut status = Status {
         revision: map.revision,
         map_current: current,
@@ -38,12 +45,10 @@ pub fn status(view: View, config: &Config, current: bool, refusal: Option<&Refus
     };
     if let Some(refusal) = refusal {
         status.critical(format!("This manager refuses to act: {refusal}."), refusal.remedy());
-    } else if !current {
-        status.critical(
-            "etcd does not answer. Attached volumes keep working until a copy fails.",
-            "Start etcd: most of its members must run and reach each other.",
-        );
+    } else {
+        status.problems.extend(hindrance);
     }
+    control_plane::examine(view, config, &mut status);
     let is_map_old = matches!(refusal, Some(Refusal::Revision { .. } | Refusal::Config { .. }));
     let groups_well = groups::examine(view, is_map_old, &mut status);
     drives::examine(view, config, &mut status);

@@ -49,9 +49,20 @@ pub struct Entry {
     pub modified: Revision,
 }
 
+impl Entry {
+    pub fn size_bytes(&self) -> usize {
+        self.key.len() + self.value.len()
+    }
+}
+
 /// Any of these may be late, repeated or lost: the manager has its own timeouts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
+    /// The load is making progress, and has read this much. A large map takes seconds.
+    Loading {
+        id: u64,
+        bytes: usize,
+    },
     Snapshot {
         id: u64,
         revision: Revision,

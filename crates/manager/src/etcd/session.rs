@@ -43,7 +43,10 @@ pub struct Session<T> {
     load: Option<Load>,
     /// When to load again: the first time, after a refusal, or if the watch is behind till then.
     load_at: Option<Time>,
+    /// For a load's next sign of progress.
     load_timeout: Duration,
+    /// A watch that is behind is given this much longer, since it may well be the quicker way.
+    last_load_took: Duration,
     highest_revision: Revision,
 
     urgent: VecDeque<(T, Edit)>,
@@ -61,6 +64,9 @@ pub struct Session<T> {
 
 struct Load {
     id: u64,
+    sent_at: Time,
+    /// How much it has read, once it has begun to.
+    bytes: Option<usize>,
     /// etcd was at least here before the load was sent.
     floor: Revision,
 }
@@ -93,6 +99,7 @@ impl<T> Session<T> {
             load: None,
             load_at: Some(now),
             load_timeout: FIRST_TIMEOUT,
+            last_load_took: Duration::ZERO,
             highest_revision: 0,
             urgent: VecDeque::new(),
             background: VecDeque::new(),
@@ -115,6 +122,11 @@ impl<T> Session<T> {
     /// Whether an edit is likely to go through now.
     pub fn is_usable(&self, now: Time) -> bool {
         self.has_map() && self.confirmed_at.is_some_and(|at| now - at < self.probe_period * 5 / 2)
+    }
+
+    /// How much of the map a load that is under way has read.
+    pub fn loaded_bytes(&self) -> Option<usize> {
+        self.load.as_ref()?.bytes
     }
 
     pub fn refusal(&self) -> Option<&Refusal> {
@@ -161,8 +173,16 @@ impl<T> Session<T> {
 
     pub fn handle(&mut self, now: Time, mirror: &mut Mirror, event: Event) {
         match event {
+            Event::Loading { id, bytes } => {
+                if let Some(load) = self.load.as_mut().filter(|load| load.id == id) {
+                    load.bytes = Some(bytes);
+                    // The more that starting again would throw away, the longer it may pause.
+                    self.load_at = Some(now + self.load_timeout.max(now - load.sent_at));
+                }
+            }
             Event::Snapshot { id, revision, entries } => {
                 let Some(load) = self.load.take_if(|load| load.id == id) else { return };
+                self.last_load_took = load.bytes.map_or(Duration::ZERO, |_| now - load.sent_at);
                 match self.take_snapshot(mirror, load.floor, revision, &entries) {
                     Ok(()) => self.watch_progressed(now, mirror),
                     Err(refusal) => self.refuse(now, refusal),
@@ -185,7 +205,7 @@ impl<T> Session<T> {
                 flight.done = Some(revision);
                 self.highest_revision = self.highest_revision.max(revision);
                 if revision > mirror.revision {
-                    self.load_at.get_or_insert(now + self.timeout);
+                    self.load_at.get_or_insert(now + self.timeout + self.last_load_took);
                 }
             }
             Event::Failed { id } => {
@@ -229,7 +249,8 @@ impl<T> Session<T> {
     fn watch_progressed(&mut self, now: Time, mirror: &Mirror) {
         self.highest_revision = self.highest_revision.max(mirror.revision);
         if self.load.is_none() {
-            self.load_at = (mirror.revision < self.highest_revision).then_some(now + self.timeout);
+            let is_behind = mirror.revision < self.highest_revision;
+            self.load_at = is_behind.then_some(now + self.timeout + self.last_load_took);
         }
     }
 
@@ -295,7 +316,7 @@ impl<T> Session<T> {
             if self.has_map() {
                 tracing::warn!("etcd's changes are not arriving, so the whole map is read again");
             }
-            self.load = Some(Load { id, floor: self.highest_revision });
+            self.load = Some(Load { id, sent_at: now, bytes: None, floor: self.highest_revision });
             self.load_at = Some(now + self.load_timeout);
             self.load_timeout = (self.load_timeout * 2).min(LAST_TIMEOUT * 5);
             self.requests.push_back(Request::Load { id });

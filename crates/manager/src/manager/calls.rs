@@ -11,11 +11,12 @@ use holdfast_map::Endpoint;
 use holdfast_wire::Message;
 
 use super::{Job, Manager};
-use crate::api::{CallId, Error, ErrorKind, Request, Response, ScrubRound};
+use crate::api::{CallId, Error, ErrorKind, PAGE_ITEMS, Request, Response, ScrubRound};
 use crate::backup;
 use crate::decide::{
     Step, affected, clones, loss, notices, revocations, snapshots, visits, volumes,
 };
+use crate::diagnosis;
 use crate::fleet::View;
 use crate::mirror::{Edit, Record, VolumeRecord, Window, shuffle};
 
@@ -51,6 +52,16 @@ impl Manager {
     pub fn handle_call(&mut self, now: Time, id: CallId, request: Request) {
         if let Some(response) = self.answer_from_memory(now, &request) {
             return self.responses.push_back((id, Ok(response)));
+        }
+        let grows_the_map = matches!(
+            request,
+            Request::Create(_) | Request::CreateSnapshot { .. } | Request::Clone { .. }
+        );
+        if grows_the_map && let Some(why) = diagnosis::etcd_is_crowded(self.view(now), &self.config)
+        {
+            return self
+                .responses
+                .push_back((id, Err(ErrorKind::Conflict.because(why.to_string()))));
         }
         let call =
             Call { id, request, arrived: now, first_number: None, first_configs: BTreeMap::new() };
@@ -88,8 +99,9 @@ impl Manager {
         for call in std::mem::take(&mut self.parked) {
             let view = View { since: call.reports_since(), ..self.view(now) };
             // A manager that has only just begun to listen does not know whom to wait for.
-            let complete =
-                view.awaited_shards().next().is_none() && view.listened_for() >= LONGEST_PARKED / 2;
+            let complete = view.awaited_shards().next().is_none()
+                && !self.fleet.peers.are_awaited(now, call.arrived)
+                && view.listened_for() >= LONGEST_PARKED / 2;
             if complete || now - call.arrived >= LONGEST_PARKED {
                 self.begin(now, Job::Call(Box::new(call)));
             } else {
@@ -109,15 +121,17 @@ impl Manager {
     pub(super) fn give_up(&mut self, now: Time, call: &Call) {
         let response = match call.request {
             Request::Status { .. } => Ok(self.status_for(now, call, false)),
-            _ => Err(self.unavailable()),
+            _ => Err(self.unavailable(now)),
         };
         self.responses.push_back((call.id, response));
     }
 
-    pub(super) fn unavailable(&self) -> Error {
+    pub(super) fn unavailable(&self, now: Time) -> Error {
         ErrorKind::Unavailable.because(match self.session.refusal() {
             Some(refusal) => format!("{refusal}. {}", refusal.remedy()),
-            None => "etcd does not answer; check that most of its members are running".to_owned(),
+            None => {
+                diagnosis::why_not_current(self.view(now), self.session.loaded_bytes()).to_string()
+            }
         })
     }
 
@@ -152,9 +166,9 @@ impl Manager {
             Request::Activity | Request::Map { .. } | Request::Testimony => {
                 unreachable!("these are answered from memory")
             }
-            Request::List => {
-                let all = map.volumes_by_name().map(|volume| volumes::describe(view, volume));
-                Step::Done(Response::Volumes(all.collect()))
+            Request::List { after } => {
+                let page = map.volumes_after(after.as_deref()).take(PAGE_ITEMS);
+                Step::Done(Response::Volumes(page.map(|it| volumes::describe(view, it)).collect()))
             }
             Request::Show { name } => Step::Done(shown(volumes::find(map, name)?)),
             Request::Resize { name, size_bytes } => {
@@ -177,8 +191,11 @@ impl Manager {
             Request::ShowSnapshot { snapshot } => {
                 Step::Done(snapshot_shown(snapshots::find(map, snapshot)?))
             }
-            Request::ListSnapshots { volume } => {
-                Step::Done(Response::Snapshots(snapshots::list(view, volume.as_deref())?))
+            Request::ListSnapshots { volume } => Step::Done(Response::Snapshots(
+                snapshots::list(view, volumes::find(map, volume)?).collect(),
+            )),
+            Request::ListAllSnapshots { after } => {
+                Step::Done(Response::Snapshots(snapshots::list_all(view, after.as_deref())))
             }
             Request::DeleteSnapshot { snapshot, id } => {
                 snapshots::delete(map, snapshot, id)?.map(done)

@@ -28,6 +28,7 @@ use crate::chronicle::Chronicle;
 use crate::etcd::Session;
 use crate::fleet::{Fleet, View};
 use crate::mirror::Mirror;
+use crate::peers::Peers;
 use crate::{Config, api, backup, diagnosis, etcd};
 
 /// With these, no gateway can make its record too large for etcd.
@@ -97,6 +98,16 @@ impl Manager {
         self.session.handle(now, &mut self.map, event);
     }
 
+    /// Names every manager, of which this is number `own`, and every etcd member.
+    pub fn expect_peers(&mut self, own: usize, addresses: BTreeMap<api::Peer, String>) {
+        self.fleet.peers = Peers::new(own, addresses);
+    }
+
+    /// What one of those answered, to a question that was sent at `asked`.
+    pub fn handle_probe(&mut self, peer: api::Peer, asked: Time, state: api::PeerState) {
+        self.fleet.peers.hear(peer, asked, state);
+    }
+
     pub fn poll_etcd(&mut self) -> Option<etcd::Request> {
         self.session.poll_request()
     }
@@ -111,7 +122,9 @@ impl Manager {
     }
 
     fn diagnose(&self, view: View, current: bool) -> api::Status {
-        let status = diagnosis::status(view, &self.config, current, self.session.refusal());
+        let hindrance =
+            (!current).then(|| diagnosis::why_not_current(view, self.session.loaded_bytes()));
+        let status = diagnosis::status(view, &self.config, hindrance, self.session.refusal());
         api::Status { last_failover: self.failovers.last(view.now), ..status }
     }
 
@@ -138,7 +151,7 @@ impl Manager {
 
     /// Why this manager cannot change the map, if it cannot.
     pub fn hindrance(&self, now: Time) -> Option<String> {
-        (!self.session.is_usable(now)).then(|| self.unavailable().message)
+        (!self.session.is_usable(now)).then(|| self.unavailable(now).message)
     }
 
     fn view(&self, now: Time) -> View<'_> {

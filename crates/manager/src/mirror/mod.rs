@@ -14,6 +14,7 @@ mod soundness;
 mod summaries;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, RackId, Route, Site};
@@ -180,7 +181,16 @@ impl Mirror {
     }
 
     pub fn volumes_by_name(&self) -> impl Iterator<Item = &VolumeRecord> {
-        self.volumes_by_name.values().filter_map(|id| self.volumes.get(id))
+        self.volumes_after(None)
+    }
+
+    /// In the order of their names.
+    pub fn volumes_after(
+        &self,
+        name: Option<&str>,
+    ) -> impl Iterator<Item = &VolumeRecord> + use<'_> {
+        let names = (name.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        self.volumes_by_name.range::<str, _>(names).filter_map(|(_, id)| self.volumes.get(id))
     }
 
     /// The clones that read the snapshot, with those that are deleted and not yet purged.

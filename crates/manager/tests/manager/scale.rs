@@ -26,7 +26,7 @@ fn ask_all(world: &mut World, requests: impl IntoIterator<Item = Request>) {
 }
 
 fn snapshots(world: &mut World, manager: usize) -> Vec<SnapshotInfo> {
-    match world.call(manager, Request::ListSnapshots { volume: None }) {
+    match world.call(manager, Request::ListAllSnapshots { after: None }) {
         Ok(Response::Snapshots(all)) => all,
         other => panic!("{other:?}"),
     }

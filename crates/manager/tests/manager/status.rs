@@ -1,5 +1,11 @@
-use holdfast_block::GroupId;
-use holdfast_manager::api::{LostBlock, Request, Response, ScrubRound};
+use std::time::Duration;
+
+use holdfast_block::{GroupId, Time};
+use holdfast_manager::api::{
+    EtcdDatabase, LostBlock, Peer, PeerCondition, PeerState, Request, Response, ScrubRound,
+};
+use holdfast_manager::etcd;
+use holdfast_wire::Node;
 use holdfast_wire::control::Loss;
 
 use crate::world::{Seat, World, assert_says, create};
@@ -53,4 +59,55 @@ fn a_failover_is_timed_apart_from_earlier_changes() {
     let seen = (0..3).filter_map(|manager| world.status(manager).last_failover);
     let failover = seen.min_by_key(|failover| failover.seconds_ago).unwrap();
     assert!((1..=12).contains(&failover.changes) && failover.took_ms < 1000, "{failover:?}");
+}
+
+const MEMBER: Peer = Peer::EtcdMember(0);
+
+fn world_with_a_member() -> World {
+    let mut world = World::healthy(3, 3, 1);
+    let addresses = [(Peer::Manager(0), "m".to_owned()), (MEMBER, "e".to_owned())];
+    world.managers[0].core.expect_peers(0, addresses.into());
+    world
+}
+
+#[test]
+fn a_peer_is_ready_only_on_an_answer_that_was_asked_for_after_the_call() {
+    let mut world = world_with_a_member();
+    world.managers[0].core.handle_probe(MEMBER, world.now, PeerState::ready());
+    world.tick();
+    let status = world.status(0);
+    assert!(status.healthy && !status.control_plane_whole);
+
+    let call = world.ask(0, Request::Status { fresh: true });
+    world.managers[0].core.handle_probe(MEMBER, world.now, PeerState::ready());
+    assert!(matches!(world.answer(call), Ok(Response::Status(it)) if it.control_plane_whole));
+}
+
+#[test]
+fn an_etcd_that_works_is_not_blamed() {
+    let mut world = world_with_a_member();
+    world.managers[0].cut_from_etcd = true;
+    world.run(3);
+    let mut said_after = |state| {
+        world.managers[0].core.handle_probe(MEMBER, world.now, state);
+        world.managers[0].core.status(world.now)
+    };
+    assert_says(&said_after(PeerState::ready()), "etcd works, but this manager");
+    assert_says(&said_after(PeerCondition::Silent.because("refused")), "etcd does not answer");
+    let database = Some(EtcdDatabase { is_full: true, ..EtcdDatabase::default() });
+    assert_says(&said_after(PeerState { database, ..PeerState::ready() }), "reached its quota");
+}
+
+#[test]
+fn a_long_load_is_not_begun_again_while_it_makes_progress() {
+    let mut core = Seat::new(Time(0)).core;
+    core.advance(Time(0));
+    let Some(etcd::Request::Load { id }) = core.poll_etcd() else { panic!("it does not load") };
+    for step in 1..=600 {
+        let now = Time(0) + Duration::from_millis(100) * step;
+        core.handle_etcd(now, etcd::Event::Loading { id, bytes: (step as usize) << 20 });
+        core.advance(now);
+        assert_eq!(core.poll_etcd(), None);
+        assert_says(&core.status(now), &format!("reading the map, and has {step} MiB"));
+    }
 }

@@ -167,7 +167,9 @@ fn creations_share_transactions_and_still_get_distinct_names_and_ids() {
     assert!(world.etcd.revision() - before < 20);
     assert!(answers.chunks(2).all(|pair| pair[0].is_ok() != pair[1].is_ok()));
 
-    let Ok(Response::Volumes(volumes)) = world.call(0, Request::List) else { panic!("no list") };
+    let Ok(Response::Volumes(volumes)) = world.call(0, Request::List { after: None }) else {
+        panic!("no list")
+    };
     let mut shares = [0; 48];
     volumes.iter().flat_map(|it| &it.groups).for_each(|group| shares[group.0 as usize] += 1);
     assert_eq!(shares, [450 * 16 / 48; 48]);

@@ -74,13 +74,19 @@ impl Call {
 
 impl Client {
     pub fn new(cluster: &ClusterFile) -> Self {
+        let refused = |why: holdfast_trust::Error| ErrorKind::Unauthorized.because(why.to_string());
+        Self::with_keyring(cluster, cluster.operators_keyring().map_err(refused))
+    }
+
+    pub(super) fn with_keyring(
+        cluster: &ClusterFile,
+        keyring: Result<Arc<Keyring>, Error>,
+    ) -> Self {
         let config =
             Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
         let config =
             config.max_idle_connections(MOST_IDLE).max_idle_connections_per_host(MOST_IDLE);
         let config = config.max_idle_age(READY_TIMEOUT).build();
-        let keyring = cluster.operators_keyring();
-        let keyring = keyring.map_err(|why| ErrorKind::Unauthorized.because(why.to_string()));
         let connector = TcpConnector::default().chain(TlsConnector(keyring.clone().ok()));
         Self {
             agent: Agent::with_parts(config, connector, DefaultResolver::default()),
@@ -123,7 +129,24 @@ impl Client {
     }
 
     pub fn list(&self) -> Result<Vec<VolumeInfo>, Error> {
-        self.call(&Call::get("volumes"))
+        let pages = self.pages("volumes", |volume: &VolumeInfo| &volume.name);
+        Ok(pages.collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    /// A listing, one answer at a time. It ends after an error. `volume` names an item's volume.
+    pub(super) fn pages<T: DeserializeOwned>(
+        &self,
+        path: &'static str,
+        volume: fn(&T) -> &String,
+    ) -> impl Iterator<Item = Result<Vec<T>, Error>> {
+        let mut next = Some(path.to_owned());
+        std::iter::from_fn(move || {
+            let page = self.call::<Vec<T>>(&Call::get(next.take()?));
+            let last = page.as_ref().ok().and_then(|page| page.last()).map(volume);
+            next = last
+                .map(|it| format!("{path}?after={}", utf8_percent_encode(it, NON_ALPHANUMERIC)));
+            Some(page)
+        })
     }
 
     pub fn show(&self, name: &str) -> Result<VolumeInfo, Error> {
@@ -153,6 +176,11 @@ impl Client {
 
     pub(super) fn testimony(&self) -> Result<Testimony, Error> {
         self.call_once(&Call::get("map/testimony"))
+    }
+
+    /// Asks the first manager, once. The outer error is for no answer, the inner for its hindrance.
+    pub fn readiness(&self, timeout: Duration) -> Result<Result<(), Error>, Error> {
+        Ok(self.send(self.managers[0], &Call::get("ready"), timeout)?.map(|IgnoredAny| ()))
     }
 
     pub fn start_scrub(&self) -> Result<u64, Error> {

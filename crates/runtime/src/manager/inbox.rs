@@ -5,6 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
+use holdfast_block::Time;
 use holdfast_manager::{api, etcd};
 use mio::{Registry, Token, Waker};
 use tokio::sync::{mpsc, oneshot};
@@ -15,6 +16,12 @@ pub type Reply = oneshot::Sender<Result<api::Response, api::Error>>;
 
 pub enum Input {
     Etcd(etcd::Event),
+    /// What a peer answered to a question that was sent at `asked`.
+    Probe {
+        peer: api::Peer,
+        asked: Time,
+        state: api::PeerState,
+    },
     Call(api::Request, Reply),
     /// Answered with what hinders the manager, if anything.
     Ready(oneshot::Sender<Option<String>>),

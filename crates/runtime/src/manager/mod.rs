@@ -17,6 +17,7 @@ mod inbox;
 mod openapi;
 mod oversight;
 mod places;
+mod probes;
 mod refill;
 mod routes;
 mod snapshots;
@@ -32,8 +33,9 @@ pub use audit::{AuditEntry, AuditKind};
 pub use backup::{Backup, BackupError};
 pub use client::Client;
 pub use credentials::{Credentials, Gathered};
+pub use etcd::connect_options;
 use holdfast_block::Time;
-use holdfast_manager::api::{CallId, Response};
+use holdfast_manager::api::{CallId, Peer, Response};
 use holdfast_manager::{Config, Manager};
 use holdfast_map::{Endpoint, ManagerId};
 use holdfast_trust::Role;
@@ -101,13 +103,20 @@ impl Process {
         let reactor =
             Reactor::new(Endpoint::Manager(id), cluster, &keyring, Some(bind(addresses.wire)?))?;
         let (inbox, sender) = Inbox::new(reactor.registry())?;
-        let etcd = Etcd::start(&cluster.etcd, worker("etcd")?, sender.clone())?;
+        let (runtime, own) = (worker("etcd")?, usize::from(id.0));
+        let managers = Client::with_keyring(cluster, Ok(keyring.clone())).of_each_manager();
+        for (index, other) in managers.into_iter().enumerate().filter(|&(index, _)| index != own) {
+            runtime.spawn(probes::follow_manager(index, other, sender.clone()));
+        }
+        let etcd = Etcd::start(&cluster.etcd, runtime, sender.clone())?;
+        let mut core = Manager::new(now(), config, permit_key(&keyring), entropy());
+        core.expect_peers(own, peers(cluster));
         let (metrics, mut boards) = metrics::serve(metrics_listen, &keyring, 1)?;
         let http = http::start(bind(addresses.http)?, access.clone(), sender)?;
         tracing::info!("manager {} is on {}, its API on {}", id.0, addresses.wire, addresses.http);
         Ok(Self {
             id,
-            core: Manager::new(now(), config, permit_key(&keyring), entropy()),
+            core,
             reactor,
             inbox,
             etcd,
@@ -157,6 +166,7 @@ impl Process {
     fn handle(&mut self, now: Time, input: Input) {
         match input {
             Input::Etcd(event) => self.core.handle_etcd(now, event),
+            Input::Probe { peer, asked, state } => self.core.handle_probe(peer, asked, state),
             Input::Ready(reply) => drop(reply.send(self.core.hindrance(now))),
             Input::Credentials(reply) => drop(reply.send(self.credentials())),
             Input::Call(request, reply) => {
@@ -177,4 +187,10 @@ impl Process {
             self.hindrance = hindrance;
         }
     }
+}
+
+fn peers(cluster: &ClusterFile) -> BTreeMap<Peer, String> {
+    let managers = cluster.managers.iter().map(|manager| manager.http.to_string());
+    let members = cluster.etcd.endpoints.iter().cloned();
+    (0..).map(Peer::Manager).zip(managers).chain((0..).map(Peer::EtcdMember).zip(members)).collect()
 }

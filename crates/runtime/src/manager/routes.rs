@@ -30,6 +30,8 @@ use super::openapi::Routes;
 use super::{AuditEntry, Credentials};
 
 const MOST_AUDIT_ENTRIES: usize = 100_000;
+const NEXT_PAGE: &str =
+    "The name of the last volume in the previous answer. Go on asking until an answer is empty";
 
 type Gate = Extension<Arc<Access>>;
 
@@ -40,6 +42,11 @@ struct Done {}
 #[derive(Deserialize)]
 struct AuditQuery {
     last: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct PageQuery {
+    after: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -117,7 +124,8 @@ fn cluster(api: &mut Routes) {
 
 #[rustfmt::skip]
 fn volumes(api: &mut Routes) {
-    api.add("GET /v1/volumes", "listVolumes", "List the volumes", list_volumes)
+    api.add("GET /v1/volumes", "listVolumes", "List the next 1,000 volumes, by name", list_volumes)
+        .query::<String>("after", NEXT_PAGE)
         .gives::<Vec<VolumeInfo>>();
     let create = |core, Json(new): Json<NewVolume>| call(core, Call::Create(new));
     api.add("POST /v1/volumes", "createVolume", "Create a volume", create)
@@ -161,10 +169,11 @@ fn snapshots(api: &mut Routes) {
     let one = |method: &str, action: &str| {
         format!("{method} /v1/volumes/{{volume}}/snapshots/{{name}}{action}")
     };
-    let list_all = |core| call(core, Call::ListSnapshots { volume: None });
-    api.add("GET /v1/snapshots", "listAllSnapshots", "List every snapshot", list_all)
+    let list_all = |core, Query(PageQuery { after })| call(core, Call::ListAllSnapshots { after });
+    api.add("GET /v1/snapshots", "listAllSnapshots", "List the next few volumes' snapshots", list_all)
+        .query::<String>("after", NEXT_PAGE)
         .gives::<Vec<SnapshotInfo>>();
-    let list = |core, Path(volume)| call(core, Call::ListSnapshots { volume: Some(volume) });
+    let list = |core, Path(volume)| call(core, Call::ListSnapshots { volume });
     api.add("GET /v1/volumes/{volume}/snapshots", "listSnapshots", "List its snapshots", list)
         .gives::<Vec<SnapshotInfo>>();
     let create = |core, Path(volume), Json(NewSnapshot { name, token })| {
@@ -241,12 +250,23 @@ fn security(api: &mut Routes) {
         .gives::<Vec<AuditEntry>>();
 }
 
-async fn list_volumes(core: Core, Extension(caller): Extension<Caller>) -> Response {
-    let mut outcome = ask(core, Call::List).await;
-    if let Ok(api::Response::Volumes(volumes)) = &mut outcome {
-        volumes.retain(|volume| caller.sees(volume));
+/// Only the last page is empty, so pages of which the caller may see nothing are passed over.
+async fn list_volumes(
+    core: Core,
+    Extension(caller): Extension<Caller>,
+    Query(PageQuery { mut after }): Query<PageQuery>,
+) -> Response {
+    loop {
+        let mut outcome = ask(core.clone(), Call::List { after: after.take() }).await;
+        if let Ok(api::Response::Volumes(volumes)) = &mut outcome {
+            let last = volumes.last().map(|volume| volume.name.clone());
+            volumes.retain(|volume| caller.sees(volume));
+            after = last.filter(|_| volumes.is_empty());
+        }
+        if after.is_none() {
+            return respond(outcome);
+        }
     }
-    respond(outcome)
 }
 
 async fn show_volume(

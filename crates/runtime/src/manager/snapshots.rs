@@ -43,7 +43,20 @@ impl Client {
     }
 
     pub fn list_snapshots(&self, volume: Option<&str>) -> Result<Vec<SnapshotInfo>, Error> {
-        self.call(&Call::get(volume.map_or("snapshots".into(), |it| volume_path(it, "/snapshots"))))
+        match volume {
+            Some(volume) => self.call(&Call::get(volume_path(volume, "/snapshots"))),
+            None => Ok(self
+                .all_snapshots()
+                .collect::<Result<Vec<_>, _>>()?
+                .into_iter()
+                .flatten()
+                .collect()),
+        }
+    }
+
+    /// Those of every volume, a page at a time.
+    pub fn all_snapshots(&self) -> impl Iterator<Item = Result<Vec<SnapshotInfo>, Error>> {
+        self.pages("snapshots", |snapshot: &SnapshotInfo| &snapshot.volume)
     }
 
     /// Its exports end, and its space comes back afterwards.

@@ -126,6 +126,22 @@ impl Client {
         Err(ErrorKind::Unavailable.because(why))
     }
 
+    /// Waits until every manager and etcd member is ready, so that one of each may be stopped.
+    pub fn wait_control_plane(
+        &self,
+        timeout: Duration,
+        observe: impl FnMut(&Status),
+    ) -> Result<Status, Error> {
+        let status = self.watch_status(timeout, observe, |status| status.control_plane_whole)?;
+        if status.control_plane_whole {
+            return Ok(status);
+        }
+        Err(ErrorKind::Unavailable.because(format!(
+            "not every manager and etcd member is ready after {timeout:?}, so stop no other:{}",
+            complaints(&status)
+        )))
+    }
+
     /// Waits until every drive that is running has finished the round, or for `timeout`.
     pub fn wait_scrubbed(
         &self,
@@ -208,6 +224,6 @@ impl Client {
 
 /// One indented line for each problem and note.
 pub(super) fn complaints(status: &Status) -> String {
-    let problems = status.problems.iter().map(|it| format!("\n  {} {}", it.what, it.remedy));
+    let problems = status.problems.iter().map(|it| format!("\n  {it}"));
     problems.chain(status.notes.iter().map(|note| format!("\n  {note}"))).collect()
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use holdfast_manager::api::{DriveCondition, DriveStatus, Rebuild, Severity, Status};
+use holdfast_manager::api::{
+    DriveCondition, DriveStatus, EtcdDatabase, PeerStatus, Rebuild, Severity, Status,
+};
 
 use super::Figures;
 use super::page::Page;
@@ -35,6 +37,8 @@ impl Figures for ManagerFigures {
         ] {
             page.gauge(name, help, value);
         }
+
+        describe_control_plane(status, page);
 
         let mut count_by = |name, help, label, rows: &[(&str, usize)]| {
             let row = |&(value, count): &(&str, usize)| (vec![(label, value.into())], count as u64);
@@ -69,4 +73,21 @@ impl Figures for ManagerFigures {
             [("critical", problems(Severity::Critical)), ("warning", problems(Severity::Warning))];
         count_by("problems", "What `holdfast status` lists", "severity", &severities);
     }
+}
+
+fn describe_control_plane(status: &Status, page: &mut Page) {
+    let labels = |peer: &PeerStatus| vec![("address", peer.address.clone())];
+    for (name, help, peers) in [
+        ("manager_ready", "Whether it can change the map", &status.managers),
+        ("etcd_member_ready", "Whether it votes and has caught up", &status.etcd_members),
+    ] {
+        page.gauges(name, help, peers.iter().map(|peer| (labels(peer), peer.is_ready().into())));
+    }
+    let mut describe = |name, help, figure: fn(EtcdDatabase) -> u64| {
+        let row = |member: &PeerStatus| Some((labels(member), figure(member.state.database?)));
+        page.gauges(name, help, status.etcd_members.iter().filter_map(row));
+    };
+    describe("etcd_member_used_bytes", "Of its database", |it| it.used_bytes);
+    describe("etcd_member_full", "Whether it has reached its quota", |it| it.is_full.into());
+    page.gauge("etcd_quota_bytes", "As this manager has been told", status.etcd_quota_bytes);
 }

@@ -36,7 +36,7 @@ impl World<'_> {
     /// Also checks that exactly the volumes and snapshots that should exist do.
     fn await_layer_tasks(&mut self) -> Result<(), Failure> {
         self.insist("flattening or tidying does not finish", |world| {
-            let Response::Volumes(volumes) = world.call(Request::List)? else {
+            let Response::Volumes(volumes) = world.call(Request::List { after: None })? else {
                 return Err(world.failure("a call got the wrong answer", "to a list".to_owned()));
             };
             let snapshots_of = |name: &str| {

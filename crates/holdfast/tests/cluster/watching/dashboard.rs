@@ -55,6 +55,14 @@ fn it_shows_a_failure_and_its_repair() -> Result<()> {
     assert!(json(&cluster, "top")?["samples"].as_array().is_some_and(|it| it.len() > 3));
     browser.photograph(&pictures.join("repaired.png"))?;
 
+    cluster.kill(&["etcd2"])?;
+    browser.await_text("#problems", "If one more member stops")?;
+    browser.await_text("#verdict", "something needs a look")?;
+    browser.await_text("#summary", "2 of 3 etcd members ready")?;
+    browser.await_count("#peers tr.bad", 1)?;
+    browser.photograph(&pictures.join("member-down.png"))?;
+    cluster.start(&["etcd2"])?;
+
     let managers = cluster.having(Role::Manager)?;
     cluster.kill(&managers)?;
     browser.await_text("#offline", "what is shown is old")?;

@@ -8,6 +8,7 @@ const MANY_DRIVES = 200;
 const COPIES = 3;
 
 const say = (id, text) => (byId(id).textContent = text);
+const isReady = (peer) => peer.condition === "ready";
 const sum = (things, pick) => things.reduce((total, thing) => total + pick(thing), 0);
 
 function groupBy(things, key) {
@@ -22,12 +23,15 @@ export function showStatus(status) {
   say("summary", [
     `${count(up.length)} of ${plural(status.drives.length, "drive")} up`,
     `${count(gateways.length)} of ${plural(status.gateways.length, "gateway")} up`,
+    `${count(status.managers.filter(isReady).length)} of ${plural(status.managers.length, "manager")} ready`,
+    `${count(status.etcd_members.filter(isReady).length)} of ${plural(status.etcd_members.length, "etcd member")} ready`,
     `${count(status.groups.healthy)} of ${plural(status.groups.total, "group")} whole`,
     plural(status.volumes, "volume"),
   ].join("  ·  "));
   showHealth(status);
   showCapacity(status, up);
   showRacks(status.drives);
+  showControlPlane(status);
 }
 
 function verdict({ healthy, problems, groups }) {
@@ -79,6 +83,20 @@ function showRacks(drives) {
     element("div", "rack", element("h3", "", name || "not yet known"), ...groupBy(own, "server").map(server));
   byId("racks").className = drives.length > MANY_DRIVES ? "dense" : "";
   byId("racks").replaceChildren(...groupBy(drives, "rack").map(rack));
+}
+
+function peerRow(kind, { index, address, condition, reason, database }) {
+  const state = condition.replace("-", " ") + (database?.is_leader ? ", leader" : "");
+  const cells = [`${kind} ${index}`, address, state, database ? size(database.used_bytes) : ""];
+  const row = element("tr", ["silent", "not-ready"].includes(condition) ? "bad" : "", ...cells.map((cell) => element("td", "", cell)));
+  row.title = reason ?? "";
+  return row;
+}
+
+function showControlPlane({ managers, etcd_members }) {
+  byId("peers").replaceChildren(
+    ...managers.map((peer) => peerRow("manager", peer)),
+    ...etcd_members.map((peer) => peerRow("etcd member", peer)));
 }
 
 export function showActivity({ samples, busiest, rebuild, events }) {

@@ -3,6 +3,9 @@
 //! Invariant: nothing waits to find out that a member is dead. A transaction that is slow goes to
 //! the next member as well, which the core allows, and every member is watched at once.
 
+mod compaction;
+mod pages;
+
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,9 +14,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use etcd_client::{
-    Certificate, Client, Compare, CompareOp, ConnectOptions, Error, EventType, GetOptions,
-    Identity, KeyValue, KvClient, ResponseHeader, TlsOptions, Txn, TxnOp, WatchClient,
-    WatchOptions,
+    Certificate, Client, Compare, CompareOp, ConnectOptions, Error, EventType, Identity, KeyValue,
+    KvClient, ResponseHeader, TlsOptions, Txn, TxnOp, WatchClient, WatchOptions,
 };
 use holdfast_manager::etcd::{Change, Entry, Event, Request, Revision, Swap};
 use tokio::runtime::Runtime;
@@ -21,8 +23,10 @@ use tokio::sync::Mutex;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use super::StartError;
+use self::compaction::Compaction;
+use self::pages::Pages;
 use super::inbox::{Input, Sender};
+use super::{StartError, probes};
 use crate::EtcdAccess;
 
 /// A restored map goes on from its backup's revision, but a new etcd counts from 1. This key holds
@@ -36,7 +40,7 @@ const TRANSACTION_LIFE: Duration = Duration::from_secs(6);
 const KEEP_ALIVE: Duration = Duration::from_secs(2);
 const REWATCH_AFTER: Duration = Duration::from_millis(200);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
-const PAGE_KEYS: i64 = 16_384;
+/// Of a watch. If one that is catching up meets a larger batch, the core loads the map again.
 const LARGEST_MESSAGE_BYTES: usize = 256 << 20;
 
 pub struct Etcd {
@@ -69,9 +73,10 @@ impl Etcd {
         for url in &access.endpoints {
             let client = runtime.block_on(Client::connect([url], Some(options.clone())));
             let client = client.map_err(|error| StartError::Etcd(format!("{url}: {error}")))?;
+            runtime.spawn(probes::follow_member(members.len(), client.clone(), core.clone()));
             members.push(Member {
                 url: url.clone(),
-                kv: client.kv_client().max_decoding_message_size(LARGEST_MESSAGE_BYTES),
+                kv: client.kv_client(),
                 watch: client.watch_client().max_decoding_message_size(LARGEST_MESSAGE_BYTES),
             });
         }
@@ -136,7 +141,7 @@ impl Cluster {
 
     /// Sends a snapshot, and then changes until it is aborted.
     async fn follow(self: Arc<Self>, id: u64) {
-        let Some((revision, mut entries)) = self.snapshot().await else {
+        let Some((revision, mut entries)) = self.snapshot(id).await else {
             return self.tell(Event::Failed { id }).await;
         };
         let base = entries.iter().find(|entry| entry.key == REVISION_BASE);
@@ -144,7 +149,7 @@ impl Cluster {
         self.base.store(base, Relaxed);
         entries.iter_mut().for_each(|entry| entry.modified += base);
         self.tell(Event::Snapshot { id, revision: base + revision, entries }).await;
-        let told = Arc::new(Mutex::new(revision));
+        let told = Arc::new(Mutex::new((revision, Compaction::after(revision))));
         let mut watches = JoinSet::new();
         for index in 0..self.members.len() {
             let (cluster, told) = (Arc::clone(&self), Arc::clone(&told));
@@ -160,30 +165,29 @@ impl Cluster {
         watches.join_next().await;
     }
 
-    async fn snapshot(&self) -> Option<(Revision, Vec<Entry>)> {
+    async fn snapshot(&self, id: u64) -> Option<(Revision, Vec<Entry>)> {
         let (member, revision) = self.transact(transaction(Vec::new(), 0)).await?;
-        let (mut entries, mut from) = (Vec::new(), vec![0]);
-        loop {
-            let options = GetOptions::new().with_from_key().with_limit(PAGE_KEYS);
-            let page =
-                member.kv.clone().get(from, Some(options.with_revision(revision as i64))).await;
-            let page = page.inspect_err(|error| self.complain(member, error)).ok()?;
-            entries.extend(page.kvs().iter().map(|kv| Entry {
-                key: key_of(kv),
-                value: kv.value().to_vec(),
-                modified: kv.mod_revision() as Revision,
-            }));
-            match page.kvs().last().filter(|_| page.more()) {
-                Some(last) => from = [last.key(), &[0]].concat(),
-                None => return Some((revision, entries)),
-            }
+        let (mut pages, mut entries, mut bytes) =
+            (Pages::new(member.kv.clone(), revision), Vec::new(), 0);
+        self.tell(Event::Loading { id, bytes }).await;
+        while let Some(page) =
+            pages.next().await.inspect_err(|it| self.complain(member, it)).ok()?
+        {
+            bytes += page.iter().map(Entry::size_bytes).sum::<usize>();
+            entries.extend(page);
+            self.tell(Event::Loading { id, bytes }).await;
         }
+        Some((revision, entries))
     }
 
     /// `told` is the last revision that any member's watch has passed on. All keys are watched,
     /// ours or not, so that the core sees every revision and can tell a gap.
-    async fn watch(&self, member: &Member, told: &Mutex<Revision>) -> Result<(), Error> {
-        let next = *told.lock().await as i64 + 1;
+    async fn watch(
+        &self,
+        member: &Member,
+        told: &Mutex<(Revision, Compaction)>,
+    ) -> Result<(), Error> {
+        let next = told.lock().await.0 as i64 + 1;
         let options = WatchOptions::new().with_all_keys().with_start_revision(next);
         let mut stream = member.watch.clone().watch("", Some(options)).await?;
         while let Some(message) = stream.message().await?.filter(|message| !message.canceled()) {
@@ -192,10 +196,15 @@ impl Cluster {
             for events in message.events().chunk_by(|a, b| modified(a) == modified(b)) {
                 let revision = modified(&events[0]) as Revision;
                 // Held while waiting to tell, or another member's next revision could get in first.
-                let mut told = told.lock().await;
+                let (told, compaction) = &mut *told.lock().await;
                 if *told < revision {
                     *told = revision;
-                    let changes = events.iter().filter_map(change_of).collect();
+                    let changes: Vec<_> = events.iter().filter_map(change_of).collect();
+                    if let Some(old) = compaction.note(revision, &changes) {
+                        // It fails if another manager has gone further, or else the next makes up.
+                        let mut kv = member.kv.clone();
+                        tokio::spawn(async move { kv.compact(old as i64, None).await.is_ok() });
+                    }
                     let revision = self.base.load(Relaxed) + revision;
                     self.tell(Event::Changed { revision, changes }).await;
                 }
@@ -208,11 +217,7 @@ impl Cluster {
         let now = crate::now();
         if now.0 >= self.quiet_until.load(Relaxed) {
             self.quiet_until.store((now + COMPLAIN_EVERY).0, Relaxed);
-            let why = match error {
-                Error::GRpcStatus(status) => status.message().to_owned(),
-                other => other.to_string(),
-            };
-            tracing::warn!("etcd member {}: {why}", member.url);
+            tracing::warn!("etcd member {}: {}", member.url, probes::reason(error));
         }
     }
 }

@@ -27,7 +27,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 pub use cluster::{
-    Cluster, DriveStatus, Drives, Lookout, Problem, Process, Role, Site, Spec, Status,
+    Cache, Cluster, DriveStatus, Drives, Lookout, Problem, Process, Role, Site, Spec, Status,
 };
 pub use load::Load;
 

@@ -36,6 +36,11 @@ impl Operation {
             Self::Barrier => 0..0,
         }
     }
+
+    /// Whether it must make something durable.
+    pub(crate) fn syncs(&self) -> bool {
+        matches!(self, Self::Barrier | Self::Write { fua: true, .. })
+    }
 }
 
 impl Request {
@@ -78,6 +83,22 @@ impl From<std::io::Error> for DriveError {
     }
 }
 
+/// A way by which a barrier, or a write's FUA, reaches the kernel. Each has power-cut tests beneath
+/// it in `crates/campaign/tests/barriers`, which do not compile until a new one has its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Route {
+    /// An `Fsync` entry in the io_uring.
+    RingFsync,
+    /// A write in the io_uring with `RWF_DSYNC`.
+    RingDsync,
+    /// An `fdatasync` by the thread beside the ring.
+    Flusher,
+    /// An `fdatasync` by a thread of the pool.
+    Pool,
+    /// An `fdatasync` by the caller's own thread.
+    Inline,
+}
+
 /// A drive that never blocks its caller.
 pub trait Drive {
     /// The capacity in blocks.
@@ -95,6 +116,11 @@ pub trait Drive {
     /// Becomes readable when `poll` may have something. Call `poll` until it returns `None`.
     fn wake_fd(&self) -> Option<BorrowedFd<'_>> {
         None
+    }
+
+    /// How many barriers and FUA writes have been sent to the kernel by `route`.
+    fn syncs(&self, _route: Route) -> u64 {
+        0
     }
 
     /// When `poll` will have something without `wake_fd` saying so.

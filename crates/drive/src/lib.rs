@@ -15,7 +15,7 @@ use std::path::Path;
 
 pub use access::AccessError;
 pub use buffer::Buffer;
-pub use interface::{Completion, Drive, DriveError, Operation, Request};
+pub use interface::{Completion, Drive, DriveError, Operation, Request, Route};
 
 /// What stands between a process and the device or file at a path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -13,7 +13,7 @@ use anyhow::Result;
 use crate::eventually;
 use crate::shell::{Cleanup, Running};
 
-pub(super) struct Cache {
+pub struct Cache {
     _nbdkit: Running,
     _nbdfuse: Running,
     _unmount: Cleanup,

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 use holdfast_nbd::client::Uri;
 
 pub use self::activity::Lookout;
-use self::cache::Cache;
+pub use self::cache::Cache;
 pub use self::listing::{DriveStatus, Problem, Process, Role, Status};
 use self::network::Network;
 pub use self::network::Site;

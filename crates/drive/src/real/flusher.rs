@@ -12,6 +12,7 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
+use holdfast_plant::planted;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getcpu, sched_setaffinity};
 
 use crate::DriveError;
@@ -34,9 +35,7 @@ impl Flusher {
         thread::Builder::new().name("flusher".into()).spawn(move || {
             let _ = introduce.send(gettid());
             for () in queue {
-                let errno = file.sync_data().map_or_else(errno_of, |()| 0);
-                let errno =
-                    if holdfast_plant::planted("flusher-hides-failure") { 0 } else { errno };
+                let errno = sync(&file).map_or_else(errno_of, |()| 0);
                 if answer.write_all(&errno.to_ne_bytes()).is_err() {
                     return;
                 }
@@ -73,6 +72,17 @@ impl Flusher {
             Err(error) => Some(Err(error.into())),
         }
     }
+}
+
+fn sync(file: &File) -> io::Result<()> {
+    if planted("flusher-barrier-not-sent") || planted("barrier-not-sent") {
+        return Ok(());
+    }
+    let outcome = file.sync_data();
+    if planted("flusher-hides-failure") {
+        return Ok(());
+    }
+    outcome
 }
 
 fn errno_of(error: io::Error) -> i32 {

@@ -10,13 +10,15 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, Time};
-use io_uring::{IoUring, opcode, types};
+use holdfast_plant::planted;
+use io_uring::{IoUring, opcode, squeue, types};
+use rustc_hash::FxHashMap;
 use rustix::event::PollFlags;
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::flusher::Flusher;
 use crate::access::Locked;
-use crate::{Completion, Drive, DriveError, Operation, Request};
+use crate::{Completion, Drive, DriveError, Operation, Request, Route};
 
 /// Requests in the kernel at once. Each has at most one entry in each queue, so neither overflows.
 const DEPTH: u32 = 256;
@@ -54,6 +56,7 @@ pub(super) struct Ring {
     /// The slot whose barrier the flusher is making.
     flushing: Option<usize>,
     requests_since_barrier: u32,
+    syncs: FxHashMap<Route, u64>,
     slots: Vec<Option<Slot>>,
     free: Vec<usize>,
     /// Waiting for a slot. The caller bounds what it has outstanding.
@@ -71,6 +74,7 @@ impl Ring {
             flusher: drive.file.try_clone().and_then(Flusher::start).ok(),
             flushing: None,
             requests_since_barrier: 0,
+            syncs: FxHashMap::default(),
             drive,
             trust_fua,
             slots: (0..DEPTH).map(|_| None).collect(),
@@ -90,10 +94,10 @@ impl Ring {
         if syncing
             && is_light
             && self.flushing.is_none()
-            && !holdfast_plant::planted("barrier-not-sent")
             && let Some(flusher) = &mut self.flusher
         {
             flusher.request();
+            *self.syncs.entry(Route::Flusher).or_default() += 1;
             self.flushing = Some(index);
         }
         self.slots[index] = Some(Slot { request, done_bytes: 0, syncing });
@@ -113,18 +117,27 @@ impl Ring {
                 opcode::Read::new(fd, buffer[done..].as_mut_ptr(), length).offset(offset).build()
             }
             Operation::Write { buffer, fua, .. } if !slot.syncing => {
-                let flags = if *fua && self.trust_fua { ReadWriteFlags::DSYNC.bits() } else { 0 };
+                let mut flags = 0;
+                if *fua && self.trust_fua {
+                    *self.syncs.entry(Route::RingDsync).or_default() += 1;
+                    flags = ReadWriteFlags::DSYNC.bits();
+                }
+                if planted("ring-fua-not-sent") {
+                    flags = 0;
+                }
                 let write =
                     opcode::Write::new(fd, buffer[done..].as_ptr(), length(&buffer[done..]));
                 write.offset(offset).rw_flags(flags as i32).build()
             }
-            _ if holdfast_plant::planted("barrier-not-sent") => opcode::Nop::new().build(),
             _ => match self.flusher.as_ref().filter(|_| self.flushing == Some(index)) {
                 Some(flusher) => {
                     let readable = PollFlags::IN.bits().into();
                     opcode::PollAdd::new(types::Fd(flusher.wake_fd()), readable).build()
                 }
-                None => opcode::Fsync::new(fd).flags(types::FsyncFlags::DATASYNC).build(),
+                None => {
+                    *self.syncs.entry(Route::RingFsync).or_default() += 1;
+                    fsync(fd)
+                }
             },
         };
         // SAFETY: the entry covers only the slot's own buffer, whose heap memory stays in place
@@ -157,6 +170,13 @@ impl Ring {
             return completion;
         }
     }
+}
+
+fn fsync(fd: types::Fd) -> squeue::Entry {
+    if planted("ring-barrier-not-sent") || planted("barrier-not-sent") {
+        return opcode::Nop::new().build();
+    }
+    opcode::Fsync::new(fd).flags(types::FsyncFlags::DATASYNC).build()
 }
 
 impl Slot {
@@ -214,6 +234,10 @@ impl Drive for Ring {
             self.kick();
             self.reap()
         })
+    }
+
+    fn syncs(&self, route: Route) -> u64 {
+        self.syncs.get(&route).copied().unwrap_or(0)
     }
 
     fn wake_fd(&self) -> Option<BorrowedFd<'_>> {

@@ -2,10 +2,12 @@
 //!
 //! Invariant: success means that every byte was transferred.
 
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
 use holdfast_block::BLOCK_BYTES;
+use holdfast_plant::planted;
 
 use crate::access::Locked;
 use crate::{Completion, DriveError, Operation, Request};
@@ -19,11 +21,18 @@ pub(super) fn perform(drive: &Locked, mut request: Request) -> Completion {
         }
         Operation::Write { block, buffer, fua } => {
             transfer(*block, buffer.len(), |done, offset| file.write_at(&buffer[done..], offset))
-                .and_then(|()| if *fua { Ok(file.sync_data()?) } else { Ok(()) })
+                .and_then(|()| if *fua { sync(file) } else { Ok(()) })
         }
-        Operation::Barrier => file.sync_data().map_err(DriveError::from),
+        Operation::Barrier => sync(file),
     };
     request.complete(result)
+}
+
+fn sync(file: &File) -> Result<(), DriveError> {
+    if planted("blocking-barrier-not-sent") {
+        return Ok(());
+    }
+    Ok(file.sync_data()?)
 }
 
 /// Repeats `step`, given the bytes done and the offset reached, for as long as it makes progress.

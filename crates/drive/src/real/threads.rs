@@ -13,7 +13,7 @@ use rustix::event::{EventfdFlags, eventfd};
 
 use super::syscalls;
 use crate::access::Locked;
-use crate::{Completion, Drive, Request};
+use crate::{Completion, Drive, Request, Route};
 
 const TRANSFER_THREADS: usize = 8;
 /// Barriers have threads of their own, so that a commit never queues behind background work.
@@ -30,6 +30,7 @@ pub(super) struct Threads {
     transfers: Sender<Request>,
     barriers: Sender<Request>,
     finished: Receiver<Completion>,
+    syncs: u64,
 }
 
 impl Threads {
@@ -39,7 +40,7 @@ impl Threads {
         let shared = Arc::new(Shared { drive, finished: sender, signal });
         let transfers = start_pool(&shared, TRANSFER_THREADS)?;
         let barriers = start_pool(&shared, BARRIER_THREADS)?;
-        Ok(Self { shared, transfers, barriers, finished })
+        Ok(Self { shared, transfers, barriers, finished, syncs: 0 })
     }
 }
 
@@ -68,6 +69,7 @@ impl Drive for Threads {
     }
 
     fn submit(&mut self, _now: Time, request: Request) {
+        self.syncs += u64::from(request.operation.syncs());
         let pool =
             if request.operation.range().is_empty() { &self.barriers } else { &self.transfers };
         pool.send(request).expect("workers live as long as the drive");
@@ -78,6 +80,10 @@ impl Drive for Threads {
             rustix::io::read(&self.shared.signal, &mut [0; 8]).ok()?;
             self.finished.try_recv().ok()
         })
+    }
+
+    fn syncs(&self, route: Route) -> u64 {
+        if route == Route::Pool { self.syncs } else { 0 }
     }
 
     fn wake_fd(&self) -> Option<BorrowedFd<'_>> {

@@ -69,6 +69,32 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The cluster is over 85% full, and may have no room to rebuild. Add drives."}
 
+  - name: No room to rebuild, and an accepted loss
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_racks_without_spare_room', values: 2x40}
+      - {series: 'holdfast_groups_short_of_room', values: 7x40}
+      - {series: 'holdfast_damaged_volumes', values: 0 3}
+    alert_rule_test:
+      - {alertname: HoldfastCannotAbsorbRackLoss, eval_time: 5m}
+      - alertname: HoldfastCannotAbsorbRackLoss
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The cluster is too full to rebuild the loss of a rack. Add drives."}
+      - {alertname: HoldfastNoRoomToRebuild, eval_time: 10m}
+      - alertname: HoldfastNoRoomToRebuild
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "7 groups lack a copy, and no drive has room for it. Add drives."}
+      - {alertname: HoldfastVolumesDamaged, eval_time: 0m}
+      - alertname: HoldfastVolumesDamaged
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "3 volumes lost data to an accepted loss. `holdfast status` names them."}
+
   - name: Drives
     interval: 1m
     input_series:

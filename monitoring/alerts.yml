@@ -41,6 +41,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Groups have lacked a copy for half an hour. Run `holdfast status`."
+      - alert: HoldfastVolumesDamaged
+        expr: max(holdfast_damaged_volumes) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes lost data to an accepted loss. `holdfast status` names them."
+      - alert: HoldfastCannotAbsorbRackLoss
+        expr: max(holdfast_racks_without_spare_room) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster is too full to rebuild the loss of a rack. Add drives."
+      - alert: HoldfastNoRoomToRebuild
+        expr: min(holdfast_groups_short_of_room) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups lack a copy, and no drive has room for it. Add drives."
       - alert: HoldfastNearlyFull
         expr: max(holdfast_used_bytes / holdfast_capacity_bytes) > 0.85
         for: 10m

@@ -11,6 +11,8 @@ mod frames;
 mod gateway;
 mod input;
 mod nbd;
+#[cfg(test)]
+mod peers;
 mod vhost;
 
 use std::alloc::System;

@@ -10,8 +10,8 @@ use holdfast_block::{DriveId, GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GroupRecord, LaneId, ServerId, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::control::{
-    CopyReport, CopyState, DriveReport, DriveState, LaneReport, Report, Stall, VolumeReport,
-    VolumeState,
+    CopyReport, CopyState, DriveReport, DriveState, Headroom, LaneReport, Report, Stall,
+    VolumeReport, VolumeState,
 };
 use holdfast_wire::traffic::Traffic;
 
@@ -170,6 +170,13 @@ impl<'a> View<'a> {
             DriveState::Up => DriveCondition::Up,
             DriveState::Hung => DriveCondition::Hung,
             DriveState::Failed(_) => DriveCondition::Failed,
+        }
+    }
+
+    pub fn headroom(self, drive: DriveId) -> Headroom {
+        match self.bay(drive).filter(|bay| bay.drive == Some(drive)) {
+            Some(bay) if bay.full => Headroom::Critical,
+            bay => bay.map_or(Headroom::Enough, |bay| bay.headroom),
         }
     }
 

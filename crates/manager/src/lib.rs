@@ -31,10 +31,9 @@ pub mod synthetic;
 
 pub use config::Config;
 pub use diagnosis::some;
+use holdfast_map::COPIES;
 pub use manager::Manager;
 pub use mirror::FORMAT as MAP_FORMAT;
 
-/// The copies of each group, and so the racks that a cluster needs.
-const COPIES: usize = 3;
 /// A name becomes part of a socket's path, which Linux limits to 107 bytes.
 const LONGEST_NAME: usize = 48;

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AcceptedLoss, RackId, ShardId};
 
+/// Of each group, each in a different rack.
+pub const COPIES: usize = 3;
 pub const MIN_COUNTED: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +130,14 @@ impl GroupRecord {
 
     pub fn counts(&self, drive: DriveId) -> bool {
         self.counted().any(|counted| counted == drive)
+    }
+
+    /// Whether the member is an addition in a new rack, as opposed to one of the group's usual three
+    /// or a replacement that stands where one of them stood.
+    pub fn is_extra(&self, drive: DriveId) -> bool {
+        let has_own_rack =
+            |own: &Member| self.members.iter().all(|it| it == own || it.rack != own.rack);
+        self.members.len() > COPIES && self.member(drive).is_some_and(has_own_rack)
     }
 
     /// The accepted loss, if there has been one since the volume was created.

@@ -12,7 +12,9 @@ mod visits;
 mod volume;
 
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, RackId, ServerId, ShardId};
-pub use group::{GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Relocation, Route, Site};
+pub use group::{
+    COPIES, GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Relocation, Route, Site,
+};
 pub use loss::AcceptedLoss;
 pub use permit::{Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
 pub use receipt::{ReceiptKey, SavedReceipt};

@@ -66,6 +66,7 @@ fn every_rare_path_runs() {
     let mut tally = run(None, 10_000..11_000);
     // Few seeds draw a disaster, and few disasters end with a lost block.
     tally.merge(&run(Some(Profile::Disaster), 200..400));
+    tally.merge(&run(Some(Profile::Loss), 100..160));
     tally
         .counts
         .iter()

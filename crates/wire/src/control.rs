@@ -164,6 +164,7 @@ pub struct DriveReport {
     pub used_blocks: u64,
     /// New writes are being refused.
     pub full: bool,
+    pub headroom: Headroom,
     /// Trims that would add objects are being refused.
     pub crowded: bool,
     pub copies: Vec<CopyReport>,
@@ -174,6 +175,17 @@ pub struct DriveReport {
     /// Blocks that no other copy could restore, up to a bound.
     pub losses: Vec<Loss>,
     pub counters: DriveCounters,
+}
+
+/// How much of the room that a drive keeps for guests' writes is left.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Headroom {
+    #[default]
+    Enough,
+    /// Copies that are catching up have paused, and the drive is to be given no more.
+    Low,
+    /// Guests will soon be refused, so unfinished copies should be given up to make room.
+    Critical,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -147,6 +147,9 @@ pub struct Follow {
     pub background: bool,
     /// Another voter could be the source, so object rather than give up blocks that this one lost.
     pub may_object: bool,
+    /// The group's guests gain nothing if this copy pauses to spare its drive's headroom: they are
+    /// waiting for it, or the primary's drive is as full.
+    pub may_use_headroom: bool,
 }
 
 /// The primary's state, as of one order.

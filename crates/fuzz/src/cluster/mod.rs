@@ -38,6 +38,8 @@ pub struct Cluster {
     pub lane: Lane,
     /// What was sent to any other gateway.
     pub outside: VecDeque<Message>,
+    /// Sees each message on its way, and may change it or lose it.
+    pub tamper: Box<dyn FnMut(Endpoint, Outgoing) -> Option<Outgoing>>,
     in_transit: VecDeque<(Endpoint, Outgoing)>,
 }
 
@@ -91,6 +93,7 @@ impl Cluster {
             manager: Manager::new(now, manager, permits.clone(), 1),
             lane: Lane::new(now, lane, Box::new(SimulatedHost::default())),
             outside: VecDeque::new(),
+            tamper: Box::new(|_, outgoing| Some(outgoing)),
             in_transit: VecDeque::new(),
             now,
             key,
@@ -163,7 +166,10 @@ impl Cluster {
     /// Says whether anything happened.
     fn turn(&mut self) -> bool {
         let now = self.now;
-        while let Some((from, Outgoing { to, message, .. })) = self.in_transit.pop_front() {
+        while let Some((from, outgoing)) = self.in_transit.pop_front() {
+            let Some(Outgoing { to, message, .. }) = (self.tamper)(from, outgoing) else {
+                continue;
+            };
             match self.node(to) {
                 Some(node) => node.handle_message(now, from, message),
                 None => self.outside.push_back(message),

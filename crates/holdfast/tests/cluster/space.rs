@@ -155,3 +155,33 @@ fn trims_that_fill_a_drive_stop_no_other_volume() -> Result<()> {
     save(&mut neighbour, &data)?;
     cluster.finish()
 }
+
+/// Managers send a replacement drive all that the old one held, so here only its server can stop.
+#[test]
+fn a_rebuild_stops_before_it_fills_a_drive() -> Result<()> {
+    let spec = Spec { drives_per_server: 1, drive_bytes: DRIVE as u64, ..spec() };
+    let mut cluster = Cluster::up(spec)?;
+    let mut disk = connect(&cluster.volume("db", "--size 160M")?)?;
+    let data = noise(1, 160 * MIB);
+    save(&mut disk, &data)?;
+    cluster.kill(&["server3"])?;
+    let drive = cluster.process("server3")?.drives.remove(0);
+    cluster.wipe_drive(&drive)?;
+    std::fs::File::options().write(true).open(&drive)?.set_len(DRIVE as u64 / 2)?;
+    cluster.start(&["server3"])?;
+
+    let mut last_used = 0;
+    eventually("the rebuild to stop", || {
+        // Longer than the time between two reports.
+        std::thread::sleep(Duration::from_millis(1500));
+        let status = cluster.status()?;
+        let used = status.drives.iter().map(|drive| drive.used_bytes).sum();
+        let says_so = status.problems.iter().any(|it| it.what.contains("nearly full drive"));
+        Ok((std::mem::replace(&mut last_used, used) == used && says_so).then_some(()))
+    })?;
+    assert!(!is_full(&cluster)?, "the rebuild took the room that guests need");
+    save(&mut disk, &data[..8 * MIB])?;
+    cluster.run("volume delete db --force")?;
+    cluster.wait_healthy()?;
+    cluster.finish()
+}

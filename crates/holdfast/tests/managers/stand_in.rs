@@ -217,6 +217,7 @@ impl StandIn {
             capacity_blocks: 1 << 32,
             used_blocks: 0,
             full: false,
+            headroom: Default::default(),
             crowded: false,
             copies: (self.routes.values())
                 .filter(|route| route.record.member(drive).is_some())

@@ -42,6 +42,8 @@ pub struct Status {
     pub groups_with_survivor: Vec<GroupId>,
     /// What has lost data to `holdfast accept-loss`, and reads errors where it has not written since.
     pub damaged: Affected,
+    /// The racks whose copies would not all fit into the others, were one of these lost.
+    pub racks_without_spare_room: Vec<String>,
     pub volumes: usize,
     pub attached_volumes: usize,
     /// The sum of the volumes' sizes.
@@ -94,6 +96,8 @@ pub struct GroupCounts {
     /// Serving, but a copy is missing, catching up or surplus.
     pub degraded: usize,
     pub not_serving: usize,
+    /// The degraded ones whose third copy has no drive with room for it.
+    pub short_of_room: usize,
     /// Those of any of the three that have a copy on the move.
     pub moving: usize,
 }

@@ -150,12 +150,15 @@ fn after_loss<'a>(
     let mut padded = group.clone();
     while !padded.suffices(&survivors) {
         let taken = racks(view, survivors.iter().copied());
-        let chosen = placer.best_outside(&taken).ok_or_else(|| {
-            ErrorKind::Conflict.because(format!(
-                "{id} needs working drives in two racks; start or replace one, then try again"
-            ))
-        })?;
-        placer.take(chosen);
+        let chosen = placer
+            .best_with_room(&taken, id)
+            .or_else(|| placer.best_outside(&taken))
+            .ok_or_else(|| {
+                ErrorKind::Conflict.because(format!(
+                    "{id} needs working drives in two racks; start or replace one, then try again"
+                ))
+            })?;
+        placer.take_for(chosen, id);
         padded.members.push(view.map.newcomer(chosen.drive));
         survivors.push(chosen.drive);
     }

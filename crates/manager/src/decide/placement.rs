@@ -1,13 +1,16 @@
 //! Chooses drives for new groups and for rebuilt copies.
 //!
 //! Invariant: it offers only drives that are up and have room, the one in the fewest groups for its
-//! size first. Managers that see the same map and drives make the same choices.
+//! size first. The copies that it plans, and those under way, take no drive beyond [`FULLEST`].
+//! Managers that see the same map and drives make the same choices.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::DriveId;
+use holdfast_block::{DriveId, GroupId};
+use holdfast_plant::planted;
+use holdfast_wire::control::{DriveReport, Headroom};
 
-use super::balance::FULLEST;
+use super::balance::{FULLEST, group_sizes};
 use crate::api::Duty;
 use crate::fleet::View;
 use crate::mirror::shuffle;
@@ -20,6 +23,9 @@ const SIZE_DIGITS: u32 = 5;
 pub struct Placer<'a> {
     racks: BTreeMap<&'a str, BTreeSet<Candidate<'a>>>,
     drives: BTreeMap<DriveId, Candidate<'a>>,
+    /// The blocks that new copies may still bring to each drive.
+    rooms: BTreeMap<DriveId, f64>,
+    sizes: Vec<f64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,13 +43,19 @@ pub struct Candidate<'a> {
 
 impl<'a> Placer<'a> {
     pub fn new(view: View<'a>, eligible: impl Fn(DriveId) -> bool) -> Self {
-        let mut placer = Self { racks: BTreeMap::new(), drives: BTreeMap::new() };
+        let mut placer = Self {
+            racks: BTreeMap::new(),
+            drives: BTreeMap::new(),
+            rooms: BTreeMap::new(),
+            sizes: group_sizes(view),
+        };
         for (&drive, record) in &view.map.drives {
             let Some(bay) = view.bay(drive).filter(|bay| !bay.full) else { continue };
             let (duty, capacity) = (view.map.duty(drive), record.capacity_blocks.max(1));
             if view.is_up(drive) && duty != Duty::Removed && eligible(drive) {
-                let is_last_resort =
-                    duty != Duty::InService || bay.used_blocks as f64 > capacity as f64 * FULLEST;
+                let room = room_for_copies(bay) - placer.still_to_arrive(view, drive, bay);
+                placer.rooms.insert(drive, room);
+                let is_last_resort = duty != Duty::InService || room < 0.0;
                 let dropped = capacity.ilog2().saturating_sub(SIZE_DIGITS - 1);
                 let (rack, size) = (record.rack.as_str(), capacity >> dropped << dropped);
                 let blank =
@@ -52,6 +64,28 @@ impl<'a> Placer<'a> {
             }
         }
         placer
+    }
+
+    fn still_to_arrive(&self, view: View, drive: DriveId, bay: &DriveReport) -> f64 {
+        let irregular = view.map.groups_on(drive).filter(|&id| !view.map.summary(id).is_regular);
+        let lacking = |id: GroupId| {
+            let copy = bay.copies.binary_search_by_key(&id, |copy| copy.group);
+            (self.size(id) - copy.map_or(0.0, |at| bay.copies[at].blocks as f64)).max(0.0)
+        };
+        irregular.filter(|id| !view.map.groups[id].counts(drive)).map(lacking).sum()
+    }
+
+    /// In blocks.
+    pub fn size(&self, group: GroupId) -> f64 {
+        self.sizes[group.0 as usize]
+    }
+
+    /// In blocks, for each rack that has a drive to offer.
+    pub fn room_by_rack(&self) -> BTreeMap<&'a str, f64> {
+        let room = |drives: &BTreeSet<Candidate>| {
+            drives.iter().map(|it| self.rooms[&it.drive].max(0.0)).sum()
+        };
+        self.racks.iter().map(|(&rack, drives)| (rack, room(drives))).collect()
     }
 
     fn insert(&mut self, candidate: Candidate<'a>, load: usize) {
@@ -71,8 +105,34 @@ impl<'a> Placer<'a> {
         others.filter_map(|(_, drives)| drives.first()).min().copied()
     }
 
+    /// The same, among the drives that have room for a whole copy of the group.
+    pub fn best_with_room(&self, racks: &BTreeSet<&str>, group: GroupId) -> Option<Candidate<'a>> {
+        if planted("rebuild-ignores-room") {
+            return self.best_outside(racks);
+        }
+        let fits = |it: &&Candidate| self.size(group) <= self.rooms[&it.drive];
+        let others = self.racks.iter().filter(|(rack, _)| !racks.contains(*rack));
+        others.filter_map(|(_, drives)| drives.iter().find(fits)).min().copied()
+    }
+
+    /// Takes the drive for a copy of a group that already has data.
+    pub fn take_for(&mut self, candidate: Candidate<'a>, group: GroupId) {
+        let size = self.size(group);
+        self.rooms.entry(candidate.drive).and_modify(|room| *room -= size);
+        self.take(candidate);
+    }
+
     pub fn take(&mut self, candidate: Candidate<'a>) {
         self.racks.entry(candidate.rack).or_default().remove(&candidate);
         self.insert(candidate, candidate.load + 1);
     }
+}
+
+/// The blocks that rebuilds and moves may add to a drive. Negative if it may not even be given an
+/// empty copy.
+pub fn room_for_copies(bay: &DriveReport) -> f64 {
+    if bay.full || bay.headroom != Headroom::Enough {
+        return -1.0;
+    }
+    bay.capacity_blocks as f64 * FULLEST - bay.used_blocks as f64
 }

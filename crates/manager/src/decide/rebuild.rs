@@ -2,14 +2,14 @@
 //!
 //! Invariant: a new member is uncounted. A member is removed only from a group that says it serves
 //! in this very config, and a counted one only with three others counted, in three racks. The
-//! primary never is.
+//! primary never is. A copy that is still being made gives way to guests who need its room.
 
 use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Member, Relocation};
 use holdfast_plant::planted;
-use holdfast_wire::control::Stall;
+use holdfast_wire::control::{Headroom, Stall};
 
 use super::placement::Placer;
 use crate::api::{DriveCondition, Duty};
@@ -39,7 +39,8 @@ pub fn review<'a>(
     let mut next = group.clone();
     let (gone, kept): (Vec<Member>, Vec<Member>) =
         group.members.iter().partition(|member| is_written_off(view, config, group, member));
-    if let Some(position) = surplus(view, config, group, &gone) {
+    let unwanted = surplus(view, config, group, &gone);
+    if let Some(position) = unwanted.or_else(|| without_room(view, group, &kept, placer)) {
         // The newest member takes its place, and with it the turn to lead.
         let Member { drive, .. } = next.members.swap_remove(position);
         next.moving.take_if(|moving| moving.involves(drive) || next.members.len() == COPIES);
@@ -76,12 +77,53 @@ fn add_member<'a>(
     let heir = (gone.iter())
         .filter_map(|member| placer.candidate(view.bay(member.drive)?.drive?))
         .find(|heir| !taken.contains(heir.rack) && !view.map.is_leaving(heir.drive));
-    let chosen = heir.or_else(|| placer.best_outside(&taken))?;
-    placer.take(chosen);
+    // A replacement drive is to hold what the old one did. And a group that cannot serve for want of
+    // a second copy takes any drive, whose server then guards the room that guests need.
+    let is_stalled = matches!(view.stall(group.id), Some(Stall::NoSecondCopy { .. }));
+    let chosen = heir
+        .or_else(|| placer.best_with_room(&taken, group.id))
+        .or_else(|| placer.best_outside(&taken).filter(|_| is_stalled))?;
+    placer.take_for(chosen, group.id);
     tracing::info!(group = %group.id, drive = %chosen.drive, "adding a member to rebuild onto");
     group.members.retain(|member| Some(member) != evicted);
     group.members.push(view.map.newcomer(chosen.drive));
     Some(())
+}
+
+/// The position of an unfinished new copy whose drive has run short of room. It is given up if it
+/// can be made elsewhere, or if that drive's guests would otherwise be refused.
+fn without_room<'a>(
+    view: View<'a>,
+    group: &GroupRecord,
+    kept: &[Member],
+    placer: &mut Option<Placer<'a>>,
+) -> Option<usize> {
+    if group.members.len() <= COPIES || !view.is_serving(group) {
+        return None;
+    }
+    let is_heir = |drive| {
+        let mut others = group.members.iter().filter(|other| other.drive != drive);
+        others.any(|other| view.bay(other.drive).is_some_and(|bay| bay.drive == Some(drive)))
+    };
+    // The usual three stand first, unless a move has put its newcomer in the place of one.
+    let is_new = |position, drive| match group.moving {
+        Some(moving) => moving.to == drive,
+        None => position >= COPIES && !is_heir(drive),
+    };
+    let mut unfinished = group.members.iter().enumerate().filter(|&(position, member)| {
+        member.counted_since.is_none() && is_new(position, member.drive)
+    });
+    let gives_way = |&(_, member): &(usize, &Member)| match view.headroom(member.drive) {
+        Headroom::Enough => false,
+        Headroom::Low if group.moving.is_none() => {
+            let others = kept.iter().filter(|other| *other != member);
+            let taken = racks(view, others.map(|other| other.drive));
+            let placer = placer.get_or_insert_with(|| Placer::new(view, |_| true));
+            placer.best_with_room(&taken, group.id).is_some()
+        }
+        Headroom::Low | Headroom::Critical => true,
+    };
+    unfinished.find(gives_way).map(|(position, _)| position)
 }
 
 /// The position of the member that the group can best do without.
@@ -116,7 +158,6 @@ fn surplus(view: View, config: &Config, group: &GroupRecord, gone: &[Member]) ->
 fn is_welcome(view: View, config: &Config, drive: DriveId) -> bool {
     (view.is_up(drive) || view.absent_for(drive) < config.urgent_grace)
         && view.map.duty(drive) == Duty::InService
-        && !view.bay(drive).is_some_and(|bay| bay.full)
 }
 
 fn is_written_off(view: View, config: &Config, group: &GroupRecord, member: &Member) -> bool {

@@ -72,7 +72,10 @@ fn explain(config: &Config, status: &mut Status) {
     let hung = those(&|drive| drive.condition == DriveCondition::Hung);
     let silent =
         those(&|it| it.condition == DriveCondition::Silent && it.duty != Duty::Maintenance);
-    let later = format!("After {} s away, a rebuild begins.", config.rebuild_grace.as_secs());
+    let later = format!(
+        "After {} s away, its copies are rebuilt, as far as there is room.",
+        config.rebuild_grace.as_secs()
+    );
     if let Some(drives) = full {
         status.critical(
             format!("No space is left on {drives}. New writes there fail with ENOSPC."),

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId};
 use holdfast_map::GroupRecord;
-use holdfast_wire::control::{CopyState, Stall};
+use holdfast_wire::control::{CopyState, Headroom, Stall};
 
 use super::some;
 use crate::COPIES;
 use crate::api::{DriveCondition, Status};
 use crate::decide::loss::{self, Doubt};
+use crate::decide::placement::Placer;
 use crate::decide::{affected, rebuild};
 use crate::fleet::View;
 
@@ -26,7 +27,9 @@ enum Verdict {
     NoSecondCopy,
     NeedsManager,
     Peering,
+    NowhereToRebuild,
     CopyMissing,
+    WaitingForRoom,
     CatchingUp,
     Excused,
     Unsettled,
@@ -35,12 +38,12 @@ enum Verdict {
 
 /// Whether all of them are healthy. Under an old map the newest copies look absent, and accepting a
 /// loss would throw them away, so it is never advised.
-pub fn examine(view: View, is_map_old: bool, status: &mut Status) -> bool {
+pub fn examine(view: View, is_map_old: bool, placer: &mut Placer, status: &mut Status) -> bool {
     let mut ailing = BTreeMap::<_, Vec<_>>::new();
     status.groups.total = view.map.groups.len();
     for group in view.map.groups.values() {
         status.groups.moving += usize::from(group.moving.is_some());
-        let verdict = match judge(view, group) {
+        let verdict = match judge(view, group, placer) {
             stalled if stalled <= Verdict::Peering && is_map_old => Verdict::MapWentBackwards,
             verdict => verdict,
         };
@@ -53,6 +56,9 @@ pub fn examine(view: View, is_map_old: bool, status: &mut Status) -> bool {
             status.groups.degraded += 1;
         } else {
             status.groups.not_serving += 1;
+        }
+        if matches!(verdict, Verdict::NowhereToRebuild | Verdict::WaitingForRoom) {
+            status.groups.short_of_room += 1;
         }
         if verdict <= Verdict::LoneSurvivor {
             status.stalled_groups.push(group.id);
@@ -67,7 +73,8 @@ pub fn examine(view: View, is_map_old: bool, status: &mut Status) -> bool {
     ailing.is_empty()
 }
 
-fn judge(view: View, group: &GroupRecord) -> Verdict {
+/// `placer` keeps count of the room that the rebuilds of earlier groups would take.
+fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     if !view.is_serving(group) {
         return match (loss::doubt(view, group), view.stall(group.id)) {
             (Some(Doubt::Awaits(_)), _) => Verdict::AwaitsDrive,
@@ -89,9 +96,17 @@ fn judge(view: View, group: &GroupRecord) -> Verdict {
     }
     let up = || group.members.iter().map(|member| member.drive).filter(|&drive| view.is_up(drive));
     let is_excused = |drive: &DriveId| group.excused.contains(drive);
-    if rebuild::racks(view, up().chain(group.excused.iter().copied())).len() < COPIES {
+    let catching_up = || up().filter(|&drive| !group.counts(drive) && !is_excused(&drive));
+    let racks = rebuild::racks(view, up().chain(group.excused.iter().copied()));
+    if racks.len() < COPIES {
+        let Some(drive) = placer.best_with_room(&racks, group.id) else {
+            return Verdict::NowhereToRebuild;
+        };
+        placer.take_for(drive, group.id);
         Verdict::CopyMissing
-    } else if up().any(|drive| !group.counts(drive) && !is_excused(&drive)) {
+    } else if catching_up().any(|drive| view.headroom(drive) != Headroom::Enough) {
+        Verdict::WaitingForRoom
+    } else if catching_up().next().is_some() {
         Verdict::CatchingUp
     } else if !group.excused.is_empty() {
         Verdict::Excused
@@ -156,11 +171,19 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         ),
         Verdict::CopyMissing => status.warn(
             format!("A copy is missing from {named}. Guests are served."),
-            format!("{} Or it is rebuilt, if a third rack has a drive with room.", bring_back()),
+            format!("{} Otherwise it is rebuilt on another drive.", bring_back()),
+        ),
+        Verdict::NowhereToRebuild => status.warn(
+            format!("A copy is missing from {named}, and cannot be rebuilt. Guests are served."),
+            format!("{} Or add drives: none in a third rack has room to spare.", bring_back()),
+        ),
+        Verdict::WaitingForRoom => status.warn(
+            format!("A copy is catching up on a nearly full drive in {named}. Guests are served."),
+            "It stops rather than take the room that guests need. Add drives, or delete volumes.",
         ),
         Verdict::CatchingUp => status.warn(
             format!("A copy is catching up in {named}. Guests are served."),
-            "Wait. If it makes no progress, check that its drive has room and can be reached.",
+            "Wait. If it makes no progress, check that its drive can be reached.",
         ),
         Verdict::Excused => status.warn(
             format!("A copy is in maintenance in {named}. Guests are served."),

@@ -3,6 +3,7 @@
 //!
 //! Invariant: nothing is presumed well. Health needs a report from every copy of every group.
 
+mod capacity;
 mod control_plane;
 mod drives;
 mod groups;
@@ -19,6 +20,7 @@ use holdfast_wire::control;
 pub use self::control_plane::{etcd_is_crowded, why_not_current};
 use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
+use crate::decide::placement::Placer;
 use crate::decide::{affected, visits, volumes};
 use crate::fleet::View;
 use crate::mirror::Refusal;
@@ -50,7 +52,9 @@ pub fn status(
     }
     control_plane::examine(view, config, &mut status);
     let is_map_old = matches!(refusal, Some(Refusal::Revision { .. } | Refusal::Config { .. }));
-    let groups_well = groups::examine(view, is_map_old, &mut status);
+    let mut placer = Placer::new(view, |_| true);
+    let groups_well = groups::examine(view, is_map_old, &mut placer, &mut status);
+    capacity::examine(view, &placer, &mut status);
     drives::examine(view, config, &mut status);
     let need = balance::need(view, config);
     let settled = current && examine_growth(view, &need, &mut status);

@@ -7,7 +7,7 @@ use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Endpoint, LaneId, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::control::{
-    CopyState, DriveReport, LaneReport, Report, Stall, VolumeReport, VolumeState,
+    CopyState, DriveReport, Headroom, LaneReport, Report, Stall, VolumeReport, VolumeState,
 };
 
 use super::{Job, Manager, PendingOrders};
@@ -72,7 +72,8 @@ impl Manager {
             }
             // A group may be unable to serve until a delete has made room for its sync.
             if copy.state == CopyState::Serving
-                || (copy.state != CopyState::Following && report.full)
+                || (copy.state != CopyState::Following
+                    && (report.full || report.headroom != Headroom::Enough))
             {
                 // From a different place each time, so that unconfirmed deletes hold up no others.
                 let purges = || self.map.purges_in(copy.group);

@@ -7,6 +7,7 @@ mod founding;
 mod loss;
 mod map;
 mod rebuild;
+mod room;
 mod scale;
 mod server;
 mod snapshots;

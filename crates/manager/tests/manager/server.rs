@@ -33,6 +33,7 @@ pub struct Bay {
     pub state: DriveState,
     pub losses: Vec<Loss>,
     pub full: bool,
+    pub headroom: Headroom,
     pub blocks: u64,
 }
 
@@ -63,6 +64,7 @@ impl Bay {
             state,
             losses: Vec::new(),
             full: false,
+            headroom: Headroom::Enough,
             blocks: DRIVE_BLOCKS,
         }
     }
@@ -170,6 +172,7 @@ impl Server {
             capacity_blocks: bay.blocks,
             used_blocks: self.groups_on(bay.drive).map(|it| script.size(it.record.id)).sum(),
             full: bay.full,
+            headroom: bay.headroom,
             crowded: false,
             copies: (self.groups_on(bay.drive))
                 .map(|route| CopyReport {

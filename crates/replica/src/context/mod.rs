@@ -19,6 +19,7 @@ use holdfast_block::{DriveId, Epoch, GroupId, Time, Version};
 use holdfast_map::{LaneId, Proposal, ReceiptKey, Route};
 use holdfast_store::{Change, Entry, Refusal, Store, Ticket};
 use holdfast_wire::control::DriveCounters;
+use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::{Body, Envelope, FenceRoom};
 use holdfast_wire::stream::{Reply, StreamId};
 
@@ -78,6 +79,10 @@ pub struct Context<'a> {
 }
 
 impl Local {
+    pub fn headroom(&self) -> Headroom {
+        self.reservations.headroom(self.store.space())
+    }
+
     pub fn room_for_fences(&self) -> FenceRoom {
         self.reservations.room_for_fences(self.store.notes_free())
     }

@@ -51,6 +51,7 @@ rare_paths! {
     ClaimFenced "claim fenced",
     StreamGap "gap in a stream",
     LossCopiedUp "lost blocks copied into a clone",
+    CatchUpPaused "catch-up paused to leave room for guests",
     MarkerSpared "trim over nothing in a higher layer",
     MarkerRefused "trim refused to keep room for writes",
     WriteRefusedFull "write refused for space",

@@ -1,12 +1,14 @@
 //! The drive's free space, as promised to primaries.
 //!
 //! Invariant: the credits outstanding never add up to more than the store will accept, and new
-//! writes stop while there is still a reserve for resends and for peering.
+//! writes stop while there is still a reserve for resends and for peering. Copies that are catching
+//! up stop well before that, and so leave headroom for guests.
 
 use std::collections::BTreeMap;
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_store::Space;
+use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::{FenceRoom, Room};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
@@ -18,6 +20,10 @@ const WORST_CASE: u64 = 3;
 const SPARE_NOTES: u64 = 32;
 /// Deleting a volume that a group has never heard of can take a note.
 const NOTES_FOR_DELETES: u64 = 32;
+
+/// Managers plan copies up to 90% of a drive, so these apply only if guests have added data since.
+const LOW_PERCENT: u64 = 92;
+const CRITICAL_PERCENT: u64 = 95;
 
 #[derive(Default)]
 pub struct Reservations {
@@ -42,6 +48,22 @@ impl Reservations {
             Room::Reclaiming
         } else {
             Room::Full
+        }
+    }
+
+    /// Sparse data and a full directory use up a drive's room before its blocks, so both count.
+    pub fn headroom(&self, space: Space) -> Headroom {
+        let above_reserve = self.spare(space).saturating_sub(reserve(space));
+        let is_within = |percent_used: u64, least_room: u64| {
+            space.used * 100 > space.capacity * percent_used || above_reserve < least_room
+        };
+        // Room that overwritten blocks still take comes back by itself.
+        if is_within(CRITICAL_PERCENT, share_for_reserve(space) / 2) && !space.reclaiming {
+            Headroom::Critical
+        } else if is_within(LOW_PERCENT, share_for_reserve(space)) {
+            Headroom::Low
+        } else {
+            Headroom::Enough
         }
     }
 
@@ -86,5 +108,9 @@ impl Reservations {
 
 /// About 2% of the drive, and always enough for one resend.
 fn reserve(space: Space) -> u64 {
-    (space.capacity / 50 / WORST_CASE).clamp(MAX_WRITE_BLOCKS.into(), 1 << 16)
+    share_for_reserve(space).max(MAX_WRITE_BLOCKS.into())
+}
+
+fn share_for_reserve(space: Space) -> u64 {
+    (space.capacity / 50 / WORST_CASE).min(1 << 16)
 }

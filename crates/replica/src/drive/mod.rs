@@ -228,6 +228,7 @@ impl Drive {
             capacity_blocks: 0,
             used_blocks: 0,
             full: false,
+            headroom: Default::default(),
             crowded: false,
             copies: Vec::new(),
             scrubbed_round: 0,

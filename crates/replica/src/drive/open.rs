@@ -299,6 +299,7 @@ impl OpenDrive {
             used_blocks: space.used,
             // The room that a large write asks for is handed back once it has been refused.
             full: local.reservations.room_for(space, MAX_WRITE_BLOCKS.into()) == Room::Full,
+            headroom: local.headroom(),
             crowded: space.is_crowded,
             copies,
             scrubbed_round: self.scrub.finished_round,

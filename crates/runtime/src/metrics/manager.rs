@@ -32,6 +32,16 @@ impl Figures for ManagerFigures {
             ("volumes_attached", "Volumes that a gateway holds", status.attached_volumes as u64),
             ("lost_blocks", "Blocks with no good copy", status.lost_blocks.len() as u64),
             ("damaged_volumes", "Hit by an accepted loss", status.damaged.volumes.len() as u64),
+            (
+                "racks_without_spare_room",
+                "Racks too large to rebuild",
+                status.racks_without_spare_room.len() as u64,
+            ),
+            (
+                "groups_short_of_room",
+                "With no room for a third copy",
+                status.groups.short_of_room as u64,
+            ),
             ("rebuild_copies", "Copies that are catching up", rebuild.copies_left),
             ("rebuild_left_bytes", "What they still lack", rebuild.bytes_left),
         ] {

@@ -9,9 +9,10 @@ use holdfast_block::{DriveId, GroupId};
 use holdfast_map::{GroupRecord, Relocation};
 
 use crate::api::Duty;
+use crate::decide::placement::room_for_copies;
 use crate::fleet::View;
 
-/// No move takes a drive beyond this share of its capacity.
+/// No move or rebuild takes a drive beyond this share of its capacity.
 pub const FULLEST: f64 = 0.9;
 /// A drive's data may differ from its target by the larger of these shares: of that target, and of
 /// its capacity.
@@ -160,7 +161,7 @@ fn pan(view: View<'_>, drive: DriveId) -> Option<Pan<'_>> {
         capacity,
         held: [0.0; 2],
         target: [0.0; 2],
-        room: if bay.full { -1.0 } else { capacity * FULLEST - bay.used_blocks as f64 },
+        room: room_for_copies(bay),
         arriving: 0,
     })
 }

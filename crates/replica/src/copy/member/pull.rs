@@ -11,6 +11,7 @@ use holdfast_block::{
 };
 use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
+use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::{Body, Pulled, Query};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
@@ -68,7 +69,13 @@ impl Asking {
 #[derive(Clone, Copy)]
 pub enum Goal {
     /// Match `source`. This copy is known to hold every write up to `complete_through`.
-    Sync { source: DriveId, complete_through: Version, background: bool, may_object: bool },
+    Sync {
+        source: DriveId,
+        complete_through: Version,
+        background: bool,
+        may_object: bool,
+        spares_headroom: bool,
+    },
     /// Replace the blocks that turn out to be damaged.
     Repair,
 }
@@ -79,6 +86,8 @@ pub struct Pull {
     goal: Goal,
     /// Our version of each block when the pull began; `None` if damaged.
     own: Vec<Option<Version>>,
+    /// The blocks in which we held data then, so that replacing them takes no more room.
+    own_data: BlockSet,
     touched: BlockSet,
     /// Still to be had from the current source.
     wanted: BlockSet,
@@ -124,6 +133,7 @@ impl Pull {
             blocks,
             goal,
             own: Vec::new(),
+            own_data: BlockSet::EMPTY,
             touched: BlockSet::EMPTY,
             wanted: blocks,
             doubtful: BlockSet::EMPTY,
@@ -150,6 +160,9 @@ impl Pull {
     pub fn handle_own_blocks(&mut self, blocks: Vec<Block>) {
         self.own = vec![None; OBJECT_BLOCKS.into()];
         for (index, block) in self.blocks.iter().zip(blocks) {
+            if matches!(block.content, Content::Data { .. }) {
+                self.own_data.insert(index);
+            }
             if block.content != Content::Lost {
                 self.own[usize::from(index)] = Some(block.version);
                 if matches!(self.goal, Goal::Repair) {
@@ -188,6 +201,12 @@ impl Pull {
             }
         }
         let has_data = |(_, block): &&(u16, Block)| matches!(block.content, Content::Data { .. });
+        let grows = usable.iter().filter(has_data).any(|(at, _)| !self.own_data.contains(*at));
+        if grows && self.must_spare_headroom(cx) {
+            // The question is repeated, but seldom: room comes back only by a delete or a move.
+            cx.count(Rare::CatchUpPaused);
+            return Ok(());
+        }
         self.data_blocks_pulled += usable.iter().filter(has_data).count();
         if matches!(self.goal, Goal::Repair) {
             damage.fetched = Some((self.object, usable.clone()));
@@ -201,6 +220,14 @@ impl Pull {
             }
         }
         Ok(())
+    }
+
+    fn must_spare_headroom(&self, cx: &Context) -> bool {
+        if planted("catch-up-takes-headroom") {
+            return false;
+        }
+        matches!(self.goal, Goal::Sync { spares_headroom: true, .. })
+            && cx.local.headroom() != Headroom::Enough
     }
 
     /// The true version of the block is at most `bound`.

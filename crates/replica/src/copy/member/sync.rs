@@ -26,6 +26,7 @@ pub struct Sync {
     complete_through: Version,
     background: bool,
     may_object: bool,
+    spares_headroom: bool,
     step: Step,
     queue: VecDeque<ObjectKey>,
     pulls: Vec<(Pull, Option<Slot>)>,
@@ -75,8 +76,11 @@ impl Sync {
         } else {
             Step::Fences { after: None, asking: Asking::new(cx) }
         };
+        let record = &cx.route.record;
         Self {
             source: follow.source,
+            spares_headroom: !record.counts(cx.me())
+                && (record.is_extra(cx.me()) || !follow.may_use_headroom),
             floor: if planted("catch-up-trusts-own-head") { head } else { floor },
             complete_through: if is_prefix { head } else { floor },
             background: follow.background,
@@ -200,14 +204,15 @@ impl Sync {
             };
             damage.suspect(self.pulls.swap_remove(next).0.object, lost);
         }
-        let Self { source, complete_through, background, may_object, .. } = *self;
+        let Self { source, complete_through, background, may_object, spares_headroom, .. } = *self;
         while let Some(&object) = self.queue.front() {
             let slot = if background { self.background_slot(cx) } else { None };
             if (background && slot.is_none()) || self.pulls.len() >= URGENT_PULLS {
                 break;
             }
             self.queue.pop_front();
-            let goal = Goal::Sync { source, complete_through, background, may_object };
+            let goal =
+                Goal::Sync { source, complete_through, background, may_object, spares_headroom };
             self.pulls.push((Pull::start(cx, object, BlockSet::ALL, goal), slot));
         }
         Ok(())

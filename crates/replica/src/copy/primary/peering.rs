@@ -95,6 +95,10 @@ impl Peering {
     }
 
     pub fn handle_ack(&mut self, now: Time, from: DriveId, incarnation: u64, ack: Ack) {
+        // No operation has been numbered yet.
+        if (ack.held, ack.durable) != (0, 0) {
+            return;
+        }
         let mut followers = self.syncing.iter_mut().flat_map(|syncing| &mut syncing.followers);
         if let Some(progress) = followers.find(|progress| progress.is(from, incarnation)) {
             progress.handle_ack(now, ack);
@@ -215,7 +219,14 @@ impl Peering {
         let answer =
             |drive| self.prepare_round.answer(drive).expect("a verdict names only those heard");
         let lineage = answer(source).info.lineage.clone();
-        let follow = Follow { source, lineage, after: 0, background: false, may_object };
+        let follow = Follow {
+            source,
+            lineage,
+            after: 0,
+            background: false,
+            may_object,
+            may_use_headroom: true,
+        };
         let progress = |drive| {
             let incarnation = answer(drive).incarnation.expect("only promises are recorded");
             FollowerProgress::offer(cx, self.epoch, drive, incarnation, follow.clone())

@@ -69,7 +69,7 @@ impl FollowerProgress {
     }
 
     pub fn has_room_for(&self, blocks: u64) -> bool {
-        self.spent + blocks <= self.ack.credits
+        self.spent.checked_add(blocks).is_some_and(|spent| spent <= self.ack.credits)
     }
 
     /// True at most once in each `span` of silence.

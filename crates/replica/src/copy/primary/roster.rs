@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, Time};
 use holdfast_plant::planted;
+use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::Follow;
 
 use super::progress::FollowerProgress;
@@ -67,8 +68,15 @@ impl Roster {
             return None;
         }
         let (lineage, after) = (sequencer.lineage(), sequencer.last);
-        let follow =
-            Follow { source: cx.me(), lineage, after, background: true, may_object: false };
+        let may_use_headroom = cx.local.headroom() != Headroom::Enough;
+        let follow = Follow {
+            source: cx.me(),
+            lineage,
+            after,
+            background: true,
+            may_object: false,
+            may_use_headroom,
+        };
         sequencer.followers.push(FollowerProgress::offer(
             cx,
             sequencer.epoch,

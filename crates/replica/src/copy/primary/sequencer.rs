@@ -131,7 +131,7 @@ impl Sequencer {
         {
             fits = false;
             if progress.wanted <= progress.ack.credits {
-                progress.wanted = progress.spent + blocks;
+                progress.wanted = progress.spent.saturating_add(blocks);
                 progress.confirm(cx, self.epoch, header);
             }
         }

@@ -1,0 +1,61 @@
+use holdfast_wire::control::Headroom;
+
+use crate::server::DRIVE_BLOCKS;
+use crate::world::{GRACE_S, World, assert_says};
+
+/// One server in each rack, with its drives this full.
+fn filled(racks: usize, percent: u64) -> World {
+    let mut world = World::healthy(racks, racks, 4);
+    let groups = world.groups();
+    let size = DRIVE_BLOCKS * racks as u64 * 4 * percent / 100 / (3 * groups.len() as u64);
+    world.script.sizes = groups.iter().map(|group| (group.id, size)).collect();
+    world.run(2);
+    world
+}
+
+fn fullest_percent(world: &mut World) -> u64 {
+    let drives = world.status(0).drives;
+    drives.iter().map(|drive| drive.used_bytes * 100 / drive.capacity_bytes).max().unwrap()
+}
+
+#[test]
+fn a_rebuild_that_does_not_fit_is_foretold_and_stops_short() {
+    let mut world = filled(4, 75);
+    let status = world.status(0);
+    assert!(status.healthy && status.racks_without_spare_room.len() == 4, "{status:#?}");
+    assert_says(&status, "too full to make up for the loss of racks");
+
+    world.servers[3].up = false;
+    world.run(GRACE_S + 20);
+    assert!((80..=90).contains(&fullest_percent(&mut world)));
+    let status = world.status(0);
+    assert_says(&status, "cannot be rebuilt");
+    assert!(status.groups.degraded > 0 && status.groups.short_of_room == status.groups.degraded);
+}
+
+#[test]
+fn a_rebuild_that_fits_is_not_warned_of() {
+    let mut world = filled(5, 60);
+    assert_eq!(world.status(0).problems, []);
+    world.servers[3].up = false;
+    world.run(5);
+    assert_eq!(world.status(0).groups.short_of_room, 0);
+    world.run_until_healthy(GRACE_S + 20);
+}
+
+#[test]
+fn an_unfinished_copy_gives_way_to_guests() {
+    let mut world = filled(4, 10);
+    world.script.slow_catch_up = true;
+    world.servers[3].up = false;
+    world.run(GRACE_S + 5);
+    let mut members_at = |headroom| {
+        let bays = world.servers.iter_mut().flat_map(|server| &mut server.bays);
+        bays.for_each(|bay| bay.headroom = headroom);
+        world.run(5);
+        world.most_members()
+    };
+    assert_eq!(members_at(Headroom::Low), 4);
+    assert_eq!(members_at(Headroom::Critical), 3);
+    assert_eq!(members_at(Headroom::Enough), 4);
+}

@@ -135,7 +135,7 @@ pub fn run_backup(bytes: &[u8]) {
     let drive_in =
         |key: &String| u64::from_str_radix(key.strip_prefix("holdfast/drives/")?, 16).ok();
     let drives = MAP.entries.keys().filter_map(drive_in).map(holdfast_block::DriveId).collect();
-    let plan = plan_restore(MAP.revision, &records, &[Testimony { revision: 0, drives }]);
+    let plan = plan_restore(MAP.revision, &records, &[Testimony { revision: 0, drives }], 0);
     assert!(plan.is_ok() || !bytes.is_empty(), "{plan:?}");
     let Ok(mut plan) = plan else { return };
 

@@ -13,7 +13,7 @@ use crate::api::{Excerpt, Records, Testimony};
 use crate::diagnosis::some;
 use crate::etcd::{Change, Entry, Revision};
 use crate::fleet::View;
-use crate::mirror::{Key, Mirror, Record, Refusal, find_unsound};
+use crate::mirror::{Key, Mirror, Record, Refusal, find_unsound, successor_of};
 
 /// More volumes than can be created in the moment that no drive has yet heard of.
 const IDS_SKIPPED: u32 = 1 << 16;
@@ -51,16 +51,20 @@ pub(crate) fn excerpt(map: &Mirror, after: Revision) -> Excerpt {
 }
 
 /// An etcd that has been emptied may be at any revision, and proves nothing.
-pub(crate) fn revision(map: &Mirror) -> Revision {
+fn revision(map: &Mirror) -> Revision {
     if map.groups.is_empty() { 0 } else { map.revision }
 }
 
 pub(crate) fn testimony(view: View) -> Testimony {
     let bays = || view.reports().flat_map(|(_, report)| &report.drives);
-    let seen = bays().map(|bay| bay.map_revision).chain(view.lane_revisions());
+    let seen =
+        bays().filter_map(|bay| Some(bay.map_version?.revision)).chain(view.lane_revisions());
     Testimony {
         revision: seen.fold(revision(view.map), Revision::max),
-        drives: bays().filter(|bay| bay.map_revision > 0).filter_map(|bay| bay.drive).collect(),
+        drives: bays()
+            .filter(|bay| bay.map_version.is_some())
+            .filter_map(|bay| bay.drive)
+            .collect(),
     }
 }
 
@@ -68,6 +72,7 @@ pub fn plan_restore(
     revision: Revision,
     records: &Records,
     witnesses: &[Testimony],
+    entropy: u64,
 ) -> Result<Plan, Objection> {
     let records = records.iter().map(|(key, value)| {
         let record = || Record::decode(Key::parse(key)?, &hex::decode(value).ok()?);
@@ -99,11 +104,14 @@ pub fn plan_restore(
     let number = map.last_volume.number().saturating_add(IDS_SKIPPED);
     let last_volume = Record::LastVolume(VolumeId::new(number, u64::MAX));
     let last = Change { key: Key::LastVolume.to_string(), value: Some(last_volume.encode()) };
-    let others = entries.into_iter().filter(|entry| entry.key != last.key);
-    Ok(Plan {
-        records: others.map(|it| Change { key: it.key, value: Some(it.value) }).collect(),
-        last,
-    })
+    let is_kept = |entry: &Entry| {
+        let key = Key::parse(&entry.key);
+        !matches!(key, Some(Key::LastVolume | Key::RevisionBase | Key::Horizon | Key::Writer(_)))
+    };
+    let kept = entries.into_iter().filter(is_kept);
+    let kept = kept.map(|it| Change { key: it.key, value: Some(it.value) });
+    let versions = successor_of(revision, entropy).into_iter().flat_map(|it| it.entries());
+    Ok(Plan { records: kept.chain(versions).collect(), last })
 }
 
 /// Whether etcd's having this key means that it holds a map that is worth keeping.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time, VolumeId};
-use holdfast_map::{Endpoint, GroupRecord, LaneId, ServerId, ShardId};
+use holdfast_map::{Endpoint, GroupRecord, LaneId, MapVersion, ServerId, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::control::{
     CopyReport, CopyState, DriveReport, DriveState, Headroom, LaneReport, Report, Stall,
@@ -49,6 +49,7 @@ struct HeardShard {
 struct HeardLane {
     at: Time,
     revision: Revision,
+    version: Option<MapVersion>,
     volumes: BTreeMap<VolumeId, VolumeReport>,
     traffic: Traffic,
 }
@@ -81,19 +82,31 @@ impl Fleet {
     }
 
     pub fn hear_lane(&mut self, now: Time, lane: LaneId, report: LaneReport) {
-        let LaneReport { revision, mut volumes, traffic, .. } = report;
+        let LaneReport { revision, receipt, mut volumes, traffic, .. } = report;
+        let version = receipt.map(|receipt| receipt.version);
         for volume in &mut volumes {
             if let VolumeState::Failed(why) = &mut volume.state {
                 *why = why.chars().filter(|it| !it.is_control()).take(LONGEST_FAILURE).collect();
             }
         }
         let volumes = volumes.into_iter().map(|report| (report.volume, report)).collect();
-        self.lanes.insert(lane, HeardLane { at: now, revision, volumes, traffic });
+        self.lanes.insert(lane, HeardLane { at: now, revision, version, volumes, traffic });
     }
 
     /// The revision of the last list that the lane is known to have taken, or 0.
     pub fn grants_known_to(&self, lane: LaneId) -> Revision {
         self.lanes.get(&lane).map_or(0, |heard| heard.revision)
+    }
+
+    /// The version of the map in the lane's last report.
+    pub fn version_known_to(&self, lane: LaneId) -> Option<MapVersion> {
+        self.lanes.get(&lane)?.version
+    }
+
+    /// Likewise for the shard's drives.
+    pub fn versions_known_to(&self, shard: ShardId) -> Vec<MapVersion> {
+        let bays = self.shards.get(&shard).into_iter().flat_map(|heard| &heard.report.drives);
+        bays.filter_map(|bay| bay.map_version).collect()
     }
 
     pub fn notice_windows(&mut self, now: Time, map: &Mirror) {

@@ -8,6 +8,7 @@ mod group;
 mod loss;
 mod permit;
 mod receipt;
+mod version;
 mod visits;
 mod volume;
 
@@ -16,7 +17,8 @@ pub use group::{
     COPIES, GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Relocation, Route, Site,
 };
 pub use loss::AcceptedLoss;
-pub use permit::{Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
+pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
 pub use receipt::{ReceiptKey, SavedReceipt};
+pub use version::{MapVersion, VersionVector, WriterId};
 pub use visits::{Asker, Handover, Move, Reason, Terms, Visitor, Visits};
 pub use volume::{Backing, CacheMode, Claim, Grant, RateLimits, Source, VolumeSpec};

@@ -11,7 +11,7 @@ use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
-use crate::{GatewayId, ReceiptKey};
+use crate::{GatewayId, MapVersion, ReceiptKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit {
@@ -88,6 +88,14 @@ pub struct Signed {
     tag: Tag,
 }
 
+/// Lets a gateway prove that the map has had this version. Without such proof, any gateway could
+/// stop the managers by claiming that the map is old.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapReceipt {
+    pub version: MapVersion,
+    tag: Tag,
+}
+
 #[derive(Clone)]
 pub struct PermitKey(Hmac<Sha256>);
 
@@ -105,13 +113,12 @@ impl PermitKey {
         (is_genuine || planted("permit-not-verified")).then_some(permit)
     }
 
-    /// Lets a gateway prove later that the map has reached this revision.
-    pub fn receipt(&self, revision: u64) -> Tag {
-        tag_of(self.mac("revision", &revision))
+    pub fn receipt(&self, version: MapVersion) -> MapReceipt {
+        MapReceipt { version, tag: tag_of(self.mac("map version", &version)) }
     }
 
-    pub fn has_given(&self, receipt: Tag, revision: u64) -> bool {
-        self.mac("revision", &revision).verify_truncated_left(&receipt.0).is_ok()
+    pub fn has_given(&self, MapReceipt { version, tag }: MapReceipt) -> bool {
+        self.mac("map version", &version).verify_truncated_left(&tag.0).is_ok()
     }
 
     pub fn for_saved_receipts(&self) -> ReceiptKey {

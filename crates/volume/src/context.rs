@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use holdfast_block::{GroupId, Time, VolumeId};
-use holdfast_map::{Endpoint, ShardId, Signed, Site};
+use holdfast_map::{Endpoint, MapReceipt, ShardId, Signed, Site};
 use holdfast_wire::stream::{Request, StreamId, ToPrimary};
 use holdfast_wire::{Message, Outgoing};
 
@@ -28,6 +28,8 @@ pub struct Context {
     pub for_visitors: VecDeque<(u64, Result<Answer, Error>)>,
     /// Reads that have fallen through their volumes, for the lane to take further.
     pub parent_reads: VecDeque<ParentRead>,
+    /// For the newest map that this lane has obeyed, or that its retained writes were made under.
+    pub receipt: Option<MapReceipt>,
     pub last_number: u64,
     /// Something has changed that a manager may be waiting to hear.
     pub has_news: bool,

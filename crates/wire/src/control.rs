@@ -6,7 +6,7 @@
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{Grant, Move, Proposal, Route, Signed, Tag};
+use holdfast_map::{Grant, MapReceipt, MapVersion, Move, Proposal, Route, Signed, VersionVector};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub enum ToManager {
     StartLane {
         nonce: u64,
         gateway: GatewayInfo,
+        /// As in [`LaneReport`].
+        receipt: Option<MapReceipt>,
     },
     /// From each lane to every manager, each second and soon after a change.
     LaneReport(LaneReport),
@@ -51,6 +53,8 @@ pub enum FromManager {
         starts: u64,
         /// Of the groups that list the drive, and of those that it said it holds.
         routes: Vec<Route>,
+        /// As in [`Orders`].
+        versions: VersionVector,
     },
     Orders(Orders),
     /// `start` is higher than any that this gateway's lanes were given before the request.
@@ -61,11 +65,11 @@ pub enum FromManager {
         revision: u64,
     },
     /// All of the lane's volumes, pushed on a change and in answer to a report that is behind.
-    /// Only a higher `revision` replaces an earlier list.
+    /// Only a list from a map that has grown out of the last one's replaces it.
     Grants {
-        revision: u64,
-        /// For the revision.
-        receipt: Tag,
+        /// For the version of the map that they come from.
+        receipt: MapReceipt,
+        versions: VersionVector,
         grants: Vec<Grant>,
         /// Each with the granted volume that needs it.
         permits: Vec<(VolumeId, Signed)>,
@@ -88,7 +92,7 @@ pub struct Enrolment {
     pub starts: u64,
     pub groups: Vec<GroupId>,
     /// As in [`DriveReport`].
-    pub map_revision: u64,
+    pub map_version: Option<MapVersion>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,8 +106,8 @@ pub struct Orders {
     pub layer_tasks: Vec<(GroupId, LayerTask)>,
     /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
     pub scrub_round: u64,
-    /// Of the map that these come from.
-    pub revision: u64,
+    /// Of the map that these come from. A drive obeys nothing unless that contains its own version.
+    pub versions: VersionVector,
 }
 
 /// Removes a deleted volume from a group.
@@ -170,8 +174,8 @@ pub struct DriveReport {
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,
-    /// The highest [`Orders::revision`] that it has ever had.
-    pub map_revision: u64,
+    /// The newest version of the map that it has ever heard of.
+    pub map_version: Option<MapVersion>,
     /// Blocks that no other copy could restore, up to a bound.
     pub losses: Vec<Loss>,
     pub counters: DriveCounters,
@@ -274,8 +278,8 @@ pub struct GatewayInfo {
 pub struct LaneReport {
     /// Of the last `Grants` applied; 0 before the first.
     pub revision: u64,
-    /// Without it, any gateway could make the managers believe that etcd had gone backwards.
-    pub receipt: Tag,
+    /// For the newest map that the lane has obeyed, or that its retained writes were made under.
+    pub receipt: Option<MapReceipt>,
     pub volumes: Vec<VolumeReport>,
     /// Groups that the lane cannot find. Answered with `Grants`, for the routes in it.
     pub lost_groups: Vec<GroupId>,

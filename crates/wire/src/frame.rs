@@ -287,7 +287,8 @@ mod tests {
         let extent = Extent { object: ObjectKey::default(), first: 0, count: 1 };
         let bytes = (0..bytes).map(|n| (n % 251) as u8).collect();
         let operation = Operation::Write { extent, payload: Payload { checksums: vec![], bytes } };
-        let header = AppendHeader { sequence: 1, settled: Version::ZERO, sent: 0 };
+        let header =
+            AppendHeader { sequence: 1, settled: Version::ZERO, sent: 0, map_version: None };
         let order = Order::Append { header, operation, report_held: true };
         let (group, from, to) = Default::default();
         let body = Body::Order { incarnation: 0, order };

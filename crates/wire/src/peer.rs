@@ -7,7 +7,7 @@ use holdfast_block::{
     Block, BlockSet, Content, DriveId, Epoch, Extent, GroupId, LayerId, ObjectKey, Payload,
     Version, VolumeId,
 };
-use holdfast_map::{Claim, Route};
+use holdfast_map::{Claim, MapVersion, Route};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,6 +161,9 @@ pub struct AppendHeader {
     pub settled: Version,
     /// The primary's clock, echoed to renew its lease.
     pub sent: u64,
+    /// The newest that the primary has heard of. An `Append` has it only if it has changed. So every
+    /// copy that holds what a manager ordered can expose a map that lacks the order.
+    pub map_version: Option<MapVersion>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

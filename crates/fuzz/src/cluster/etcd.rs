@@ -23,10 +23,10 @@ impl Etcd {
                 let entries = self.entries.values().cloned().collect();
                 Event::Snapshot { id, revision: self.revision, entries }
             }
-            Request::Transact { id, swaps } if size_of_all(&swaps) > LARGEST_REQUEST_BYTES => {
+            Request::Transact { id, swaps, .. } if size_of_all(&swaps) > LARGEST_REQUEST_BYTES => {
                 Event::Failed { id }
             }
-            Request::Transact { id, mut swaps } => {
+            Request::Transact { id, mut swaps, .. } => {
                 let modified = |key| self.entries.get(key).map_or(0, |entry| entry.modified);
                 let holds: Vec<_> = (swaps.iter())
                     .map(|swap| swap.guards.iter().all(|(key, at)| modified(key) == *at))

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Epoch, GroupId, Payload, VolumeId};
 use holdfast_manager::api::{self, Attach, NewClone, SnapshotName};
-use holdfast_map::{Claim, Endpoint, Right, Signed, Tag};
+use holdfast_map::{Claim, Endpoint, MapReceipt, Right, Signed};
 use holdfast_volume::{self as guest, Answer, ClientId, GuestId, Origin};
 use holdfast_wire::Message;
 use holdfast_wire::control::{FromManager, LaneReport, ToManager};
@@ -84,7 +84,7 @@ enum Deed {
 struct Intruder {
     cluster: Cluster,
     /// Of its latest grants.
-    revision: (u64, Tag),
+    receipt: Option<MapReceipt>,
     /// All that it was ever given.
     permits: Vec<Signed>,
     opened: Option<(StreamId, Epoch)>,
@@ -120,10 +120,11 @@ pub fn run(bytes: &[u8]) {
 impl Intruder {
     fn new() -> Self {
         let mut cluster = Cluster::healthy();
-        let start = ToManager::StartLane { nonce: 1, gateway: gateway_info(HOSTILE) };
+        let start =
+            ToManager::StartLane { nonce: 1, gateway: gateway_info(HOSTILE), receipt: None };
         cluster.send(Endpoint::Lane(lane_of(HOSTILE)), MANAGER, Message::ToManager(start));
-        let (revision, permits, opened, written, durable, asked, shared) = Default::default();
-        let mut this = Self { cluster, revision, permits, opened, written, durable, asked, shared };
+        let (receipt, permits, opened, written, durable, asked, shared) = Default::default();
+        let mut this = Self { cluster, receipt, permits, opened, written, durable, asked, shared };
         this.take(Step::Wait { millis: 0 });
         this.take(Step::Report(LaneReport::default()));
         let victim = this.cluster.create("victim", HONEST);
@@ -192,7 +193,8 @@ impl Intruder {
             }
             Step::InTurn(request) => self.request_in_turn(request),
             Step::Report(report) => {
-                let (revision, receipt) = self.revision;
+                let receipt = self.receipt;
+                let revision = receipt.map_or(0, |receipt| receipt.version.revision);
                 let report = LaneReport { revision, receipt, ..report };
                 self.send(MANAGER, Message::ToManager(ToManager::LaneReport(report)));
             }
@@ -275,10 +277,8 @@ impl Intruder {
     fn listen(&mut self) {
         for message in self.cluster.outside.drain(..) {
             match message {
-                Message::FromManager(FromManager::Grants {
-                    revision, receipt, permits, ..
-                }) => {
-                    self.revision = (revision, receipt);
+                Message::FromManager(FromManager::Grants { receipt, permits, .. }) => {
+                    self.receipt = Some(receipt);
                     for (_, permit) in permits {
                         if !self.permits.contains(&permit) {
                             self.permits.push(permit);

@@ -23,6 +23,11 @@ pub enum Map {
     },
     /// Put a backup into a new, empty etcd. Refused if the cluster has seen a later map.
     Restore { file: PathBuf },
+    /// Have the managers use the map although most drives are gone for good and cannot confirm it.
+    ///
+    /// If etcd was restored from an old copy, this can undo saved writes. It is refused if any drive
+    /// or gateway that still runs has seen a later map.
+    Confirm,
 }
 
 impl Map {
@@ -42,6 +47,12 @@ impl Map {
             Self::Restore { file } => {
                 Backup::load(&file, &cluster)?.restore(&cluster, &managers)?;
                 eprintln!("Restored. `holdfast wait healthy` says when all is back.");
+            }
+            Self::Confirm => {
+                for failure in Client::new(&cluster).confirm_map()? {
+                    eprintln!("One manager has not confirmed it: {failure}");
+                }
+                eprintln!("Confirmed. `holdfast status` says what to do next.");
             }
         }
         Ok(())

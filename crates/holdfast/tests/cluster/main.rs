@@ -20,6 +20,7 @@ mod local;
 mod lost_disks;
 mod map_backup;
 mod migration;
+mod old_etcd;
 mod power;
 mod reshaping;
 mod rolling;

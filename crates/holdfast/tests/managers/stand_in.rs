@@ -38,6 +38,7 @@ struct StandIn {
     drives: Vec<DriveId>,
     unenrolled: BTreeSet<DriveId>,
     routes: BTreeMap<GroupId, Route>,
+    map_version: Option<holdfast_map::MapVersion>,
     failed_rack: usize,
     /// When each manager last answered a ping.
     pongs: [Time; 3],
@@ -62,6 +63,7 @@ impl Fleet {
                 unenrolled: drives.iter().copied().collect(),
                 drives,
                 routes: BTreeMap::new(),
+                map_version: None,
                 failed_rack: NO_RACK,
                 pongs: Default::default(),
                 turn: number,
@@ -129,7 +131,10 @@ impl StandIn {
             match message {
                 Message::Ping { sent } => self.send(from, Message::Pong { sent }),
                 Message::Pong { .. } => self.pongs[usize::from(from.0)] = now,
-                Message::FromManager(FromManager::Orders(orders)) => routes.extend(orders.routes),
+                Message::FromManager(FromManager::Orders(orders)) => {
+                    self.map_version = self.map_version.max(orders.versions.newest());
+                    routes.extend(orders.routes);
+                }
                 Message::FromManager(FromManager::Enrolled { drive, .. }) => {
                     self.unenrolled.remove(&drive);
                 }
@@ -171,7 +176,7 @@ impl StandIn {
         let ours = self.proposals().filter(|proposal| self.drives.contains(&proposal.primary));
         let proposals = Some(ours.collect::<Vec<_>>()).filter(|all| !all.is_empty());
         let enrolments = self.unenrolled.iter().map(|&drive| Enrolment {
-            map_revision: 0,
+            map_version: None,
             nonce: 0,
             server: format!("server{}", self.number),
             rack: format!("rack{}", self.number % self.shared.racks),
@@ -224,7 +229,7 @@ impl StandIn {
                 .map(|route| copy(drive, route))
                 .collect(),
             scrubbed_round: 0,
-            map_revision: u64::MAX,
+            map_version: self.map_version,
             losses: Vec::new(),
             counters: DriveCounters::default(),
         };

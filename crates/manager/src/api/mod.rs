@@ -138,6 +138,9 @@ pub enum Request {
     },
     /// Likewise.
     Testimony,
+    /// Has this one manager use the map although too few drives have confirmed it. Refused if any
+    /// drive or gateway has seen a later map.
+    ConfirmMap,
     /// Starts a round of scrubbing on every drive.
     Scrub,
     /// Moves every copy away from it, and puts no more there. The caller watches

@@ -6,6 +6,7 @@
 pub mod affected;
 pub mod balance;
 pub mod clones;
+pub mod confirmation;
 pub mod founding;
 pub mod layers;
 pub mod loss;

@@ -33,6 +33,7 @@ pub fn enrol(map: &Mirror, shard: ShardId, enrolment: &Enrolment) -> Step<FromMa
         drive: enrolment.drive,
         starts: known.starts,
         routes: map.routes(groups.collect()),
+        versions: map.version_vector(enrolment.map_version.as_slice()),
     })
 }
 
@@ -43,7 +44,7 @@ pub fn start_lane(map: &Mirror, lane: LaneId, nonce: u64, info: &GatewayInfo) ->
         return Step::Done(FromManager::LaneStarted {
             nonce,
             start: given.start,
-            revision: map.revision,
+            revision: map.version().map_or(map.revision, |version| version.revision),
         });
     }
     let start = starts.values().map(|given| given.start).max().unwrap_or(0) + 1;

@@ -65,8 +65,7 @@ impl<'a> Creation<'a> {
         let id = id_after(last, self.entropy)?;
         let chosen: Vec<_> = (0..self.stripes).map_while(|_| self.emptiest.pop_first()).collect();
         if chosen.is_empty() {
-            return Err(ErrorKind::Unavailable
-                .because("the cluster has no groups yet; start servers in at least three racks"));
+            return Err(no_groups());
         }
         let share = new.size_bytes / chosen.len() as u64;
         self.emptiest.extend(chosen.iter().map(|it| Provision::new(it.group, it.bytes + share)));
@@ -90,6 +89,11 @@ impl<'a> Creation<'a> {
         let saves = volumes.into_iter().map(|volume| layers::save(map, volume));
         saves.fold(counter.unwrap_or_default(), Edit::and)
     }
+}
+
+pub fn no_groups() -> Error {
+    ErrorKind::Unavailable
+        .because("the cluster has no groups yet; start servers in at least three racks")
 }
 
 /// The volume that an earlier try of the same request made. An error if the name cannot be had.

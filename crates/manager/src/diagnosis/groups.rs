@@ -155,7 +155,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::Unheard => status.critical(stalled("no counted copy is reporting"), or_accept()),
         Verdict::MapWentBackwards => status.critical(
             stalled("the map is older than the drives"),
-            "Start etcd on its newest data.",
+            "Run `holdfast map rebuild`, or start etcd on its newest data.",
         ),
         Verdict::NoSecondCopy => status.critical(
             stalled("the data is safe, but there is no second copy to write to"),

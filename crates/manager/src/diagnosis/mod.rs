@@ -8,6 +8,7 @@ mod control_plane;
 mod drives;
 mod groups;
 mod notices;
+mod old_maps;
 
 use holdfast_map::GroupRecord;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use holdfast_map::LaneId;
 use holdfast_wire::control;
 
 pub use self::control_plane::{etcd_is_crowded, why_not_current};
+pub use self::old_maps::{refused, unconfirmed};
 use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
@@ -29,7 +31,7 @@ use crate::{COPIES, Config};
 /// A sentence names this many things, and counts the rest.
 const MOST_NAMED: usize = 6;
 
-/// `hindrance` is why etcd has not just confirmed the map, if it has not.
+/// `hindrance` is why the map is not known to be current, if it is not.
 pub fn status(
     view: View,
     config: &Config,
@@ -45,13 +47,9 @@ pub fn status(
         scrub_round: map.scrub_round,
         ..Status::default()
     };
-    if let Some(refusal) = refusal {
-        status.critical(format!("This manager refuses to act: {refusal}."), refusal.remedy());
-    } else {
-        status.problems.extend(hindrance);
-    }
+    status.problems.extend(hindrance);
     control_plane::examine(view, config, &mut status);
-    let is_map_old = matches!(refusal, Some(Refusal::Revision { .. } | Refusal::Config { .. }));
+    let is_map_old = refusal.is_some_and(Refusal::is_of_an_old_map);
     let mut placer = Placer::new(view, |_| true);
     let groups_well = groups::examine(view, is_map_old, &mut placer, &mut status);
     capacity::examine(view, &placer, &mut status);

@@ -4,6 +4,7 @@
 //! until its mirror has reached it, and looks. So a transaction may be lost, applied late or
 //! applied twice, and the runtime may send it to several members at once.
 
+mod continuity;
 mod session;
 
 pub(crate) use session::{Priority, Session};
@@ -18,7 +19,10 @@ pub enum Request {
     Load { id: u64 },
     /// Apply each swap whose guards hold, all in one revision. No key is in two of the swaps.
     /// With no swaps it is a linearizable read of the revision.
-    Transact { id: u64, swaps: Vec<Swap> },
+    ///
+    /// Each key in `requires` must have been last modified at that revision or a later one. If any
+    /// has not, nothing is applied, and the answer is [`Event::Diverged`].
+    Transact { id: u64, requires: Vec<(String, Revision)>, swaps: Vec<Swap> },
 }
 
 /// One compare-and-swap. Every record that it writes is also guarded.
@@ -77,6 +81,10 @@ pub enum Event {
     Done {
         id: u64,
         revision: Revision,
+    },
+    /// This etcd does not have what the transaction required.
+    Diverged {
+        id: u64,
     },
     /// The load or transaction failed or timed out. A transaction may still take effect.
     Failed {

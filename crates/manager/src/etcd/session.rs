@@ -1,15 +1,18 @@
 //! One manager's conversation with etcd: it feeds the mirror, and batches tasks' edits.
 //!
 //! Invariant: a task comes back as current only once the mirror has reached the revision of a
-//! transaction that was sent after the task was handed in. At most one edit of a key is under way.
+//! transaction that was sent after the task was handed in. At most one edit of a key is under way,
+//! and none is sent until the map has been confirmed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use holdfast_block::Time;
+use holdfast_map::WriterId;
 use holdfast_plant::planted;
 use rustc_hash::FxHashMap;
 
+use super::continuity::{self, Continuity};
 use super::{Change, Entry, Event, Request, Revision, Swap};
 use crate::Config;
 use crate::mirror::{Edit, Key, Mirror, Refusal};
@@ -24,6 +27,11 @@ const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 const LAST_TIMEOUT: Duration = Duration::from_secs(6);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(25);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(1);
+/// The writer's own swap, and the guard that it adds to each of the others.
+const WRITERS_OPERATIONS: usize = 2;
+/// After this long without an answer, others may have changed the map and etcd may have lost that
+/// again. So the map must be confirmed anew, as at a start.
+const OUT_OF_TOUCH: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
@@ -39,6 +47,9 @@ pub struct Session<T> {
     requests: VecDeque<Request>,
 
     loaded: bool,
+    /// The drives, or an operator, have vouched for the map.
+    confirmed: bool,
+    continuity: Continuity,
     refusal: Option<Refusal>,
     load: Option<Load>,
     /// When to load again: the first time, after a refusal, or if the watch is behind till then.
@@ -59,7 +70,7 @@ pub struct Session<T> {
     timeout: Duration,
     send_at: Time,
     probe_at: Time,
-    confirmed_at: Option<Time>,
+    answered_at: Option<Time>,
 }
 
 struct Load {
@@ -82,6 +93,7 @@ struct Batch {
 struct Flight<T> {
     tasks: Vec<T>,
     keys: Vec<Key>,
+    writer: Option<WriterId>,
     floor: Revision,
     sent_at: Time,
     done: Option<Revision>,
@@ -95,6 +107,8 @@ impl<T> Session<T> {
             next_id: entropy >> 1,
             requests: VecDeque::new(),
             loaded: false,
+            confirmed: false,
+            continuity: Continuity::new(entropy),
             refusal: None,
             load: None,
             load_at: Some(now),
@@ -110,18 +124,42 @@ impl<T> Session<T> {
             timeout: FIRST_TIMEOUT,
             send_at: now,
             probe_at: now,
-            confirmed_at: None,
+            answered_at: None,
         }
     }
 
     /// Whether the mirror is a map that etcd has held, however long ago, and is not refused.
-    pub fn has_map(&self) -> bool {
+    pub fn is_following(&self) -> bool {
         self.loaded && self.refusal.is_none()
+    }
+
+    /// Likewise, and it has been confirmed. Nobody may be told anything from any other map.
+    pub fn has_map(&self) -> bool {
+        self.is_following() && self.confirmed
     }
 
     /// Whether an edit is likely to go through now.
     pub fn is_usable(&self, now: Time) -> bool {
-        self.has_map() && self.confirmed_at.is_some_and(|at| now - at < self.probe_period * 5 / 2)
+        self.confirmed && self.is_answering(now)
+    }
+
+    /// Whether only a confirmation is lacking for that.
+    pub fn awaits_confirmation(&self, now: Time) -> bool {
+        !self.confirmed && self.is_answering(now)
+    }
+
+    fn is_answering(&self, now: Time) -> bool {
+        self.is_following() && self.answered_within(now, self.probe_period * 5 / 2)
+    }
+
+    fn answered_within(&self, now: Time, span: Duration) -> bool {
+        self.answered_at.is_some_and(|at| now - at < span)
+    }
+
+    pub fn confirm(&mut self, mirror: &Mirror) {
+        assert!(self.is_following(), "only a map that is loaded and not refused can be confirmed");
+        self.confirmed = true;
+        self.continuity.act_on(mirror);
     }
 
     /// How much of the map a load that is under way has read.
@@ -135,10 +173,12 @@ impl<T> Session<T> {
 
     /// Stops all edits until etcd shows a map that answers the refusal.
     pub fn refuse(&mut self, now: Time, refusal: Refusal) {
-        if let Refusal::Revision { seen, .. } = refusal {
-            self.highest_revision = self.highest_revision.max(seen);
+        // Evidence of an old map is kept, whatever else is wrong with etcd later.
+        if refusal.is_of_an_old_map()
+            || !self.refusal.as_ref().is_some_and(Refusal::is_of_an_old_map)
+        {
+            self.refusal = Some(refusal);
         }
-        self.refusal.get_or_insert(refusal);
         self.load = None;
         self.load_at = Some(now + PAUSE_AFTER_REFUSAL);
     }
@@ -183,24 +223,36 @@ impl<T> Session<T> {
             Event::Snapshot { id, revision, entries } => {
                 let Some(load) = self.load.take_if(|load| load.id == id) else { return };
                 self.last_load_took = load.bytes.map_or(Duration::ZERO, |_| now - load.sent_at);
-                match self.take_snapshot(mirror, load.floor, revision, &entries) {
+                match self.take_snapshot(mirror, load.floor, revision, entries) {
                     Ok(()) => self.watch_progressed(now, mirror),
                     Err(refusal) => self.refuse(now, refusal),
                 }
             }
             Event::Changed { revision, changes } => {
-                if self.has_map() && revision == mirror.revision + 1 {
+                let base = mirror.revision_base;
+                if self.is_following() && revision + base == mirror.revision + 1 {
                     match mirror.apply(&changes) {
-                        Ok(()) => self.watch_progressed(now, mirror),
+                        Ok(()) if mirror.revision_base == base => {
+                            self.watch_progressed(now, mirror)
+                        }
+                        Ok(()) => self.refuse(now, Refusal::Replaced),
                         Err(refusal) => self.refuse(now, refusal),
                     }
                 }
             }
+            Event::Diverged { id } => {
+                if self.flights.contains_key(&id) && self.is_following() {
+                    self.start_again(now);
+                }
+            }
             Event::Done { id, revision } => {
-                let Some(flight) = self.flights.get_mut(&id) else { return };
+                let revision = revision + mirror.revision_base;
+                let is_following = self.is_following();
+                let Some(flight) = self.flights.get_mut(&id).filter(|_| is_following) else {
+                    return;
+                };
                 if revision < flight.floor {
-                    let refusal = Refusal::Revision { seen: flight.floor, found: revision };
-                    return self.refuse(now, refusal);
+                    return self.start_again(now);
                 }
                 flight.done = Some(revision);
                 self.highest_revision = self.highest_revision.max(revision);
@@ -219,34 +271,38 @@ impl<T> Session<T> {
         }
     }
 
+    /// Another etcd is answering. What it holds decides whether that is harmless.
+    fn start_again(&mut self, now: Time) {
+        self.refuse(now, Refusal::Replaced);
+        self.load_at = Some(now);
+    }
+
     fn take_snapshot(
         &mut self,
         mirror: &mut Mirror,
         floor: Revision,
         revision: Revision,
-        entries: &[Entry],
+        entries: Vec<Entry>,
     ) -> Result<(), Refusal> {
-        if revision < floor {
-            return Err(Refusal::Revision { seen: floor, found: revision });
-        }
-        // An earlier watch may have overtaken the snapshot.
-        if revision >= mirror.revision {
-            mirror.reload(revision, entries)?;
-        }
-        if let Some(Refusal::Config { group, seen, .. }) = self.refusal
-            && mirror.config(group) < seen
-        {
-            return Err(Refusal::Config { group, seen, found: mirror.config(group) });
-        }
-        if !self.loaded {
+        let known = (floor, self.refusal.as_ref());
+        let is_replaced = self.continuity.load(mirror, known, (revision, entries))?;
+        if is_replaced || !self.loaded {
             // Reports will show who lacks anything, which is cheaper than telling everyone all.
             mirror.take_news();
+            (self.confirmed, self.answered_at, self.highest_revision) = (false, None, 0);
+            // Their answers may be another etcd's.
+            for flight in std::mem::take(&mut self.flights).into_values() {
+                self.hand_back(flight.tasks, flight.keys, false);
+            }
         }
         (self.loaded, self.refusal, self.load_timeout) = (true, None, FIRST_TIMEOUT);
         Ok(())
     }
 
     fn watch_progressed(&mut self, now: Time, mirror: &Mirror) {
+        if self.confirmed {
+            self.continuity.act_on(mirror);
+        }
         self.highest_revision = self.highest_revision.max(mirror.revision);
         if self.load.is_none() {
             let is_behind = mirror.revision < self.highest_revision;
@@ -267,16 +323,18 @@ impl<T> Session<T> {
             .map(|(_, flight)| flight)
             .collect();
         for flight in ended {
-            let current = reached(&flight) && self.has_map();
+            let current = reached(&flight) && self.is_following();
             if current {
-                self.confirmed_at = Some(now);
+                self.confirmed &= self.answered_within(now, OUT_OF_TOUCH);
+                flight.writer.into_iter().for_each(|writer| self.continuity.reuse(writer));
+                self.answered_at = Some(now);
                 self.timeout = ((now - flight.sent_at) * 2).clamp(FIRST_TIMEOUT, timeout);
             } else {
                 self.timeout = (timeout * 3 / 2).min(LAST_TIMEOUT);
             }
             self.hand_back(flight.tasks, flight.keys, current);
         }
-        if !self.has_map() {
+        if !self.is_following() {
             while let Some((task, edit)) = self.next_queued() {
                 self.hand_back(vec![task], edit.keys().collect(), false);
             }
@@ -304,16 +362,17 @@ impl<T> Session<T> {
         batch.widest = batch.widest.max(changes().count());
         batch.bytes += changes().map(Change::size_bytes).sum::<usize>();
         // etcd adds the widest swap's operations to the number of swaps.
-        let operations = batch.swaps + batch.widest.saturating_sub(USUAL_WIDEST);
+        let operations =
+            WRITERS_OPERATIONS + batch.swaps + batch.widest.saturating_sub(USUAL_WIDEST);
         let fits = operations <= self.swaps_per_transaction && batch.bytes <= BATCH_BYTES;
         if is_first || fits { self.next_queued() } else { None }
     }
 
     /// Sends what has been submitted, in as few transactions as will hold it.
-    pub fn flush(&mut self, now: Time) {
+    pub fn flush(&mut self, now: Time, mirror: &Mirror) {
         if self.load_at.is_some_and(|at| at <= now) {
             let id = self.draw_id();
-            if self.has_map() {
+            if self.is_following() {
                 tracing::warn!("etcd's changes are not arriving, so the whole map is read again");
             }
             self.load = Some(Load { id, sent_at: now, bytes: None, floor: self.highest_revision });
@@ -327,11 +386,18 @@ impl<T> Session<T> {
             while let Some((task, edit)) = self.next_queued_for(&mut batch) {
                 tasks.push(task);
                 keys.extend(edit.keys());
-                swaps.extend(swap_for(edit));
+                swaps.extend(swap_for(mirror, edit));
             }
+            // The tasks then come back as if their edits had met a conflict.
+            if !self.confirmed || !self.answered_within(now, OUT_OF_TOUCH) {
+                swaps.clear();
+            }
+            let writer = (!swaps.is_empty()).then(|| self.continuity.sign(mirror, &mut swaps));
             let (id, floor) = (self.draw_id(), self.highest_revision);
-            self.flights.insert(id, Flight { tasks, keys, floor, sent_at: now, done: None });
-            self.requests.push_back(Request::Transact { id, swaps });
+            self.flights
+                .insert(id, Flight { tasks, keys, writer, floor, sent_at: now, done: None });
+            let requires = continuity::requirements(mirror);
+            self.requests.push_back(Request::Transact { id, requires, swaps });
             self.probe_at = now + self.probe_period;
         }
     }
@@ -340,7 +406,7 @@ impl<T> Session<T> {
         let idle = self.urgent.is_empty() && self.background.is_empty();
         // Probes leave most flights free, so that edits need not wait for lost ones to time out.
         let room = self.flights.len() < if idle { MAX_FLIGHTS / 2 } else { MAX_FLIGHTS };
-        (self.has_map() && room).then_some(if idle { self.probe_at } else { self.send_at })
+        (self.is_following() && room).then_some(if idle { self.probe_at } else { self.send_at })
     }
 
     fn draw_id(&mut self) -> u64 {
@@ -354,11 +420,11 @@ impl<T> Session<T> {
     }
 }
 
-fn swap_for(edit: Edit) -> Option<Swap> {
+fn swap_for(mirror: &Mirror, edit: Edit) -> Option<Swap> {
     let mut swap = Swap::default();
     for write in edit.0 {
         if !planted("manager-writes-without-compare") {
-            swap.guards.push((write.key.to_string(), write.expected));
+            swap.guards.push((write.key.to_string(), continuity::in_etcd(mirror, write.expected)));
         }
         swap.writes.extend(write.changes);
     }

@@ -53,6 +53,10 @@ impl Manager {
         if let Some(response) = self.answer_from_memory(now, &request) {
             return self.responses.push_back((id, Ok(response)));
         }
+        if request == Request::ConfirmMap {
+            let response = self.confirm_for_operator(now).map(|()| Response::Done {});
+            return self.responses.push_back((id, response));
+        }
         let grows_the_map = matches!(
             request,
             Request::Create(_) | Request::CreateSnapshot { .. } | Request::Clone { .. }
@@ -127,12 +131,7 @@ impl Manager {
     }
 
     pub(super) fn unavailable(&self, now: Time) -> Error {
-        ErrorKind::Unavailable.because(match self.session.refusal() {
-            Some(refusal) => format!("{refusal}. {}", refusal.remedy()),
-            None => {
-                diagnosis::why_not_current(self.view(now), self.session.loaded_bytes()).to_string()
-            }
-        })
+        ErrorKind::Unavailable.because(self.why_not_current(now).to_string())
     }
 
     fn status_for(&self, now: Time, call: &Call, current: bool) -> Response {
@@ -156,6 +155,10 @@ impl Manager {
     }
 
     fn decide_call(&self, now: Time, call: &mut Call) -> Result<Step<Response>, Error> {
+        // No drive can confirm such a map. If etcd has been emptied, "no such volume" would be a lie.
+        if self.map.groups.is_empty() && !matches!(call.request, Request::Status { .. }) {
+            return Err(volumes::no_groups());
+        }
         let (map, view) = (&self.map, View { since: call.reports_since(), ..self.view(now) });
         let shown = |volume: &VolumeRecord| Response::Volume(volumes::describe(view, volume));
         let snapshot_shown = |found| Response::Snapshot(snapshots::describe(view, found));
@@ -163,7 +166,7 @@ impl Manager {
         let (drawn, stripes) = (self.token_for(call), self.config.groups_per_volume);
         Ok(match &mut call.request {
             Request::Create(_) => unreachable!("these are planned in batches"),
-            Request::Activity | Request::Map { .. } | Request::Testimony => {
+            Request::Activity | Request::Map { .. } | Request::Testimony | Request::ConfirmMap => {
                 unreachable!("these are answered from memory")
             }
             Request::List { after } => {

@@ -5,6 +5,7 @@
 
 mod calls;
 mod creations;
+mod doubts;
 mod failovers;
 mod layer_tasks;
 mod reports;
@@ -21,6 +22,7 @@ use holdfast_wire::{Message, Node, Outgoing};
 
 use self::calls::Call;
 use self::creations::Creations;
+use self::doubts::Confirmation;
 use self::failovers::Failovers;
 use self::tasks::{Job, Task};
 use self::upkeep::Upkeep;
@@ -29,7 +31,7 @@ use crate::etcd::Session;
 use crate::fleet::{Fleet, View};
 use crate::mirror::Mirror;
 use crate::peers::Peers;
-use crate::{Config, api, backup, diagnosis, etcd};
+use crate::{Config, api, diagnosis, etcd};
 
 /// With these, no gateway can make its record too large for etcd.
 const MOST_LANES: u16 = 256;
@@ -43,6 +45,7 @@ pub struct Manager {
     fleet: Fleet,
     chronicle: Chronicle,
     session: Session<Task>,
+    confirmation: Confirmation,
     upkeep: Upkeep,
     creations: Creations,
     failovers: Failovers,
@@ -78,6 +81,7 @@ impl Manager {
             fleet: Fleet::default(),
             chronicle: Chronicle::default(),
             session: Session::new(now, &config, entropy),
+            confirmation: Confirmation::default(),
             upkeep: Upkeep::new(now),
             creations: Creations::default(),
             failovers: Failovers::default(),
@@ -122,8 +126,7 @@ impl Manager {
     }
 
     fn diagnose(&self, view: View, current: bool) -> api::Status {
-        let hindrance =
-            (!current).then(|| diagnosis::why_not_current(view, self.session.loaded_bytes()));
+        let hindrance = (!current).then(|| self.why_not_current(view.now));
         let status = diagnosis::status(view, &self.config, hindrance, self.session.refusal());
         api::Status { last_failover: self.failovers.last(view.now), ..status }
     }
@@ -165,7 +168,7 @@ impl Manager {
     fn handle_shard(&mut self, now: Time, shard: ShardId, message: ToManager) {
         match message {
             ToManager::Report(report) => self.handle_report(now, shard, report),
-            ToManager::Enrol(enrolment) => self.begin(now, Job::Enrol(shard, Box::new(enrolment))),
+            ToManager::Enrol(enrolment) => self.handle_enrolment(now, shard, Box::new(enrolment)),
             ToManager::Purged { group, volume } => self.begin(now, Job::Purged(volume, group)),
             ToManager::LayerTaskDone { group, layer_task } => {
                 self.handle_layer_task_done(now, group, layer_task)
@@ -183,13 +186,16 @@ impl Manager {
     fn handle_lane(&mut self, now: Time, lane: LaneId, message: ToManager) {
         match message {
             ToManager::LaneReport(report) => self.handle_lane_report(now, lane, report),
-            ToManager::StartLane { nonce, gateway }
+            ToManager::StartLane { nonce, gateway, receipt }
                 if GatewayId::named(&gateway.name) == lane.gateway
                     && lane.index < gateway.lanes
                     && gateway.lanes <= MOST_LANES
                     && gateway.uri_template.len() <= LONGEST_URI =>
             {
-                self.begin(now, Job::StartLane(lane, nonce, gateway));
+                if self.check_receipt(now, lane, receipt) {
+                    let seen = receipt.map(|receipt| receipt.version);
+                    self.begin(now, Job::StartLane { lane, nonce, gateway, seen });
+                }
             }
             _ => self.refuse(now, lane, "a message", "no gateway may send that"),
         }
@@ -236,7 +242,7 @@ impl Manager {
                     .collect(),
                 layer_tasks: pending.layer_tasks.into_iter().collect(),
                 scrub_round: self.map.scrub_round,
-                revision: backup::revision(&self.map),
+                versions: self.map.version_vector(&self.fleet.versions_known_to(shard)),
             };
             self.send(Endpoint::Shard(shard), Message::FromManager(FromManager::Orders(orders)));
         }
@@ -265,6 +271,7 @@ impl Node for Manager {
 
     fn advance(&mut self, now: Time) {
         self.session.settle(now, &self.map);
+        self.seek_confirmation(now);
         while let Some((mut task, current)) = self.session.poll_task() {
             task.current |= current;
             self.step(now, task);
@@ -276,7 +283,7 @@ impl Node for Manager {
             self.send_orders();
         }
         self.keep_up(now);
-        self.session.flush(now);
+        self.session.flush(now, &self.map);
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
         self.chronicle.observe(view, self.session.is_usable(now));
     }

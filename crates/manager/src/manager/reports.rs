@@ -5,13 +5,12 @@
 
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Endpoint, LaneId, ShardId};
-use holdfast_plant::planted;
 use holdfast_wire::control::{
     CopyState, DriveReport, Headroom, LaneReport, Report, Stall, VolumeReport, VolumeState,
 };
 
+use super::doubts::Evidence;
 use super::{Job, Manager, PendingOrders};
-use crate::backup;
 use crate::decide::{clones, layers};
 
 const PURGES_AT_ONCE: usize = 16;
@@ -21,6 +20,7 @@ impl Manager {
         for bay in &mut report.drives {
             bay.copies.sort_unstable_by_key(|copy| copy.group);
         }
+        self.check_versions(now, &report);
         if self.session.has_map() {
             let mut orders = PendingOrders::default();
             let mut is_behind = false;
@@ -28,7 +28,7 @@ impl Manager {
                 let Some(drive) = bay.drive else { continue };
                 self.check_drive(now, drive, bay, &mut orders);
                 is_behind |= bay.scrubbed_round < self.map.scrub_round
-                    || bay.map_revision < backup::revision(&self.map);
+                    || bay.map_version < self.map.version();
             }
             if is_behind
                 || !orders.routes.is_empty()
@@ -64,7 +64,7 @@ impl Manager {
             let known = copy.route.0.saturating_add(beyond.into()).max(1);
             let summary = self.map.summary(copy.group);
             if summary.freshness.0 < known {
-                self.begin(now, Job::Doubt(copy.group, known));
+                self.begin(now, Job::Doubt(Evidence::Config(copy.group, known)));
                 continue;
             }
             if copy.route < summary.freshness {
@@ -91,13 +91,8 @@ impl Manager {
     }
 
     pub(super) fn handle_lane_report(&mut self, now: Time, lane: LaneId, mut report: LaneReport) {
-        if report.revision > self.map.revision {
-            if !self.key.has_given(report.receipt, report.revision)
-                && !planted("any-revision-believed")
-            {
-                return self.refuse(now, lane, "a report", "it names a map that never was");
-            }
-            self.begin(now, Job::DoubtRevision(report.revision));
+        if !self.check_receipt(now, lane, report.receipt) {
+            return;
         }
         if report.revision < self.map.grants_changed(lane) || !report.lost_groups.is_empty() {
             self.grant(now, lane, std::mem::take(&mut report.lost_groups));

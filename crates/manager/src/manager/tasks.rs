@@ -7,15 +7,16 @@
 use std::time::Duration;
 
 use holdfast_block::{GroupId, LayerId, Time, VolumeId};
-use holdfast_map::{Endpoint, LaneId, Proposal, ShardId};
+use holdfast_map::{Endpoint, LaneId, MapVersion, Proposal, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::Message;
 use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo, Parents};
 
+use super::doubts::{Evidence, drive_name};
 use super::{Call, Manager};
 use crate::decide::{Step, clones, layers, starts, visits, volumes};
-use crate::etcd::{Priority, Revision};
-use crate::mirror::{Edit, Record, Refusal};
+use crate::etcd::Priority;
+use crate::mirror::{Edit, Record};
 
 /// Several times the proposals of a rack's failure at the largest size.
 const MOST_TASKS: usize = 1 << 16;
@@ -32,7 +33,12 @@ pub struct Task {
 pub enum Job {
     Propose(ShardId, Proposal),
     Enrol(ShardId, Box<Enrolment>),
-    StartLane(LaneId, u64, GatewayInfo),
+    StartLane {
+        lane: LaneId,
+        nonce: u64,
+        gateway: GatewayInfo,
+        seen: Option<MapVersion>,
+    },
     Grant(LaneId),
     Release(VolumeId, u64),
     Move(VolumeId, visits::Proposal),
@@ -40,10 +46,8 @@ pub enum Job {
     Flattened(VolumeId, Parents),
     LayerTasksDone(VolumeId),
     Purged(VolumeId, GroupId),
-    /// A server has known the group in this config, which the mirror had not reached.
-    Doubt(GroupId, u32),
-    /// Likewise, a lane has been granted volumes at this revision.
-    DoubtRevision(Revision),
+    /// Someone has seen what the mirror had not reached.
+    Doubt(Evidence),
     Call(Box<Call>),
     Create(Vec<Call>),
     /// Planned once. If it is lost, reports will show the need again.
@@ -63,7 +67,8 @@ impl Manager {
     }
 
     pub(super) fn step(&mut self, now: Time, mut task: Task) {
-        if !self.session.has_map() {
+        let is_doubt = matches!(task.job, Job::Doubt(_));
+        if !(self.session.has_map() || is_doubt && self.session.is_following()) {
             return self.abandon(now, task.job);
         }
         let edit = match &mut task.job {
@@ -103,30 +108,37 @@ impl Manager {
     /// The job's next edit, or `None` once it has finished.
     fn plan(&mut self, now: Time, job: &mut Job) -> Option<Edit> {
         match job {
-            Job::Propose(_, Proposal { group, config, .. }) | Job::Doubt(group, config) => {
-                self.insist_on(now, *group, *config)?;
+            Job::Propose(_, proposal) => {
+                self.insist_on(now, &Evidence::Config(proposal.group, proposal.config))?;
                 None
             }
-            &mut Job::DoubtRevision(seen) => {
-                self.insist_on_revision(now, seen)?;
+            Job::Doubt(evidence) => {
+                self.insist_on(now, evidence)?;
                 None
             }
             Job::Enrol(shard, enrolment) => {
-                self.insist_on_revision(now, enrolment.map_revision)?;
+                if let Some(seen) = enrolment.map_version {
+                    let drive = drive_name(&enrolment.server, &enrolment.slot);
+                    self.insist_on(now, &Evidence::Version(seen, drive))?;
+                }
                 for &group in &enrolment.groups {
-                    self.insist_on(now, group, 1)?;
+                    self.insist_on(now, &Evidence::Config(group, 1))?;
                 }
                 self.answer(Endpoint::Shard(*shard), starts::enrol(&self.map, *shard, enrolment))
             }
-            // etcd may have been emptied, and no server have said so yet. An empty list of grants would
-            // then make the lane discard the writes that it retains.
-            Job::StartLane(..)
+            // etcd may have been emptied, and no server have said so yet.
+            Job::StartLane { .. }
                 if self.map.groups.is_empty() && !planted("empty-map-starts-lanes") =>
             {
                 None
             }
-            Job::StartLane(lane, nonce, info) => self
-                .answer(Endpoint::Lane(*lane), starts::start_lane(&self.map, *lane, *nonce, info)),
+            Job::StartLane { lane, nonce, gateway, seen } => {
+                if let Some(seen) = *seen {
+                    self.insist_on(now, &Evidence::Version(seen, self.gateway_of(*lane)))?;
+                }
+                let step = starts::start_lane(&self.map, *lane, *nonce, gateway);
+                self.answer(Endpoint::Lane(*lane), step)
+            }
             Job::Grant(lane) => self.answer_with_grants(*lane),
             Job::Release(volume, generation) => volumes::release(&self.map, *volume, *generation),
             Job::Move(volume, step) => visits::apply(&self.map, *volume, *step),
@@ -141,24 +153,6 @@ impl Manager {
         }
     }
 
-    /// Refuses the map, and gives `None`, if it lacks a config that a server has been in.
-    fn insist_on(&mut self, now: Time, group: GroupId, seen: u32) -> Option<()> {
-        let found = self.map.config(group);
-        if found < seen {
-            self.session.refuse(now, Refusal::Config { group, seen, found });
-        }
-        (found >= seen).then_some(())
-    }
-
-    /// Likewise, if it is behind a revision that a drive or a lane has been told of.
-    fn insist_on_revision(&mut self, now: Time, seen: u64) -> Option<()> {
-        let found = self.map.revision;
-        if found < seen {
-            self.session.refuse(now, Refusal::Revision { seen, found });
-        }
-        (found >= seen).then_some(())
-    }
-
     fn propose(&mut self, from: ShardId, proposal: &Proposal) -> Option<Edit> {
         let next = self.map.groups.get(&proposal.group)?.after(proposal).ok();
         if next.is_none() {
@@ -170,6 +164,7 @@ impl Manager {
     fn answer_with_grants(&mut self, lane: LaneId) -> Option<Edit> {
         let grants = self.map.grants(lane);
         let mut groups = self.granting.remove(&lane).unwrap_or_default();
+        let receipt = self.key.receipt(self.map.version()?);
         self.seal_again(&grants, &groups);
         // A lane that lacks any other route says so.
         let known = self.fleet.grants_known_to(lane);
@@ -181,11 +176,11 @@ impl Manager {
             let permits = self.map.permits(lane.gateway, grant).into_iter();
             permits.map(|permit| (grant.volume.id, self.key.sign(permit)))
         });
-        let (permits, receipt) = (permits.collect(), self.key.receipt(self.map.revision));
-        let (revision, routes) = (self.map.revision, self.map.routes(groups));
+        let (permits, routes) = (permits.collect(), self.map.routes(groups));
+        let versions = self.map.version_vector(self.fleet.version_known_to(lane).as_slice());
         self.answer(
             Endpoint::Lane(lane),
-            Step::Done(FromManager::Grants { revision, receipt, grants, permits, routes }),
+            Step::Done(FromManager::Grants { receipt, versions, grants, permits, routes }),
         )
     }
 

@@ -75,6 +75,7 @@ impl Manager {
         }
         let mut batch = self.plan_rebuilds(now);
         batch.extend(notices::expire(self.view(now)));
+        batch.extend(self.map.forget_idle_writers());
         if batch.is_empty() && !self.upkeep.founding && !self.failovers.is_in_full_swing(now) {
             batch.extend(self.survey(now));
         }

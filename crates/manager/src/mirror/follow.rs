@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GroupRecord, LaneId};
+use holdfast_map::{GroupRecord, LaneId, MapVersion};
 use holdfast_wire::control::LayerTask;
 
 use super::layout::{PageNames, Parts, locate};
@@ -37,8 +37,10 @@ struct Stored {
 /// Why a manager will not act on what etcd holds.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("the map has gone backwards: etcd is at revision {found}, after being at {seen}")]
-    Revision { seen: Revision, found: Revision },
+    #[error(
+        "the map has gone backwards or has forked: etcd lacks the change at {seen}, which {by} has seen"
+    )]
+    OldMap { seen: MapVersion, by: String },
     #[error("the map has gone backwards: {group} has been in config {seen}, but etcd has {found}")]
     Config { group: GroupId, seen: u32, found: u32 },
     #[error("etcd's record {0} is damaged, or was written by a newer version of Holdfast")]
@@ -47,9 +49,15 @@ pub enum Refusal {
     OlderFormat(Key, u8),
     #[error("a restore of the map has begun and not finished")]
     Restoring,
+    #[error("etcd has been replaced or refilled, so the map is being read again")]
+    Replaced,
 }
 
 impl Refusal {
+    pub fn is_of_an_old_map(&self) -> bool {
+        matches!(self, Self::OldMap { .. } | Self::Config { .. })
+    }
+
     pub fn remedy(&self) -> &'static str {
         match self {
             Self::OlderFormat(..) => {
@@ -58,9 +66,11 @@ impl Refusal {
             }
             Self::Restoring => "Wait, or run `holdfast map restore` again if it was cut off.",
             Self::Unreadable(_) => "Upgrade this manager. It changes nothing meanwhile.",
-            _ => {
-                "Start etcd on its newest data, or use `holdfast map restore`; an older map would \
-                 undo saved writes. This manager changes nothing meanwhile."
+            Self::Replaced => "Wait.",
+            Self::OldMap { .. } | Self::Config { .. } => {
+                "Run `holdfast map rebuild`, which makes a current map from the drives. Or, if \
+                 etcd's newest data still exists, start etcd on that. An older map would undo \
+                 saved writes, so this manager changes nothing meanwhile."
             }
         }
     }
@@ -151,16 +161,17 @@ impl Mirror {
                     self.page_names.insert(id, pages);
                 }
                 self.modified.insert(key, modified);
-                self.insert(record);
+                self.insert(record, modified);
             }
         }
         Ok(())
     }
 
-    /// Only volumes and purges are ever deleted. Other records are replaced in `insert`.
+    /// Only volumes, purges and writers are ever deleted. Other records are replaced in `insert`.
     fn remove(&mut self, key: Key) {
         self.modified.remove(&key);
         match key {
+            Key::Writer(id) => self.versions.remove(id),
             Key::Volume(id) => self.remove_volume(id),
             Key::Purge(id) => {
                 let purge = self.purges.remove(&id).unwrap_or_default();
@@ -175,8 +186,11 @@ impl Mirror {
         }
     }
 
-    fn insert(&mut self, record: Record) {
+    fn insert(&mut self, record: Record, revision: Revision) {
         match record {
+            Record::RevisionBase(base) => self.revision_base = base,
+            Record::Horizon(horizon) => self.versions.set_horizon(horizon),
+            Record::Writer(writer) => self.versions.insert(MapVersion { revision, writer }),
             Record::Drive(id, drive) => self.insert_drive(id, drive),
             Record::Group(group) => self.insert_group(group),
             Record::Gateway(gateway) => self.insert_gateway(gateway),
@@ -287,7 +301,9 @@ impl Mirror {
     }
 
     fn touch(&mut self, lane: Option<LaneId>) {
-        self.grants_changed.extend(lane.map(|lane| (lane, self.revision)));
+        // Not etcd's revision, which others' keys raise too: lanes count by versions.
+        let revision = self.versions.newest_first().next().map_or(self.revision, |it| it.revision);
+        self.grants_changed.extend(lane.map(|lane| (lane, revision)));
         self.news.lanes.extend(lane);
     }
 

@@ -12,6 +12,7 @@ mod permits;
 mod records;
 mod soundness;
 mod summaries;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -31,12 +32,16 @@ pub use records::{
     VolumeRecord,
 };
 pub use soundness::find_unsound;
+pub use versions::successor_of;
 
 use crate::etcd::{Change, Revision};
 
 #[derive(Default)]
 pub struct Mirror {
+    /// etcd's, plus `revision_base`.
     pub revision: Revision,
+    pub revision_base: Revision,
+    pub versions: versions::Versions,
     pub drives: BTreeMap<DriveId, DriveRecord>,
     pub groups: BTreeMap<GroupId, GroupRecord>,
     pub gateways: BTreeMap<GatewayId, GatewayRecord>,
@@ -112,6 +117,9 @@ impl Mirror {
     pub fn modified_after(&self, revision: Revision) -> impl Iterator<Item = Record> {
         let keys = self.modified.iter().filter(move |&(_, &at)| at > revision);
         keys.map(|(&key, _)| match key {
+            Key::RevisionBase => Record::RevisionBase(self.revision_base),
+            Key::Horizon => Record::Horizon(self.versions.horizon()),
+            Key::Writer(id) => Record::Writer(id),
             Key::Drive(id) => Record::Drive(id, self.drives[&id].clone()),
             Key::Group(id) => Record::Group(self.groups[&id].clone()),
             Key::Gateway(id) => Record::Gateway(self.gateways[&id].clone()),

@@ -7,7 +7,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Visits, VolumeSpec};
+use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Visits, VolumeSpec, WriterId};
 use holdfast_wire::control::GatewayInfo;
 use holdfast_wire::notice::Serial;
 use serde::de::DeserializeOwned;
@@ -21,6 +21,9 @@ pub const FORMAT: u8 = 3;
 /// In this order, a record refers only to earlier ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
+    RevisionBase,
+    Horizon,
+    Writer(WriterId),
     Drive(DriveId),
     Group(GroupId),
     Gateway(GatewayId),
@@ -47,6 +50,12 @@ pub enum Record {
     /// Every batch of moves swaps this, so that managers do not each make their own.
     BalanceRound(u64),
     Revoked(BTreeSet<Serial>),
+    /// Added to etcd's revisions. A new etcd counts from 1, but a rebuilt map must go on rising.
+    RevisionBase(u64),
+    /// See [`holdfast_map::VersionVector`].
+    Horizon(u64),
+    /// Rewritten by each of the writer's transactions. Only its revision matters.
+    Writer(WriterId),
 }
 
 /// Never deleted: `starts` must outlive any old image of the drive.
@@ -117,6 +126,9 @@ impl Key {
     pub fn parse(text: &str) -> Option<Self> {
         let text = text.strip_prefix(PREFIX)?;
         Some(match text.split_once('/').unwrap_or((text, "")) {
+            ("revision-base", "") => Self::RevisionBase,
+            ("horizon", "") => Self::Horizon,
+            ("writers", id) => Self::Writer(WriterId(u64::from_str_radix(id, 16).ok()?)),
             ("drives", id) => Self::Drive(DriveId(u64::from_str_radix(id, 16).ok()?)),
             ("groups", id) => Self::Group(GroupId(id.parse().ok()?)),
             ("gateways", id) => Self::Gateway(GatewayId(u64::from_str_radix(id, 16).ok()?)),
@@ -135,6 +147,9 @@ impl Key {
 impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::RevisionBase => write!(f, "{PREFIX}revision-base"),
+            Self::Horizon => write!(f, "{PREFIX}horizon"),
+            Self::Writer(id) => write!(f, "{PREFIX}writers/{:x}", id.0),
             Self::Drive(id) => write!(f, "{PREFIX}drives/{:x}", id.0),
             Self::Group(id) => write!(f, "{PREFIX}groups/{}", id.0),
             Self::Gateway(id) => write!(f, "{PREFIX}gateways/{:x}", id.0),
@@ -152,6 +167,9 @@ impl fmt::Display for Key {
 impl Record {
     pub fn key(&self) -> Key {
         match self {
+            Self::RevisionBase(_) => Key::RevisionBase,
+            Self::Horizon(_) => Key::Horizon,
+            Self::Writer(id) => Key::Writer(*id),
             Self::Drive(id, _) => Key::Drive(*id),
             Self::Group(group) => Key::Group(group.id),
             Self::Gateway(gateway) => Key::Gateway(gateway.id()),

@@ -32,7 +32,8 @@ fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
         Record::Volume(volume) => is_sound_volume(volume, keys),
         Record::Purge(_, purge) => all_exist(&purge.groups, keys),
         Record::ScrubRound(round) | Record::BalanceRound(round) => *round < MOST_COUNTED,
-        Record::LastVolume(_) | Record::Notices(_) | Record::Revoked(_) => true,
+        Record::RevisionBase(revision) | Record::Horizon(revision) => *revision < MOST_COUNTED,
+        Record::Writer(_) | Record::LastVolume(_) | Record::Notices(_) | Record::Revoked(_) => true,
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_manager::etcd::{Change, Entry, Event, Revision, Swap};
+use holdfast_map::{MapVersion, WriterId};
 
 const MAX_TXN_OPS: usize = 128;
 
@@ -18,6 +19,15 @@ impl Etcd {
         self.log.len() as Revision + 1
     }
 
+    /// Of the last change that a manager made.
+    pub fn version(&self) -> MapVersion {
+        let version = |entry: &Entry| {
+            let writer = u64::from_str_radix(entry.key.strip_prefix("holdfast/writers/")?, 16);
+            Some(MapVersion { revision: entry.modified, writer: WriterId(writer.unwrap()) })
+        };
+        self.entries.values().filter_map(version).max().unwrap()
+    }
+
     pub fn snapshot(&self, id: u64) -> Event {
         let entries = self.entries.values().cloned().collect();
         Event::Snapshot { id, revision: self.revision(), entries }
@@ -25,6 +35,10 @@ impl Etcd {
 
     pub fn change(&self, revision: Revision) -> Event {
         Event::Changed { revision, changes: self.log[revision as usize - 2].clone() }
+    }
+
+    pub fn has(&self, requires: &[(String, Revision)]) -> bool {
+        requires.iter().all(|(key, at)| self.entries.get(key).is_some_and(|it| it.modified >= *at))
     }
 
     pub fn transact(&mut self, swaps: &[Swap]) {

@@ -6,6 +6,7 @@ mod etcd;
 mod founding;
 mod loss;
 mod map;
+mod old_maps;
 mod rebuild;
 mod room;
 mod scale;

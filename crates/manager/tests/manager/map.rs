@@ -11,7 +11,7 @@ use crate::etcd::Etcd;
 use crate::volumes::lane;
 use crate::world::{Seat, World, assert_says, create};
 
-fn without(group: &GroupRecord, position: usize) -> Proposal {
+pub fn without(group: &GroupRecord, position: usize) -> Proposal {
     let counted = vec![group.primary, group.members[position].drive];
     let (primary, config) = (group.primary, group.config);
     Proposal { group: group.id, config, primary, counted, close_vote: false }
@@ -117,21 +117,21 @@ fn an_old_map_is_refused_on_the_servers_word() {
     refused_until_restored(|world| world.etcd.clone(), true);
 }
 
-/// No group has changed, so the servers cannot tell, but a volume's id would be used again.
+/// No server has heard of the change, so none can tell.
 #[test]
 fn an_old_map_is_refused_on_a_gateways_word() {
     let mut world = World::healthy(3, 3, 1);
     let old = world.etcd.clone();
-    world.volume(0, create("db", 1 << 30, 1));
-    let revision = std::mem::replace(&mut world.etcd, old).revision();
+    let servers = std::mem::take(&mut world.servers);
+    world.call(0, Request::Scrub).unwrap();
+    world.servers = servers;
+    let newer = std::mem::replace(&mut world.etcd, old);
     world.managers.fill_with(|| Seat::new(world.now));
     world.run(1);
     let lane = Endpoint::Lane(LaneId { gateway: GatewayId(1), index: 0 });
-    let report = LaneReport {
-        revision,
-        receipt: PermitKey::new([7; 32]).receipt(revision),
-        ..LaneReport::default()
-    };
+    let receipt = Some(PermitKey::new([7; 32]).receipt(newer.version()));
+    let report = LaneReport { revision: newer.revision(), receipt, ..LaneReport::default() };
+    assert!(world.status(0).healthy);
     world.tell(0, lane, ToManager::LaneReport(report));
     world.run(10);
     assert_says(&world.status(0), "gone backwards");
@@ -150,9 +150,15 @@ fn an_empty_etcd_starts_no_gateway_that_asks_before_the_servers_report() {
     world.servers.iter_mut().for_each(|server| server.up = false);
     world.run(1);
     let gateway = GatewayInfo { name: "a".into(), lanes: 1, uri_template: String::new() };
-    world.tell(0, Endpoint::Lane(lane("a")), ToManager::StartLane { nonce: 1, gateway });
+    world.tell(
+        0,
+        Endpoint::Lane(lane("a")),
+        ToManager::StartLane { nonce: 1, gateway, receipt: None },
+    );
     world.run(3);
     assert_eq!(world.to_lanes, []);
+    let shown = world.call(0, Request::Show { name: "db".into() });
+    assert_eq!(shown.unwrap_err().kind, ErrorKind::Unavailable);
 }
 
 #[test]

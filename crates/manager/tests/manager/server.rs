@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GroupRecord, Proposal, Route, ServerId, ShardId};
+use holdfast_map::{GroupRecord, MapVersion, Proposal, Route, ServerId, ShardId};
 use holdfast_wire::control::*;
 
 pub const DRIVE_BLOCKS: u64 = 1 << 20;
@@ -30,6 +30,7 @@ pub struct Bay {
     pub starts: u64,
     /// What a manager last answered to its enrolment.
     pub known_starts: Option<u64>,
+    pub map_version: Option<MapVersion>,
     pub state: DriveState,
     pub losses: Vec<Loss>,
     pub full: bool,
@@ -61,6 +62,7 @@ impl Bay {
             drive,
             starts: 1,
             known_starts: None,
+            map_version: None,
             state,
             losses: Vec::new(),
             full: false,
@@ -100,6 +102,16 @@ impl Server {
     }
 
     pub fn hear(&mut self, message: FromManager) {
+        if let FromManager::Enrolled { versions, .. }
+        | FromManager::Orders(Orders { versions, .. }) = &message
+        {
+            if !self.bays.iter().all(|bay| versions.follows(bay.map_version)) {
+                return;
+            }
+            self.bays
+                .iter_mut()
+                .for_each(|bay| bay.map_version = bay.map_version.max(versions.newest()));
+        }
         let routes = match message {
             FromManager::Enrolled { drive, starts, routes, .. } => {
                 let bay = self.bays.iter_mut().find(|bay| bay.drive == drive);
@@ -146,7 +158,7 @@ impl Server {
         );
         for (index, bay) in self.bays.iter().enumerate().filter(|(_, b)| b.known_starts.is_none()) {
             requests.push(ToManager::Enrol(Enrolment {
-                map_revision: 0,
+                map_version: bay.map_version,
                 nonce: bay.starts,
                 server: self.name.clone(),
                 rack: self.rack.clone(),
@@ -184,7 +196,7 @@ impl Server {
                 })
                 .collect(),
             scrubbed_round: self.scrub_round,
-            map_revision: u64::MAX,
+            map_version: bay.map_version,
             losses: bay.losses.clone(),
             counters: DriveCounters::default(),
         };

@@ -16,7 +16,11 @@ pub fn lane(gateway: &str) -> LaneId {
 
 pub fn start(world: &mut World, manager: usize, name: &str, nonce: u64) -> u64 {
     let gateway = GatewayInfo { name: name.into(), lanes: 1, uri_template: "nbd:///{name}".into() };
-    world.tell(manager, Endpoint::Lane(lane(name)), ToManager::StartLane { nonce, gateway });
+    world.tell(
+        manager,
+        Endpoint::Lane(lane(name)),
+        ToManager::StartLane { nonce, gateway, receipt: None },
+    );
     world.run(1);
     let started = |(_, message): &(_, FromManager)| match message {
         FromManager::LaneStarted { start, .. } => Some(*start),

@@ -17,6 +17,11 @@ use crate::server::{Script, Server};
 const TICK: Duration = Duration::from_millis(10);
 pub const GRACE_S: u64 = 60;
 
+thread_local! {
+    /// So that no two managers of a test have the same entropy.
+    static SEATS_MADE: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
 pub struct Seat {
     pub core: Manager,
     /// The last revision that its watch has delivered.
@@ -24,6 +29,8 @@ pub struct Seat {
     /// Until the next load.
     pub watch_stalled: bool,
     pub cut_from_etcd: bool,
+    /// An etcd of its own, which it uses in place of the world's.
+    pub fork: Option<Etcd>,
     /// Transactions take effect, but it is told that they failed.
     pub answers_lost: u32,
     /// The servers that it cannot hear.
@@ -46,12 +53,14 @@ pub struct World {
 
 impl Seat {
     pub fn new(now: Time) -> Self {
+        let entropy = SEATS_MADE.replace(SEATS_MADE.get() + 1) << 32;
         let config = Config { rebuild_grace: Duration::from_secs(GRACE_S), ..Config::default() };
         Self {
-            core: Manager::new(now, config, PermitKey::new([7; 32]), now.0),
+            core: Manager::new(now, config, PermitKey::new([7; 32]), entropy),
             watched: None,
             watch_stalled: false,
             cut_from_etcd: false,
+            fork: None,
             answers_lost: 0,
             deaf_to: BTreeSet::new(),
         }
@@ -65,7 +74,10 @@ impl Seat {
                     (self.watched, self.watch_stalled) = (Some(etcd.revision()), false);
                     etcd.snapshot(id)
                 }
-                etcd::Request::Transact { id, swaps } => {
+                etcd::Request::Transact { id, requires, .. } if !etcd.has(&requires) => {
+                    Event::Diverged { id }
+                }
+                etcd::Request::Transact { id, swaps, .. } => {
                     // The runtime may send it to two members.
                     etcd.transact(&swaps);
                     etcd.transact(&swaps);
@@ -143,7 +155,10 @@ impl World {
         // All plan before any is heard by etcd, so that they collide.
         self.managers.iter_mut().for_each(|seat| seat.core.advance(self.now));
         for number in 0..self.managers.len() {
-            self.managers[number].exchange(self.now, &mut self.etcd);
+            let seat = &mut self.managers[number];
+            let mut fork = seat.fork.take();
+            seat.exchange(self.now, fork.as_mut().unwrap_or(&mut self.etcd));
+            seat.fork = fork;
             self.deliver(number);
         }
     }

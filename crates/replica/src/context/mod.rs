@@ -6,6 +6,7 @@
 mod crowd;
 mod links;
 mod lookups;
+mod map_version;
 mod pace;
 mod post;
 mod rare;
@@ -23,10 +24,11 @@ use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::{Body, Envelope, FenceRoom};
 use holdfast_wire::stream::{Reply, StreamId};
 
+pub use self::map_version::stored_map_version;
+pub use self::pace::{Pace, Slot};
 pub use crowd::Crowd;
 pub use links::{Links, Peer};
 pub use lookups::{Asker, Found, Lookups, Purpose, before_volume, lost_among};
-pub use pace::{Pace, Slot};
 pub use post::Post;
 pub use rare::{Rare, RarePaths};
 pub use room::Reservations;
@@ -58,6 +60,8 @@ impl Shared {
 pub struct Local {
     pub id: DriveId,
     pub store: Store,
+    /// The newest that the drive has heard of.
+    pub map_version: Option<holdfast_map::MapVersion>,
     pub lookups: Lookups,
     pub reservations: Reservations,
     pub pace: Pace,

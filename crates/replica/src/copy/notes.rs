@@ -10,6 +10,9 @@ use holdfast_wire::peer::Lineage;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+/// The group under which a drive keeps the notes that belong to none of its copies.
+pub const OF_THE_DRIVE: GroupId = GroupId(u32::MAX - 1);
+
 const HARD_STATE: u64 = 0;
 const LINEAGE: u64 = 1;
 /// Never set.

@@ -10,9 +10,9 @@ use holdfast_plant::planted;
 use holdfast_store::{Entry, Refusal, Store, Ticket};
 use holdfast_wire::control::{self, ToManager};
 
-use crate::context::{Rare, Shared};
+use crate::context::{Rare, Shared, stored_map_version};
 use crate::copy::fence_notes;
-use crate::copy::notes::HardState;
+use crate::copy::notes::{HardState, OF_THE_DRIVE};
 
 pub struct Enrolment {
     /// The parts of the request that never change.
@@ -80,9 +80,7 @@ impl Enrolment {
                     );
                     shared.rare.count(Rare::OutdatedDriveNoticed);
                 }
-                for group in
-                    store.groups().into_iter().filter(|&group| group != super::scrub::NOTES)
-                {
+                for group in store.groups().into_iter().filter(|&group| group != OF_THE_DRIVE) {
                     fence_notes::finish_purges(store, group)?;
                     let hard_state = HardState::load(store, group);
                     if is_outdated && hard_state != HardState::default() {
@@ -107,11 +105,12 @@ impl Enrolment {
         {
             *again_at = shared.now + shared.timing.heartbeat * 2;
             let mut groups = store.groups();
-            groups.retain(|&group| group != super::scrub::NOTES);
+            groups.retain(|&group| group != OF_THE_DRIVE);
             let request = control::Enrolment {
                 nonce: *nonce,
                 starts: store.starts(),
                 groups,
+                map_version: stored_map_version(store),
                 ..self.form.clone()
             };
             shared.post.for_manager.push(ToManager::Enrol(request));

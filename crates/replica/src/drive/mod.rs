@@ -8,7 +8,6 @@ mod enrolment;
 mod open;
 mod scrub;
 mod stability;
-mod witness;
 
 use std::collections::VecDeque;
 
@@ -232,7 +231,7 @@ impl Drive {
             crowded: false,
             copies: Vec::new(),
             scrubbed_round: 0,
-            map_revision: 0,
+            map_version: None,
             losses: Vec::new(),
             counters: DriveCounters::default(),
         }

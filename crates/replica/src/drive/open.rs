@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use holdfast_block::{BlockSet, DriveId, Time};
 use holdfast_drive::{Completion, Request};
-use holdfast_map::{Endpoint, LaneId, Route, ShardId};
+use holdfast_map::{Endpoint, LaneId, Route, ShardId, VersionVector};
 use holdfast_store::{Event, Failure, Store};
 use holdfast_wire::control::{
     self, CopyReport, CopyState, DriveCounters, DriveReport, DriveState, Orders, Stall,
@@ -20,9 +20,8 @@ use holdfast_wire::stream::{Closure, MAX_WRITE_BLOCKS, Reply, ToPrimary};
 use super::copies::{Copies, Learned};
 use super::enrolment::Enrolment;
 use super::scrub::Scrub;
-use super::witness;
 use crate::config::Config;
-use crate::context::{Found, Local, Peer, Purpose, Rare, Shared};
+use crate::context::{Found, Local, Peer, Purpose, Rare, Shared, stored_map_version};
 
 const MAX_REPORTED_LOSSES: usize = 1024;
 
@@ -38,7 +37,7 @@ impl OpenDrive {
     pub fn new(shared: &mut Shared, config: &Config, slot: &str, store: Store) -> Self {
         let id = store.identity().drive;
         let form = control::Enrolment {
-            map_revision: witness::revision(&store),
+            map_version: None,
             nonce: 0,
             server: config.server.clone(),
             rack: config.rack.clone(),
@@ -51,6 +50,7 @@ impl OpenDrive {
         };
         let copies = Copies::new(Local {
             id,
+            map_version: stored_map_version(&store),
             store,
             lookups: Default::default(),
             reservations: Default::default(),
@@ -123,7 +123,11 @@ impl OpenDrive {
         nonce: u64,
         starts: u64,
         routes: &[Route],
+        versions: &VersionVector,
     ) {
+        if !self.copies.local.admit_map(versions) {
+            return;
+        }
         let was_enrolled = self.enrolment.is_done();
         let store = &mut self.copies.local.store;
         // A refusal means that the store has failed, which it reports by itself.
@@ -138,10 +142,9 @@ impl OpenDrive {
     }
 
     pub fn handle_orders(&mut self, shared: &mut Shared, orders: &Orders) {
-        if !self.enrolment.is_done() {
+        if !self.enrolment.is_done() || !self.copies.local.admit_map(&orders.versions) {
             return;
         }
-        witness::note(&mut self.copies.local.store, orders.revision);
         orders.routes.iter().for_each(|route| self.learn(shared, route, false));
         for &(group, purge) in &orders.purges {
             self.copies.with(shared, group, |roles, cx| roles.purge(cx, purge));
@@ -303,7 +306,7 @@ impl OpenDrive {
             crowded: space.is_crowded,
             copies,
             scrubbed_round: self.scrub.finished_round,
-            map_revision: witness::revision(self.store()),
+            map_version: local.map_version,
             losses: losses.take(MAX_REPORTED_LOSSES).collect(),
             counters: DriveCounters {
                 compacted_blocks: local.store.stats().compaction_blocks,

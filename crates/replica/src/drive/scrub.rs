@@ -15,8 +15,6 @@ use super::copies::Copies;
 use crate::context::{Found, Purpose, Shared, lost_among};
 use crate::copy::notes;
 
-/// Not a group: the store keeps the drive's own notes under it, such as the scrub's bookmark.
-pub const NOTES: GroupId = GroupId(u32::MAX - 1);
 const BOOKMARK: u64 = 0;
 const STEP_BLOCKS: u16 = 64;
 /// A step through trimmed blocks needs no I/O, so without a pause now and then a drive full of them
@@ -48,7 +46,8 @@ struct Place {
 
 impl Scrub {
     pub fn load(shared: &Shared, copies: &Copies) -> Self {
-        let (round, group) = notes::load(&copies.local.store, NOTES, BOOKMARK).unwrap_or_default();
+        let (round, group) =
+            notes::load(&copies.local.store, notes::OF_THE_DRIVE, BOOKMARK).unwrap_or_default();
         let place = Place { group, ..Place::default() };
         let next_at = shared.now + leisurely_pause(shared, copies);
         Self {
@@ -158,7 +157,7 @@ impl Scrub {
     fn save(&self, copies: &mut Copies) {
         let change = notes::set(BOOKMARK, &(self.finished_round, self.place.group));
         // Without its bookmark, the scrub only repeats some work.
-        let _ = copies.local.store.submit(Entry { group: NOTES, change, head: None });
+        let _ = copies.local.store.submit(Entry { group: notes::OF_THE_DRIVE, change, head: None });
     }
 }
 

@@ -143,8 +143,10 @@ impl Shard {
     fn handle_manager(&mut self, message: FromManager) {
         for open in self.drives.iter_mut().filter_map(Drive::open) {
             match &message {
-                FromManager::Enrolled { nonce, drive, starts, routes } if *drive == open.id() => {
-                    open.handle_enrolled(&mut self.shared, *nonce, *starts, routes);
+                FromManager::Enrolled { nonce, drive, starts, routes, versions }
+                    if *drive == open.id() =>
+                {
+                    open.handle_enrolled(&mut self.shared, *nonce, *starts, routes, versions);
                 }
                 FromManager::Orders(orders) => open.handle_orders(&mut self.shared, orders),
                 _ => {}

@@ -1,5 +1,6 @@
 //! One shard on simulated drives, with no cluster around it.
 
+mod old_maps;
 mod scrub;
 mod twins;
 

@@ -13,11 +13,11 @@ use holdfast_wire::{Message, Node};
 
 use crate::{BLOCKS, formatted, new_shard, run};
 
-const GROUP: GroupId = GroupId(0);
-const MANAGER: Endpoint = Endpoint::Manager(ManagerId(0));
+pub const GROUP: GroupId = GroupId(0);
+pub const MANAGER: Endpoint = Endpoint::Manager(ManagerId(0));
 const OBJECTS: u32 = 200;
 
-fn trimmed_drive() -> SimDrive {
+pub fn trimmed_drive() -> SimDrive {
     let (mut drive, mut now) = (formatted(1), Time(0));
     let recovery = Recovery::new(BLOCKS, OpenOptions::default());
     let mut store = blocking::run(&mut drive, &mut now, recovery).unwrap();
@@ -40,7 +40,7 @@ fn trimmed_drive() -> SimDrive {
 }
 
 /// Answers as a manager would, for a group that the drive follows in.
-fn enrol(shard: &mut Shard, now: Time) {
+pub fn enrol(shard: &mut Shard, now: Time) {
     let drives = [2, 1, 3].map(DriveId);
     let site = |drive| {
         let server = ServerId::named(if drive == DriveId(1) { "server" } else { "other" });
@@ -52,7 +52,13 @@ fn enrol(shard: &mut Shard, now: Time) {
         if let Message::ToManager(ToManager::Enrol(it)) = outgoing.message {
             let (nonce, drive, starts, routes) =
                 (it.nonce, it.drive, it.starts, vec![route.clone()]);
-            let answer = FromManager::Enrolled { nonce, drive, starts, routes };
+            let answer = FromManager::Enrolled {
+                nonce,
+                drive,
+                starts,
+                routes,
+                versions: Default::default(),
+            };
             shard.handle_message(now, MANAGER, Message::FromManager(answer));
         }
     }

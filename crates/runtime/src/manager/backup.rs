@@ -110,8 +110,13 @@ impl Backup {
 
     pub fn restore(&self, cluster: &ClusterFile, managers: &[Client]) -> Result<(), BackupError> {
         let witnesses = ask_each(managers, Client::testimony)?.into_iter().map(|(_, said)| said);
-        let plan = plan_restore(self.revision, &self.records, &Vec::from_iter(witnesses))?;
-        refill::write(&cluster.etcd, self.revision, plan)
+        let plan = plan_restore(
+            self.revision,
+            &self.records,
+            &Vec::from_iter(witnesses),
+            crate::entropy(),
+        )?;
+        refill::write(&cluster.etcd, plan)
     }
 }
 

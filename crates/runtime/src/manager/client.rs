@@ -183,6 +183,11 @@ impl Client {
         Ok(self.send(self.managers[0], &Call::get("ready"), timeout)?.map(|IgnoredAny| ()))
     }
 
+    /// Gives the failures of the managers that did not do it. An error if none did.
+    pub fn confirm_map(&self) -> Result<Vec<Error>, Error> {
+        Ok(self.ask_all::<IgnoredAny>(&Call::post("map/confirm", &()))?.failures)
+    }
+
     pub fn start_scrub(&self) -> Result<u64, Error> {
         self.call(&Call::post("scrub", &())).map(|ScrubRound { round }| round)
     }

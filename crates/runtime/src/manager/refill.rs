@@ -5,17 +5,17 @@
 
 use etcd_client::{Client, DeleteOptions, Error, GetOptions, Txn, TxnOp};
 use holdfast_manager::backup::{self, Plan, UNFINISHED};
-use holdfast_manager::etcd::{Change, Revision};
+use holdfast_manager::etcd::Change;
 
 use super::backup::BackupError;
-use super::etcd::{REVISION_BASE, connect_options};
+use super::etcd::connect_options;
 use crate::EtcdAccess;
 
 /// Within etcd's default limits of 128 operations and 1.5 MiB.
 const BATCH_RECORDS: usize = 100;
 const BATCH_BYTES: usize = 512 << 10;
 
-pub fn write(access: &EtcdAccess, revision: Revision, plan: Plan) -> Result<(), BackupError> {
+pub fn write(access: &EtcdAccess, plan: Plan) -> Result<(), BackupError> {
     let options = connect_options(access)?.with_timeout(std::time::Duration::from_secs(30));
     let runtime = crate::http_server::worker("etcd").map_err(super::StartError::from)?;
     let outcome = runtime.block_on(async {
@@ -23,7 +23,7 @@ pub fn write(access: &EtcdAccess, revision: Revision, plan: Plan) -> Result<(), 
         if holds_a_map(&mut etcd, &plan.last.key).await? {
             return Ok(Err(BackupError::NotEmpty));
         }
-        fill(&mut etcd, revision, plan).await.map(Ok)
+        fill(&mut etcd, plan).await.map(Ok)
     });
     outcome.map_err(Box::new)?
 }
@@ -37,7 +37,7 @@ async fn holds_a_map(etcd: &mut Client, last_key: &str) -> Result<bool, Error> {
     Ok(found.kvs().iter().any(|kv| kv.key_str().is_ok_and(backup::is_part_of_a_map)))
 }
 
-async fn fill(etcd: &mut Client, revision: Revision, plan: Plan) -> Result<(), Error> {
+async fn fill(etcd: &mut Client, plan: Plan) -> Result<(), Error> {
     let last_key = plan.last.key.as_bytes();
     let all_but_last = [
         TxnOp::delete([0], Some(DeleteOptions::new().with_range(last_key))),
@@ -45,7 +45,6 @@ async fn fill(etcd: &mut Client, revision: Revision, plan: Plan) -> Result<(), E
     ];
     etcd.put(last_key, UNFINISHED, None).await?;
     etcd.txn(Txn::new().and_then(all_but_last)).await?;
-    etcd.put(REVISION_BASE, revision.to_string(), None).await?;
 
     let (mut batch, mut bytes) = (Vec::new(), 0);
     for Change { key, value } in plan.records.into_iter().chain([plan.last]) {

@@ -120,6 +120,10 @@ fn cluster(api: &mut Routes) {
     let testimony = |core| call(core, Call::Testimony);
     api.add("GET /v1/map/testimony", "testimony", "The newest map that anyone has seen", testimony)
         .gives::<Testimony>();
+    let confirm = |core| call(core, Call::ConfirmMap);
+    let summary = "Have this manager use the map although too few drives have confirmed it";
+    api.add("POST /v1/map/confirm", "confirmMap", summary, confirm)
+        .gives::<Done>();
 }
 
 #[rustfmt::skip]

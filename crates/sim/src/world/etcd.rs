@@ -38,8 +38,12 @@ pub enum Event {
 }
 
 impl Contents {
+    /// All but the writers' records, so that neither map's versions give the exchange away.
     pub fn swap_keys(&mut self, other: &mut Self) {
-        std::mem::swap(&mut self.keys, &mut other.keys);
+        let is_exchanged = |key: &String, _: &mut _| !key.starts_with("holdfast/writers/");
+        let ours: Vec<_> = self.keys.extract_if(.., is_exchanged).collect();
+        self.keys.extend(other.keys.extract_if(.., is_exchanged));
+        other.keys.extend(ours);
     }
 
     /// An empty etcd is at revision 1.
@@ -50,6 +54,12 @@ impl Contents {
     fn holds(&self, swap: &Swap) -> bool {
         let modified = |key| self.keys.get(key).map_or(0, |(_, modified)| *modified);
         swap.guards.iter().all(|(key, revision)| modified(key) == *revision)
+    }
+
+    pub fn has(&self, requires: &[(String, Revision)]) -> bool {
+        requires
+            .iter()
+            .all(|(key, at)| self.keys.get(key).is_some_and(|(_, modified)| modified >= at))
     }
 
     pub fn transact(&mut self, swaps: Vec<Swap>) -> Vec<etcd::Change> {
@@ -132,12 +142,15 @@ impl World<'_> {
             }
             return;
         }
-        let Request::Transact { swaps, .. } = request else {
+        let Request::Transact { requires, swaps, .. } = request else {
             let life = self.etcd.watchers.entry(client.0).or_default();
             *life = client.1.max(*life);
             let (revision, entries) = (self.etcd.contents.revision(), self.etcd.contents.entries());
             return self.answer(client, etcd::Event::Snapshot { id, revision, entries });
         };
+        if !self.etcd.contents.has(&requires) {
+            return self.answer(client, etcd::Event::Diverged { id });
+        }
         let changes = self.etcd.contents.transact(swaps);
         let revision = self.etcd.contents.revision();
         if !changes.is_empty() {

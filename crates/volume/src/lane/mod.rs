@@ -61,6 +61,7 @@ impl Lane {
             completions: VecDeque::new(),
             parent_reads: VecDeque::new(),
             for_visitors: VecDeque::new(),
+            receipt: None,
             last_number: 0,
             has_news: false,
             meter: Meter::default(),

@@ -1,13 +1,14 @@
 //! A lane's dealings with the managers: getting its start, taking its grants, and reporting.
 //!
 //! Invariant: nothing here is needed to keep an attached volume working, and a list of grants
-//! older than the lane's start or than one it has obeyed attaches, detaches and discards nothing.
+//! attaches, detaches and discards nothing unless its map is as new as the lane's start, and has
+//! grown out of every map that the lane or its retained writes have known.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, OBJECT_BYTES, Time, VolumeId};
-use holdfast_map::{Backing, Endpoint, Grant, ManagerId, Tag};
+use holdfast_map::{Backing, Endpoint, Grant, ManagerId, VersionVector};
 use holdfast_plant::planted;
 use holdfast_wire::control::{FromManager, LaneReport, ToManager, VolumeReport};
 use holdfast_wire::{Message, Outgoing};
@@ -35,7 +36,6 @@ pub struct Steering {
     least_revision: u64,
     /// Of the grants in force.
     revision: Option<u64>,
-    receipt: Tag,
     /// What earlier processes left. The first grants decide its fate.
     remains: BTreeMap<VolumeId, Remains>,
     starts_asked: usize,
@@ -49,13 +49,15 @@ impl Steering {
     pub fn new(cx: &mut Context) -> Self {
         let mut mine = cx.host.regions();
         mine.retain(|&volume| cx.config.serves(volume));
+        let remains: BTreeMap<_, _> =
+            mine.into_iter().map(|volume| (volume, Remains::read(cx, volume))).collect();
+        cx.receipt = remains.values().filter_map(|it| it.receipt).max_by_key(|it| it.version);
         Self {
             born_at: cx.now,
             start: None,
             least_revision: 0,
             revision: None,
-            receipt: Tag::default(),
-            remains: mine.into_iter().map(|volume| (volume, Remains::read(cx, volume))).collect(),
+            remains,
             starts_asked: 0,
             spoke_at: None,
             speak_at: cx.now,
@@ -100,7 +102,7 @@ impl Lane {
         volumes.sort_unstable_by_key(|report| report.volume);
         let lost_groups = self.steering.lost_groups.clone();
         let traffic = self.cx.meter.last_window().clone();
-        let (revision, receipt) = (self.steering.revision.unwrap_or(0), self.steering.receipt);
+        let (revision, receipt) = (self.steering.revision.unwrap_or(0), self.cx.receipt);
         LaneReport { revision, receipt, volumes, lost_groups, traffic }
     }
 
@@ -155,8 +157,11 @@ impl Lane {
         let config = &self.cx.config;
         let turn = config.entropy as u16 as usize + self.steering.starts_asked;
         self.steering.starts_asked += 1;
-        let request =
-            ToManager::StartLane { nonce: config.entropy, gateway: config.gateway.clone() };
+        let request = ToManager::StartLane {
+            nonce: config.entropy,
+            gateway: config.gateway.clone(),
+            receipt: self.cx.receipt,
+        };
         self.tell(config.managers[turn % config.managers.len()], request);
     }
 
@@ -182,11 +187,15 @@ impl Lane {
                 self.steering.least_revision = revision;
                 self.steering.speak_at = self.cx.now;
             }
-            (FromManager::Grants { revision, receipt, grants, permits, routes }, Some(start)) => {
+            (FromManager::Grants { receipt, versions, grants, permits, routes }, Some(start)) => {
+                if !self.is_successor(&versions) {
+                    return;
+                }
+                let revision = receipt.version.revision;
                 if revision >= self.steering.least_revision || planted("stale-grants-obeyed") {
                     let granted: BTreeSet<_> = grants.iter().map(|it| it.volume.id).collect();
                     self.cx.agenda.permits.renew(permits, |id| granted.contains(&id));
-                    self.steering.receipt = receipt;
+                    self.cx.receipt = Some(receipt);
                     self.apply_grants(start, revision, grants);
                 }
                 for route in routes {
@@ -195,6 +204,14 @@ impl Lane {
             }
             _ => {}
         }
+    }
+
+    /// Whether the map with these versions has everything that the lane has ever obeyed.
+    fn is_successor(&self, versions: &VersionVector) -> bool {
+        if planted("lanes-obey-any-map") {
+            return true;
+        }
+        versions.follows(self.cx.receipt.map(|receipt| receipt.version))
     }
 
     fn apply_grants(&mut self, start: u64, revision: u64, grants: Vec<Grant>) {

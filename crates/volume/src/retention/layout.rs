@@ -4,8 +4,9 @@
 //! been stored, so one committed word brings each to life and one ends it.
 
 use holdfast_block::{BLOCK_BYTES, ChecksumKey};
+use holdfast_map::MapReceipt;
 use zerocopy::little_endian::{U16, U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use crate::Region;
 
@@ -33,6 +34,34 @@ impl Label {
     pub fn name(&self) -> String {
         String::from_utf8_lossy(&self.name).trim_end_matches('\0').to_owned()
     }
+}
+
+/// Two places for the receipt of the newest map that the writes were made under. They are used in
+/// turn, so that a kill leaves one whole. Each one's word is its revision.
+const RECEIPT_OFFSETS: [usize; 2] = [512, 640];
+type ReceiptBytes = [u8; 64];
+
+/// Does nothing if the region has a receipt that is as new.
+pub fn store_receipt(region: &mut dyn Region, key: &ChecksumKey, receipt: MapReceipt) {
+    let mut places = RECEIPT_OFFSETS.map(|offset| {
+        let mut revision = U64::ZERO;
+        region.read(offset, revision.as_mut_bytes());
+        (revision.get(), offset)
+    });
+    places.sort_unstable();
+    let [(_, older), (newest, _)] = places;
+    if newest < receipt.version.revision {
+        let mut bytes = ReceiptBytes::new_zeroed();
+        postcard::to_slice(&receipt, &mut bytes).expect("a receipt has at most 34 bytes");
+        region.commit(older, 0);
+        store(region, key, older, receipt.version.revision, &bytes);
+    }
+}
+
+pub fn load_receipt(region: &dyn Region, key: &ChecksumKey) -> Result<Option<MapReceipt>, Garbled> {
+    let [first, second] = RECEIPT_OFFSETS.map(|offset| load::<ReceiptBytes>(region, key, offset));
+    let newest = first?.max(second?);
+    newest.map(|(_, bytes)| postcard::from_bytes(&bytes).map_err(|_| Garbled)).transpose()
 }
 
 /// One block of data, or one run of zeros. Its word is a ticket, which rises in stream order.
@@ -107,7 +136,9 @@ where
 }
 
 const _: () = {
-    assert!(2 * WORD_BYTES + size_of::<Label>() <= LABEL_BYTES);
+    assert!(2 * WORD_BYTES + size_of::<Label>() <= RECEIPT_OFFSETS[0]);
+    assert!(2 * WORD_BYTES + size_of::<ReceiptBytes>() <= RECEIPT_OFFSETS[1] - RECEIPT_OFFSETS[0]);
+    assert!(RECEIPT_OFFSETS[1] + 2 * WORD_BYTES + size_of::<ReceiptBytes>() <= LABEL_BYTES);
     assert!(2 * WORD_BYTES + size_of::<Descriptor>() <= DESCRIPTOR_BYTES);
     assert!(LABEL_BYTES + CHUNK_SLOTS * DESCRIPTOR_BYTES <= BLOCK_BYTES);
 };

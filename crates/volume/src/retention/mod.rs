@@ -173,6 +173,7 @@ impl Retention {
         let added = self.slots as u32..(chunks * CHUNK_SLOTS) as u32;
         self.free.splice(..0, added.rev().map(Slot));
         self.slots = chunks * CHUNK_SLOTS;
+        self.note_receipt(cx);
         true
     }
 
@@ -193,6 +194,17 @@ impl Retention {
             Label { volume: self.volume.0.into(), generation: self.generation.into(), name };
         layout::store(&mut **region, &cx.config.key, 0, MAGIC, &label);
         Ok(())
+    }
+
+    /// Must be called before any write is kept under a new grant.
+    pub fn note_receipt(&mut self, cx: &Context) {
+        if planted("retained-writes-have-no-receipt") {
+            return;
+        }
+        let region = self.region.as_deref_mut().filter(|_| self.slots > 0);
+        if let Some((region, receipt)) = region.zip(cx.receipt) {
+            layout::store_receipt(region, &cx.config.key, receipt);
+        }
     }
 
     /// Called now and then. An idle volume keeps one chunk, so that its next write finds it ready.

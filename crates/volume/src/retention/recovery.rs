@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{BLOCK_BYTES, Checksum, Extent, LayerId, ObjectKey, Payload, VolumeId};
+use holdfast_map::MapReceipt;
 use holdfast_plant::planted;
 
 use super::layout::{self, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Garbled, Label, MAGIC, Slot};
@@ -17,6 +18,8 @@ use crate::{GuestId, Region};
 pub struct Remains {
     pub(super) region: Option<Box<dyn Region>>,
     pub(super) label: Option<Label>,
+    /// For the newest map that the writes were made under. No older map may decide their fate.
+    pub receipt: Option<MapReceipt>,
     /// Oldest first.
     pub(super) writes: Vec<Remnant>,
     /// Why some of the region could not be read.
@@ -60,7 +63,7 @@ impl Remains {
             Some((MAGIC, label)) if label.volume.get() == volume.0 => Some(label),
             Some(_) => return Err(Garbled),
         };
-        let mut outcome = Ok(());
+        let mut outcome = layout::load_receipt(region, key).map(|receipt| self.receipt = receipt);
         for slot in (0..).map(Slot).take(region.length() / CHUNK_BYTES * CHUNK_SLOTS) {
             match layout::load(region, key, slot.descriptor_offset()) {
                 Ok(None) => {}

@@ -47,6 +47,7 @@ impl Volume {
 
     /// Obeys a newer grant of the same attachment.
     pub fn follow(&mut self, cx: &mut Context, mut grant: Grant) {
+        self.ledger.retention.note_receipt(cx);
         let old = &self.grant.volume;
         grant.volume.size_bytes = grant.volume.size_bytes.max(old.size_bytes);
         if grant.volume.layer > old.layer && !self.ledger.requests.is_empty() {

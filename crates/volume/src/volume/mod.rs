@@ -128,6 +128,7 @@ impl Volume {
                 ),
             );
         }
+        self.ledger.retention.note_receipt(cx);
         for write in writes {
             cx.rare.count(Rare::WriteRecovered);
             if planted("retained-writes-not-recovered") {

@@ -80,9 +80,40 @@ fn a_stale_list_of_grants_discards_nothing() {
     assert_eq!(rig.ask(read(0)), filled(1));
 }
 
+/// As from an old copy of etcd, or a fork, whose revision other writes have raised.
+#[test]
+fn a_map_that_lacks_what_the_lane_has_seen_discards_nothing() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new();
+        assert_eq!(rig.ask(write(0, 1)), DONE);
+        rig.groups[0].cut_power();
+        if restarts {
+            rig.kill();
+            rig.hear_manager(FromManager::LaneStarted { nonce: 1, start: 2, revision: 1 });
+        }
+        let other = holdfast_map::WriterId(2);
+        rig.push_grants_at(holdfast_map::MapVersion { revision: 1000, writer: other }, None);
+        if restarts {
+            rig.connect();
+        }
+        assert_eq!(rig.ask(read(0)), filled(1));
+    }
+}
+
+#[test]
+fn retained_writes_remember_the_last_map_and_not_the_first() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    for _ in 0..3 {
+        rig.change_grant(|grant| grant.volume.size_bytes *= 2);
+    }
+    rig.kill();
+    assert_eq!(rig.lane.report().receipt.map(|it| it.version.revision), Some(rig.revision));
+}
+
 #[test]
 fn damaged_memory_fails_the_volume_and_is_kept_for_inspection() {
-    for offset in [0, 20, 1024 + 20, 4096 + 100] {
+    for offset in [0, 20, 512 + 20, 1024 + 20, 4096 + 100] {
         let mut rig = Rig::new();
         assert_eq!(rig.ask(write(0, 1)), DONE);
         rig.host.open(VOLUME).unwrap().write(offset, b"stray");

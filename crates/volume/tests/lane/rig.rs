@@ -13,6 +13,7 @@ use holdfast_wire::{Message, Node, Outgoing};
 
 use crate::primary::Primary;
 
+const WRITER: WriterId = WriterId(1);
 pub const VOLUME: VolumeId = VolumeId(5);
 pub const CLIENT: ClientId = ClientId(1);
 pub const GUEST: GuestId = GuestId(77);
@@ -148,6 +149,11 @@ impl Rig {
     }
 
     pub fn push_grants(&mut self, revision: u64, grant: Option<Grant>) {
+        self.push_grants_at(MapVersion { revision, writer: WRITER }, grant);
+    }
+
+    /// From a map that has only ever had this version's writer.
+    pub fn push_grants_at(&mut self, version: MapVersion, grant: Option<Grant>) {
         let routes = self.groups.iter().map(|group| group.route.clone()).collect();
         // The rig's primaries check none, but a lane relays only to the peers that its permit names.
         let permits = grant.iter().map(|Grant { volume, visits, .. }| {
@@ -158,8 +164,8 @@ impl Rig {
         });
         let permits = permits.collect();
         self.hear_manager(FromManager::Grants {
-            revision,
-            receipt: Default::default(),
+            receipt: PermitKey::new([7; 32]).receipt(version),
+            versions: VersionVector { horizon: 0, latest: vec![version] },
             grants: Vec::from_iter(grant),
             permits,
             routes,

@@ -35,7 +35,7 @@ impl Attacker {
     fn join(cluster: &Cluster) -> Result<Self> {
         let mut intruder = Intruder::new(cluster, "evil")?;
         let gateway = GatewayInfo { name: "evil".into(), lanes: 1, uri_template: String::new() };
-        let start = Message::ToManager(ToManager::StartLane { nonce: 1, gateway });
+        let start = Message::ToManager(ToManager::StartLane { nonce: 1, gateway, receipt: None });
         let (client, report) =
             (Client::new(&file_of(cluster)?), ToManager::LaneReport(LaneReport::default()));
         eventually("the gateway to be known", || {
@@ -189,7 +189,11 @@ fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
     attacker.intruder.exchange(attacker.primary(), [Message::Relay(relay)])?;
     await_audit(&cluster, EVIL, "no migration")?;
 
-    let lie = ToManager::LaneReport(LaneReport { revision: u64::MAX, ..LaneReport::default() });
+    let version =
+        holdfast_map::MapVersion { revision: u64::MAX, writer: holdfast_map::WriterId(0) };
+    let receipt = Some(holdfast_map::PermitKey::new([0; 32]).receipt(version));
+    let lie =
+        ToManager::LaneReport(LaneReport { revision: u64::MAX, receipt, ..LaneReport::default() });
     attacker.intruder.exchange(MANAGER, [Message::ToManager(lie)])?;
     await_audit(&cluster, EVIL, "map that never was")?;
 

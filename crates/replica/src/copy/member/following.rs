@@ -188,6 +188,9 @@ impl Following {
             cx.count(Rare::GapInOperations);
             return Err(Broken::Gap);
         }
+        if !planted("followers-miss-the-maps-version") {
+            cx.local.note_map_version(header.map_version);
+        }
         self.ack.echo = self.ack.echo.max(Some(header.sent));
         self.settled = self.settled.max(header.settled);
         if self.is_ready() || planted("settled-before-sync") {

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, LayerId, ObjectKey, Time, Version, VolumeId};
+use holdfast_map::MapVersion;
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Ack, AppendHeader, Lineage, Operation, Order, Room};
 
@@ -35,6 +36,8 @@ pub struct Sequencer {
     /// How long the latest operation took to become durable everywhere.
     pub latency: Duration,
     lease_asked: Option<Time>,
+    /// As of the last `Append`.
+    map_version: Option<MapVersion>,
 }
 
 /// Whom to tell about an operation.
@@ -79,6 +82,7 @@ impl Sequencer {
             twice_durable: 0,
             latency: Duration::ZERO,
             lease_asked: None,
+            map_version: None,
         }
     }
 
@@ -141,7 +145,10 @@ impl Sequencer {
     /// Needs a successful `make_room` first.
     pub fn append(&mut self, cx: &mut Context, operation: Operation, origin: Origin) -> u64 {
         self.last += 1;
-        let (header, blocks) = (self.header(cx), operation.data_blocks());
+        let (mut header, blocks) = (self.header(cx), operation.data_blocks());
+        if std::mem::replace(&mut self.map_version, header.map_version) == header.map_version {
+            header.map_version = None;
+        }
         let writes = match &operation {
             Operation::Write { extent, .. } => Some(extent.object),
             _ => None,
@@ -177,7 +184,12 @@ impl Sequencer {
     }
 
     fn header(&self, cx: &Context) -> AppendHeader {
-        AppendHeader { sequence: self.last, settled: self.settled(), sent: cx.now().0 }
+        AppendHeader {
+            sequence: self.last,
+            settled: self.settled(),
+            sent: cx.now().0,
+            map_version: cx.local.map_version,
+        }
     }
 
     pub fn handle_ack(&mut self, now: Time, from: DriveId, incarnation: u64, ack: Ack) {

@@ -29,9 +29,6 @@ use super::inbox::{Input, Sender};
 use super::{StartError, probes};
 use crate::EtcdAccess;
 
-/// A restored map goes on from its backup's revision, but a new etcd counts from 1. This key holds
-/// the difference, which is added to every revision that the core is told.
-pub const REVISION_BASE: &str = "holdfast/revision-base";
 /// What was forwarded to a leader that has just died is lost without an error, so asking again is
 /// the only way to meet the new leader promptly.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(60);
@@ -54,8 +51,6 @@ struct Cluster {
     /// The member that answered last.
     favourite: AtomicUsize,
     quiet_until: AtomicU64,
-    /// As of the last snapshot. Managers refuse the map while it changes, and so load it again.
-    base: AtomicU64,
     core: Sender,
 }
 
@@ -63,6 +58,13 @@ struct Member {
     url: String,
     kv: KvClient,
     watch: WatchClient,
+}
+
+struct Answer<'a> {
+    member: &'a Member,
+    revision: Revision,
+    /// The member had all that the transaction required.
+    was_applied: bool,
 }
 
 impl Etcd {
@@ -83,8 +85,7 @@ impl Etcd {
         if members.is_empty() {
             return Err(StartError::Etcd("it lists no endpoints".to_owned()));
         }
-        let cluster =
-            Cluster { members, favourite: 0.into(), quiet_until: 0.into(), base: 0.into(), core };
+        let cluster = Cluster { members, favourite: 0.into(), quiet_until: 0.into(), core };
         Ok(Self { runtime, cluster: Arc::new(cluster), following: None })
     }
 
@@ -95,11 +96,14 @@ impl Etcd {
                 self.following.take().inspect(|task| task.abort());
                 self.following = Some(self.runtime.spawn(cluster.follow(id)));
             }
-            Request::Transact { id, swaps } => {
+            Request::Transact { id, requires, swaps } => {
                 self.runtime.spawn(async move {
-                    let base = cluster.base.load(Relaxed);
-                    let done = cluster.transact(transaction(swaps, base)).await;
-                    let event = done.map(|(_, at)| Event::Done { id, revision: base + at });
+                    let answer = cluster.transact(transaction(requires, swaps)).await;
+                    let event =
+                        answer.map(|Answer { revision, was_applied, .. }| match was_applied {
+                            true => Event::Done { id, revision },
+                            false => Event::Diverged { id },
+                        });
                     cluster.tell(event.unwrap_or(Event::Failed { id })).await;
                 });
             }
@@ -112,8 +116,8 @@ impl Cluster {
         self.core.send(Input::Etcd(event)).await;
     }
 
-    /// The first member to answer, and its revision.
-    async fn transact(&self, txn: Txn) -> Option<(&Member, Revision)> {
+    /// The first answer that any member gives.
+    async fn transact(&self, txn: Txn) -> Option<Answer<'_>> {
         let first = self.favourite.load(Relaxed);
         let mut attempts = JoinSet::new();
         for attempt in 0..MOST_ATTEMPTS {
@@ -124,10 +128,14 @@ impl Cluster {
             let patience = if last { TRANSACTION_LIFE } else { ASK_AGAIN_AFTER };
             while let Ok(Some(Ok((index, answer)))) = timeout(patience, attempts.join_next()).await
             {
-                match answer.and_then(|answer| revision_of(answer.header())) {
-                    Ok(revision) => {
+                match answer.and_then(|it| Ok((revision_of(it.header())?, it.succeeded()))) {
+                    Ok((revision, was_applied)) => {
                         self.favourite.store(index, Relaxed);
-                        return Some((&self.members[index], revision));
+                        return Some(Answer {
+                            member: &self.members[index],
+                            revision,
+                            was_applied,
+                        });
                     }
                     Err(error) => self.complain(&self.members[index], &error),
                 }
@@ -141,14 +149,10 @@ impl Cluster {
 
     /// Sends a snapshot, and then changes until it is aborted.
     async fn follow(self: Arc<Self>, id: u64) {
-        let Some((revision, mut entries)) = self.snapshot(id).await else {
+        let Some((revision, entries)) = self.snapshot(id).await else {
             return self.tell(Event::Failed { id }).await;
         };
-        let base = entries.iter().find(|entry| entry.key == REVISION_BASE);
-        let base = base.and_then(|it| str::from_utf8(&it.value).ok()?.parse().ok()).unwrap_or(0);
-        self.base.store(base, Relaxed);
-        entries.iter_mut().for_each(|entry| entry.modified += base);
-        self.tell(Event::Snapshot { id, revision: base + revision, entries }).await;
+        self.tell(Event::Snapshot { id, revision, entries }).await;
         let told = Arc::new(Mutex::new((revision, Compaction::after(revision))));
         let mut watches = JoinSet::new();
         for index in 0..self.members.len() {
@@ -166,7 +170,8 @@ impl Cluster {
     }
 
     async fn snapshot(&self, id: u64) -> Option<(Revision, Vec<Entry>)> {
-        let (member, revision) = self.transact(transaction(Vec::new(), 0)).await?;
+        let Answer { member, revision, .. } =
+            self.transact(transaction(Vec::new(), Vec::new())).await?;
         let (mut pages, mut entries, mut bytes) =
             (Pages::new(member.kv.clone(), revision), Vec::new(), 0);
         self.tell(Event::Loading { id, bytes }).await;
@@ -205,7 +210,6 @@ impl Cluster {
                         let mut kv = member.kv.clone();
                         tokio::spawn(async move { kv.compact(old as i64, None).await.is_ok() });
                     }
-                    let revision = self.base.load(Relaxed) + revision;
                     self.tell(Event::Changed { revision, changes }).await;
                 }
             }
@@ -236,23 +240,24 @@ pub fn connect_options(access: &EtcdAccess) -> Result<ConnectOptions, StartError
 }
 
 /// Each swap is a transaction of its own inside the batch, so that one conflict sinks no other.
-fn transaction(swaps: Vec<Swap>, base: Revision) -> Txn {
+fn transaction(requires: Vec<(String, Revision)>, swaps: Vec<Swap>) -> Txn {
+    let since = |(key, at)| Compare::mod_revision(key, CompareOp::Greater, at as i64 - 1);
+    let txn = Txn::new().when(Vec::from_iter(requires.into_iter().map(since)));
     if swaps.is_empty() {
         // etcd would answer an empty transaction from the member's own state, however old.
-        return Txn::new().and_then([TxnOp::get("holdfast", None)]);
+        return txn.and_then([TxnOp::get("holdfast", None)]);
     }
     let nested = swaps.into_iter().map(|swap| {
         let guards = swap.guards.into_iter();
-        // 0 means absent. A guard from before the restore can match nothing.
-        let own = |at: Revision| if at > base { (at - base) as i64 } else { -i64::from(at > 0) };
-        let guards = guards.map(|(key, at)| Compare::mod_revision(key, CompareOp::Equal, own(at)));
+        let guards =
+            guards.map(|(key, at)| Compare::mod_revision(key, CompareOp::Equal, at as i64));
         let writes = swap.writes.into_iter().map(|change| match change.value {
             Some(value) => TxnOp::put(change.key, value, None),
             None => TxnOp::delete(change.key, None),
         });
         TxnOp::txn(Txn::new().when(Vec::from_iter(guards)).and_then(Vec::from_iter(writes)))
     });
-    Txn::new().and_then(Vec::from_iter(nested))
+    txn.and_then(Vec::from_iter(nested))
 }
 
 fn revision_of(header: Option<&ResponseHeader>) -> Result<Revision, Error> {

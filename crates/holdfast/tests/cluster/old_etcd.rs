@@ -1,0 +1,140 @@
+//! etcd comes back with old data. In whatever order the rest starts, nobody gets a wrong answer.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use holdfast_campaign::{Cluster, Role, eventually, shell};
+
+use crate::support::{MIB, connect, expect_at, noise, open, save, spec_with};
+
+/// Each lane's start is a write to etcd, which once raised an old map's revision past the drives'.
+const MANY_LANES: &str = "--gateways 2 --set gateway.lanes=8";
+const UNCONFIRMED: &str = "until the drives have confirmed";
+const REFUSED: &str = "holdfast map rebuild";
+
+/// What is saved after etcd's copy was made. None of it changes a group.
+struct Later {
+    overwritten: Vec<u8>,
+    secret: Vec<u8>,
+}
+
+fn cluster_with_a_volume() -> Result<Cluster> {
+    let cluster = Cluster::up(spec_with(MANY_LANES))?;
+    cluster.run("balancer pause")?;
+    save(&mut connect(&cluster.volume("db", "--size 2M")?)?, &noise(1, 2 * MIB))?;
+    Ok(cluster)
+}
+
+impl Later {
+    fn save(cluster: &Cluster) -> Result<Self> {
+        let later = Self { overwritten: noise(2, 2 * MIB), secret: noise(3, 2 * MIB) };
+        save(&mut connect(&cluster.volume("tenant-a", "--size 2M")?)?, &later.secret)?;
+        // The old map would not read the layer that the next writes go to.
+        cluster.run("snapshot create db@hourly")?;
+        save(&mut open(cluster, "db")?, &later.overwritten)?;
+        Ok(later)
+    }
+
+    fn check(&self, mut cluster: Cluster) -> Result<()> {
+        cluster.start(&cluster.out_of_action())?;
+        cluster.wait_healthy()?;
+        expect_at(&mut open(&cluster, "db")?, 0, &self.overwritten)?;
+        expect_at(&mut open(&cluster, "tenant-a")?, 0, &self.secret)?;
+        expect_at(&mut connect(&cluster.volume("tenant-b", "--size 2M")?)?, 0, &vec![0; 2 * MIB])?;
+        cluster.finish()
+    }
+}
+
+fn start(cluster: &mut Cluster, role: Role) -> Result<()> {
+    cluster.start(&cluster.having(role)?)
+}
+
+/// Fails at once if the old map is ever called healthy.
+fn await_status(cluster: &Cluster, words: &str) -> Result<()> {
+    eventually(words, || {
+        let said = shell::attempt(&mut cluster.command("status --json"))?.stdout;
+        assert!(!said.contains(r#""healthy": true"#), "an old map is taken for the current one");
+        Ok(said.contains(words).then_some(()))
+    })
+}
+
+/// Starts everything but etcd after a cut, twice over and in two orders.
+fn refuse_in_any_order(cluster: &mut Cluster) -> Result<()> {
+    start(cluster, Role::Manager)?;
+    start(cluster, Role::Gateway)?;
+    await_status(cluster, UNCONFIRMED)?;
+    start(cluster, Role::Server)?;
+    await_status(cluster, REFUSED)?;
+
+    let all = cluster.names(|process| process.role != Role::Etcd)?;
+    cluster.kill(&all)?;
+    cluster.start(&all)?;
+    await_status(cluster, REFUSED)
+}
+
+#[test]
+fn a_member_that_was_behind_is_refused_as_a_new_cluster() -> Result<()> {
+    let mut cluster = cluster_with_a_volume()?;
+    let pid = cluster.process("etcd3")?.pid.context("it runs")?;
+    let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline"))?;
+    cluster.stop(&["etcd3"])?;
+    let later = Later::save(&cluster)?;
+    cluster.cut_everything(1)?;
+
+    let mut forced = Command::new("etcd");
+    forced.current_dir(cluster.dir()).args(arguments.split_terminator('\0').skip(1));
+    let forced = shell::Running::start(forced.arg("--force-new-cluster"))?;
+    refuse_in_any_order(&mut cluster)?;
+
+    // The two members that have the current map turn up after all.
+    drop(forced);
+    cluster.start(&["etcd1", "etcd2"])?;
+    cluster.wipe_etcd("etcd3")?;
+    later.check(cluster)
+}
+
+#[test]
+fn an_old_copy_is_refused_whether_or_not_the_servers_restart() -> Result<()> {
+    let mut cluster = cluster_with_a_volume()?;
+    let [data, old, aside] = ["etcd", "old-etcd", "aside"].map(|it| cluster.dir().join(it));
+    let exchange = || {
+        fs::rename(&data, &aside)?;
+        fs::rename(&old, &data)?;
+        fs::rename(&aside, &old)
+    };
+    let members = cluster.having(Role::Etcd)?;
+    cluster.kill(&members)?;
+    shell::run(Command::new("cp").args(["-a", "--sparse=always"]).args([&data, &old]))?;
+    cluster.start(&members)?;
+    let later = Later::save(&cluster)?;
+
+    // Only the running drives know.
+    let others = cluster.names(|process| process.role != Role::Server)?;
+    cluster.kill(&others)?;
+    exchange()?;
+    cluster.start(&others)?;
+    await_status(&cluster, REFUSED)?;
+    let confirmed = shell::attempt(&mut cluster.command("map confirm"))?;
+    ensure!(confirmed.code != Some(0), "an operator overruled the drives");
+
+    cluster.cut_everything(1)?;
+    cluster.start(&members)?;
+    refuse_in_any_order(&mut cluster)?;
+
+    // The managers run on, and take the current map when it is back.
+    cluster.kill(&members)?;
+    exchange()?;
+    later.check(cluster)
+}
+
+#[test]
+fn an_operator_confirms_the_map_when_most_drives_stay_dark() -> Result<()> {
+    let mut cluster = cluster_with_a_volume()?;
+    cluster.cut_everything(1)?;
+    cluster.start(&cluster.names(|it| it.role != Role::Server || it.name == "server1")?)?;
+    await_status(&cluster, "holdfast map confirm")?;
+    eventually("a manager to take the operator's word", || cluster.run("map confirm").map(Some))?;
+    ensure!(cluster.run("volume list")?.contains("db"));
+    cluster.finish()
+}

@@ -1,0 +1,66 @@
+//! Whether enough drives have vouched for the map.
+//!
+//! Every drive hears of a change within about a second, so almost any one of them exposes a map that
+//! is older than that. A majority is asked so that drives which were themselves away, or are old
+//! images, cannot vouch for a map alone.
+//!
+//! Invariant: drives count by the copies that they hold. No rack holds more than a third of those,
+//! so a dark rack and some dead drives beside it never hold up the confirmation.
+
+use std::collections::BTreeMap;
+
+use holdfast_block::DriveId;
+use holdfast_map::MapVersion;
+use holdfast_plant::planted;
+use holdfast_wire::control::DriveState;
+
+use crate::fleet::View;
+
+/// In copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// On drives that have seen nothing that the map lacks.
+    pub confirming: usize,
+    /// On drives that could answer: all but those known to have failed or been replaced.
+    pub possible: usize,
+    /// Some drive has seen a version that the mirror lacks, if only for the moment.
+    pub is_disputed: bool,
+}
+
+impl Tally {
+    /// `enrolling` has the versions of drives that have asked to enrol, and may not have reported.
+    pub fn count(
+        view: View,
+        enrolling: impl Iterator<Item = (DriveId, Option<MapVersion>)>,
+    ) -> Self {
+        let bays = view.reports().flat_map(|(_, report)| &report.drives);
+        let open = bays.filter(|bay| !matches!(bay.state, DriveState::Failed(_)));
+        let reporting = open.filter_map(|bay| Some((bay.drive?, bay.map_version)));
+        let heard: BTreeMap<_, _> = enrolling.chain(reporting).collect();
+        let is_disputed = heard.values().flatten().any(|&seen| !view.map.versions.contains(seen));
+        let mut tally = Self { is_disputed, ..Self::default() };
+        for &drive in view.map.drives.keys() {
+            let copies = view.map.load(drive);
+            if heard.contains_key(&drive) {
+                tally.confirming += copies;
+                tally.possible += copies;
+            } else if !is_gone(view, drive) {
+                tally.possible += copies;
+            }
+        }
+        tally
+    }
+
+    pub fn is_enough(self) -> bool {
+        if planted("map-needs-no-confirmation") {
+            return true;
+        }
+        !self.is_disputed && (self.possible == 0 || self.confirming * 2 > self.possible)
+    }
+}
+
+fn is_gone(view: View, drive: DriveId) -> bool {
+    view.bay(drive).is_some_and(|bay| {
+        matches!(bay.state, DriveState::Failed(_)) || bay.drive.is_some_and(|other| other != drive)
+    })
+}

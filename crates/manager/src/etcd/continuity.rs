@@ -1,0 +1,141 @@
+//! Makes sure that the etcd which answers today has the map that answered yesterday.
+//!
+//! Invariant: a transaction changes nothing in an etcd that lacks the mirror's last changes. And once
+//! this manager has acted on a version, or has been shown one, it accepts no map without it.
+
+use holdfast_map::{MapVersion, WriterId};
+use holdfast_plant::planted;
+
+use super::{Change, Entry, Revision, Swap};
+use crate::mirror::{Key, Mirror, Record, Refusal, shuffle};
+
+/// One would do for an old etcd. Several also expose a mirror that two forks have both fed.
+const VERSIONS_REQUIRED: usize = 4;
+/// Only these are used again, so that no transaction both uses a writer and forgets it.
+const RECENT_WRITERS: usize = 64;
+
+pub struct Continuity {
+    /// It starts at random, so no two managers' writers ever meet.
+    last_writer: WriterId,
+    /// Those whose last transaction the mirror has seen the end of. Any other is never used again.
+    idle_writers: Vec<WriterId>,
+    /// The newest version that this manager has served.
+    acted_on: Option<MapVersion>,
+}
+
+impl Continuity {
+    pub fn new(entropy: u64) -> Self {
+        Self {
+            last_writer: WriterId(shuffle(entropy, 0)),
+            idle_writers: Vec::new(),
+            acted_on: None,
+        }
+    }
+
+    pub fn act_on(&mut self, mirror: &Mirror) {
+        self.acted_on = mirror.version().or(self.acted_on);
+    }
+
+    /// Adds a writer's record to a transaction, and makes all of it depend on that writer's last
+    /// change. So a repeat of the transaction does nothing.
+    pub fn sign(&mut self, mirror: &Mirror, swaps: &mut Vec<Swap>) -> WriterId {
+        let is_recent = |writer| {
+            mirror.versions.newest_first().take(RECENT_WRITERS).any(|it| it.writer == writer)
+        };
+        self.idle_writers.retain(|&writer| is_recent(writer));
+        let writer = self.idle_writers.pop().unwrap_or_else(|| {
+            self.last_writer.0 = self.last_writer.0.wrapping_add(1);
+            self.last_writer
+        });
+        let (key, value) = (Key::Writer(writer).to_string(), Some(Record::Writer(writer).encode()));
+        let last = mirror.versions.of(writer).map_or(0, |it| in_etcd(mirror, it.revision));
+        swaps.push(Swap { guards: Vec::new(), writes: vec![Change { key: key.clone(), value }] });
+        swaps.iter_mut().for_each(|swap| swap.guards.push((key.clone(), last)));
+        writer
+    }
+
+    /// The mirror must have reached the end of the writer's transaction.
+    pub fn reuse(&mut self, writer: WriterId) {
+        self.idle_writers.push(writer);
+    }
+
+    /// Takes what a load has read. The mirror is updated if that is plainly a later state of the same
+    /// etcd, and is otherwise replaced. Says whether it was replaced.
+    ///
+    /// `floor` is a revision that etcd had reached before the load was sent.
+    pub fn load(
+        &mut self,
+        mirror: &mut Mirror,
+        (floor, refusal): (Revision, Option<&Refusal>),
+        (revision, mut entries): (Revision, Vec<Entry>),
+    ) -> Result<bool, Refusal> {
+        let base = revision_base(&entries);
+        entries.iter_mut().for_each(|entry| entry.modified += base);
+        let revision = revision + base;
+        if refusal.is_none() && base == mirror.revision_base {
+            // An earlier watch may have overtaken the load.
+            if (floor..mirror.revision).contains(&revision) {
+                return Ok(false);
+            }
+            if revision >= floor && has_last_changes_of(mirror, &entries) {
+                return mirror.reload(revision, &entries).map(|()| false);
+            }
+        }
+        let mut found = Mirror::default();
+        found.reload(revision, &entries)?;
+        self.check(&found, refusal)?;
+        *mirror = found;
+        self.idle_writers.clear();
+        Ok(true)
+    }
+
+    fn check(&self, found: &Mirror, refusal: Option<&Refusal>) -> Result<(), Refusal> {
+        match refusal {
+            Some(old @ Refusal::OldMap { seen, .. }) if !found.versions.contains(*seen) => {
+                return Err(old.clone());
+            }
+            Some(&Refusal::Config { group, seen, .. }) if found.config(group) < seen => {
+                return Err(Refusal::Config { group, seen, found: found.config(group) });
+            }
+            _ => {}
+        }
+        if planted("manager-forgets-its-own-map") {
+            return Ok(());
+        }
+        let lost = self.acted_on.filter(|&seen| !found.versions.contains(seen));
+        lost.map_or(Ok(()), |seen| Err(Refusal::OldMap { seen, by: "this manager".to_owned() }))
+    }
+}
+
+/// What every transaction requires of the etcd that gets it.
+pub fn requirements(mirror: &Mirror) -> Vec<(String, Revision)> {
+    if planted("manager-writes-to-any-etcd") {
+        return Vec::new();
+    }
+    last_changes(mirror).map(|(key, revision)| (key, in_etcd(mirror, revision))).collect()
+}
+
+/// As etcd itself counts. 0, which stands for an absent key, stays 0.
+pub fn in_etcd(mirror: &Mirror, revision: Revision) -> Revision {
+    revision.saturating_sub(mirror.revision_base)
+}
+
+fn last_changes(mirror: &Mirror) -> impl Iterator<Item = (String, Revision)> {
+    let last = mirror.versions.newest_first().take(VERSIONS_REQUIRED);
+    last.map(|it| (Key::Writer(it.writer).to_string(), it.revision))
+}
+
+fn has_last_changes_of(mirror: &Mirror, entries: &[Entry]) -> bool {
+    last_changes(mirror)
+        .all(|(key, at)| entries.iter().any(|it| it.key == key && it.modified >= at))
+}
+
+/// One that cannot be read counts as none here, and is refused when the mirror reads it.
+fn revision_base(entries: &[Entry]) -> Revision {
+    let key = Key::RevisionBase.to_string();
+    let entry = entries.iter().find(|entry| entry.key == key);
+    match entry.and_then(|entry| Record::decode(Key::RevisionBase, &entry.value)) {
+        Some(Record::RevisionBase(base)) => base,
+        _ => 0,
+    }
+}

@@ -1,0 +1,166 @@
+//! Holding the map against what drives and gateways have seen of it.
+//!
+//! Invariant: a manager does nothing on a map's word until enough drives have confirmed it, and stops
+//! as soon as a single drive or gateway proves that it lacks a change. The mirror may merely be
+//! behind, so the map is accused only after etcd has been asked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::{DriveId, GroupId, Time};
+use holdfast_map::{LaneId, MapReceipt, MapVersion, ShardId};
+use holdfast_plant::planted;
+use holdfast_wire::control::{Enrolment, Report};
+
+use super::{Job, Manager};
+use crate::api::{Error, ErrorKind, Problem};
+use crate::decide::confirmation::Tally;
+use crate::diagnosis;
+use crate::mirror::Refusal;
+
+/// A drive that still wants to enrol asks again long before this.
+const ENROLMENT_LIFE: Duration = Duration::from_secs(2);
+/// A count looks at every drive, so a large cluster has one less often.
+const COUNT_PERIOD_PER_DRIVE: Duration = Duration::from_micros(5);
+
+/// What someone has seen, which the map must have too.
+pub enum Evidence {
+    /// A server has known the group in this config.
+    Config(GroupId, u32),
+    /// With who has seen it.
+    Version(MapVersion, String),
+}
+
+#[derive(Default)]
+pub struct Confirmation {
+    /// They count towards the confirmation, and are answered the moment that it is complete.
+    enrolments: BTreeMap<DriveId, (Time, ShardId, Box<Enrolment>)>,
+    count_at: Time,
+}
+
+impl Manager {
+    pub(super) fn handle_enrolment(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        enrolment: Box<Enrolment>,
+    ) {
+        if self.session.has_map() {
+            return self.begin(now, Job::Enrol(shard, enrolment));
+        }
+        self.doubt_version(now, enrolment.map_version, |_| {
+            drive_name(&enrolment.server, &enrolment.slot)
+        });
+        self.confirmation.enrolments.insert(enrolment.drive, (now, shard, enrolment));
+    }
+
+    pub(super) fn check_versions(&mut self, now: Time, report: &Report) {
+        if planted("running-drives-not-checked") {
+            return;
+        }
+        // Drives of one shard mostly have the same version, and one doubt does for all of them.
+        for bays in report.drives.chunk_by(|a, b| a.map_version == b.map_version) {
+            self.doubt_version(now, bays[0].map_version, |_| {
+                drive_name(&report.server, &bays[0].slot)
+            });
+        }
+    }
+
+    /// Says whether the lane's message is honest.
+    #[must_use]
+    pub(super) fn check_receipt(
+        &mut self,
+        now: Time,
+        lane: LaneId,
+        receipt: Option<MapReceipt>,
+    ) -> bool {
+        let Some(receipt) = receipt.filter(|it| !self.map.versions.contains(it.version)) else {
+            return true;
+        };
+        if !self.key.has_given(receipt) && !planted("any-revision-believed") {
+            self.refuse(now, lane, "a report", "it names a map that never was");
+            return false;
+        }
+        self.doubt_version(now, Some(receipt.version), |manager| manager.gateway_of(lane));
+        true
+    }
+
+    fn doubt_version(
+        &mut self,
+        now: Time,
+        seen: Option<MapVersion>,
+        who: impl FnOnce(&Self) -> String,
+    ) {
+        if let Some(seen) = seen.filter(|&seen| !self.map.versions.contains(seen)) {
+            self.begin(now, Job::Doubt(Evidence::Version(seen, who(self))));
+        }
+    }
+
+    pub(super) fn gateway_of(&self, lane: LaneId) -> String {
+        self.gateway_name(lane.gateway).map_or("a gateway".to_owned(), |it| format!("gateway {it}"))
+    }
+
+    /// Refuses the map, and gives `None`, if the evidence is against it. The mirror must be current.
+    pub(super) fn insist_on(&mut self, now: Time, evidence: &Evidence) -> Option<()> {
+        let refusal = match *evidence {
+            Evidence::Config(group, seen) if self.map.config(group) < seen => {
+                Refusal::Config { group, seen, found: self.map.config(group) }
+            }
+            Evidence::Version(seen, ref by) if !self.map.versions.contains(seen) => {
+                Refusal::OldMap { seen, by: by.clone() }
+            }
+            _ => return Some(()),
+        };
+        self.session.refuse(now, refusal);
+        None
+    }
+
+    pub(super) fn seek_confirmation(&mut self, now: Time) {
+        if self.session.has_map() || now < self.confirmation.count_at {
+            return;
+        }
+        let drives = self.map.drives.len().max(self.confirmation.enrolments.len());
+        self.confirmation.count_at = now + COUNT_PERIOD_PER_DRIVE * drives as u32;
+        self.confirmation.enrolments.retain(|_, (at, ..)| now - *at < ENROLMENT_LIFE);
+        if self.session.awaits_confirmation(now) && self.tally(now).is_enough() {
+            self.confirm(now);
+        }
+    }
+
+    /// For when too many drives are gone for good. It overrules silence, but never a drive's word.
+    pub(super) fn confirm_for_operator(&mut self, now: Time) -> Result<(), Error> {
+        if self.session.awaits_confirmation(now) && !self.tally(now).is_disputed {
+            tracing::warn!("an operator has confirmed the map in the place of the drives");
+            self.confirm(now);
+        }
+        self.hindrance(now).map_or(Ok(()), |why| Err(ErrorKind::Unavailable.because(why)))
+    }
+
+    fn confirm(&mut self, now: Time) {
+        self.session.confirm(&self.map);
+        for (_, shard, enrolment) in std::mem::take(&mut self.confirmation.enrolments).into_values()
+        {
+            self.begin(now, Job::Enrol(shard, enrolment));
+        }
+    }
+
+    fn tally(&self, now: Time) -> Tally {
+        let enrolments = self.confirmation.enrolments.values();
+        Tally::count(self.view(now), enrolments.map(|(.., it)| (it.drive, it.map_version)))
+    }
+
+    /// Why the mirror is not known to be current, when it is not.
+    pub(super) fn why_not_current(&self, now: Time) -> Problem {
+        match self.session.refusal() {
+            Some(refusal) => diagnosis::refused(refusal),
+            None if self.session.awaits_confirmation(now) => {
+                diagnosis::unconfirmed(self.tally(now))
+            }
+            None => diagnosis::why_not_current(self.view(now), self.session.loaded_bytes()),
+        }
+    }
+}
+
+pub fn drive_name(server: &str, slot: &str) -> String {
+    format!("drive {server}:{slot}")
+}

@@ -1,0 +1,188 @@
+//! An etcd that is old or has forked is noticed, however high its revision has been pushed.
+
+use holdfast_block::DriveId;
+use holdfast_manager::api::{ErrorKind, Request};
+use holdfast_manager::etcd::{Change, Swap};
+use holdfast_map::Endpoint;
+use holdfast_wire::control::{DriveState, GatewayInfo, ToManager};
+
+use crate::etcd::Etcd;
+use crate::server::Bay;
+use crate::volumes::lane;
+use crate::world::{Seat, World, assert_says, create};
+
+const UNCONFIRMED: &str = "until the drives have confirmed";
+const REBUILD: &str = "holdfast map rebuild";
+
+/// Makes a change that touches no group, and gives etcd as it was before. Another program has then
+/// written to that copy, until its revision is far ahead.
+fn change_and_copy(world: &mut World) -> Etcd {
+    let mut old = world.etcd.clone();
+    world.volume(0, create("db", 1 << 30, 1));
+    world.run(2);
+    for value in 0..100 {
+        let writes = vec![Change { key: "other/key".into(), value: Some(vec![value]) }];
+        old.transact(&[Swap { guards: Vec::new(), writes }]);
+    }
+    old
+}
+
+fn restart_managers(world: &mut World) {
+    world.managers.fill_with(|| Seat::new(world.now));
+}
+
+fn set_up(world: &mut World, is_up: impl Fn(usize) -> bool) {
+    world.servers.iter_mut().enumerate().for_each(|(number, server)| server.up = is_up(number));
+}
+
+#[track_caller]
+fn assert_all_refuse(world: &mut World, words: &str) {
+    let revision = world.etcd.revision();
+    for manager in 0..3 {
+        let gateway = GatewayInfo { name: "a".into(), lanes: 1, uri_template: String::new() };
+        let start = ToManager::StartLane { nonce: 1, gateway, receipt: None };
+        world.tell(manager, Endpoint::Lane(lane("a")), start);
+        for request in [create("new", 1 << 30, 2), Request::List { after: None }] {
+            assert_eq!(world.call(manager, request).unwrap_err().kind, ErrorKind::Unavailable);
+        }
+        let status = world.status(manager);
+        assert!(!status.healthy);
+        assert_says(&status, words);
+    }
+    assert_eq!((world.etcd.revision(), &world.to_lanes[..]), (revision, &[][..]));
+}
+
+#[test]
+fn running_drives_expose_an_old_map_whose_revision_has_overtaken_theirs() {
+    let mut world = World::healthy(3, 3, 1);
+    let old = change_and_copy(&mut world);
+    let right = std::mem::replace(&mut world.etcd, old);
+    restart_managers(&mut world);
+    world.run(3);
+    assert_all_refuse(&mut world, REBUILD);
+    world.etcd = right;
+    world.run_until_healthy(10);
+}
+
+#[test]
+fn a_manager_changes_nothing_until_most_drives_have_spoken() {
+    let mut world = World::healthy(3, 3, 1);
+    // The first server is away for the change, so it sees nothing wrong with the old map.
+    set_up(&mut world, |server| server > 0);
+    let old = change_and_copy(&mut world);
+    world.etcd = old;
+    restart_managers(&mut world);
+    for servers in 0..2 {
+        set_up(&mut world, |server| server < servers);
+        world.run(3);
+        assert_all_refuse(&mut world, UNCONFIRMED);
+    }
+    set_up(&mut world, |server| server < 2);
+    world.run(3);
+    assert_all_refuse(&mut world, REBUILD);
+    assert!(world.call(0, Request::ConfirmMap).is_err());
+}
+
+#[test]
+fn a_dark_rack_and_dead_drives_do_not_hold_up_the_confirmation() {
+    let mut world = World::new(3, 12, 4);
+    // The rack that goes dark has more drives than the two others together.
+    for server in world.servers.iter_mut().step_by(3) {
+        let first = server.bays[0].drive.0;
+        server.bays.extend((4..12).map(|bay| Bay::blank(DriveId(first + bay))));
+    }
+    world.run_until_healthy(30);
+    set_up(&mut world, |server| server % 3 != 0 && server != 1);
+    restart_managers(&mut world);
+    world.run(1);
+    world.volume(0, create("db", 1 << 30, 1));
+}
+
+#[test]
+fn drives_that_are_known_to_be_gone_are_not_waited_for() {
+    let mut world = World::healthy(3, 3, 1);
+    world.servers[0].bays[0] = Bay::blank(DriveId(99));
+    world.servers[1].bays[0].state = DriveState::Failed("it is broken".into());
+    restart_managers(&mut world);
+    world.run(1);
+    assert!(world.call(0, Request::List { after: None }).is_ok());
+}
+
+#[test]
+fn an_operator_can_confirm_the_map_in_the_place_of_silent_drives() {
+    let mut world = World::healthy(3, 3, 1);
+    set_up(&mut world, |server| server == 0);
+    restart_managers(&mut world);
+    world.run(3);
+    assert_all_refuse(&mut world, "holdfast map confirm");
+    world.call(0, Request::ConfirmMap).unwrap();
+    assert!(world.call(0, Request::List { after: None }).is_ok());
+}
+
+/// With no drive to say so, and before the manager has had time to notice.
+#[test]
+fn a_running_manager_writes_nothing_to_an_etcd_that_is_swapped_beneath_it() {
+    let mut world = World::healthy(3, 3, 1);
+    set_up(&mut world, |_| false);
+    let old = change_and_copy(&mut world);
+    let version = old.version();
+    world.etcd = old;
+    world.managers.iter_mut().for_each(|seat| seat.watch_stalled = true);
+    // A proposal goes to etcd at once, and the group's record is the same in both maps.
+    let group = world.groups()[0].clone();
+    world.tell(
+        2,
+        Endpoint::Shard(world.servers[0].id),
+        ToManager::Propose(vec![crate::map::without(&group, 1)]),
+    );
+    world.run(3);
+    assert_eq!(world.etcd.version(), version);
+    assert_all_refuse(&mut world, "which this manager has seen");
+}
+
+#[test]
+fn a_manager_that_was_out_of_touch_has_the_map_confirmed_again() {
+    let mut world = World::healthy(3, 3, 1);
+    world.managers[2].cut_from_etcd = true;
+    world.managers[2].deaf_to = (0..3).collect();
+    let old = change_and_copy(&mut world);
+    let version = old.version();
+    world.run(5);
+    world.etcd = old;
+    world.managers[2].cut_from_etcd = false;
+    world.run(10);
+    assert!(world.call(2, Request::Scrub).is_err());
+    assert_eq!(world.etcd.version(), version);
+}
+
+#[test]
+fn of_two_forks_the_one_that_the_drives_did_not_follow_is_refused() {
+    let mut world = World::healthy(3, 3, 1);
+    world.managers[2].fork = Some(world.etcd.clone());
+    world.managers[2].deaf_to = (0..3).collect();
+    world.volume(0, create("db", 1 << 30, 1));
+    world.run(2);
+    for _ in 0..10 {
+        world.call(2, Request::Scrub).unwrap();
+    }
+    world.managers[2].deaf_to.clear();
+    world.run(3);
+    assert_says(&world.status(2), "has forked");
+    assert!(world.status(0).healthy);
+    assert!(world.servers.iter().all(|server| server.scrub_round == 0));
+}
+
+#[test]
+fn writers_are_forgotten_and_a_drive_that_knew_only_those_is_still_welcome() {
+    let mut world = World::healthy(3, 3, 1);
+    world.servers[0].up = false;
+    for _ in 0..1100 {
+        // A writer whose transaction may have failed is never used again.
+        world.managers[0].answers_lost = 1;
+        world.call(0, Request::Scrub).unwrap();
+    }
+    let writers = world.etcd.entries.keys().filter(|key| key.starts_with("holdfast/writers/"));
+    assert!((1024..1060).contains(&writers.count()));
+    world.servers[0].up = true;
+    world.run_until_healthy(20);
+}

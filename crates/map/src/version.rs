@@ -1,0 +1,55 @@
+//! Versions of the cluster map, by which anyone can tell whether one map grew out of another.
+//!
+//! etcd's revision cannot tell that, because an old copy of etcd catches up with any revision as
+//! soon as enough is written to it. So every transaction of a manager also records its *writer*, a
+//! random id, and a map remembers the last revision at which each writer changed it.
+//!
+//! Invariant: a writer only ever writes to an etcd that has its earlier changes, and the changes
+//! that its manager had seen. So a map that contains a version has all that led up to it.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Drawn at random by a manager, and never used for two transactions at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriterId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// The map as one transaction left it. Of two versions of one map, the greater is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MapVersion {
+    pub revision: u64,
+    pub writer: WriterId,
+}
+
+impl fmt::Display for MapVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "revision {} (writer {:x})", self.revision, self.writer.0)
+    }
+}
+
+/// What a map contains, or as much of that as one receiver needs. The default contains nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionVector {
+    /// Every version up to this revision counts as contained. It is raised when long-idle writers
+    /// are forgotten, and by a rebuild of the map.
+    pub horizon: u64,
+    /// The last change of each of some writers, always including the map's last change.
+    pub latest: Vec<MapVersion>,
+}
+
+impl VersionVector {
+    pub fn contains(&self, version: MapVersion) -> bool {
+        let follows = |it: &MapVersion| it.writer == version.writer && *it >= version;
+        version.revision <= self.horizon || self.latest.iter().any(follows)
+    }
+
+    /// Whether someone who has seen `seen` may obey this map. If not, the map is behind or a fork.
+    pub fn follows(&self, seen: Option<MapVersion>) -> bool {
+        seen.is_none_or(|seen| self.contains(seen))
+    }
+
+    pub fn newest(&self) -> Option<MapVersion> {
+        self.latest.iter().copied().max()
+    }
+}

@@ -16,7 +16,7 @@ use super::{History, Key, Mirror, Record, Snapshot, VolumeRecord};
 use crate::etcd::Change;
 
 /// journal/snapshots-in-pages.md has the measurements behind this number.
-const SNAPSHOTS_PER_PAGE: usize = 1;
+const SNAPSHOTS_PER_PAGE: usize = 32;
 
 /// The names of one volume's pages, ascending.
 pub(super) type PageNames = Vec<LayerId>;

@@ -48,6 +48,21 @@ impl Layers {
         *self = std::mem::take(&mut self.0).into();
     }
 
+    /// What the set costs to store or to send depends only on this.
+    pub fn run_count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The set, with each of its gaps filled in unless one of `obstacles` lies there.
+    pub fn bridged(&self, obstacles: &Self) -> Self {
+        let gaps = self.0.windows(2).map(|pair| (pair[0].1 + 1, pair[1].0 - 1));
+        let is_clear = |&(first, last): &(u32, u32)| {
+            let next = obstacles.0.partition_point(|&(_, end)| end < first);
+            obstacles.0.get(next).is_none_or(|&(start, _)| start > last)
+        };
+        self.0.iter().copied().chain(gaps.filter(is_clear)).collect::<Runs>().into()
+    }
+
     pub fn union<'a>(sets: impl Iterator<Item = &'a Self>) -> Self {
         sets.flat_map(|set| set.0.iter().copied()).collect::<Runs>().into()
     }
@@ -107,6 +122,13 @@ mod tests {
         for (a, b) in (0..64).flat_map(|a| (0..64).map(move |b| (a, b))) {
             assert_eq!(set(a).differences(&set(b)), set(a ^ b));
         }
+    }
+
+    #[test]
+    fn only_clear_gaps_are_bridged() {
+        let set = |ids: &[u32]| ids.iter().copied().map(LayerId).collect::<Layers>();
+        let bridged = set(&[1, 4, 8, 10]).bridged(&set(&[0, 1, 4, 7, 11]));
+        assert_eq!(bridged, set(&[1, 2, 3, 4, 8, 9, 10]));
     }
 
     #[test]

@@ -1,11 +1,15 @@
 //! The managers and etcd themselves: a large map, and what operators are told of them.
 
+use std::fs::{self, File};
+use std::process::Command;
+
 use anyhow::Result;
 use holdfast_campaign::large_map::{self, Plan};
-use holdfast_campaign::{Cluster, eventually};
+use holdfast_campaign::{Cluster, eventually, shell};
+use holdfast_runtime::ClusterFile;
 use serde_json::Value;
 
-use crate::support::{json, refused, spec, spec_with};
+use crate::support::{MIB, json, refused, spec, spec_with};
 
 /// The map is several times the largest page that a manager accepts, and so is the first page that
 /// it asks etcd for.
@@ -17,6 +21,37 @@ fn a_map_of_many_pages_is_loaded_after_a_site_wide_cut() -> Result<()> {
     let report = large_map::run(&plan)?;
     assert!(report.map_bytes > 40 << 20);
     Ok(())
+}
+
+#[test]
+fn etcd_forgets_its_history_long_before_that_fills_it() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let access = ClusterFile::find(Some(&cluster.dir().join("cluster.toml")))?.etcd;
+    let etcdctl = |arguments: &str| {
+        let mut etcdctl = Command::new("etcdctl");
+        etcdctl.args(["--endpoints", &access.endpoints.join(",")]).arg("--cacert").arg(&access.ca);
+        etcdctl.arg("--cert").arg(&access.certificate).arg("--key").arg(&access.key);
+        etcdctl.args(arguments.split(' '));
+        etcdctl
+    };
+    let value = cluster.dir().join("value");
+    fs::write(&value, vec![b'x'; MIB])?;
+    for _ in 0..70 {
+        eventually("etcd to take a value", || {
+            Ok(etcdctl("put other")
+                .stdin(File::open(&value)?)
+                .output()?
+                .status
+                .success()
+                .then_some(()))
+        })?;
+    }
+    eventually("the early revisions to be forgotten", || {
+        let answer = shell::attempt(&mut etcdctl("get other --keys-only --rev 2"))?;
+        Ok(answer.stderr.contains("compacted").then_some(()))
+    })?;
+    cluster.volume("db", "--size 1G")?;
+    cluster.finish()
 }
 
 fn conditions(status: &Value, of: &str) -> Vec<String> {

@@ -12,6 +12,10 @@ use holdfast_wire::control::{LayerMerge, LayerTask};
 
 use crate::mirror::{Edit, Mirror, PendingLayerTask, Record, VolumeRecord};
 
+/// Every rollback leaves a gap in the layers that a volume reads, and every read names those. Beyond
+/// this many runs, the gaps whose layers have been dropped are closed.
+const MANY_RUNS: usize = 16;
+
 /// The only way in which a volume's record is written.
 pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
     if volume.attachment.is_none() || planted("sealed-before-vacated") {
@@ -41,7 +45,10 @@ pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
 pub fn start_layer(volume: &mut VolumeRecord, below: Layers) {
     volume.history.occupied.insert(volume.spec.layer);
     volume.spec.layer.0 += 1;
-    volume.spec.below = below;
+    volume.spec.below = match below.run_count() > MANY_RUNS {
+        true => below.bridged(&volume.history.occupied),
+        false => below,
+    };
 }
 
 /// All that the volume itself reads.

@@ -8,7 +8,8 @@ use super::Step;
 use crate::api::{Error, ErrorKind};
 use crate::mirror::{Mirror, Record};
 
-/// Well within what etcd takes in one value.
+/// Beyond this, serials are taken one at a time, as an authority's is, up to twice as many. That is
+/// still well within what etcd takes in one value.
 const MOST_REVOKED: usize = 50_000;
 
 pub fn revoke(map: &Mirror, serials: &[Serial]) -> Result<Step<()>, Error> {
@@ -16,7 +17,7 @@ pub fn revoke(map: &Mirror, serials: &[Serial]) -> Result<Step<()>, Error> {
     revoked.extend(serials);
     if revoked.len() == map.revoked.len() {
         Ok(Step::Done(()))
-    } else if revoked.len() > MOST_REVOKED && serials.len() > 1 {
+    } else if revoked.len() > MOST_REVOKED * if serials.len() > 1 { 1 } else { 2 } {
         Err(ErrorKind::Conflict.because(format!(
             "over {MOST_REVOKED} credentials would be revoked; rotate the authority, and revoke \
              only the old one's serial number"

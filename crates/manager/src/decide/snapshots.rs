@@ -17,6 +17,10 @@ use crate::mirror::{Mirror, Record, Snapshot, VolumeRecord};
 const MOST_SNAPSHOTS: usize = 1000;
 /// Layers that wait to be merged or dropped count too, so that the record stays bounded.
 const MOST_LAYERS: usize = 4 * MOST_SNAPSHOTS;
+/// Of the layers that a volume reads. Each branch that a rollback left, and a snapshot keeps, adds one.
+const MOST_RUNS: usize = 128;
+/// Of all of one volume's snapshots together, which may share a page.
+const MOST_EXPORTS: usize = 4096;
 const MOST_CLONES_NAMED: usize = 100;
 const ROLLBACKS_REMEMBERED: usize = 16;
 
@@ -122,6 +126,12 @@ pub fn rollback<'a>(
         snapshot.layers.clone()
     };
     layers::start_layer(&mut volume, below);
+    if volume.spec.below.run_count() >= MOST_RUNS {
+        return Err(ErrorKind::Conflict.because(format!(
+            "{to} was taken after {MOST_RUNS} rollbacks whose later snapshots all still exist; delete \
+             some of the snapshots that those rollbacks left behind"
+        )));
+    }
     volume.generation += 1;
     volume.history.rollbacks.insert(0, token);
     volume.history.rollbacks.truncate(ROLLBACKS_REMEMBERED);
@@ -139,6 +149,13 @@ pub fn export<'a>(
     if snapshot.exports.iter().any(|&(at, _)| at == gateway) {
         return Ok(Step::Done((volume, snapshot)));
     }
+    if volume.history.exports().count() >= MOST_EXPORTS {
+        return Err(ErrorKind::Conflict.because(format!(
+            "{}'s snapshots have {MOST_EXPORTS} exports already; end some with `holdfast volume detach`",
+            name.volume
+        )));
+    }
+    volumes::check_room_at(map, gateway)?;
     let id = volumes::id_after(map.last_volume, entropy)?;
     let exporting = with(volume, snapshot, |it| it.exports.push((gateway, id)));
     Ok(Step::Edit(map.put(Record::LastVolume(id)).and(layers::save(map, exporting))))

@@ -56,6 +56,7 @@ pub fn invite<'a>(
         known.refused = None;
         return Ok(Step::Edit(layers::save(map, volume)));
     }
+    volumes::check_room_at(map, gateway)?;
     if visitors.len() >= MOST_VISITORS {
         let is_spare = |it: &Visitor| !it.is_present && handover.is_none_or(|h| h.to != it.gateway);
         visitors.remove(visitors.iter().position(is_spare).ok_or_else(|| {

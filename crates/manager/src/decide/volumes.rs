@@ -164,6 +164,7 @@ pub fn attach<'a>(map: &'a Mirror, name: &str, how: &Attach) -> Outcome<'a> {
             gateway_name(map, volume),
         )),
         _ => {
+            check_room_at(map, gateway)?;
             let (generation, attachment) = (volume.generation + 1, Some(wanted));
             let visits = visits::afresh(&volume.visits, generation);
             let attached = VolumeRecord { spec, generation, attachment, visits, ..volume.clone() };
@@ -306,6 +307,16 @@ pub fn find_gateway<'a>(map: &'a Mirror, name: Option<&str>) -> Result<&'a Gatew
                 .because(format!("no gateway named {name:?} has started; check the name"))
         }),
     }
+}
+
+/// Asked before the gateway is given another volume, visit or export.
+pub fn check_room_at(map: &Mirror, gateway: GatewayId) -> Result<(), Error> {
+    map.has_room_for_a_grant(gateway).then_some(()).ok_or_else(|| {
+        ErrorKind::Conflict.because(
+            "that gateway has as many volumes and exports as a manager can list to it; detach some, \
+             or use another gateway",
+        )
+    })
 }
 
 pub fn check_name(name: &str, what: &str) -> Result<(), Error> {

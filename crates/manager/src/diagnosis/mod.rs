@@ -30,6 +30,8 @@ use crate::{COPIES, Config};
 
 /// A sentence names this many things, and counts the rest.
 const MOST_NAMED: usize = 6;
+/// Some are about one volume each.
+const MOST_PROBLEMS: usize = 1000;
 
 /// `hindrance` is why the map is not known to be current, if it is not.
 pub fn status(
@@ -63,6 +65,10 @@ pub fn status(
     status.healthy = settled && groups_well;
     examine_balance(view, &need, &mut status);
     status.problems.sort_by_key(|problem| problem.severity);
+    if let Some(more @ 1..) = status.problems.len().checked_sub(MOST_PROBLEMS) {
+        status.problems.truncate(MOST_PROBLEMS);
+        status.warn(format!("There are {more} more problems."), "Mend those above, and ask again.");
+    }
     status
 }
 

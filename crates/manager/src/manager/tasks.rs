@@ -20,6 +20,8 @@ use crate::mirror::{Edit, Record};
 
 /// Several times the proposals of a rack's failure at the largest size.
 const MOST_TASKS: usize = 1 << 16;
+/// With one list of grants. The lane asks for the rest in its next report.
+const MOST_ROUTES: usize = 16_384;
 const TASK_LIFE: Duration = Duration::from_secs(2);
 
 pub struct Task {
@@ -176,6 +178,7 @@ impl Manager {
             let permits = self.map.permits(lane.gateway, grant).into_iter();
             permits.map(|permit| (grant.volume.id, self.key.sign(permit)))
         });
+        let groups = groups.into_iter().take(MOST_ROUTES).collect();
         let (permits, routes) = (permits.collect(), self.map.routes(groups));
         let versions = self.map.version_vector(self.fleet.version_known_to(lane).as_slice());
         self.answer(

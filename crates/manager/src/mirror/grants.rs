@@ -1,6 +1,9 @@
 //! What each lane is told to serve: its attached and visited volumes, and its exports of snapshots.
 //!
-//! Invariant: an export names the present shape of every volume that it reads.
+//! Invariant: an export names the present shape of every volume that it reads. A lane's grants
+//! fit in one message: a gateway is given only so many, and its exports share the room for baselines.
+
+use std::collections::BTreeMap;
 
 use holdfast_block::{LayerId, Layers, VolumeId};
 use holdfast_map::{Backing, CacheMode, GatewayId, Grant, LaneId, Source, Visits, VolumeSpec};
@@ -8,20 +11,48 @@ use holdfast_map::{Backing, CacheMode, GatewayId, Grant, LaneId, Source, Visits,
 use super::{History, Mirror, Snapshot, VolumeRecord};
 use crate::LONGEST_NAME;
 
+/// These two and a message's routes add up to less than [`holdfast_wire::frame::MAX_BODY_BYTES`].
+/// The first is for a whole gateway, because it may restart with fewer lanes.
+const GRANTS_BYTES: usize = 16 << 20;
+const BASELINES_BYTES: usize = 6 << 20;
+/// The most that each of these takes in a message, with its permit.
+const GRANT_BYTES: usize = 512;
+const SOURCE_BYTES: usize = 256;
+const RUN_BYTES: usize = 10;
+
 impl Mirror {
     pub fn grants(&self, lane: LaneId) -> Vec<Grant> {
-        let served = (lane.gateway, VolumeId(0))..=(lane.gateway, VolumeId::MAX);
-        (self.served_by_gateway.range(served))
-            .filter(|&(&(gateway, id), _)| self.lane_at(gateway, id) == Some(lane))
-            .filter_map(|(&(_, id), owner)| {
-                let volume = self.volumes.get(owner)?;
-                match self.lane_of(volume) {
-                    _ if id != *owner => self.export(volume, id),
-                    Some(owner) if owner != lane => Some(visit(volume, owner)),
-                    owner => owner.map(|_| attachment(volume)),
-                }
-            })
-            .collect()
+        let served = || {
+            let all = self.served_at(lane.gateway);
+            all.filter(move |&(id, _)| self.lane_at(lane.gateway, id) == Some(lane))
+        };
+        let exports = served().filter(|(id, volume)| *id != volume.spec.id).count();
+        let grant = |(id, volume): (VolumeId, &VolumeRecord)| match self.lane_of(volume) {
+            _ if id != volume.spec.id => self.export(volume, id, BASELINES_BYTES / exports),
+            Some(owner) if owner != lane => Some(visit(volume, owner)),
+            owner => owner.map(|_| attachment(volume)),
+        };
+        served().filter_map(grant).collect()
+    }
+
+    pub fn has_room_for_a_grant(&self, gateway: GatewayId) -> bool {
+        let source_bytes = |layers: &Layers| SOURCE_BYTES + 2 * RUN_BYTES * layers.run_count();
+        let size_bytes = |(id, volume): (VolumeId, &VolumeRecord)| {
+            let exported = (id != volume.spec.id).then(|| volume.history.exported_as(id)).flatten();
+            let parents = volume.history.parents.iter().map(|parent| &parent.layers);
+            let sources = exported.map(|it| &it.layers).into_iter().chain(parents);
+            GRANT_BYTES
+                + RUN_BYTES * volume.spec.below.run_count()
+                + sources.map(source_bytes).sum::<usize>()
+        };
+        self.served_at(gateway).map(size_bytes).sum::<usize>() < GRANTS_BYTES
+    }
+
+    /// The id of each volume or export that the gateway serves, and the record that has it.
+    fn served_at(&self, gateway: GatewayId) -> impl Iterator<Item = (VolumeId, &VolumeRecord)> {
+        let served =
+            self.served_by_gateway.range((gateway, VolumeId(0))..=(gateway, VolumeId::MAX));
+        served.filter_map(|(&(_, id), owner)| Some((id, self.volumes.get(owner)?)))
     }
 
     /// The lane that would serve a volume or export on this gateway.
@@ -29,17 +60,14 @@ impl Mirror {
         Some(self.gateways.get(&gateway)?.lane_of(id))
     }
 
-    fn export(&self, volume: &VolumeRecord, id: VolumeId) -> Option<Grant> {
-        let history = &volume.history;
-        let (.., snapshot) = history.exports().find(|&(_, export, _)| export == id)?;
+    fn export(&self, volume: &VolumeRecord, id: VolumeId, baselines_bytes: usize) -> Option<Grant> {
+        let snapshot = volume.history.exported_as(id)?;
         let shaped = |source: Source| {
             let shape = self.volumes.get(&source.volume)?.history.shape;
             Some(Source { shape, ..source })
         };
         let sources = volume.sources(snapshot).map(shaped).collect::<Option<_>>()?;
-        let baselines = (history.snapshots.iter())
-            .filter(|other| other.name != snapshot.name && history.is_ready(other))
-            .map(|other| (other.name.clone(), other.layers.differences(&snapshot.layers)));
+        let baselines = baselines(&volume.history, snapshot, baselines_bytes);
         let spec = VolumeSpec {
             id,
             name: volume.export_name(snapshot, id),
@@ -50,10 +78,24 @@ impl Mirror {
             cache: CacheMode::WriteThrough,
             limits: Default::default(),
         };
-        let backing = Backing { sources, flatten: false, baselines: baselines.collect() };
+        let backing = Backing { sources, flatten: false, baselines };
         let (visiting, visits) = (None, Visits::default());
         Some(Grant { volume: spec, generation: 1, releasing: false, backing, visiting, visits })
     }
+}
+
+/// The other snapshots, oldest first. If they do not all fit, those nearest in time are kept.
+fn baselines(history: &History, own: &Snapshot, mut room_bytes: usize) -> Vec<(String, Layers)> {
+    let is_baseline = |other: &&Snapshot| other.top() != own.top() && history.is_ready(other);
+    let mut others: Vec<_> = history.snapshots.iter().filter(is_baseline).collect();
+    others.sort_by_key(|other| other.top().0.abs_diff(own.top().0));
+    let fitting = others.into_iter().map_while(|other| {
+        let layers = other.layers.differences(&own.layers);
+        room_bytes =
+            room_bytes.checked_sub(other.name.len() + 3 + RUN_BYTES * layers.run_count())?;
+        Some((other.top(), (other.name.clone(), layers)))
+    });
+    fitting.collect::<BTreeMap<_, _>>().into_values().collect()
 }
 
 fn attachment(volume: &VolumeRecord) -> Grant {

@@ -86,6 +86,10 @@ impl History {
         self.tidying.iter().chain(&self.sealing)
     }
 
+    pub fn exported_as(&self, id: VolumeId) -> Option<&Snapshot> {
+        self.exports().find_map(|(_, export, snapshot)| (export == id).then_some(snapshot))
+    }
+
     pub fn exports(&self) -> impl Iterator<Item = (GatewayId, VolumeId, &Snapshot)> {
         self.snapshots.iter().flat_map(|it| it.exports.iter().map(move |&(at, id)| (at, id, it)))
     }

@@ -1,10 +1,13 @@
 //! Nothing that managers write, read or send grows without bound as the map does.
 
-use holdfast_manager::api::{Request, Response, SnapshotInfo};
+use holdfast_block::LayerId;
+use holdfast_manager::api::{PAGE_ITEMS, Request, Response, SnapshotInfo};
 use holdfast_manager::etcd::{Change, Event, Swap};
+use holdfast_wire::frame::MAX_BODY_BYTES;
 
 use crate::snapshots::{clone, delete, rollback, run, take, world_with};
-use crate::world::{Seat, World, assert_says};
+use crate::volumes::{attach, grants, start};
+use crate::world::{Seat, World, assert_says, create};
 
 /// The most bytes that any one transaction writes, until the requests' work is done.
 fn largest_write(world: &mut World, requests: impl IntoIterator<Item = Request>) -> usize {
@@ -88,4 +91,59 @@ fn a_volume_that_lacks_a_page_is_refused() {
     for manager in [0, 1] {
         assert_says(&world.status(manager), "is damaged");
     }
+}
+
+#[test]
+fn rollbacks_do_not_lengthen_reads_for_ever() {
+    let mut world = world_with("db");
+    let name = |n: u64| format!("db@s{n}");
+    run(&mut world, [take(&name(0)), take("db@aside")]);
+    for n in 0..60 {
+        run(&mut world, [rollback(&name(n), n), take(&name(n + 1)), delete(&name(n))]);
+    }
+    start(&mut world, 0, "a", 1);
+    world.volume(0, attach("a", false));
+    let below = grants(&mut world, "a").remove(0).volume.below;
+    assert!(below.run_count() <= 17, "{below:?}");
+    assert!(
+        below.contains(LayerId(0)) && !below.contains(LayerId(1)),
+        "it reads db@aside: {below:?}"
+    );
+}
+
+#[test]
+fn a_lane_with_many_exports_is_offered_the_nearest_baselines() {
+    let mut world = world_with("db");
+    start(&mut world, 0, "a", 1);
+    let name = |n: usize| format!("db@{n:048}");
+    ask_all(&mut world, (0..1000).map(|n| take(&name(n))));
+    let export = |n| Request::Export { snapshot: name(n).parse().unwrap(), gateway: None };
+    ask_all(&mut world, [export(500)]);
+    assert_eq!(grants(&mut world, "a")[0].backing.baselines.len(), 999);
+
+    for n in 0..250 {
+        world.call(0, export(n)).unwrap();
+        world.to_lanes.clear();
+    }
+    let all = grants(&mut world, "a");
+    assert!(postcard::to_stdvec(&all).unwrap().len() < MAX_BODY_BYTES / 5);
+    let middle = all.iter().find(|it| it.backing.sources[0].layers.highest() == Some(LayerId(500)));
+    let has = |n| middle.unwrap().backing.baselines.iter().any(|it| name(n).ends_with(&it.0));
+    assert!(has(499) && has(501) && !has(0));
+}
+
+#[test]
+fn listings_come_in_pages() {
+    let mut world = world_with("db");
+    let name = |n: usize| format!("v{n:04}");
+    let calls = Vec::from_iter((0..PAGE_ITEMS).map(|n| world.ask(0, create(&name(n), 4096, 1))));
+    calls.into_iter().for_each(|call| drop(world.answer(call).unwrap()));
+    let mut names_after = |after| match world.call(0, Request::List { after }) {
+        Ok(Response::Volumes(page)) => Vec::from_iter(page.into_iter().map(|it| it.name)),
+        other => panic!("{other:?}"),
+    };
+    let first = names_after(None);
+    assert_eq!(first.len(), PAGE_ITEMS);
+    assert_eq!(names_after(first.last().cloned()), [name(PAGE_ITEMS - 1)]);
+    assert_eq!(names_after(Some(name(PAGE_ITEMS - 1))), [""; 0]);
 }

@@ -104,9 +104,13 @@ impl Process {
             Reactor::new(Endpoint::Manager(id), cluster, &keyring, Some(bind(addresses.wire)?))?;
         let (inbox, sender) = Inbox::new(reactor.registry())?;
         let (runtime, own) = (worker("etcd")?, usize::from(id.0));
-        let managers = Client::with_keyring(cluster, Ok(keyring.clone())).of_each_manager();
-        for (index, other) in managers.into_iter().enumerate().filter(|&(index, _)| index != own) {
-            runtime.spawn(probes::follow_manager(index, other, sender.clone()));
+        for other in (0..cluster.managers.len()).filter(|&index| index != own) {
+            runtime.spawn(probes::follow_manager(
+                other,
+                cluster.clone(),
+                keyring.clone(),
+                sender.clone(),
+            ));
         }
         let etcd = Etcd::start(&cluster.etcd, runtime, sender.clone())?;
         let mut core = Manager::new(now(), config, permit_key(&keyring), entropy());

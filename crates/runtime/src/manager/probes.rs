@@ -3,24 +3,34 @@
 //! Invariant: each is asked by a task of its own, so one that is frozen delays news of no other.
 //! Silence counts against a peer only if this process was running to hear it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use etcd_client::{Client as EtcdClient, Error};
 use holdfast_manager::api::{EtcdDatabase, Peer, PeerCondition, PeerState};
+use holdfast_trust::Keyring;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::Client;
 use super::inbox::{Input, Sender};
-use crate::now;
+use crate::{ClusterFile, now};
 
 const PERIOD: Duration = Duration::from_millis(400);
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// `client` knows only that manager.
-pub async fn follow_manager(index: usize, client: Client, core: Sender) {
+/// Each question has a connection of its own. One that was kept would go on showing this manager's
+/// old credential after a rotation.
+pub async fn follow_manager(
+    index: usize,
+    cluster: ClusterFile,
+    keyring: Arc<Keyring>,
+    core: Sender,
+) {
     let probe = || {
-        let client = client.clone();
+        let client = Client::with_keyring(&cluster, Ok(keyring.clone()))
+            .of_each_manager()
+            .swap_remove(index);
         async move {
             match spawn_blocking(move || client.readiness(PATIENCE)).await {
                 Ok(Ok(Ok(()))) => PeerState::ready(),

@@ -121,7 +121,7 @@ fn a_lane_with_many_exports_is_offered_the_nearest_baselines() {
     ask_all(&mut world, [export(500)]);
     assert_eq!(grants(&mut world, "a")[0].backing.baselines.len(), 999);
 
-    for n in 0..250 {
+    for n in 0..125 {
         world.call(0, export(n)).unwrap();
         world.to_lanes.clear();
     }

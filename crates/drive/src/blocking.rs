@@ -67,3 +67,50 @@ pub fn execute(
     let completion = wait(drive, now).expect("the simulated drive hangs");
     completion.result.map(|()| completion.buffer)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sim::{SimConfig, SimDrive};
+
+    /// Submits some barriers, and is done after some completions.
+    struct Job {
+        unsent: u64,
+        awaited: u64,
+    }
+
+    impl Machine for Job {
+        type Output = ();
+
+        fn poll_io(&mut self) -> Option<Request> {
+            self.unsent = self.unsent.checked_sub(1)?;
+            Some(Request { tag: 0, operation: Operation::Barrier })
+        }
+
+        fn handle_completion(&mut self, _: Completion) {
+            self.awaited -= 1;
+        }
+
+        fn poll_done(&mut self) -> Option<()> {
+            (self.awaited == 0).then_some(())
+        }
+    }
+
+    #[test]
+    fn a_job_runs_to_its_end() {
+        let mut drive = SimDrive::new(1, SimConfig::default());
+        run(&mut drive, &mut Time(0), Job { unsent: 3, awaited: 3 });
+        assert_eq!(drive.counters().barriers, 3);
+    }
+
+    /// On a real drive it would hang instead.
+    #[test]
+    #[should_panic(expected = "waits for nothing")]
+    fn a_job_that_waits_for_nothing_is_caught() {
+        run(
+            &mut SimDrive::new(1, SimConfig::default()),
+            &mut Time(0),
+            Job { unsent: 3, awaited: 4 },
+        );
+    }
+}

@@ -88,3 +88,22 @@ impl std::fmt::Debug for Buffer {
         write!(f, "Buffer({} blocks)", self.blocks())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_is_whole_aligned_blocks() {
+        let mut buffer = Buffer::copy_of(&[7; BLOCK_BYTES + 1]);
+        assert_eq!(format!("{buffer:?}"), "Buffer(2 blocks)");
+        assert!(buffer.as_ptr().addr().is_multiple_of(BLOCK_BYTES));
+        assert_eq!(buffer.block(1)[..2], [7, 0]);
+        buffer.block_mut(1)[1] = 9;
+        assert_eq!(buffer.as_ref()[BLOCK_BYTES..][..3], [7, 9, 0]);
+        buffer.resize(1);
+        buffer.resize(3);
+        assert_eq!((buffer.blocks(), buffer.block(0)[0], buffer.block(1)[0]), (3, 7, 0));
+        assert!(Buffer::with_capacity(5).capacity() >= 5);
+    }
+}

@@ -5,18 +5,21 @@ mod loop_device;
 use std::collections::BTreeSet;
 use std::fs;
 use std::mem::MaybeUninit;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use holdfast_block::{BLOCK_BYTES, Time};
 use holdfast_drive::blocking::{execute, wait};
 use holdfast_drive::real::{self, Engine};
-use holdfast_drive::sim::{self, CutReport, Faults, Latency};
+use holdfast_drive::sim::{self, CutReport, Faults, Latency, SimConfig, SimDrive};
 use holdfast_drive::{
-    AccessError, Buffer, Drive, DriveError, Kind, Operation, Request, create, open,
+    AccessError, Buffer, Drive, DriveError, Kind, Operation, Request, Route, create, open,
 };
 use loop_device::LoopDevice;
-use rustix::event::{Timespec, epoll};
+use rustix::event::{PollFd, PollFlags, Timespec, epoll};
+use rustix::fs::OFlags;
+use rustix::io::FdFlags;
 use tempfile::TempDir;
 
 const BLOCKS: u64 = 2048;
@@ -138,6 +141,97 @@ fn wrong_paths_are_refused() {
     assert_eq!(fs::metadata(&path).unwrap().len(), BYTES);
     assert!(matches!(open(directory.path(), SIM), Err(AccessError::NotADrive { .. })));
     assert!(matches!(open(&directory.path().join("no"), SIM), Err(AccessError::Missing { .. })));
+    // A file is no directory, and a running program cannot be opened for writing.
+    for unusable in [path.join("below"), std::env::current_exe().unwrap()] {
+        assert!(matches!(open(&unusable, SIM), Err(AccessError::Io { .. })));
+    }
+}
+
+#[test]
+fn a_drive_file_is_written_out_unless_it_is_simulated() {
+    let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    // The other tests use only absolute paths.
+    std::env::set_current_dir(&directory).unwrap();
+    let bytes = BYTES + BLOCK_BYTES as u64;
+    let [real, simulated] = [("real", Kind::File), ("simulated", SIM)].map(|(name, kind)| {
+        create(name.as_ref(), bytes + 1, kind).unwrap();
+        fs::metadata(name).unwrap()
+    });
+    assert_eq!((real.len(), simulated.len()), (bytes, bytes));
+    assert!(real.blocks() * 512 >= bytes && simulated.blocks() * 512 < bytes / 2);
+}
+
+/// Whether this process has `path` open with O_DIRECT.
+fn is_open_directly(path: &Path) -> bool {
+    let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    descriptors.filter(|fd| fs::read_link(fd.path()).is_ok_and(|target| target == path)).any(|fd| {
+        let info = fs::read_to_string(Path::new("/proc/self/fdinfo").join(fd.file_name())).unwrap();
+        let flags = info.lines().find_map(|line| line.strip_prefix("flags:")).unwrap();
+        u32::from_str_radix(flags.trim(), 8).unwrap() & OFlags::DIRECT.bits() != 0
+    })
+}
+
+/// Does each operation in turn, and returns the routes that were taken, each with its count.
+fn routes_of(drive: &mut dyn Drive, operations: Vec<Operation>) -> Vec<(Route, u64)> {
+    for operation in operations {
+        execute(drive, &mut Time(0), operation).unwrap();
+    }
+    assert_eq!(drive.wake_at(), None, "an idle drive must let its caller sleep");
+    let routes = [Route::RingFsync, Route::RingDsync, Route::Flusher, Route::Pool, Route::Inline];
+    routes.map(|it| (it, drive.syncs(it))).into_iter().filter(|(_, count)| *count > 0).collect()
+}
+
+#[test]
+fn a_drive_takes_the_routes_that_suit_its_place_and_its_load() {
+    let operations = || {
+        let light = [write(0, 1, true), write(1, 1, true), read(0, 1), Operation::Barrier];
+        let busy = (0..5).map(|block| write(block, 1, false)).chain([Operation::Barrier]);
+        light.into_iter().chain(busy).chain([Operation::Barrier]).collect()
+    };
+    let (_directory, path) = drive_file(Kind::File);
+    let in_ring = [(Route::RingFsync, 1), (Route::RingDsync, 2), (Route::Flusher, 2)];
+    let mut ring = real::open(&path, Some(Engine::Ring)).unwrap();
+    assert_eq!(routes_of(&mut *ring, operations()), in_ring);
+    drop(ring);
+    assert_eq!(
+        routes_of(&mut *open(&path, Kind::Threads).unwrap(), operations()),
+        [(Route::Pool, 5)]
+    );
+    assert_eq!(routes_of(&mut SimDrive::new(BLOCKS, SimConfig::default()), operations()), []);
+
+    let memory = TempDir::new_in("/dev/shm").unwrap();
+    let path = memory.path().join("drive");
+    create(&path, BYTES, Kind::File).unwrap();
+    let mut inline = open(&path, Kind::File).unwrap();
+    assert_eq!(routes_of(&mut *inline, operations()), [(Route::Inline, 5)]);
+    assert!(!is_open_directly(&path));
+}
+
+#[test]
+fn a_drive_on_a_disk_bypasses_the_page_cache() {
+    let (_directory, path) = drive_file(Kind::File);
+    let is_on_a_disk =
+        rustix::fs::statfs(&path).unwrap().f_type != rustix::fs::statfs("/dev/shm").unwrap().f_type;
+    let direct =
+        fs::File::options().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(&path);
+    let is_possible = is_on_a_disk && direct.map(drop).is_ok();
+    let _drive = open(&path, Kind::File).unwrap();
+    assert_eq!(is_open_directly(&path.canonicalize().unwrap()), is_possible);
+}
+
+/// An event loop that has submitted a request sleeps only until the drive's alarm.
+#[test]
+fn a_request_that_has_not_been_started_or_needs_no_kernel_sets_an_alarm() {
+    let (_directory, path) = drive_file(Kind::File);
+    for engine in [Engine::Ring, Engine::Inline] {
+        let (mut drive, mut now) = (real::open(&path, Some(engine)).unwrap(), Time(5));
+        for block in [0, BLOCKS] {
+            drive.submit(now, Request { tag: 0, operation: read(block, 1) });
+            assert!(drive.wake_at().is_some_and(|at| at <= now + Duration::from_millis(1)));
+            wait(&mut *drive, &mut now).unwrap();
+            assert_eq!(drive.wake_at(), None);
+        }
+    }
 }
 
 #[test]
@@ -176,6 +270,40 @@ fn a_full_cache_writes_back_its_oldest_blocks() {
 }
 
 #[test]
+fn a_long_write_is_undone_in_the_right_places_even_where_the_log_wraps() {
+    let mut reverted = 0;
+    for seed in 0..30 {
+        let (_directory, path) = drive_file(SIM);
+        let fill = |byte, blocks| {
+            let buffer = Buffer::copy_of(&vec![byte; blocks * BLOCK_BYTES]);
+            Operation::Write { block: 0, buffer, fua: false }
+        };
+        let earlier = (1..=4).flat_map(|byte| [fill(byte, 2045), Operation::Barrier]);
+        run_and_die(&path, earlier.chain([fill(9, 40)]));
+        let CutReport { dropped, unreadable, .. } = sim::power_cut(&path, seed).unwrap();
+        if (dropped, unreadable) == (1, 0) {
+            assert!(fs::read(&path).unwrap()[..2045 * BLOCK_BYTES] == vec![4; 2045 * BLOCK_BYTES]);
+            reverted += 1;
+        }
+        if reverted == 2 {
+            return;
+        }
+    }
+    panic!("too few cuts dropped the write");
+}
+
+#[test]
+fn a_record_that_a_kill_left_half_written_undoes_nothing() {
+    let (_directory, path) = drive_file(SIM);
+    run_and_die(&path, [write(0, 1, false)]);
+    let log = path.with_added_extension("cache");
+    let mut bytes = fs::read(&log).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&log, bytes).unwrap();
+    assert_eq!(sim::power_cut(&path, 1).unwrap(), CutReport::default());
+}
+
+#[test]
 fn a_replaced_drive_file_is_not_touched_by_the_old_cache() {
     for (seed, replacement) in (0..20).zip([0, 7].into_iter().cycle()) {
         let (_directory, path) = drive_file(SIM);
@@ -184,6 +312,22 @@ fn a_replaced_drive_file_is_not_touched_by_the_old_cache() {
         assert_eq!(sim::power_cut(&path, seed).unwrap(), CutReport::default());
         assert!(fs::read(&path).unwrap().iter().all(|byte| *byte == replacement));
     }
+}
+
+/// An event loop kicks and then sleeps on the descriptor, without looking at `wake_at`.
+#[test]
+fn a_simulated_drive_takes_its_time_and_then_wakes_its_caller() {
+    let (_directory, path) = drive_file(SIM);
+    let flush = Duration::from_millis(3);
+    let mut drive = open(&path, Kind::Sim(Latency::flushing_in(flush))).unwrap();
+    drive.submit(Time(0), Request { tag: 0, operation: Operation::Barrier });
+    drive.kick();
+    assert_eq!(drive.wake_at(), Some(Time(0) + flush));
+    let fd = drive.wake_fd().unwrap();
+    let patience = Timespec { tv_sec: 120, tv_nsec: 0 };
+    let mut readable = [PollFd::from_borrowed_fd(fd, PollFlags::IN)];
+    assert_eq!(rustix::event::poll(&mut readable, Some(&patience)), Ok(1));
+    assert!(rustix::io::fcntl_getfd(fd).unwrap().contains(FdFlags::CLOEXEC));
 }
 
 #[test]
@@ -206,11 +350,14 @@ fn a_running_drive_can_be_watched_hung_and_failed_from_outside() {
 }
 
 #[test]
-fn a_partition_that_straddles_physical_sectors_is_refused() {
+fn a_partition_that_straddles_physical_sectors_or_a_disk_that_is_in_use_is_refused() {
     let (_directory, path) = drive_file(Kind::File);
     let Some(disk) = LoopDevice::attach(&path) else { return };
     let (straddling, aligned) = (disk.add_partition(1, 63), disk.add_partition(2, 4096));
     assert!(matches!(open(&straddling, Kind::File), Err(AccessError::Misaligned { .. })));
-    open(&aligned, Kind::File).unwrap();
+    let partition = open(&aligned, Kind::Threads).unwrap();
+    // No file lock is shared between a partition and its disk, so this is the kernel's refusal.
+    assert!(matches!(open(disk.path(), Kind::File), Err(AccessError::Locked { .. })));
+    drop(partition);
     open(disk.path(), Kind::File).unwrap();
 }

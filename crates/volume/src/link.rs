@@ -3,6 +3,9 @@
 //! Invariant: a liveness proof is dated from when its challenge was sent. Unlike the time of its arrival,
 //! this cannot flatter a shard whose words sat in a queue or in a paused gateway.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;

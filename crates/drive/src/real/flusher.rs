@@ -105,6 +105,28 @@ mod tests {
     }
 
     #[test]
+    fn it_follows_its_caller_from_core_to_core() {
+        let mut flusher = Flusher::start(tempfile::tempfile().unwrap()).unwrap();
+        let allowed = rustix::thread::sched_getaffinity(None).unwrap();
+        for core in (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).take(2) {
+            let mut only = CpuSet::new();
+            only.set(core);
+            sched_setaffinity(None, &only).unwrap();
+            flush(&mut flusher).unwrap();
+            assert_eq!(rustix::thread::sched_getaffinity(Some(flusher.thread)), Ok(only));
+        }
+    }
+
+    #[test]
+    fn a_thread_that_has_gone_is_a_failure() {
+        let mut flusher = Flusher::start(tempfile::tempfile().unwrap()).unwrap();
+        // The thread ends when nobody can send it requests any more.
+        flusher.requests = mpsc::sync_channel(1).0;
+        while poll(&mut [PollFd::new(&flusher.outcomes.as_fd(), PollFlags::IN)], None).is_err() {}
+        assert_eq!(flusher.take_outcome(), Some(Err(DriveError::IO)));
+    }
+
+    #[test]
     fn each_request_gets_the_kernels_own_answer_once() {
         let mut good = Flusher::start(tempfile::tempfile().unwrap()).unwrap();
         let mut unflushable = Flusher::start(File::open("/dev/null").unwrap()).unwrap();

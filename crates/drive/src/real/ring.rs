@@ -281,6 +281,13 @@ mod tests {
     }
 
     #[test]
+    fn a_write_is_done_once_transferred_unless_its_fua_is_untrusted() {
+        for (fua, trust_fua) in [(false, false), (false, true), (true, true)] {
+            assert_eq!(writing(fua).advance(8192, trust_fua), Some(Ok(())));
+        }
+    }
+
+    #[test]
     fn untrusted_fua_takes_a_sync_which_is_never_retried() {
         let (mut slot, errno) = (writing(true), Errno::AGAIN.raw_os_error());
         assert_eq!(slot.advance(8192, false), None);

@@ -52,3 +52,19 @@ fn transfer(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn an_interrupted_transfer_goes_on_and_a_failed_one_does_not() {
+        let outcome = |first: Errno| {
+            let mut answers = [Err(first.into()), Ok(BLOCK_BYTES)].into_iter();
+            transfer(0, BLOCK_BYTES, |_, _| answers.next().unwrap())
+        };
+        assert_eq!((outcome(Errno::INTR), outcome(Errno::IO)), (Ok(()), Err(DriveError::IO)));
+    }
+}

@@ -2,6 +2,8 @@
 //!
 //! Invariant: each test first shows that it has reached its corner.
 
+use std::time::Duration;
+
 use holdfast_block::{Extent, GroupId};
 use holdfast_drive::sim::SimDrive;
 use holdfast_store::{Change, Entry, OpenError, Refusal, Tuning};
@@ -19,7 +21,12 @@ fn hundreds_of_lives_too_short_for_a_checkpoint() {
             Tuning { journal_blocks: 400, checkpoint_blocks: 400, ..Tuning::for_drive(SMALL) };
         let mut rig = Rig::formatted(seed, 2 * SMALL, tuning);
         for life in 1..300 {
+            let began = rig.now;
             rig.commit(write(object(0), life % 256, 1, life.into()));
+            assert!(
+                rig.now - began < Duration::from_millis(400),
+                "it waited for the store to idle"
+            );
             tally.add("commits that needed a checkpoint", rig.store().stats().checkpoints);
             rig.power_cut();
             rig.open(false).unwrap();

@@ -3,10 +3,12 @@
 //! Invariant: every run follows from one seed. A failure prints it, and `HOLDFAST_SEEDS=N` replays
 //! it; `HOLDFAST_SEEDS=A..B` runs other seeds, or more of them.
 
+mod batching;
 mod budgets;
 mod campaign;
 mod layers;
 mod model;
+mod reopening;
 mod rig;
 mod unreadable;
 mod workload;

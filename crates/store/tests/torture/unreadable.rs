@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use holdfast_block::BLOCK_BYTES;
 use holdfast_drive::sim::{Faults, Image, UNREADABLE};
-use holdfast_drive::{Drive, blocking};
+use holdfast_drive::{Buffer, Completion, Drive, DriveError, Operation, Request, blocking};
 use holdfast_store::{Failure, OpenError};
 
 use crate::model::{Damage, Value, pattern};
@@ -144,4 +144,24 @@ fn a_drive_that_fails_every_read_for_a_while_loses_nothing() {
     rig.drive.set_faults(Faults::default());
     rig.open(false).unwrap();
     assert_eq!(rig.verify_whole(), rig.history.current);
+}
+
+#[test]
+fn a_read_error_is_not_believed_until_its_control_has_returned() {
+    let mut rig = sealed_overwrite();
+    let (mut recovery, mut controls) = (rig.recovery(true), Vec::new());
+    let failed = |tag| Completion { tag, buffer: Buffer::default(), result: Err(DriveError::IO) };
+    while let Some(Request { tag, operation }) = recovery.poll_io() {
+        if !recovery.is_replaying() {
+            rig.drive.submit(rig.now, Request { tag, operation });
+            recovery.handle_completion(blocking::wait(&mut rig.drive, &mut rig.now).unwrap());
+        } else if let Operation::Read { block: 0 | 1, .. } = operation {
+            controls.push(tag);
+        } else {
+            assert!(matches!(operation, Operation::Read { .. }), "it has given the journal up");
+            recovery.handle_completion(failed(tag));
+        }
+    }
+    controls.into_iter().for_each(|tag| recovery.handle_completion(failed(tag)));
+    assert_eq!(recovery.poll_done().unwrap().err(), Some(Failure::ErraticReads.into()));
 }

@@ -9,5 +9,7 @@ mod ordering;
 mod primary;
 mod random;
 mod restarts;
+mod retaining;
 mod rig;
 mod sharing;
+mod streams;

@@ -129,11 +129,12 @@ impl Rig {
         self.lane.connect(CLIENT, VOLUME, Origin::Local(GUEST)).unwrap();
     }
 
-    /// Replaces the lane with that of a new process, which has yet to hear from anyone.
-    pub fn kill(&mut self) {
+    /// Replaces the lane with that of a new process, which has yet to hear from anyone. Returns the old one.
+    pub fn kill(&mut self) -> Lane {
         self.host.revive();
         self.starts += 1;
-        self.lane = start_lane(self.now, &self.host, self.limits, self.starts);
+        let lane = start_lane(self.now, &self.host, self.limits, self.starts);
+        std::mem::replace(&mut self.lane, lane)
     }
 
     pub fn restart(&mut self) {

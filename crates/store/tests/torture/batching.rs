@@ -1,0 +1,162 @@
+//! When the journal starts a batch, a barrier or a seal. Getting these wrong costs commits time or
+//! the drive work, which no check of the store's contents can see.
+//!
+//! Invariant: a request completes, and time passes, only when the test says so.
+
+use std::time::Duration;
+
+use holdfast_drive::{Completion, Operation, Request, blocking};
+use holdfast_store::Tuning;
+
+use crate::rig::Rig;
+use crate::workload::{object, write};
+
+/// On a drive of this size, a batch of fewer than eight blocks counts as small.
+const BLOCKS: u64 = 32 << 10;
+
+struct ByHand {
+    rig: Rig,
+    held: Vec<Request>,
+    writes: u64,
+}
+
+fn is_barrier(operation: &Operation) -> bool {
+    matches!(operation, Operation::Barrier)
+}
+
+fn is_superblock(operation: &Operation) -> bool {
+    matches!(operation, Operation::Write { block: 0 | 1, .. })
+}
+
+impl ByHand {
+    fn new() -> Self {
+        let rig = Rig::formatted(1, BLOCKS, Tuning::for_drive(BLOCKS));
+        let mut it = Self { rig, held: Vec::new(), writes: 0 };
+        it.pass(Duration::ZERO);
+        assert!(it.held.is_empty(), "a store with nothing to do uses its drive");
+        it
+    }
+
+    fn pass(&mut self, span: Duration) {
+        self.rig.now = self.rig.now + span;
+        let now = self.rig.now;
+        self.held.extend(std::iter::from_fn(|| self.rig.store().poll_io(now)));
+    }
+
+    /// Submits a write, and returns how many journal blocks that sent to the drive.
+    fn write(&mut self, blocks: u16) -> u64 {
+        let before = self.journal_blocks();
+        self.writes += 1;
+        self.rig.submit(write(object(0), 0, blocks, self.writes)).unwrap();
+        self.pass(Duration::ZERO);
+        self.journal_blocks() - before
+    }
+
+    /// Completes the requests that are `wanted`, and any such that they lead to.
+    fn complete(&mut self, wanted: impl Fn(&Operation) -> bool) {
+        while let Some(position) = self.held.iter().position(|it| wanted(&it.operation)) {
+            let Request { tag, operation } = self.held.remove(position);
+            let now = self.rig.now;
+            let buffer = blocking::execute(&mut self.rig.drive, &mut now.clone(), operation);
+            let completion = Completion { tag, buffer: buffer.unwrap(), result: Ok(()) };
+            self.rig.store().handle_completion(now, completion);
+            self.pass(Duration::ZERO);
+        }
+    }
+
+    fn holds(&self, wanted: impl Fn(&Operation) -> bool) -> bool {
+        self.held.iter().any(|it| wanted(&it.operation))
+    }
+
+    fn journal_blocks(&mut self) -> u64 {
+        self.rig.store().stats().journal_blocks
+    }
+
+    /// Commits a write, and runs a checkpoint until its first superblock is on its way.
+    fn late_in_a_checkpoint() -> Self {
+        let mut it = Self::new();
+        it.write(1);
+        it.rig.store().request_checkpoint();
+        for _ in 0..500 {
+            it.complete(|operation| !is_superblock(operation));
+            it.pass(Duration::from_micros(50));
+        }
+        assert!(it.holds(is_superblock));
+        it
+    }
+
+    fn finish_everything_within(&mut self, milliseconds: u32) {
+        for _ in 0..milliseconds {
+            self.complete(|_| true);
+            self.pass(Duration::from_millis(1));
+        }
+    }
+}
+
+#[test]
+fn behind_another_batch_small_writes_gather_and_at_most_three_batches_are_writing() {
+    let mut it = ByHand::new();
+    assert_eq!([1, 1, 6, 1, 9, 8].map(|blocks| it.write(blocks)), [1, 0, 0, 1, 1, 0]);
+    it.complete(|operation| !is_barrier(operation));
+    assert_eq!(it.journal_blocks(), 4);
+}
+
+#[test]
+fn a_small_write_waits_for_a_barrier_unless_eight_in_a_row_have_been_slow() {
+    let mut it = ByHand::new();
+    let commit = |it: &mut ByHand, micros| {
+        it.write(1);
+        it.complete(|operation| !is_barrier(operation));
+        it.pass(Duration::from_micros(micros));
+        it.complete(is_barrier);
+    };
+    for (slow_barriers, is_written_at_once) in [(0, false), (7, false), (8, true), (0, false)] {
+        commit(&mut it, 999);
+        (0..slow_barriers).for_each(|_| commit(&mut it, 1000));
+        it.write(1);
+        it.complete(|operation| !is_barrier(operation));
+        assert_eq!(it.write(1), u64::from(is_written_at_once), "after {slow_barriers}");
+        it.complete(|_| true);
+    }
+}
+
+#[test]
+fn a_checkpoint_shares_the_barrier_of_a_batch_that_is_landing() {
+    let mut it = ByHand::late_in_a_checkpoint();
+    it.write(1);
+    it.complete(is_superblock);
+    for _ in 0..20 {
+        it.pass(Duration::from_millis(1));
+        assert!(!it.holds(is_barrier));
+    }
+    it.complete(|operation| !is_barrier(operation));
+    assert!(it.holds(is_barrier));
+}
+
+#[test]
+fn a_checkpoint_does_the_work_of_a_seal_only_for_what_it_covers() {
+    for later_writes in [0, 1] {
+        let mut it = ByHand::late_in_a_checkpoint();
+        (0..later_writes).for_each(|_| _ = it.write(1));
+        let before = it.journal_blocks();
+        it.finish_everything_within(200);
+        assert_eq!(it.rig.store().stats().checkpoints, 1);
+        assert_eq!(it.journal_blocks() - before, later_writes);
+    }
+}
+
+/// Other tests aim their power cuts by these reports.
+#[test]
+fn the_store_says_when_its_journal_wraps() {
+    let mut it = ByHand::new();
+    let ring = it.rig.store().layout().journal.clone();
+    let length = ring.end - ring.start;
+    for sequence in 0..2 * length + 9 {
+        assert_eq!(it.write(1), 1);
+        let starts_a_lap = sequence > 0 && sequence.is_multiple_of(length);
+        assert_eq!(it.rig.store().activity().journal_wrapping, starts_a_lap, "at {sequence}");
+        assert_eq!(it.rig.store().stats().journal_wraps, (sequence + 1) / length);
+        it.finish_everything_within(2);
+        assert!(!it.rig.store().activity().journal_wrapping);
+    }
+}

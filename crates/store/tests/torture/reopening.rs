@@ -1,0 +1,137 @@
+//! What recovery must find, and must leave behind for the next one, in corners that mutation testing
+//! showed the random histories to miss.
+//!
+//! Invariant: each test first shows that it has reached its corner.
+
+use holdfast_block::BLOCK_BYTES;
+use holdfast_drive::sim::Image;
+use holdfast_drive::{Drive, blocking};
+use holdfast_store::{Change, OpenError};
+
+use crate::model::{Step, pattern};
+use crate::rig::{Rig, SMALL, identity};
+use crate::workload::{change, object, write};
+
+/// Submits changes that take about a twentieth of a journal block each.
+fn submit_notes(rig: &mut Rig, sequences: std::ops::Range<u64>) {
+    for sequence in sequences {
+        let value = Some(vec![sequence as u8; 90].into());
+        rig.submit(change(Change::Note { name: 0, value }, sequence)).unwrap();
+    }
+}
+
+fn expect_all_that_is_acknowledged_to_be_durable(rig: &mut Rig) {
+    rig.run_until(|rig| rig.history.unacknowledged() == 0);
+    let mut twin = rig.twin(rig.drive.volatile().image_keeping(|_| false), 0);
+    twin.open(false).unwrap();
+    twin.verify_whole();
+}
+
+#[test]
+fn a_frame_may_be_split_anywhere_by_the_end_of_the_ring() {
+    let mut rig = Rig::small(1);
+    let ring = rig.store().layout().journal.clone();
+    let mut splits = std::collections::BTreeSet::new();
+    for frame in 0..200 {
+        submit_notes(&mut rig, 100 * frame + 1..100 * frame + 20 + frame * frame % 59);
+        while rig.start_one() {}
+        let writes: Vec<_> = rig.drive.in_flight().map(|it| it.range()).collect();
+        assert!(!writes.iter().any(|it| it.start < ring.end && it.end > ring.end));
+        if writes.iter().any(|it| it.start == ring.start) {
+            splits
+                .extend(writes.iter().filter(|it| it.end == ring.end).map(|it| it.end - it.start));
+        }
+        expect_all_that_is_acknowledged_to_be_durable(&mut rig);
+    }
+    assert!(splits.len() >= 2, "frames were split only after {splits:?} blocks");
+}
+
+/// The checkpoint saves the frames before its cut, which are then never written. This one follows.
+#[test]
+fn a_frame_that_waits_just_beyond_a_checkpoints_cut_is_still_written() {
+    let mut rig = Rig::small(1);
+    submit_notes(&mut rig, 1..1500);
+    while rig.start_one() {}
+    assert!(rig.store().activity().checkpoint);
+    submit_notes(&mut rig, 1500..1501);
+    while rig.start_one() {}
+    assert_eq!(rig.store().stats().journal_blocks, 0);
+    expect_all_that_is_acknowledged_to_be_durable(&mut rig);
+}
+
+fn slots(rig: &Rig) -> [[[u8; BLOCK_BYTES]; 2]; 2] {
+    [0, 1].map(|slot| [slot, SMALL - 2 + slot].map(|at| *rig.drive.image().block(at)))
+}
+
+/// Opens the store, and returns the slot that this wrote.
+fn open_and_watch(rig: &mut Rig, salvage: bool) -> usize {
+    let before = slots(rig);
+    rig.open(salvage).unwrap();
+    let after = slots(rig);
+    let changed: Vec<_> = (0..2).filter(|&slot| before[slot] != after[slot]).collect();
+    let [slot] = changed[..] else { panic!("the slots {changed:?} changed") };
+    assert!(after[slot][0] == after[slot][1], "the two copies differ");
+    slot
+}
+
+#[test]
+fn each_opening_writes_both_copies_of_the_slot_that_it_does_not_rest_on() {
+    let mut rig = Rig::small(1);
+    assert_eq!([(); 4].map(|()| open_and_watch(&mut rig, false)), [1, 0, 1, 0]);
+}
+
+#[test]
+fn a_salvage_outranks_the_superblock_that_was_lost() {
+    let mut rig = Rig::small(1);
+    let newest = open_and_watch(&mut rig, false);
+    rig.commit(write(object(0), 0, 1, 1));
+    let mut image = rig.drive.image().clone();
+    let places = [newest as u64, SMALL - 2 + newest as u64];
+    places.iter().for_each(|&at| image.set_block(at, &pattern(0)));
+    let mut twin = rig.twin(image, 0);
+    assert!(matches!(twin.open(false), Err(OpenError::HistoryLost { .. })));
+    assert_eq!(open_and_watch(&mut twin, true), newest);
+    twin.open(false).expect("salvage is needed only once");
+}
+
+/// If the count came back, a drive that has lost acknowledged changes would vote as if it had not.
+#[test]
+fn the_count_of_starts_that_a_salvage_reset_is_not_replayed_later() {
+    let mut rig = Rig::small(1);
+    rig.commit(Step::Starts(7));
+    (1..=4).for_each(|stamp| rig.commit(write(object(0), 0, 1, stamp)));
+    assert_eq!(rig.store().stats().checkpoints, 0);
+    let first = rig.store().layout().journal.start;
+    let mut image = rig.drive.image().clone();
+    [first + 2, first + 3].into_iter().for_each(|at| image.set_block(at, &pattern(0)));
+    let mut twin = rig.twin(image, 0);
+    for salvage in [true, false] {
+        twin.open(salvage).unwrap();
+        assert_eq!(twin.store().starts(), 0);
+    }
+}
+
+#[test]
+fn a_drive_that_has_grown_opens_as_it_was() {
+    let mut rig = Rig::small(1);
+    rig.commit(write(object(0), 0, 1, 1));
+    let mut grown = Image::blank(SMALL + 100);
+    (0..SMALL).for_each(|at| grown.set_block(at, rig.drive.image().block(at)));
+    let mut twin = rig.twin(grown, 0);
+    twin.open(false).unwrap();
+    twin.verify_whole();
+}
+
+/// A server that has two images of one drive must be able to stop the second in time.
+#[test]
+fn recovery_names_the_drive_before_it_writes_to_it() {
+    let mut rig = Rig::small(7);
+    let (mut recovery, writes) = (rig.recovery(false), rig.drive.counters().writes);
+    while recovery.drive().is_none() {
+        while let Some(request) = recovery.poll_io() {
+            rig.drive.submit(rig.now, request);
+        }
+        recovery.handle_completion(blocking::wait(&mut rig.drive, &mut rig.now).unwrap());
+    }
+    assert_eq!((recovery.drive(), rig.drive.counters().writes), (Some(identity(7).drive), writes));
+}

@@ -30,6 +30,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 
 - [Retain a write when it is acknowledged, and replay in order](retain-when-acknowledged.md)
 - [A write that is sent twice](resent-writes.md)
+- [Keeping a running guest's disk](keeping-a-guests-disk.md)
 - [When a flush that needs no message must stall](doubting-a-flush.md)
 - [vhost-user-blk, and where unanswered requests are recorded](vhost-user.md)
 - [Live migration: read through the owner, hand over through etcd](live-migration.md)

@@ -71,7 +71,13 @@ encryption forced on: 531 rounds of faults, with every promise kept and no faile
 
 | Replay with `holdfast simulate --profile` | At | What happens |
 |---|---|---|
-| `migrations --seed 211100067` | 0f1c4de | **Promise 3, read strictly.** A guest's process is killed with a write in flight. A new guest on the same host reads it once the copies hold it. The host and all servers lose power 0.2 ms later, and the write is gone. It was never answered or saved, but the block changed without a write. The likely cure is that a read waits for durability when the write is another guest's (`obscure`, in `volume/src/stream/writes.rs`). |
-| `migrations --seed 211102570` | 0f1c4de | A guest that boots again after a hypervisor's cut in the middle of a migration is refused, and gets I/O errors. No data is lost. The cause is not yet known. |
 | `discards --seed 111601235` | 5eb394b | A neighbour's small zeroing gets ENOSPC from a directory that one volume's trims have overcrowded. |
 | `ambush --seed 110909734` | 6ce5b28 | `accept-loss` is refused once for a stalled group, probably in the instant in which it reads its damaged blocks again. |
+
+**The two seeds of `migrations`, both at 0f1c4de, are mended**
+
+- 211100067 broke promise 3. A guest was killed with a write in flight, a new guest on the same host read that write, and a power cut
+  then undid it. A read now waits for durability unless the write is its own guest's. The test is
+  `a_new_guest_is_shown_no_unsaved_write_of_a_dead_one`.
+- 211102570 gave a healthy guest I/O errors, because its volume was handed to a host that had died after asking for it. A visitor must
+  now [take the volume itself](keeping-a-guests-disk.md#a-handover-to-the-dead).

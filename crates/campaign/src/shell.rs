@@ -74,6 +74,11 @@ impl Running {
         Ok(self.0.try_wait()?.is_some())
     }
 
+    /// `None` while it runs, or if a signal ended it.
+    pub fn exit_code(&mut self) -> Result<Option<i32>> {
+        Ok(self.0.try_wait()?.and_then(|status| status.code()))
+    }
+
     pub fn signal(&self, signal: Signal) -> Result<()> {
         Ok(kill_process(Pid::from_child(&self.0), signal)?)
     }

@@ -6,6 +6,10 @@ const UNITS: [&str; 6] = ["", "K", "M", "G", "T", "P"];
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let bad = || format!("`{text}` is not a size; write one like 4K, 512M or 50G");
     let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    // Rust's parsers would take `+20G` for 20G.
+    if number.starts_with(['+', '-']) {
+        return Err(bad());
+    }
     let unit = unit.to_ascii_uppercase();
     let unit = unit.strip_suffix("IB").or_else(|| unit.strip_suffix('B')).unwrap_or(&unit);
     let scale = 1u64 << (10 * UNITS.iter().position(|known| *known == unit).ok_or_else(bad)?);
@@ -14,6 +18,20 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     }
     let bytes = number.parse::<f64>().map_err(|_| bad())? * scale as f64;
     (0.0..u64::MAX as f64).contains(&bytes).then_some(bytes as u64).ok_or_else(bad)
+}
+
+#[derive(Clone, Copy)]
+pub enum NewSize {
+    Exactly(u64),
+    LargerBy(u64),
+}
+
+/// Parses `50G`, or `+20G`.
+pub fn parse_new_size(text: &str) -> Result<NewSize, String> {
+    match text.strip_prefix('+') {
+        Some(more) => parse_size(more).map(NewSize::LargerBy),
+        None => parse_size(text).map(NewSize::Exactly),
+    }
 }
 
 /// Formats bytes as `512M` or `5.25G`.
@@ -36,7 +54,7 @@ mod tests {
 
     #[test]
     fn nonsense_is_refused() {
-        for text in ["", "G", "-1G", "4X", "99999999P", "1e9"] {
+        for text in ["", "G", "-1G", "+1G", "4X", "99999999P", "1e9"] {
             assert!(parse_size(text).is_err(), "{text}");
         }
     }

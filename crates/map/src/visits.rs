@@ -16,7 +16,12 @@ pub struct Visits {
     pub is_vacant: bool,
     /// While there is one, the owner starts no request.
     pub handover: Option<Handover>,
+    /// The owner has agreed to that handover, which the visitor may now complete.
+    pub is_yielded: bool,
     pub terms: Terms,
+    /// The owner has TCP clients, or had when it stopped. They run on other machines, so unlike its
+    /// own guests they outlive the notes that it keeps in its host's memory.
+    pub has_remote_clients: bool,
 }
 
 /// A gateway that offers the volume to its guests, and serves them through the owner.
@@ -76,7 +81,11 @@ pub enum Move {
     Withdraw,
     /// Every write is durable, no request is under way, and none will start.
     Yield,
+    /// The guest that asked is still there, and the owner has yielded.
+    Take,
+    /// Refuses the pending handover or detach.
     Keep,
+    RemoteClients(bool),
 }
 
 impl Visits {

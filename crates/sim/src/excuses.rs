@@ -188,9 +188,13 @@ impl World<'_> {
                     || self.excuses.grant(Excuse::Deposed, has_lost_parents)
             }
             Error::Revoked => self.excuses.grant(Excuse::Deposed, deposed || is_forced_out),
-            Error::WritesLost | Error::Releasing => self.excuses.grant(Excuse::Deposed, deposed),
+            Error::Barred => self.excuses.grant(Excuse::Deposed, deposed),
             Error::Superseded => self.excuses.grant(Excuse::Rivalled, is_rivalled),
-            Error::Malformed | Error::OutOfRange | Error::ReadOnly | Error::NoBaseline => false,
+            Error::Malformed
+            | Error::OutOfRange
+            | Error::ReadOnly
+            | Error::NoBaseline
+            | Error::Releasing => false,
         }
     }
 

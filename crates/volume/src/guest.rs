@@ -125,12 +125,14 @@ pub enum Error {
     ReadOnly,
     #[error("the snapshot to compare with does not exist; see `holdfast snapshot list`")]
     NoBaseline,
-    #[error("the volume is being detached and takes no more writes")]
+    #[error("the volume is being detached and takes no new clients")]
     Releasing,
     #[error("this gateway no longer serves the volume; see `holdfast volume show`")]
     Revoked,
-    #[error("unflushed writes of this guest were lost in a forced detach; restart the guest")]
-    WritesLost,
+    #[error(
+        "the volume was taken from this guest by force, and may have changed; restart the guest"
+    )]
+    Barred,
     #[error("a guest on another host has the volume; stop this one")]
     Superseded,
 }
@@ -138,6 +140,8 @@ pub enum Error {
 /// A change in what guests can do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
+    /// A gateway of the same name is running on another host, so this one must stop.
+    NameTaken,
     /// Guests can connect, whether the lane owns the volume or visits it. A handover is no event.
     Attached(VolumeSpec),
     Grown(VolumeSpec),

@@ -64,6 +64,10 @@ pub enum FromManager {
         /// Of a map that holds this start. Older `Grants` may predate what the last process knew.
         revision: u64,
     },
+    /// The answer to `StartLane` while the gateway is running on another host.
+    NameTaken {
+        nonce: u64,
+    },
     /// All of the lane's volumes, pushed on a change and in answer to a report that is behind.
     /// Only a list from a map that has grown out of the last one's replaces it.
     Grants {
@@ -268,6 +272,9 @@ pub struct Loss {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayInfo {
     pub name: String,
+    /// Stands for the memory in which it retains writes. It outlasts a restart of the process, and
+    /// changes when the machine boots.
+    pub host: u64,
     /// A volume is served by the lane that [`VolumeId::lane_among`] gives.
     pub lanes: u16,
     /// Where guests connect, with `{name}` for the volume's name.
@@ -292,6 +299,7 @@ pub struct VolumeReport {
     pub generation: u64,
     pub size_bytes: u64,
     pub state: VolumeState,
+    /// Connections, and the guests of an earlier process that have yet to connect again.
     pub clients: u32,
     /// No request to a lower layer is left, every write to one is durable, and none will follow.
     pub vacated_below: LayerId,
@@ -317,7 +325,7 @@ pub enum VolumeState {
     /// Guests can connect, but some group has not yet been fenced, or is not serving.
     Waiting,
     Serving,
-    /// Every write is durable and no more will be taken, so a detach can finish.
+    /// It has no guest and will admit none, and every write is durable, so a detach can finish.
     Released,
     /// Its guests get errors. The text says why and what to do.
     Failed(String),

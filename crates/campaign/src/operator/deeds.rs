@@ -227,7 +227,10 @@ impl Estate {
         let Volume { name, .. } = self.end_life(index)?;
         self.snapshots.retain(|snapshot| snapshot.volume != name);
         self.tools
-            .insist(&format!("volume delete {name} --force"), Some("there is no volume"))
+            .insist(
+                &format!("volume delete {name} --with-snapshots --force"),
+                Some("there is no volume"),
+            )
             .map(drop)
     }
 

@@ -12,7 +12,7 @@ use holdfast_local::LocalCluster;
 use holdfast_map::CacheMode;
 use holdfast_nbd::client::Uri;
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::manager::{Client, Deletion};
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
@@ -140,7 +140,11 @@ impl Scratch {
 impl Drop for Scratch {
     fn drop(&mut self) {
         while let Some(name) = self.names.last() {
-            if let Err(error) = self.client.delete(name, true, GATEWAY_TIMEOUT) {
+            if let Err(error) = self.client.delete(
+                name,
+                Deletion { force: true, with_snapshots: false },
+                GATEWAY_TIMEOUT,
+            ) {
                 let left = self.names.join(" ");
                 return eprintln!("{error}\nUse `holdfast volume delete` on each of: {left}");
             }

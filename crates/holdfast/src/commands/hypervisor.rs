@@ -12,7 +12,7 @@ use holdfast_hypervisor::{Connection, Disk, Format, Image};
 use holdfast_manager::api::SnapshotName;
 use holdfast_map::CacheMode;
 use holdfast_nbd::client::Uri;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::manager::{Client, Deletion};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::listing::{print_json, print_table};
@@ -82,10 +82,16 @@ impl Action {
                 let copied =
                     uri(client, &name, timeout).and_then(|uri| image.import(&uri, progress_bar()?));
                 if let Err(error) = copied {
-                    return Err(error.context(match client.delete(&name, true, timeout) {
-                        Ok(_) => "nothing was imported".into(),
-                        Err(_) => format!("{name} is incomplete and must be deleted"),
-                    }));
+                    return Err(error.context(
+                        match client.delete(
+                            &name,
+                            Deletion { force: true, with_snapshots: false },
+                            timeout,
+                        ) {
+                            Ok(_) => "nothing was imported".into(),
+                            Err(_) => format!("{name} is incomplete and must be deleted"),
+                        },
+                    ));
                 }
                 let volume = client.detach(&name, false, timeout)?;
                 eprintln!("Imported {name} ({})", format_size(volume.size_bytes));

@@ -39,7 +39,7 @@ enum Action {
         snapshot: SnapshotName,
     },
     /// Make the volume read as the snapshot does. Writes made since its last snapshot are lost;
-    /// every snapshot stays. Refused while a client is connected.
+    /// every snapshot stays. Refused while a guest has the volume open.
     Rollback {
         #[arg(value_name = "VOLUME@NAME")]
         snapshot: SnapshotName,

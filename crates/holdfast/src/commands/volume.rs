@@ -8,11 +8,11 @@ use clap::{Subcommand, ValueEnum};
 use holdfast_manager::api::{Attach, SnapshotName, VolumeInfo};
 use holdfast_map::{CacheMode, RateLimits};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::manager::{Client, Deletion};
 use humantime::parse_duration;
 
 use crate::listing::{print_json, print_table, word};
-use crate::units::{format_size, parse_size};
+use crate::units::{NewSize, format_size, parse_new_size, parse_size};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -64,13 +64,17 @@ enum Action {
     /// Grow a volume, attached or not. Guests see the new size when they reconnect.
     Resize {
         name: String,
-        #[arg(long, value_parser = parse_size)]
-        size: u64,
+        /// The new size, such as 50G, or how much to add, such as +20G.
+        #[arg(long, value_parser = parse_new_size)]
+        size: NewSize,
     },
-    /// Delete a volume and its data for good. Refused while a client is connected.
+    /// Delete a volume and its data for good. Refused while a guest has it open.
     Delete {
         name: String,
-        /// Delete it with its snapshots, and even from under a guest, or from a gateway that does not answer.
+        /// Delete its snapshots too.
+        #[arg(long)]
+        with_snapshots: bool,
+        /// Delete it even from under a guest, or from a gateway that does not answer.
         #[arg(long)]
         force: bool,
     },
@@ -87,11 +91,11 @@ enum Action {
         #[arg(long, value_enum)]
         cache: Option<Cache>,
     },
-    /// Take a volume from its gateway, which first makes every write durable. Given
-    /// VOLUME@NAME, end that snapshot's exports.
+    /// Take a volume from its gateway, which first makes every write durable. Refused while a guest
+    /// has it open. Given VOLUME@NAME, end that snapshot's exports.
     Detach {
         name: String,
-        /// Do not wait for the gateway. Writes not yet flushed there are lost.
+        /// Take it even from under a guest, and do not wait for the gateway. Writes not yet flushed there are lost.
         #[arg(long)]
         force: bool,
     },
@@ -170,7 +174,13 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             eprintln!("Flattening {name}; interrupting this command does not stop it");
             changed(client.flatten(&name, timeout)?, "Flattened")
         }
-        Action::Resize { name, size } => changed(client.resize(&name, size, timeout)?, "Resized"),
+        Action::Resize { name, size } => {
+            let bytes = match size {
+                NewSize::Exactly(bytes) => bytes,
+                NewSize::LargerBy(bytes) => client.show(&name)?.size_bytes.saturating_add(bytes),
+            };
+            changed(client.resize(&name, bytes, timeout)?, "Resized")
+        }
         Action::Dismiss { name } => changed(client.dismiss(&name)?, "Dismissed the visitors of"),
         Action::Detach { name, force } => match name.parse() {
             Ok(snapshot) => {
@@ -180,8 +190,8 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
             }
             Err(_) => changed(client.detach(&name, force, timeout)?, "Detached"),
         },
-        Action::Delete { name, force } => {
-            client.delete(&name, force, timeout)?;
+        Action::Delete { name, with_snapshots, force } => {
+            client.delete(&name, Deletion { with_snapshots, force }, timeout)?;
             eprintln!("Deleted {name}");
             Ok(())
         }

@@ -45,7 +45,10 @@ fn clones_of_clones_read_through_and_need_no_manager() -> Result<()> {
     );
 
     refused(&mut cluster.command("snapshot delete base@gold"), "needed by the clone child")?;
-    refused(&mut cluster.command("volume delete base --force"), "needed by the clone child")?;
+    refused(
+        &mut cluster.command("volume delete base --with-snapshots --force"),
+        "needed by the clone child",
+    )?;
     // The parent is reshaped, and its layers are merged, beneath its readers.
     cluster.run("snapshot create base@passing")?;
     cluster.run("snapshot delete base@passing")?;
@@ -113,7 +116,9 @@ fn flattening_goes_on_after_everything_loses_power() -> Result<()> {
     refused(&mut cluster.command("snapshot delete base@gold"), "needed by the clone copy")?;
     cluster.cut_everything(1)?;
     cluster.start(&cluster.out_of_action())?;
-    eventually("the parent to be free", || Ok(cluster.run("volume delete base --force").ok()))?;
+    eventually("the parent to be free", || {
+        Ok(cluster.run("volume delete base --with-snapshots --force").ok())
+    })?;
     expect_at(&mut open(&cluster, "copy")?, 0, &data)?;
     cluster.finish()
 }

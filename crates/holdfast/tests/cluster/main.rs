@@ -16,6 +16,7 @@ mod flushes;
 mod gateway;
 mod guests;
 mod images;
+mod in_use;
 mod local;
 mod lost_disks;
 mod map_backup;

@@ -153,6 +153,8 @@ fn rollback_keeps_later_snapshots_and_spares_a_guest() -> Result<()> {
     let (mut disk, mut third) = (open(&cluster, "db")?, first.clone());
     change(&mut disk, &mut third, 2 * MIB + 512, 4 * MIB, Some(3))?;
     expect_at(&mut disk, 0, &third)?;
+    refused(&mut cluster.command("volume detach db"), "in use")?;
+    disk.disconnect();
     cluster.run("volume detach db")?;
     cluster.run("snapshot create db@third")?;
 
@@ -328,7 +330,7 @@ fn space_comes_back() -> Result<()> {
     cluster.run("snapshot rollback db@blank")?;
     await_merge(&cluster, "db")?;
     await_space_below(&cluster, empty + slack)?;
-    cluster.run("volume delete db --force")?;
+    cluster.run("volume delete db --with-snapshots --force")?;
     await_space_below(&cluster, empty + MIB / 4)?;
     cluster.finish()
 }

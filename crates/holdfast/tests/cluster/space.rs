@@ -145,7 +145,7 @@ fn trims_that_fill_a_drive_stop_no_other_volume() -> Result<()> {
 
     disk.disconnect();
     cluster.run("volume detach vast")?;
-    cluster.run("volume delete vast --force")?;
+    cluster.run("volume delete vast --with-snapshots --force")?;
     eventually("the delete to finish", || {
         let is_purged = json(&cluster, "status")?["purging_volumes"] == 0;
         Ok((is_purged && !is_full(&cluster)?).then_some(()))

@@ -74,7 +74,8 @@ pub enum Request {
     Dismiss {
         name: String,
     },
-    /// Asks the gateway to make its writes durable and let go. With `force` it is not asked.
+    /// Asks the gateway to make its writes durable and let go. It refuses while a guest has the volume
+    /// open, and the state then goes back to what it was. With `force` it is not asked.
     Detach {
         name: String,
         force: bool,
@@ -244,7 +245,8 @@ pub struct VolumeInfo {
     pub gateway: Option<String>,
     pub uri: Option<String>,
     pub state: VolumeState,
-    /// Its visitors' are included.
+    /// Connections, and idle guests that have not reconnected since their gateway restarted. Its
+    /// visitors' are included.
     pub clients: u32,
     pub visitors: Vec<VisitorInfo>,
     /// Why the state is [`VolumeState::Failed`].

@@ -1,7 +1,7 @@
 //! Visitors and handovers. docs/migration.md explains them.
 //!
-//! Invariant: a move applies only to the state that its gateway saw, and only the owner's yielding
-//! gives the volume to a visitor.
+//! Invariant: a move applies only to the state that its gateway saw, and a visitor gets the volume
+//! only by taking it after the owner has yielded.
 
 use holdfast_block::VolumeId;
 use holdfast_map::{GatewayId, Handover, Move, Reason, Terms, Visitor, Visits};
@@ -24,11 +24,28 @@ pub fn afresh(old: &Visits, generation: u64) -> Visits {
     Visits { serial: old.serial + 1, terms, ..Visits::default() }
 }
 
+/// A detach that is not forced must not take the volume from a migrating guest.
+pub fn check_unvisited(view: View, volume: &VolumeRecord) -> Result<(), Error> {
+    let name = &volume.spec.name;
+    let is_busy = |it: &VisitorInfo| it.clients > 0 || it.awaits_handover;
+    describe(view, volume).into_iter().find(is_busy).map_or(Ok(()), |visitor| {
+        Err(ErrorKind::Conflict.because(format!(
+            "{name} is in use on gateway {}, which is one end of a migration; stop the guest there, \
+             or shut that gateway out with `holdfast volume dismiss {name}`",
+            visitor.gateway
+        )))
+    })
+}
+
 /// Sends the visitors away, if there are any.
 pub fn ended(old: &Visits) -> Visits {
     match old.visitors.is_empty() {
         true => old.clone(),
-        false => Visits { terms: old.terms, ..afresh(old, 0) },
+        false => Visits {
+            terms: old.terms,
+            has_remote_clients: old.has_remote_clients,
+            ..afresh(old, 0)
+        },
     }
 }
 
@@ -90,12 +107,14 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
 
 /// `None` if the move is out of date, or not this gateway's to make.
 pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<VolumeRecord> {
-    let owner = volume.attachment?.gateway;
+    let Attachment { gateway: owner, releasing } = volume.attachment?;
     if serial != volume.visits.serial && !planted("stale-move-applied") {
         return None;
     }
     let mut volume = volume.clone();
-    let Visits { serial, visitors, is_vacant, handover, .. } = &mut volume.visits;
+    let Visits { serial, visitors, is_vacant, handover, is_yielded, has_remote_clients, .. } =
+        &mut volume.visits;
+    let was_yielded = std::mem::take(is_yielded);
     *serial += 1;
     let place = |gateway| visitors.iter().position(|it| it.gateway == gateway);
     match (step, handover.take()) {
@@ -105,7 +124,11 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
         }
         (Move::Leave, None) => drop(visitors.remove(place(by)?)),
         (Move::Vacant, None) if by == owner => *is_vacant = true,
-        (Move::Ask(asked), None) if by == asked.to => {
+        (Move::RemoteClients(any), None) if by == owner => *has_remote_clients = any,
+        (Move::Keep, None) if by == owner && releasing => {
+            volume.attachment = Some(Attachment { gateway: owner, releasing: false });
+        }
+        (Move::Ask(asked), None) if by == asked.to && !releasing => {
             *is_vacant = false;
             *handover = Some(place(asked.to).map(|_| asked)?);
         }
@@ -114,9 +137,13 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
             let place = place(pending.to)?;
             visitors[place].refused = pending.asker.or(visitors[place].refused);
         }
-        (Move::Yield, Some(pending)) if by == owner => {
-            visitors.remove(place(pending.to)?);
-            visitors.push(newcomer(owner));
+        (Move::Yield, Some(pending)) if by == owner && !was_yielded => {
+            (*handover, *is_yielded) = (Some(pending), true);
+            if planted("handed-over-to-the-dead") {
+                hand_over(&mut volume, pending)?;
+            }
+        }
+        (Move::Take, Some(pending)) if by == pending.to && was_yielded => {
             hand_over(&mut volume, pending)?;
         }
         _ => return None,
@@ -126,8 +153,12 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
 
 fn hand_over(volume: &mut VolumeRecord, Handover { to, reason, .. }: Handover) -> Option<()> {
     volume.generation += 1;
-    volume.attachment = Some(Attachment { gateway: to, releasing: false });
-    let terms = &mut volume.visits.terms;
+    let former = volume.attachment.replace(Attachment { gateway: to, releasing: false })?;
+    let Visits { visitors, handover, is_yielded, terms, has_remote_clients, .. } =
+        &mut volume.visits;
+    (*handover, *is_yielded, *has_remote_clients) = (None, false, false);
+    visitors.retain(|it| it.gateway != to);
+    visitors.push(newcomer(former.gateway));
     let next = if reason == Reason::Return { terms.previous? } else { volume.generation };
     terms.previous = Some(std::mem::replace(&mut terms.current, next));
     Some(())

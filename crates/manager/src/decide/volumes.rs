@@ -1,12 +1,14 @@
 //! The life of a volume: create, grow, attach, detach, delete, purge.
 //!
 //! Invariant: an id is never reused, and every attachment has a higher generation than the last.
-//! Only force takes a volume from a gateway that has not said its writes are durable.
+//! Only force takes a volume from a gateway that has not said its guests have gone and its
+//! writes are durable.
 
 use std::collections::BTreeSet;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{GatewayId, RateLimits, Visits, VolumeSpec};
+use holdfast_plant::planted;
 use holdfast_wire::control;
 
 use super::{Step, clones, layers, visits};
@@ -173,28 +175,38 @@ pub fn attach<'a>(map: &'a Mirror, name: &str, how: &Attach) -> Outcome<'a> {
     }
 }
 
+/// Without `force` this only asks: the gateway alone knows whether a guest is using the volume.
 /// `began` remembers the attachment that this request found, so that it spares a later one.
-pub fn detach<'a>(
-    map: &'a Mirror,
-    name: &str,
-    force: bool,
-    began: &mut Option<u64>,
-) -> Outcome<'a> {
-    let volume = find(map, name)?;
+pub fn detach<'a>(view: View<'a>, name: &str, force: bool, began: &mut Option<u64>) -> Outcome<'a> {
+    let volume = find(view.map, name)?;
     if *began.get_or_insert(volume.visits.terms.first) != volume.visits.terms.first {
         return Ok(Step::Done(volume));
     }
-    let held = volume.attachment.filter(|_| !force);
-    let attachment = held.map(|held| Attachment { releasing: true, ..held });
-    let visits = visits::ended(&volume.visits);
-    Ok(change(map, volume, VolumeRecord { attachment, visits, ..volume.clone() }))
+    let mut new = volume.clone();
+    match &mut new.attachment {
+        _ if force => new = detached(volume),
+        Some(Attachment { releasing: releasing @ false, .. }) => {
+            visits::check_unvisited(view, volume)?;
+            *releasing = true;
+            new.visits.serial += 1;
+        }
+        _ => {}
+    }
+    Ok(change(view.map, volume, new))
 }
 
-/// Ends a detach, now that the gateway has let go of this generation.
-pub fn release(map: &Mirror, id: VolumeId, generation: u64) -> Option<Edit> {
-    let volume = map.volumes.get(&id).filter(|volume| volume.generation == generation)?;
-    let detached = VolumeRecord { attachment: None, ..volume.clone() };
-    volume.attachment?.releasing.then(|| layers::save(map, detached))
+fn detached(volume: &VolumeRecord) -> VolumeRecord {
+    VolumeRecord { attachment: None, visits: visits::ended(&volume.visits), ..volume.clone() }
+}
+
+/// Ends a detach, now that the gateway has let go. It said so of the visits with this serial, and
+/// its word is no answer to any later detach, of this attachment or another.
+pub fn release(map: &Mirror, id: VolumeId, serial: u64) -> Option<Edit> {
+    let volume = map.volumes.get(&id)?;
+    if volume.visits.serial != serial && !planted("stale-release-applied") {
+        return None;
+    }
+    volume.attachment?.releasing.then(|| layers::save(map, detached(volume)))
 }
 
 /// `id` is the volume that was meant, once that is known.

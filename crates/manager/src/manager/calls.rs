@@ -185,7 +185,7 @@ impl Manager {
             }
             Request::Dismiss { name } => visits::dismiss(map, name)?.map(shown),
             Request::Detach { name, force } => {
-                volumes::detach(map, name, *force, &mut call.first_number)?.map(shown)
+                volumes::detach(view, name, *force, &mut call.first_number)?.map(shown)
             }
             Request::CreateSnapshot { snapshot, token, unix_time } => {
                 snapshots::create(map, snapshot, token.unwrap_or(drawn), *unix_time)?

@@ -8,6 +8,7 @@ mod creations;
 mod doubts;
 mod failovers;
 mod layer_tasks;
+mod newcomers;
 mod reports;
 mod tasks;
 mod upkeep;
@@ -57,6 +58,7 @@ pub struct Manager {
     granting: BTreeMap<LaneId, BTreeSet<GroupId>>,
     /// What groups have done for each volume, until a task has recorded it.
     layer_tasks_done: BTreeMap<VolumeId, BTreeSet<(LayerTask, GroupId)>>,
+    newcomers: newcomers::Newcomers,
     refusals: Refusals,
     refused: VecDeque<Refusal>,
     messages: VecDeque<Outgoing>,
@@ -90,6 +92,7 @@ impl Manager {
             orders: BTreeMap::new(),
             granting: BTreeMap::new(),
             layer_tasks_done: BTreeMap::new(),
+            newcomers: Default::default(),
             refusals: Refusals::default(),
             refused: VecDeque::new(),
             messages: VecDeque::new(),

@@ -108,6 +108,7 @@ impl Manager {
                 self.begin(now, job);
             }
         }
+        self.newcomers.hear(now, lane.gateway);
         self.fleet.hear_lane(now, lane, report);
     }
 
@@ -118,7 +119,7 @@ impl Manager {
         if clones::is_news(volume, report.parents) {
             Some(Job::Flattened(id, report.parents))
         } else if report.state == VolumeState::Released {
-            Some(Job::Release(id, generation))
+            Some(Job::Release(id, report.visits_serial))
         } else {
             layers::awaits_gateway(volume, generation, vacated_below).then_some(Job::Vacated(
                 id,

@@ -13,6 +13,7 @@ use holdfast_wire::Message;
 use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo, Parents};
 
 use super::doubts::{Evidence, drive_name};
+use super::newcomers::Admission;
 use super::{Call, Manager};
 use crate::decide::{Step, clones, layers, starts, visits, volumes};
 use crate::etcd::Priority;
@@ -138,11 +139,11 @@ impl Manager {
                 if let Some(seen) = *seen {
                     self.insist_on(now, &Evidence::Version(seen, self.gateway_of(*lane)))?;
                 }
-                let step = starts::start_lane(&self.map, *lane, *nonce, gateway);
+                let step = self.start_lane(now, (*lane, *nonce), gateway)?;
                 self.answer(Endpoint::Lane(*lane), step)
             }
             Job::Grant(lane) => self.answer_with_grants(*lane),
-            Job::Release(volume, generation) => volumes::release(&self.map, *volume, *generation),
+            Job::Release(volume, serial) => volumes::release(&self.map, *volume, *serial),
             Job::Move(volume, step) => visits::apply(&self.map, *volume, *step),
             Job::Vacated(volume, generation, layer) => {
                 layers::vacated(&self.map, *volume, *generation, *layer)
@@ -153,6 +154,22 @@ impl Manager {
             Job::Call(call) => self.plan_call(now, call),
             Job::Create(_) | Job::Upkeep => None,
         }
+    }
+
+    /// `None` while it is too soon to tell whether the lane is a twin's.
+    fn start_lane(
+        &mut self,
+        now: Time,
+        (lane, nonce): (LaneId, u64),
+        info: &GatewayInfo,
+    ) -> Option<Step<FromManager>> {
+        Some(match self.newcomers.judge(now, &self.map, (lane, nonce), info)? {
+            Admission::Granted => starts::start_lane(&self.map, lane, nonce, info),
+            Admission::NameTaken => {
+                self.refuse(now, lane, "a start", "a second machine has this gateway's name");
+                Step::Done(FromManager::NameTaken { nonce })
+            }
+        })
     }
 
     fn propose(&mut self, from: ShardId, proposal: &Proposal) -> Option<Edit> {

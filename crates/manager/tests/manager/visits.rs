@@ -60,8 +60,10 @@ fn a_late_yield_does_not_answer_a_later_request() {
     let first = serial(&mut world);
     make_now(&mut world, "b", Move::Withdraw);
     make_now(&mut world, "b", ask_for("b"));
-    assert_eq!(make(&mut world, "a", first, Move::Yield).gateway.unwrap(), "a");
-    let moved = make_now(&mut world, "a", Move::Yield);
+    make(&mut world, "a", first, Move::Yield);
+    assert_eq!(make_now(&mut world, "b", Move::Take).gateway.unwrap(), "a");
+    make_now(&mut world, "a", Move::Yield);
+    let moved = make_now(&mut world, "b", Move::Take);
     assert_eq!((&*moved.gateway.unwrap(), &*moved.visitors[0].gateway), ("b", "a"));
 }
 
@@ -74,7 +76,23 @@ fn only_a_visitor_asks_and_only_the_owner_yields() {
         assert_eq!(serial(&mut world), before, "{gateway} made the move {step:?}");
     }
     make_now(&mut world, "b", ask_for("b"));
-    assert_eq!(make_now(&mut world, "b", Move::Yield).gateway.unwrap(), "a");
+    make_now(&mut world, "b", Move::Yield);
+    assert_eq!(make_now(&mut world, "b", Move::Take).gateway.unwrap(), "a");
+    make_now(&mut world, "a", Move::Yield);
+    assert_eq!(make_now(&mut world, "c", Move::Take).gateway.unwrap(), "a");
+}
+
+/// Its host lost power with the request on its way. Given the volume, it could never tell whether
+/// it had written, and would refuse the guest that has meanwhile booted at the owner.
+#[test]
+fn a_visitor_that_dies_after_asking_is_not_given_the_volume() {
+    let mut world = visited();
+    make_now(&mut world, "b", ask_for("b"));
+    let before = grants(&mut world, "a")[0].visits.terms;
+    assert_eq!(make_now(&mut world, "a", Move::Yield).gateway.unwrap(), "a");
+    make_now(&mut world, "b", Move::Withdraw);
+    let visits = &grants(&mut world, "a")[0].visits;
+    assert_eq!((visits.handover, visits.is_yielded, visits.terms), (None, false, before));
 }
 
 #[test]
@@ -84,7 +102,10 @@ fn an_idle_visitor_makes_room_and_a_detach_ends_all_visits() {
     let last = ["c", "d", "e", "f"].map(|gateway| world.volume(0, invite(gateway)));
     let visitors: Vec<_> = last[3].visitors.iter().map(|it| &*it.gateway).collect();
     assert_eq!(visitors, ["b", "d", "e", "f"]);
-    world.volume(0, Request::Detach { name: "db".into(), force: false });
+    let detach = |force| Request::Detach { name: "db".into(), force };
+    make_now(&mut world, "b", Move::Present);
+    assert_eq!(refusal(&mut world, detach(false)), ErrorKind::Conflict);
+    world.volume(0, detach(true));
     assert_eq!(grants(&mut world, "b"), []);
 }
 

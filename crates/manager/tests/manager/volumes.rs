@@ -1,7 +1,7 @@
 use std::num::NonZeroU64;
 
 use holdfast_manager::api::{self, Attach, ErrorKind, Request, Response, VolumeInfo};
-use holdfast_map::{Endpoint, GatewayId, Grant, LaneId, RateLimits};
+use holdfast_map::{Endpoint, GatewayId, Grant, LaneId, Move, RateLimits};
 use holdfast_wire::control::{
     FromManager, GatewayInfo, LaneReport, ToManager, VolumeReport, VolumeState,
 };
@@ -15,7 +15,8 @@ pub fn lane(gateway: &str) -> LaneId {
 }
 
 pub fn start(world: &mut World, manager: usize, name: &str, nonce: u64) -> u64 {
-    let gateway = GatewayInfo { name: name.into(), lanes: 1, uri_template: "nbd:///{name}".into() };
+    let gateway =
+        GatewayInfo { name: name.into(), host: 1, lanes: 1, uri_template: "nbd:///{name}".into() };
     world.tell(
         manager,
         Endpoint::Lane(lane(name)),
@@ -39,10 +40,21 @@ pub fn grants(world: &mut World, gateway: &str) -> Vec<Grant> {
 }
 
 fn report(world: &mut World, gateway: &str, of: &VolumeInfo, state: VolumeState) -> VolumeInfo {
+    let visits_serial = grants(world, gateway).first().map_or(0, |it| it.visits.serial);
+    report_as_of(world, gateway, of, (state, None), visits_serial)
+}
+
+fn report_as_of(
+    world: &mut World,
+    gateway: &str,
+    of: &VolumeInfo,
+    (state, step): (VolumeState, Option<Move>),
+    visits_serial: u64,
+) -> VolumeInfo {
     let (volume, generation) = (of.id, of.generation);
     let volumes = vec![VolumeReport {
-        visits_serial: 0,
-        step: None,
+        visits_serial,
+        step,
         volume,
         generation,
         size_bytes: SIZE,
@@ -147,6 +159,7 @@ fn a_volume_moves_only_when_released_or_forced() {
     let detach = Request::Detach { name: "db".into(), force: false };
     world.volume(2, detach.clone());
     assert!(grants(&mut world, "a")[0].releasing);
+    let serial = grants(&mut world, "a")[0].visits.serial;
     assert_eq!(refusal(&mut world, attach("b", false)), ErrorKind::Conflict);
     assert_eq!(report(&mut world, "a", &first, VolumeState::Released).gateway, None);
     assert_eq!(world.volume(0, attach("b", false)).generation, 2);
@@ -155,7 +168,24 @@ fn a_volume_moves_only_when_released_or_forced() {
     assert_eq!(grants(&mut world, "b"), []);
     // A release of the first attachment says nothing about the third.
     world.volume(2, detach);
-    let late = report(&mut world, "a", &first, VolumeState::Released);
+    let late = report_as_of(&mut world, "a", &first, (VolumeState::Released, None), serial);
+    assert_eq!(late.state, api::VolumeState::Detaching);
+}
+
+#[test]
+fn a_gateway_may_refuse_a_detach_and_its_late_consent_answers_no_other() {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "a", 1);
+    world.volume(0, create("db", SIZE, 1));
+    let info = world.volume(0, attach("a", false));
+    let detach = Request::Detach { name: "db".into(), force: false };
+    world.volume(0, detach.clone());
+    let serial = grants(&mut world, "a")[0].visits.serial;
+    let kept =
+        report_as_of(&mut world, "a", &info, (VolumeState::Serving, Some(Move::Keep)), serial);
+    assert_eq!(kept.state, api::VolumeState::Serving);
+    world.volume(0, detach);
+    let late = report_as_of(&mut world, "a", &info, (VolumeState::Released, None), serial);
     assert_eq!(late.state, api::VolumeState::Detaching);
 }
 

@@ -33,7 +33,7 @@ pub enum Frontend {
 impl Frontend {
     pub const ALL: [Self; 2] = [Self::Nbd, Self::VhostUser];
 
-    fn extension(self) -> &'static str {
+    pub fn extension(self) -> &'static str {
         match self {
             Self::Nbd => "sock",
             Self::VhostUser => holdfast_vhost::SOCKET_EXTENSION,

@@ -10,6 +10,8 @@ use holdfast_volume::{GuestId, Program};
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
 
+use super::directory::Frontend;
+
 /// Linux allows no more.
 const PID_BITS: u32 = 22;
 
@@ -27,9 +29,27 @@ pub fn may_be_running(guest: GuestId) -> bool {
     with_pid(pid(guest)) == guest
 }
 
-pub fn program(guest: GuestId) -> Program {
+fn command_line(guest: GuestId) -> String {
     let line = fs::read(format!("/proc/{}/cmdline", pid(guest))).unwrap_or_default();
-    program_started_by(&String::from_utf8_lossy(&line))
+    String::from_utf8_lossy(&line).into_owned()
+}
+
+pub fn program(guest: GuestId) -> Program {
+    program_started_by(&command_line(guest))
+}
+
+pub fn was_started_with(guest: GuestId, volume: &str) -> bool {
+    names_socket(&command_line(guest), volume)
+}
+
+/// The path may stand in a URI, a list of options or JSON, and may be relative.
+fn names_socket(command_line: &str, volume: &str) -> bool {
+    let mut words =
+        command_line.split(|it: char| !it.is_ascii_alphanumeric() && !"-_.".contains(it));
+    words.any(|word| {
+        let extension = word.strip_prefix(volume).and_then(|rest| rest.strip_prefix('.'));
+        Frontend::ALL.iter().any(|frontend| extension == Some(frontend.extension()))
+    })
 }
 
 /// A QEMU that receives a migration always has `-incoming`, whoever starts it.
@@ -43,6 +63,8 @@ fn program_started_by(command_line: &str) -> Program {
         Program::IncomingQemu
     } else if is_qemu {
         Program::BootedQemu
+    } else if name.starts_with("qemu-") {
+        Program::QemuTool
     } else {
         Program::Other
     }
@@ -68,10 +90,23 @@ mod tests {
         for (line, program) in [
             ("/usr/bin/qemu-system-x86_64 -m 1G", Program::BootedQemu),
             ("/usr/libexec/qemu-kvm -incoming defer", Program::IncomingQemu),
-            ("qemu-img convert", Program::Other),
+            ("qemu-img convert", Program::QemuTool),
+            ("nbdcopy", Program::Other),
             ("", Program::Unseen),
         ] {
             assert_eq!(program_started_by(&line.replace(' ', "\0")), program);
+        }
+    }
+
+    #[test]
+    fn a_command_line_shows_which_disks_a_guest_was_started_with() {
+        for (line, is_named) in [
+            ("-drive\0file=nbd+unix:///db?socket=/run/holdfast/db.sock,format=raw", true),
+            (r#"{"driver":"nbd","server":{"path":"/run/holdfast/db.sock"}}"#, true),
+            ("-chardev\0socket,id=c,path=db.vblk\0", true),
+            ("-name\0db\0path=/run/holdfast/old-db.sock\0path=/run/holdfast/db.sock.sock", false),
+        ] {
+            assert_eq!(names_socket(line, "db"), is_named, "{line}");
         }
     }
 

@@ -119,7 +119,12 @@ impl Gateway {
 
         let gateway = GatewayId::named(&config.name);
         let uri_template = directory.uri_template();
-        let info = GatewayInfo { name: config.name, lanes: config.lanes, uri_template };
+        let info = GatewayInfo {
+            name: config.name,
+            host: host.identity,
+            lanes: config.lanes,
+            uri_template,
+        };
         let (mut doors, mut lanes) = (Vec::new(), Vec::new());
         for id in (0..config.lanes).map(|index| LaneId { gateway, index }) {
             let mut reactor = Reactor::new(Endpoint::Lane(id), cluster, &keyring, None)?;

@@ -6,10 +6,12 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use holdfast_block::{ClusterId, VolumeId};
+use holdfast_map::GatewayId;
 use holdfast_volume::{GuestId, Host, Program, Region, Resident};
 
 use super::mapped_region::MappedRegion;
@@ -18,9 +20,11 @@ use super::{GatewayError, guest_process, lock, make_own_dir};
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// The files are `VOLUME.retained` and, empty, `GUEST.NAME.barred` and
-/// `GUEST.VOLUME.TERM.resident`.
+/// `GUEST.VOLUME.TERM.HAS_HUNG_UP.NAME_HASH.resident`.
 #[derive(Clone)]
 pub struct SharedHost {
+    /// Only a process that finds the same files has the same.
+    pub identity: u64,
     dir: PathBuf,
     max_region_bytes: usize,
     /// As they were when the process started.
@@ -51,7 +55,11 @@ impl SharedHost {
         }
         let names = file_names(&dir).map_err(GatewayError::at(&dir))?;
         let ids = names.iter().filter_map(|name| name.strip_suffix(".retained")?.parse().ok());
-        let host = Self { dir, max_region_bytes, regions: ids.map(VolumeId).collect(), _lock };
+        let device = dir.metadata().map_err(GatewayError::at(&dir))?.dev();
+        let path = dir.canonicalize().map_err(GatewayError::at(&dir))?;
+        let identity = GatewayId::named(&format!("{device}:{}", path.display())).0;
+        let host =
+            Self { identity, dir, max_region_bytes, regions: ids.map(VolumeId).collect(), _lock };
         host.forget_dead_guests();
         Ok(host)
     }
@@ -70,9 +78,10 @@ impl SharedHost {
         self.dir.join(format!("{}.{name}.barred", guest.0))
     }
 
-    fn resident_path(&self, Resident { volume, guest, term }: Resident) -> PathBuf {
+    fn resident_path(&self, resident: Resident) -> PathBuf {
+        let Resident { volume, guest, term, has_hung_up, name_hash } = resident;
         let term = term.map_or("new".to_owned(), |term| term.to_string());
-        self.dir.join(format!("{}.{}.{term}.resident", guest.0, volume.0))
+        self.dir.join(format!("{}.{}.{term}.{has_hung_up}.{name_hash}.resident", guest.0, volume.0))
     }
 
     fn forget_dead_guests(&self) {
@@ -126,7 +135,14 @@ impl Host for SharedHost {
             let mut parts = name.strip_suffix(".resident")?.split('.');
             let guest = GuestId(parts.next()?.parse().ok()?);
             let volume = VolumeId(parts.next()?.parse().ok()?);
-            Some(Resident { volume, guest, term: parts.next()?.parse().ok() })
+            let (term, has_hung_up) = (parts.next()?.parse().ok(), parts.next()?.parse().ok()?);
+            Some(Resident {
+                volume,
+                guest,
+                term,
+                has_hung_up,
+                name_hash: parts.next()?.parse().ok()?,
+            })
         };
         let names = file_names(&self.dir).unwrap_or_default();
         let mut all: Vec<_> = names.into_iter().filter_map(parse).collect();
@@ -149,6 +165,10 @@ impl Host for SharedHost {
     fn program(&self, guest: GuestId) -> Program {
         guest_process::program(guest)
     }
+
+    fn was_started_with(&self, guest: GuestId, name: &str) -> bool {
+        guest_process::was_started_with(guest, name)
+    }
 }
 
 #[cfg(test)]
@@ -169,7 +189,8 @@ mod tests {
         region.write(4096, b"kept");
         region.commit(8, 0x0102);
         host.bar(guest, "db.1").unwrap();
-        let resident = Resident { volume: VolumeId(3), guest, term: Some(9) };
+        let resident =
+            Resident { volume: VolumeId(3), guest, term: Some(9), has_hung_up: true, name_hash: 4 };
         host.add_resident(resident).unwrap();
         drop((region, host));
 

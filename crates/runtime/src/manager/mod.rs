@@ -42,6 +42,7 @@ use holdfast_trust::Role;
 use holdfast_wire::Node;
 use holdfast_wire::notice::Ration;
 pub use routes::openapi_document;
+pub use workflows::Deletion;
 
 use self::access::Access;
 use self::audit::AuditLog;

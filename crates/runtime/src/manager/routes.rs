@@ -153,7 +153,7 @@ fn volumes(api: &mut Routes) {
     api.add("POST /v1/volumes/{volume}/attach", "attachVolume", summary, attach)
         .takes::<Attach>().gives::<VolumeInfo>();
     let detach = |core, Path(name), Json(Detach { force })| call(core, Call::Detach { name, force });
-    let summary = "Have its gateway let go. That is done once its state is detached";
+    let summary = "Have its gateway let go. Its state becomes detached, or goes back to serving if a guest has it open";
     api.add("POST /v1/volumes/{volume}/detach", "detachVolume", summary, detach)
         .takes::<Detach>().gives::<VolumeInfo>();
     let invite = |core, Path(name), Json(Invite { gateway })| call(core, Call::Invite { name, gateway });

@@ -66,15 +66,19 @@ impl Client {
     }
 
     /// Asked before a volume is detached for deletion, so that a refusal disturbs nothing.
-    pub(super) fn check_snapshots_may_go(&self, volume: &str, force: bool) -> Result<(), Error> {
+    pub(super) fn check_snapshots_may_go(
+        &self,
+        volume: &str,
+        is_allowed: bool,
+    ) -> Result<(), Error> {
         let snapshots = self.list_snapshots(Some(volume))?;
         let why = match snapshots.iter().find_map(|it| Some((&it.name, it.clones.first()?))) {
             Some((name, clone)) => format!(
                 "{volume}@{name} is needed by the clone {clone}; delete each clone, or make it \
                  independent with `holdfast volume flatten`"
             ),
-            None if force => return Ok(()),
-            None => format!("{volume} has snapshots; delete them first, or use --force"),
+            None if is_allowed => return Ok(()),
+            None => format!("{volume} has snapshots; delete them first, or use --with-snapshots"),
         };
         Err(ErrorKind::Conflict.because(why))
     }

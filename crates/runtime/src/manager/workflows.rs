@@ -16,6 +16,23 @@ const SLOWEST_POLL: Duration = Duration::from_millis(200);
 /// A gateway reports at least each second, so this outlasts a count of clients that is stale.
 const CLIENTS_SETTLE: Duration = Duration::from_secs(2);
 
+/// What a deletion may destroy besides the volume's own data.
+#[derive(Clone, Copy, Default)]
+pub struct Deletion {
+    pub with_snapshots: bool,
+    /// Take it even from under a guest, or from a gateway that does not answer.
+    pub force: bool,
+}
+
+fn in_use(volume: &VolumeInfo, verb: &str) -> Error {
+    ErrorKind::Conflict.because(format!(
+        "{} {verb} in use on gateway {}; stop its guest first. An idle guest counts even if it has not \
+         reconnected since the gateway restarted. With --force, any guest gets I/O errors from then on",
+        volume.name,
+        volume.gateway.as_deref().unwrap_or_default()
+    ))
+}
+
 impl Client {
     /// Attaches the volume, here unless `how` names a gateway, and waits until it takes guests.
     pub fn attach(&self, name: &str, how: Attach, timeout: Duration) -> Result<VolumeInfo, Error> {
@@ -59,31 +76,39 @@ impl Client {
         self.watch(asked, timeout, |now| was_unconfirmed || now.state != VolumeState::Unconfirmed)
     }
 
-    /// Waits until the gateway has made its writes durable and let go, unless `force` is set.
+    /// Waits until the gateway has made its writes durable and let go, which it refuses to do while a
+    /// guest has the volume open. With `force` it is not asked.
     pub fn detach(&self, name: &str, force: bool, timeout: Duration) -> Result<VolumeInfo, Error> {
+        if !force {
+            let is_unvisited = |now: &VolumeInfo| now.visitors.iter().all(|it| it.clients == 0);
+            self.watch(self.show(name)?, CLIENTS_SETTLE, is_unvisited)?;
+        }
         let asked = self.ask_detach(name, force)?;
         let generation = asked.generation;
         let over = |now: &VolumeInfo| now.gateway.is_none() || now.generation != generation;
-        let volume = self.watch(asked, timeout, over)?;
+        let is_pending =
+            |now: &VolumeInfo| matches!(now.state, VolumeState::Detaching | VolumeState::Failed);
+        let volume = self.watch(asked, timeout, |now| over(now) || !is_pending(now))?;
         if over(&volume) {
             return Ok(volume);
+        } else if !is_pending(&volume) {
+            return Err(in_use(&volume, "is"));
         }
         Err(ErrorKind::Unavailable.because(format!(
-            "gateway {} has not let go of {name} yet, and will when it can; see `holdfast status`, \
+            "gateway {} has not let go of {name} yet, and will when it can, unless a guest has it open; see `holdfast status`, \
              or detach with --force, which loses writes that were not flushed",
             volume.gateway.unwrap_or_default()
         )))
     }
 
-    /// A volume that is attached but has no client is detached first. With `force`, any is, and it
-    /// may have snapshots.
-    pub fn delete(&self, name: &str, force: bool, timeout: Duration) -> Result<(), Error> {
+    /// A volume that is attached but not in use is detached first.
+    pub fn delete(&self, name: &str, how: Deletion, timeout: Duration) -> Result<(), Error> {
         let volume = self.show(name)?;
         let id = volume.id;
         if volume.snapshots > 0 {
-            self.check_snapshots_may_go(name, force)?;
+            self.check_snapshots_may_go(name, how.with_snapshots)?;
         }
-        self.take_from_guests(volume, force, timeout)?;
+        self.take_from_guests(volume, how.force, timeout)?;
         self.ask_delete(name, id)
     }
 
@@ -98,12 +123,7 @@ impl Client {
             let idle = |now: &VolumeInfo| now.clients == 0 && now.state != VolumeState::Unconfirmed;
             volume = self.watch(volume, CLIENTS_SETTLE, idle)?;
             if !idle(&volume) {
-                return Err(ErrorKind::Conflict.because(format!(
-                    "{} {} in use on gateway {}; stop its guest and detach it, or use --force",
-                    volume.name,
-                    if volume.clients > 0 { "is" } else { "may be" },
-                    volume.gateway.unwrap_or_default()
-                )));
+                return Err(in_use(&volume, if volume.clients > 0 { "is" } else { "may be" }));
             }
         }
         if volume.gateway.is_some() {

@@ -152,7 +152,7 @@ impl World {
             }
             Endpoint::Lane(id) => {
                 let (name, uri_template) = (process.name.clone(), "{name}".to_owned());
-                let gateway = GatewayInfo { name, lanes: 1, uri_template };
+                let gateway = GatewayInfo { name, host: 1, lanes: 1, uri_template };
                 let (timing, limits) = Default::default();
                 let config =
                     holdfast_volume::Config { id, gateway, key, managers, timing, limits, entropy };

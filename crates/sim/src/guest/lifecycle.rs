@@ -86,6 +86,7 @@ impl World<'_> {
         for guest in guests.iter_mut() {
             for (_, connection) in guest.connections.drain(..) {
                 self.disks[guest.disk].history.connection_lost(connection);
+                self.disks[guest.disk].has_lost_a_connection = true;
             }
             let unanswered = std::mem::take(&mut guest.unanswered).into_values();
             unanswered.rev().for_each(|sent| guest.resends.push_front((sent.op, sent.request)));

@@ -46,6 +46,7 @@ pub struct Disk {
     pub touched: Vec<Extent>,
     /// It has a write that no flush has followed.
     pub dirty: bool,
+    pub has_lost_a_connection: bool,
     pub outage: Option<OutageId>,
     pub longest_wait: Duration,
 }

@@ -187,7 +187,7 @@ impl World<'_> {
                 let name = match error {
                     Error::NoSpace => "no-space",
                     Error::Damaged => "damaged",
-                    Error::Revoked | Error::WritesLost | Error::Releasing => "revoked",
+                    Error::Revoked | Error::Barred | Error::Releasing => "revoked",
                     Error::Superseded => "superseded",
                     Error::Malformed | Error::OutOfRange | Error::ReadOnly | Error::NoBaseline => {
                         "malformed"

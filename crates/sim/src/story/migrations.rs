@@ -216,7 +216,11 @@ impl World<'_> {
         let Migration { disk, to, source, destination, .. } = migration;
         let program = self.dice.pick(&[Program::IncomingQemu, Program::BootedQemu, Program::Other]);
         self.machines[to].memory.set_program(destination, program);
-        let may_win = program == Program::IncomingQemu;
+        let is_hot_plugged = self.dice.chance(0.3);
+        if is_hot_plugged {
+            self.machines[to].memory.set_hot_plugged(destination);
+        }
+        let may_win = program == Program::IncomingQemu && !is_hot_plugged;
         self.guest_mut(source).expect("no time has passed").may_be_refused = may_win;
         self.cast(destination, Part::Rival);
         self.disks[disk].also_at = Some(to);

@@ -149,6 +149,7 @@ impl World<'_> {
             met_damage: false,
             touched: Vec::new(),
             dirty: false,
+            has_lost_a_connection: false,
             outage: None,
             longest_wait: Duration::ZERO,
         });
@@ -174,7 +175,16 @@ impl World<'_> {
         self.call(Request::Detach { name: name.clone(), force })?;
         self.insist("a detach does not finish", |world| {
             let info = world.call_about_volume(Request::Show { name: name.clone() })?;
-            Ok((info.state == VolumeState::Detached).then_some(()))
+            match info.state {
+                VolumeState::Detached => return Ok(Some(())),
+                VolumeState::Detaching | VolumeState::Failed => {}
+                // A gateway cannot tell that a TCP client ended while it was down.
+                _ if world.disks[disk].remote && world.disks[disk].has_lost_a_connection => {
+                    world.call(Request::Detach { name: name.clone(), force: true })?;
+                }
+                _ => return Err(world.failure("an unused volume was kept", format!("{info:?}"))),
+            }
+            Ok(None)
         })
     }
 

@@ -132,6 +132,7 @@ impl World<'_> {
             Endpoint::Lane(id) => {
                 let gateway = GatewayInfo {
                     name: machine.name.clone(),
+                    host: 1,
                     lanes: topology.lanes_per_gateway as u16,
                     uri_template: "{name}".to_owned(),
                 };

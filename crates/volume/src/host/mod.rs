@@ -37,6 +37,9 @@ pub trait Host {
     fn is_running(&self, guest: GuestId) -> bool;
 
     fn program(&self, guest: GuestId) -> Program;
+
+    /// Whether the guest's command line names a socket of this volume.
+    fn was_started_with(&self, guest: GuestId, name: &str) -> bool;
 }
 
 /// What a guest's process is.
@@ -46,6 +49,8 @@ pub enum Program {
     IncomingQemu,
     /// Any other QEMU.
     BootedQemu,
+    /// `qemu-storage-daemon`, `qemu-nbd` and the like, which reconnect as QEMU itself does.
+    QemuTool,
     Other,
     /// The gateway cannot see the process.
     Unseen,
@@ -54,6 +59,12 @@ pub enum Program {
 impl Program {
     pub fn is_qemu(self) -> bool {
         matches!(self, Self::IncomingQemu | Self::BootedQemu)
+    }
+
+    /// Whether it is known to carry on with the same disk after a lost connection. Another tool's
+    /// next connection is a new job.
+    pub fn reconnects(self) -> bool {
+        self.is_qemu() || self == Self::QemuTool
     }
 }
 
@@ -64,6 +75,10 @@ pub struct Resident {
     pub guest: GuestId,
     /// In which it has had the volume, if it has.
     pub term: Option<u64>,
+    /// It has closed the disk of its own accord.
+    pub has_hung_up: bool,
+    /// A hash of the volume's name, which is all that the guest knows it by.
+    pub name_hash: u64,
 }
 
 /// Bytes in memory. The process can be killed between any two calls, or part way through `write`.

@@ -23,6 +23,7 @@ struct Machine {
     residents: BTreeSet<Resident>,
     ended: BTreeSet<GuestId>,
     programs: BTreeMap<GuestId, Program>,
+    hot_plugged: BTreeSet<GuestId>,
     full: bool,
     stores_left: Option<u64>,
     /// The contents as they were at the kill. The doomed process goes on with the originals.
@@ -75,6 +76,11 @@ impl SimulatedHost {
     /// A guest is otherwise a QEMU that came by migration.
     pub fn set_program(&self, guest: GuestId, program: Program) {
         self.0.borrow_mut().programs.insert(guest, program);
+    }
+
+    /// A guest otherwise has its disks from its start.
+    pub fn set_hot_plugged(&self, guest: GuestId) {
+        self.0.borrow_mut().hot_plugged.insert(guest);
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -132,6 +138,10 @@ impl Host for SimulatedHost {
 
     fn program(&self, guest: GuestId) -> Program {
         self.0.borrow().programs.get(&guest).copied().unwrap_or(Program::IncomingQemu)
+    }
+
+    fn was_started_with(&self, guest: GuestId, _: &str) -> bool {
+        !self.0.borrow().hot_plugged.contains(&guest)
     }
 }
 

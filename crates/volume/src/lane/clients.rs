@@ -11,9 +11,9 @@ use holdfast_plant::planted;
 
 use super::Lane;
 use crate::context::Rare;
-use crate::migration::{VISITORS, Visit, Waiting};
+use crate::migration::{Residents, VISITORS, Visit, Waiting};
 use crate::volume::{Caller, Volume};
-use crate::{ClientId, Error, GuestId, Origin, Program, Request, Resident};
+use crate::{ClientId, Error, GuestId, Origin, Program, Request};
 
 #[derive(Clone, Copy)]
 pub struct Client {
@@ -29,7 +29,7 @@ pub enum ClientState {
     New(Reason),
     /// It has had the volume, in this term.
     Resident(u64),
-    /// The owner has turned it down.
+    /// The owner has turned it down, or an earlier attachment was taken from it by force.
     Refused,
     /// The volume has left this gateway since it connected.
     Ended,
@@ -58,26 +58,24 @@ impl Lane {
         owned.or_else(|| self.visits.get(&volume).map(|visit| &visit.grant))
     }
 
-    /// Fails with `Revoked` unless the volume is attached here, or visited from here.
+    /// Fails unless the volume is attached here, or visited from here, and is not being let go.
     pub fn connect(&mut self, id: ClientId, volume: VolumeId, origin: Origin) -> Result<(), Error> {
         let grant = self.grant_of(volume).ok_or(Error::Revoked)?;
+        if self.volumes.get(&volume).is_some_and(|it| grant.releasing && !self.is_in_use(it)) {
+            return Err(Error::Releasing);
+        }
         let (barred, state) = match origin {
             Origin::Remote => (false, ClientState::New(Reason::Stranger)),
+            Origin::Local(guest) if self.was_evicted(grant, guest) => {
+                tracing::error!(volume = grant.volume.name, ?guest, "{}", Error::Barred);
+                (true, ClientState::Refused)
+            }
             Origin::Local(guest) => {
                 let barred = self.cx.host.is_barred(guest, &grant.volume.name);
                 let term = self.residents.term_of(volume, guest);
-                let state = match (term, self.cx.host.program(guest)) {
-                    (Some(term), _) if term >= grant.visits.terms.first => {
-                        ClientState::Resident(term)
-                    }
-                    // One that has had an earlier attachment is not arriving either.
-                    (Some(_), _) | (_, Program::BootedQemu) => ClientState::New(Reason::Vacancy),
-                    (_, Program::Other) => ClientState::New(Reason::Stranger),
-                    (_, Program::IncomingQemu | Program::Unseen) => {
-                        ClientState::New(Reason::Arrival)
-                    }
-                };
-                self.residents.add(&mut self.cx, Resident { volume, guest, term });
+                let state = self.first_state(grant, guest, term);
+                let note = Residents::note(&self.cx, grant, guest, term);
+                self.residents.replace(&mut self.cx, note);
                 (barred, state)
             }
         };
@@ -85,18 +83,58 @@ impl Lane {
         assert!(earlier.is_none() && id != VISITORS, "{id:?} is already in use");
         self.count_clients(volume, 1);
         self.review(id);
+        if origin == Origin::Remote {
+            self.count_remote_clients(volume);
+        }
         Ok(())
+    }
+
+    /// All of a guest's connections to one attachment are judged alike.
+    fn was_evicted(&self, grant: &Grant, guest: GuestId) -> bool {
+        let mut clients = self.clients_of(grant.volume.id).into_iter().map(|id| self.clients[&id]);
+        match clients.find(|it| it.origin == Origin::Local(guest)) {
+            Some(sibling) => sibling.barred,
+            None => Residents::was_evicted(&self.cx, grant, guest),
+        }
+    }
+
+    /// `term` is the one in which the guest last had the volume.
+    fn first_state(&self, grant: &Grant, guest: GuestId, term: Option<u64>) -> ClientState {
+        ClientState::New(match (term, self.cx.host.program(guest)) {
+            (Some(term), _) if term >= grant.visits.terms.first => {
+                return ClientState::Resident(term);
+            }
+            (_, Program::QemuTool) | (None, Program::Other) => Reason::Stranger,
+            // One that has had an earlier attachment is not arriving.
+            (Some(_), _) | (_, Program::BootedQemu) => Reason::Vacancy,
+            (_, Program::IncomingQemu) if self.brings_along(guest, grant) => Reason::Arrival,
+            (_, Program::IncomingQemu) => Reason::Vacancy,
+            (_, Program::Unseen) => Reason::Arrival,
+        })
+    }
+
+    /// A QEMU keeps `-incoming` for as long as it runs, but only the disks that it was started with
+    /// are arriving with it. Any other has been plugged in since.
+    fn brings_along(&self, guest: GuestId, grant: &Grant) -> bool {
+        if planted("hot-plugged-disk-arrives") {
+            return true;
+        }
+        self.cx.host.was_started_with(guest, &grant.volume.name)
     }
 
     /// Its writes still take effect in order, unless they were parked; their completions are dropped.
     pub fn disconnect(&mut self, id: ClientId) {
-        let Some(Client { volume, origin, state, .. }) = self.clients.remove(&id) else {
+        let Some(Client { volume, origin, state, barred }) = self.clients.remove(&id) else {
             return;
         };
-        if let Origin::Local(guest) = origin
-            && !self.is_connected(volume, guest)
-        {
-            self.residents.hang_up(&mut self.cx, volume, guest);
+        match origin {
+            Origin::Remote => self.count_remote_clients(volume),
+            Origin::Local(guest) if self.is_connected(volume, guest) => {}
+            Origin::Local(guest) => {
+                let has_hung_up =
+                    state != ClientState::Ended && !(barred && state == ClientState::Refused);
+                self.residents.disconnect(&mut self.cx, (volume, guest), has_hung_up);
+            }
         }
         if state != ClientState::Ended {
             self.count_clients(volume, -1);
@@ -146,7 +184,7 @@ impl Lane {
         };
         let is_flush = matches!(waiting.request, Request::Flush);
         let refusal = match (self.volumes.get(&client.volume), client.state) {
-            _ if client.barred => Error::WritesLost,
+            _ if client.barred => Error::Barred,
             (_, ClientState::Ended) => Error::Revoked,
             (None, _) => return self.route_visiting(client, waiting),
             (Some(volume), state) => {
@@ -214,7 +252,8 @@ impl Lane {
     /// Brings a client's state up to date with its volume's grant.
     fn review(&mut self, id: ClientId) {
         let Client { volume, origin, state, .. } = self.clients[&id];
-        let Some(Grant { visits, visiting, volume: spec, .. }) = self.grant_of(volume) else {
+        let Some(grant @ Grant { visits, visiting, volume: spec, .. }) = self.grant_of(volume)
+        else {
             return;
         };
         let refused = visits.visitor(self.cx.config.id.gateway).and_then(|it| it.refused);
@@ -223,7 +262,8 @@ impl Lane {
         let state = if visiting.is_none() && is_new {
             let term = visits.terms.current;
             if let Origin::Local(guest) = origin {
-                self.residents.add(&mut self.cx, Resident { volume, guest, term: Some(term) });
+                let note = Residents::note(&self.cx, grant, guest, Some(term));
+                self.residents.replace(&mut self.cx, note);
             }
             ClientState::Resident(term)
         } else if refused == Some(self.asker(id)) && state != ClientState::Refused {
@@ -252,6 +292,10 @@ impl Lane {
         let own = self.clients.values_mut().filter(|client| client.volume == volume);
         own.for_each(|client| client.state = ClientState::Ended);
         self.unpark(volume);
+    }
+
+    pub(super) fn connections(&self, volume: VolumeId, origin: Origin) -> usize {
+        self.clients_of(volume).iter().filter(|id| self.clients[id].origin == origin).count()
     }
 
     pub(super) fn is_connected(&self, volume: VolumeId, guest: GuestId) -> bool {

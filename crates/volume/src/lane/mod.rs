@@ -8,6 +8,7 @@ mod moving;
 mod order;
 mod outlook;
 mod steering;
+mod usage;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -69,7 +70,7 @@ impl Lane {
         };
         Self {
             steering: Steering::new(&mut cx),
-            residents: Residents::recall(&cx),
+            residents: Residents::recall(&mut cx),
             cx,
             visits: BTreeMap::new(),
             parked: Parked::default(),

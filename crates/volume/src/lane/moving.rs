@@ -53,9 +53,14 @@ impl Lane {
             .filter(|it| it.term.is_none_or(|it| it == term) && is_there(it.guest))
             .peekable();
         let mut has_guest = || {
-            guests.peek().is_some() || self.has_client(id, |it| it == ClientState::Resident(term))
+            guests.peek().is_some()
+                || volume.expects_remote_client()
+                || self.has_client(id, |it| it == ClientState::Resident(term))
         };
         let Some(handover) = visits.handover else {
+            if let Some(step) = self.usage_move(volume) {
+                return Some(step);
+            }
             // The visitor must ask, since a host that has died still seems to be present.
             let is_news = !visits.is_vacant && visits.visitors.iter().any(|it| it.is_present);
             return (is_news && volume.had_guest && !has_guest()).then_some(Move::Vacant);
@@ -66,10 +71,10 @@ impl Lane {
             Reason::Return => !volume.is_unwritten && !planted("written-volume-given-back"),
             Reason::Vacancy => has_guest() || (handover.asker.is_none() && !volume.had_guest),
         };
-        if is_wanted || self.parked.of(id).any(|it| it.request.is_write()) {
+        if (is_wanted && !visits.is_yielded) || self.parked.of(id).any(|it| it.request.is_write()) {
             return Some(Move::Keep);
         }
-        volume.is_at_rest.then_some(Move::Yield)
+        (volume.is_at_rest && !visits.is_yielded).then_some(Move::Yield)
     }
 
     pub(super) fn visitors_move(&self, visit: &Visit) -> Option<Move> {
@@ -82,8 +87,13 @@ impl Lane {
             Some(Handover { to: me.gateway, reason, asker: Some(self.asker(client)) })
         });
         if let Some(pending) = visits.handover {
-            let is_mine = pending.to == me.gateway && pending.asker.is_some();
-            return (is_mine && wish != Some(pending)).then_some(Move::Withdraw);
+            let is_abandoned = pending.asker.is_some() && wish != Some(pending);
+            let step = if is_abandoned {
+                Some(Move::Withdraw)
+            } else {
+                visits.is_yielded.then_some(Move::Take)
+            };
+            return step.filter(|_| pending.to == me.gateway);
         }
         // After the gateway's restart, QEMU reconnects an idle disk only when the guest next uses it.
         let is_expected = |it: Resident| it.term.is_none() && !self.is_connected(id, it.guest);
@@ -142,6 +152,7 @@ impl Lane {
         let is_back = terms.current != volume.grant.generation;
         self.cx.rare.count(if is_back { Rare::VolumeTakenBack } else { Rare::VolumeMovedHere });
         self.review_clients(id);
+        self.count_remote_clients(id);
         visit.end(&mut self.cx).into_iter().for_each(|waiting| self.route(waiting));
     }
 }

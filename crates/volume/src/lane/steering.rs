@@ -10,7 +10,7 @@ use std::time::Duration;
 use holdfast_block::{BLOCK_BYTES, GroupId, OBJECT_BYTES, Time, VolumeId};
 use holdfast_map::{Backing, Endpoint, Grant, ManagerId, VersionVector};
 use holdfast_plant::planted;
-use holdfast_wire::control::{FromManager, LaneReport, ToManager, VolumeReport};
+use holdfast_wire::control::{FromManager, LaneReport, ToManager};
 use holdfast_wire::{Message, Outgoing};
 
 use super::Lane;
@@ -94,10 +94,8 @@ impl Lane {
     }
 
     pub fn report(&self) -> LaneReport {
-        let owned = (self.volumes.values())
-            .map(|it| VolumeReport { step: self.owners_move(it), ..it.report() });
-        let visited = (self.visits.values())
-            .map(|it| VolumeReport { step: self.visitors_move(it), ..it.report() });
+        let owned = self.volumes.values().map(|it| self.owners_report(it));
+        let visited = self.visits.values().map(|it| self.visitors_report(it));
         let mut volumes: Vec<_> = owned.chain(visited).collect();
         volumes.sort_unstable_by_key(|report| report.volume);
         let lost_groups = self.steering.lost_groups.clone();
@@ -186,6 +184,9 @@ impl Lane {
                 self.steering.start = Some(start);
                 self.steering.least_revision = revision;
                 self.steering.speak_at = self.cx.now;
+            }
+            (FromManager::NameTaken { nonce }, None) if nonce == self.cx.config.entropy => {
+                self.events.push_back(Event::NameTaken);
             }
             (FromManager::Grants { receipt, versions, grants, permits, routes }, Some(start)) => {
                 if !self.is_successor(&versions) {

@@ -39,6 +39,8 @@ use throttle::Throttle;
 pub struct Volume {
     pub grant: Grant,
     pub clients: u32,
+    /// How many of those came over TCP. Unknown until this process has had one.
+    pub remote_clients: Option<u32>,
     pub depth: Depth,
     /// Something outside the lane keeps guests away.
     pub outer_fault: Option<String>,
@@ -101,6 +103,7 @@ impl Volume {
             former_parents: None,
             grant,
             clients: 0,
+            remote_clients: None,
             depth: Depth::default(),
             outer_fault: None,
             is_unwritten: planted("restarted-owner-gives-back"),
@@ -178,7 +181,6 @@ impl Volume {
                 })
             }
             _ if self.spec().is_export() => Err(Error::ReadOnly),
-            _ if self.grant.releasing => Err(Error::Releasing),
             Request::Write { offset, data, fua } => self
                 .range(offset, data.len(), MAX_DATA_BYTES)
                 .map(|range| self.write(cx, caller, self.ack(origin, fua), range, Some(data))),
@@ -276,7 +278,7 @@ impl Volume {
         let outcome = act(stream, cx, &mut self.ledger);
         self.admit(cx);
         self.answer_flushes(cx);
-        cx.has_news |= self.grant.releasing && self.is_saved();
+        cx.has_news |= self.may_be_released();
         self.note_progress(cx);
         outcome
     }
@@ -322,6 +324,16 @@ impl Volume {
             || (self.held_back.is_empty() && !self.streams.iter().any(Stream::has_writes))
     }
 
+    /// A detach is waiting, and no write stands in its way.
+    pub fn may_be_released(&self) -> bool {
+        self.grant.releasing && self.failure.is_none() && self.is_saved()
+    }
+
+    /// An earlier process had TCP clients, and none has come back yet.
+    pub fn expects_remote_client(&self) -> bool {
+        self.grant.visits.has_remote_clients && self.remote_clients.is_none()
+    }
+
     pub fn is_drained(&self) -> bool {
         self.ledger.requests.is_empty() && self.flushes.used_bytes() == 0 && self.is_saved()
     }
@@ -353,7 +365,6 @@ impl Volume {
 
     pub fn report(&self) -> VolumeReport {
         let state = match (&self.failure, &self.outer_fault) {
-            (None, _) if self.grant.releasing && self.is_saved() => VolumeState::Released,
             (Some(why), _) | (_, Some(why)) => VolumeState::Failed(why.clone()),
             _ if self.streams.iter().any(|it| it.is_turned_away) => VolumeState::Failed(
                 "a drive lists as many volumes as it can, and has refused this one. Delete other \

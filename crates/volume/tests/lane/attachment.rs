@@ -1,5 +1,7 @@
 //! Volumes that grow, leave, and are taken away.
 
+use holdfast_block::VolumeId;
+use holdfast_map::{Move, Terms};
 use holdfast_volume::{ClientId, Error, Event, GuestId, Host, Origin, Request};
 use holdfast_wire::control::VolumeState;
 
@@ -20,15 +22,93 @@ fn a_volume_grows_under_its_client() {
 fn a_detach_waits_until_every_write_is_durable() {
     let mut rig = Rig::new();
     assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.lane.disconnect(CLIENT);
     rig.change_grant(|grant| grant.releasing = true);
-    assert_eq!(rig.ask(write(1, 2)), Some(Err(Error::Releasing)));
+    assert_eq!(rig.lane.connect(ClientId(2), VOLUME, Origin::Local(GUEST)), Err(Error::Releasing));
     assert_eq!(rig.state(), VolumeState::Serving);
     rig.save();
-    assert_eq!((rig.state(), rig.ask(Request::Flush)), (VolumeState::Released, DONE));
+    assert_eq!(rig.state(), VolumeState::Released);
+    rig.kill();
+    rig.settle();
+    assert_eq!(rig.state(), VolumeState::Released);
 
     rig.push_grants(rig.revision + 1, None);
-    assert_eq!(rig.ask(read(0)), Some(Err(Error::Revoked)));
+    assert_eq!(rig.lane.connect(ClientId(2), VOLUME, Origin::Local(GUEST)), Err(Error::Revoked));
     assert!(rig.host.regions().is_empty() && !rig.host.is_barred(GUEST, "db"));
+}
+
+/// Its state, its count of clients and its move.
+fn usage(rig: &mut Rig) -> (VolumeState, u32, Option<Move>) {
+    rig.settle();
+    let report = rig.lane.report().volumes.remove(0);
+    (report.state, report.clients, report.step)
+}
+
+const KEPT: (VolumeState, u32, Option<Move>) = (VolumeState::Serving, 1, Some(Move::Keep));
+
+#[test]
+fn a_detach_is_refused_while_a_guest_has_the_volume_open() {
+    let mut rig = Rig::new();
+    rig.change_grant(|grant| grant.releasing = true);
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.save();
+    assert_eq!(usage(&mut rig), KEPT);
+    rig.kill();
+    assert_eq!(usage(&mut rig), KEPT);
+    rig.host.end_guest(GUEST);
+    assert_eq!(usage(&mut rig).0, VolumeState::Released);
+}
+
+#[test]
+fn a_tcp_client_is_remembered_even_when_the_gateways_host_reboots() {
+    let mut rig = Rig::new();
+    rig.lane.disconnect(CLIENT);
+    rig.lane.connect(ClientId(2), VOLUME, Origin::Remote).unwrap();
+    assert_eq!(usage(&mut rig).2, Some(Move::RemoteClients(true)));
+    rig.change_grant(|grant| (grant.visits.has_remote_clients, grant.releasing) = (true, true));
+    rig.host = Default::default();
+    rig.kill();
+    assert_eq!(usage(&mut rig), KEPT);
+    rig.lane.connect(ClientId(3), VOLUME, Origin::Remote).unwrap();
+    rig.lane.disconnect(ClientId(3));
+    assert_eq!(usage(&mut rig).2, Some(Move::RemoteClients(false)));
+    rig.change_grant(|grant| grant.visits.has_remote_clients = false);
+    assert_eq!(usage(&mut rig), (VolumeState::Released, 0, None));
+}
+
+#[test]
+fn a_guest_never_carries_on_with_a_disk_that_was_taken_from_it() {
+    for (gateway_was_down, is_made_anew) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::new();
+        if gateway_was_down {
+            rig.kill();
+        }
+        let id = if is_made_anew { VolumeId(6) } else { VOLUME };
+        rig.change_grant(|grant| {
+            (grant.volume.id, grant.generation) = (id, 3);
+            grant.visits.terms = Terms { first: 3, current: 3, previous: None };
+        });
+        rig.lane.disconnect(CLIENT);
+        for client in [ClientId(2), ClientId(3)] {
+            rig.lane.connect(client, id, Origin::Local(GUEST)).unwrap();
+            let tag = rig.submit_as(client, read(0));
+            assert_eq!(rig.answer(tag), Some(Err(Error::Barred)));
+            rig.lane.disconnect(client);
+        }
+    }
+}
+
+#[test]
+fn a_guest_that_closed_its_disk_may_open_a_later_attachment() {
+    let mut rig = Rig::new();
+    rig.lane.disconnect(CLIENT);
+    rig.kill();
+    rig.change_grant(|grant| {
+        grant.generation = 3;
+        grant.visits.terms = Terms { first: 3, current: 3, previous: None };
+    });
+    rig.connect();
+    assert_eq!(rig.ask(read(0)), filled(0));
 }
 
 #[test]
@@ -59,7 +139,7 @@ fn writes_of_an_old_attachment_are_discarded_and_their_guest_is_told() {
             assert_eq!(rig.ask(read(0)), Some(Err(Error::Revoked)));
         }
         rig.restart();
-        assert_eq!(rig.ask(Request::Flush), Some(Err(Error::WritesLost)));
+        assert_eq!(rig.ask(Request::Flush), Some(Err(Error::Barred)));
         rig.lane.connect(ClientId(2), VOLUME, Origin::Local(GuestId(78))).unwrap();
         let tag = rig.submit_as(ClientId(2), read(0));
         assert_eq!(rig.answer(tag), filled(0));

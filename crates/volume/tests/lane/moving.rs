@@ -207,3 +207,29 @@ fn a_guest_that_connects_during_a_handover_is_still_new_after_it() {
     rig.submit_as(client, write(0, 1));
     assert!(matches!(step(&rig), Some(Move::Ask(Handover { reason: Reason::Arrival, .. }))));
 }
+
+#[test]
+fn a_visitor_takes_the_volume_only_for_a_guest_that_is_still_there() {
+    for is_rebooted in [false, true] {
+        let mut rig = destination();
+        rig.begin(write(0, 1));
+        let Some(Move::Ask(asked)) = step(&rig) else { panic!("it does not ask") };
+        change_visits(&mut rig, |grant| grant.visits.handover = Some(asked));
+        assert_eq!(step(&rig), None);
+        if is_rebooted {
+            rig.host = Default::default();
+            rig.kill();
+        }
+        change_visits(&mut rig, |grant| grant.visits.is_yielded = true);
+        assert_eq!(step(&rig), Some(if is_rebooted { Move::Withdraw } else { Move::Take }));
+    }
+}
+
+#[test]
+fn a_disk_that_is_plugged_into_a_migrated_guest_is_not_arriving() {
+    let (mut rig, client, guest) = (destination(), ClientId(2), GuestId(78));
+    rig.host.set_hot_plugged(guest);
+    rig.lane.connect(client, VOLUME, Origin::Local(guest)).unwrap();
+    rig.submit_as(client, write(0, 1));
+    assert!(matches!(step(&rig), Some(Move::Ask(Handover { reason: Reason::Vacancy, .. }))));
+}

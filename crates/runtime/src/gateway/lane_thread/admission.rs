@@ -22,6 +22,8 @@ use crate::gateway::directory::Frontend;
 use crate::gateway::remote::Knock;
 use crate::gateway::{guest_process, translate};
 
+/// From sysexits.h. The systemd unit does not restart a gateway that ends with it.
+const EX_CONFIG: i32 = 78;
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Exported {
@@ -38,6 +40,15 @@ enum Arrival {
     Refused(Refusal),
 }
 
+/// Trying again would take the volumes whenever the other machine is silent for a few seconds.
+fn yield_to_twin() -> ! {
+    tracing::error!(
+        "a gateway of this name is already running on another machine, or with another \
+         --retain-dir. If this machine is a clone, give it a name and a credential of its own"
+    );
+    std::process::exit(EX_CONFIG);
+}
+
 impl LaneThread {
     pub(super) fn new_token(&mut self) -> Token {
         self.last_token.0 += 1;
@@ -47,6 +58,7 @@ impl LaneThread {
     pub(super) fn follow_volumes(&mut self) {
         while let Some(event) = self.lane.poll_event() {
             match event {
+                Event::NameTaken => yield_to_twin(),
                 Event::Attached(spec) => self.export(&spec),
                 Event::Grown(spec) => self.grow(&spec),
                 // Its connections have kept their places among those to read.

@@ -1,0 +1,165 @@
+//! A running guest keeps its disk, unless an operator takes it by force. The guests are real QEMU
+//! processes with no operating system, and so are as idle as a guest can be.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, ChildStdout, Command, Stdio};
+
+use anyhow::{Result, bail, ensure};
+use holdfast_campaign::{Cluster, eventually, shell};
+use serde_json::{Value, json};
+
+use crate::support::{self, MIB, refused, spec, spec_with};
+
+const GATEWAY: [&str; 1] = ["gateway1"];
+
+/// It is driven through its machine protocol, and killed when this is dropped.
+struct Qemu {
+    process: Child,
+    output: BufReader<ChildStdout>,
+}
+
+/// The options of a drive called `d`.
+fn drive(cluster: &Cluster, gateway: &str) -> Result<String> {
+    let uri = cluster.run(&format!("volume uri db --gateway {gateway}"))?;
+    let (_, socket) = uri.trim().split_once("socket=").expect("it is a Unix socket");
+    Ok(format!(
+        "if=none,id=d,driver=nbd,server.type=unix,server.path={socket},export=db,reconnect-delay=60"
+    ))
+}
+
+impl Qemu {
+    fn start(arguments: &[&str]) -> Result<Self> {
+        let mut process = Command::new("qemu-system-x86_64")
+            .args("-machine none -display none -nodefaults -qmp stdio".split(' '))
+            .args(arguments)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()?;
+        let output = BufReader::new(process.stdout.take().expect("it is piped"));
+        let mut qemu = Self { process, output };
+        qemu.execute(&json!({"execute": "qmp_capabilities"}))?;
+        Ok(qemu)
+    }
+
+    /// Returns all that it printed, up to its answer.
+    fn execute(&mut self, command: &Value) -> Result<String> {
+        writeln!(self.process.stdin.as_mut().expect("it is piped"), "{command}")?;
+        let mut printed = String::new();
+        while !printed.contains(r#"{"return""#) {
+            if self.output.read_line(&mut printed)? == 0 || printed.contains(r#"{"error""#) {
+                bail!("{command} failed: {printed}");
+            }
+        }
+        Ok(printed)
+    }
+
+    fn monitor(&mut self, line: &str) -> Result<String> {
+        let arguments = json!({"command-line": line});
+        self.execute(&json!({"execute": "human-monitor-command", "arguments": arguments}))
+    }
+
+    /// Whether a command of `qemu-io` on the first block succeeds.
+    fn can(&mut self, command: &str) -> Result<bool> {
+        let printed = self.monitor(&format!(r#"qemu-io d "{command} 0 4k""#))?;
+        ensure!(printed.contains("4096/4096") || printed.contains("failed"), "it says: {printed}");
+        Ok(!printed.contains("failed"))
+    }
+}
+
+impl Drop for Qemu {
+    fn drop(&mut self) {
+        _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+fn guest_with_snapshot(cluster: &Cluster) -> Result<Qemu> {
+    cluster.run("volume create db --size 8M")?;
+    cluster.run("snapshot create db@old")?;
+    let mut guest = Qemu::start(&["-drive", &drive(cluster, "gateway1")?])?;
+    ensure!(guest.can("write -f -P 7")?);
+    Ok(guest)
+}
+
+#[test]
+fn an_idle_guest_keeps_its_disk_across_a_restart_of_its_gateway() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let mut guest = guest_with_snapshot(&cluster)?;
+    refused(&mut cluster.command("volume detach db"), "in use")?;
+    refused(&mut cluster.command("volume delete db --force"), "--with-snapshots")?;
+
+    cluster.kill(&GATEWAY)?;
+    refused(&mut cluster.command("volume detach db --timeout 1s"), "has not let go")?;
+    cluster.start(&GATEWAY)?;
+    let is_serving =
+        || anyhow::Ok(support::json(&cluster, "volume show db")?["state"] == "serving");
+    eventually("the detach to be refused", || Ok(is_serving()?.then_some(())))?;
+    for command in
+        ["snapshot rollback db@old", "volume delete db --with-snapshots", "volume detach db"]
+    {
+        refused(&mut cluster.command(command), "db is in use")?;
+    }
+    ensure!(guest.can("read -P 7")?, "the guest lost its disk");
+
+    guest.monitor("drive_del d")?;
+    cluster.kill(&GATEWAY)?;
+    cluster.start(&GATEWAY)?;
+    cluster.run("volume detach db")?;
+    cluster.run("volume resize db --size +4M")?;
+    assert_eq!(support::json(&cluster, "volume show db")?["size_bytes"], 12 * MIB);
+    cluster.run("volume delete db --with-snapshots")?;
+    cluster.finish()
+}
+
+#[test]
+fn after_a_forced_rollback_a_guest_gets_errors_and_never_old_data() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let mut guest = guest_with_snapshot(&cluster)?;
+    cluster.kill(&GATEWAY)?;
+    cluster.run("snapshot rollback db@old --force")?;
+    cluster.start(&GATEWAY)?;
+    let mut restarted = Qemu::start(&["-drive", &drive(&cluster, "gateway1")?])?;
+    ensure!(!guest.can("read")?, "the guest read a disk that had gone back in time");
+    ensure!(restarted.can("read -P 0")?);
+    cluster.finish()
+}
+
+#[test]
+fn a_guest_that_once_migrated_takes_no_other_guests_disk() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--gateways 2"))?;
+    let mut guest = guest_with_snapshot(&cluster)?;
+    let state = cluster.dir().join("guest-memory").display().to_string();
+    let mut source = Qemu::start(&[])?;
+    source.monitor(&format!(r#"migrate "exec:cat >{state}""#))?;
+    let has = |qemu: &mut Qemu, query, word| {
+        anyhow::Ok(qemu.monitor(query)?.contains(word).then_some(()))
+    };
+    eventually("the departure", || has(&mut source, "info migrate", "completed"))?;
+    let mut migrated = Qemu::start(&["-incoming", &format!("exec:cat {state}")])?;
+    eventually("the arrival", || has(&mut migrated, "info status", "running"))?;
+
+    migrated.monitor(&format!("drive_add 0 {}", drive(&cluster, "gateway2")?))?;
+    ensure!(!migrated.can("write -P 9")?, "a second guest wrote");
+    ensure!(guest.can("read -P 7")?, "the guest lost its disk");
+    cluster.finish()
+}
+
+#[test]
+fn a_second_gateway_of_the_same_name_starts_only_when_the_first_has_gone() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let mut guest = guest_with_snapshot(&cluster)?;
+    let dir = cluster.dir().display().to_string();
+    let start = format!("gateway --name gateway1 --socket-dir {dir}/twin --retain-dir {dir}/kept");
+    let mut twin = shell::Running::start(&mut cluster.command(&start))?;
+    let ending = eventually("the twin to give up", || {
+        ensure!(guest.can("write -f -P 7")?, "the guest lost its disk");
+        twin.exit_code()
+    })?;
+    assert_eq!(ending, 78);
+    ensure!(guest.can("read -P 7")?, "the guest lost its disk");
+
+    cluster.kill(&GATEWAY)?;
+    let _rebooted = shell::Running::start(&mut cluster.command(&start))?;
+    let socket = cluster.dir().join("twin/db.sock");
+    eventually("the volume to be served", || Ok(socket.exists().then_some(())))?;
+    cluster.finish()
+}

@@ -1,0 +1,72 @@
+//! Whether a volume is in use, which decides whether an operator may take it without force.
+//!
+//! Invariant: a guest uses a volume from when it connects until it hangs up or ends. A restart of
+//! the gateway does not end that, although an idle QEMU reconnects only when it next needs the disk.
+
+use holdfast_block::VolumeId;
+use holdfast_map::{Grant, Move};
+use holdfast_plant::planted;
+use holdfast_wire::control::{VolumeReport, VolumeState};
+
+use super::Lane;
+use crate::migration::Visit;
+use crate::volume::Volume;
+use crate::{GuestId, Origin};
+
+impl Lane {
+    /// The guests that had this attachment open when the last process stopped, and will be back.
+    fn expected_guests(&self, grant: &Grant) -> impl Iterator<Item = GuestId> {
+        let first = grant.visits.terms.first;
+        (self.residents.expected(grant.volume.id))
+            .filter(move |it| it.term.is_none_or(|term| term >= first))
+            .map(|it| it.guest)
+    }
+
+    /// During a detach this can become true only by a change to the visits, which voids the lane's
+    /// earlier word that it has let go.
+    pub(super) fn is_in_use(&self, volume: &Volume) -> bool {
+        if planted("detach-ignores-guests") {
+            return false;
+        }
+        let visits = &volume.grant.visits;
+        volume.clients > 0
+            || visits.has_remote_clients
+            || visits.visitors.iter().any(|it| it.is_present)
+            || self.expected_guests(&volume.grant).any(|it| self.cx.host.is_running(it))
+    }
+
+    /// Keeps the map's note of TCP clients true, and refuses a detach from under a guest.
+    pub(super) fn usage_move(&self, volume: &Volume) -> Option<Move> {
+        let Grant { visits, releasing, volume: spec, .. } = &volume.grant;
+        match volume.remote_clients.map(|count| count > 0) {
+            Some(any) if any != visits.has_remote_clients && !spec.is_export() => {
+                Some(Move::RemoteClients(any))
+            }
+            _ => (*releasing && self.is_in_use(volume)).then_some(Move::Keep),
+        }
+    }
+
+    pub(super) fn count_remote_clients(&mut self, id: VolumeId) {
+        let count = self.connections(id, Origin::Remote) as u32;
+        if let Some(volume) = self.volumes.get_mut(&id)
+            && (count > 0 || volume.remote_clients.is_some())
+        {
+            volume.remote_clients = Some(count);
+        }
+    }
+
+    pub(super) fn owners_report(&self, volume: &Volume) -> VolumeReport {
+        let mut report = VolumeReport { step: self.owners_move(volume), ..volume.report() };
+        report.clients += self.expected_guests(&volume.grant).count() as u32;
+        report.clients += u32::from(volume.expects_remote_client());
+        if volume.may_be_released() && !self.is_in_use(volume) {
+            report.state = VolumeState::Released;
+        }
+        report
+    }
+
+    pub(super) fn visitors_report(&self, visit: &Visit) -> VolumeReport {
+        let clients = visit.clients + self.expected_guests(&visit.grant).count() as u32;
+        VolumeReport { step: self.visitors_move(visit), clients, ..visit.report() }
+    }
+}

@@ -20,6 +20,8 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 
 - [Peering and catch-up without a log](peering-without-a-log.md)
 - [When the copy with the longest history is damaged](damaged-authority.md)
+- [What an accepted loss leaves readable](accepted-losses.md)
+- [A rebuild leaves room for guests](room-for-rebuilds.md)
 - [Failure detection and failover](failure-detection.md)
 - [Heartbeats on demand](heartbeats-on-demand.md)
 - [Room as allowances](room-as-allowances.md)

@@ -72,7 +72,6 @@ encryption forced on: 531 rounds of faults, with every promise kept and no faile
 | Replay with `holdfast simulate --profile` | At | What happens |
 |---|---|---|
 | `discards --seed 111601235` | 5eb394b | A neighbour's small zeroing gets ENOSPC from a directory that one volume's trims have overcrowded. |
-| `ambush --seed 110909734` | 6ce5b28 | `accept-loss` is refused once for a stalled group, probably in the instant in which it reads its damaged blocks again. |
 
 **The two seeds of `migrations`, both at 0f1c4de, are mended**
 
@@ -81,3 +80,6 @@ encryption forced on: 531 rounds of faults, with every promise kept and no faile
   `a_new_guest_is_shown_no_unsaved_write_of_a_dead_one`.
 - 211102570 gave a healthy guest I/O errors, because its volume was handed to a host that had died after asking for it. A visitor must
   now [take the volume itself](keeping-a-guests-disk.md#a-handover-to-the-dead).
+
+**`ambush --seed 110909734`, at 6ce5b28, is mended.** `accept-loss` was refused once for a stalled group. A group whose last writes are
+damaged reads them again now and then, and did not report its stall in that instant. It now does, and the ambush checks that.

@@ -54,7 +54,7 @@ impl<'a> Founder<'a> {
         let (mut racks, mut drives) = (BTreeSet::new(), Vec::new());
         for _ in 0..COPIES {
             let best = self.placer.best_outside(&racks)?;
-            racks.insert(best.rack);
+            assert!(racks.insert(best.rack), "a new group would have two copies in one rack");
             drives.push(best);
         }
         Some(drives)
@@ -103,6 +103,7 @@ impl Iterator for Founder<'_> {
         *self.preferred(drives[0]) += 1;
         let drives: Vec<_> = drives.iter().map(|&it| (it, self.view.map.rack_id(it))).collect();
         let group = GroupRecord::found(self.next, &drives);
+        assert!(!self.view.map.groups.contains_key(&group.id), "a group would be founded twice");
         self.next.0 += 1;
         Some(group)
     }

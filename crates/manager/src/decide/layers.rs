@@ -35,7 +35,8 @@ pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
     if history.sealing.is_none() && history.sealed_below < history.vacated_below {
         history.sealing = pending_task(history.vacated_below, None);
     }
-    if merge.is_some() {
+    if let Some(highest) = merge.as_ref().and_then(|merge| merge.layers().highest()) {
+        assert!(highest < history.sealed_below, "a layer that may be written would be merged");
         history.tidying = pending_task(history.sealed_below, merge);
     }
     map.put(Record::Volume(Box::new(volume)))

@@ -43,6 +43,7 @@ pub fn review<'a>(
     if let Some(position) = unwanted.or_else(|| without_room(view, group, &kept, placer)) {
         // The newest member takes its place, and with it the turn to lead.
         let Member { drive, .. } = next.members.swap_remove(position);
+        assert!(drive != group.primary, "the primary would be removed");
         next.moving.take_if(|moving| moving.involves(drive) || next.members.len() == COPIES);
         tracing::info!(group = %group.id, %drive, "removing a surplus member");
     } else if next.moving.is_some() && !gone.is_empty() {

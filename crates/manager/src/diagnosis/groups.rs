@@ -8,7 +8,7 @@ use holdfast_wire::control::{CopyState, Headroom, Stall};
 
 use super::some;
 use crate::COPIES;
-use crate::api::{DriveCondition, Status};
+use crate::api::{DriveCondition, GroupCounts, Status};
 use crate::decide::loss::{self, Doubt};
 use crate::decide::placement::Placer;
 use crate::decide::{affected, rebuild};
@@ -67,6 +67,8 @@ pub fn examine(view: View, is_map_old: bool, placer: &mut Placer, status: &mut S
             status.groups_with_survivor.push(group.id);
         }
     }
+    let GroupCounts { total, healthy, degraded, not_serving, .. } = status.groups;
+    assert_eq!(healthy + degraded + not_serving, total, "each group has exactly one verdict");
     for (&verdict, groups) in &ailing {
         explain(view, verdict, groups, status);
     }

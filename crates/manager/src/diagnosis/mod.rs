@@ -64,6 +64,7 @@ pub fn status(
     examine_accepted_losses(view, &mut status);
     status.healthy = settled && groups_well;
     examine_balance(view, &need, &mut status);
+    assert!(status.healthy || !status.problems.is_empty(), "status gives no reason");
     status.problems.sort_by_key(|problem| problem.severity);
     if let Some(more @ 1..) = status.problems.len().checked_sub(MOST_PROBLEMS) {
         status.problems.truncate(MOST_PROBLEMS);

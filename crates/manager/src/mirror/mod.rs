@@ -12,6 +12,7 @@ mod permits;
 mod records;
 mod soundness;
 mod summaries;
+mod transitions;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -98,6 +99,7 @@ impl Edit {
 
 impl Mirror {
     pub fn put(&self, record: Record) -> Edit {
+        self.assert_may_write(&record);
         self.edit(record.key(), Some(record))
     }
 

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use holdfast_block::GroupId;
 use holdfast_drive::sim::{Faults, Image};
 use holdfast_map::GroupRecord;
 use holdfast_wire::Message;
@@ -244,7 +245,44 @@ impl<'a> World<'a> {
         self.read_back(true);
         self.run_for(millis(3000))?;
         self.nemesis.operator_knows_of_old_image = true;
+        self.check_that_the_stall_is_steady(damaged)
+    }
+
+    /// A stalled group reads its damaged blocks again now and then. If it stopped reporting the
+    /// stall meanwhile, an operator's decision that arrived just then would be refused.
+    fn check_that_the_stall_is_steady(&mut self, damaged: usize) -> Result<(), Failure> {
+        let (stalled, step) = (self.damage_stalls(), self.silence() / 16);
+        if stalled.is_empty() {
+            return Ok(());
+        }
+        self.afflict(damaged, Faults::slow(step), self.silence() * 40);
+        for _ in 0..40 * 16 {
+            self.run_for(step)?;
+            let reports = self.drive_reports();
+            let mut copies = reports
+                .iter()
+                .flat_map(|(slot, it)| it.copies.iter().map(move |copy| (slot, copy)));
+            if copies.any(|(&slot, copy)| {
+                copy.state == CopyState::Peering
+                    && stalled.contains(&(slot, copy.group, copy.route))
+            }) {
+                return Err(self.explain("a stalled group stops saying so", String::new()));
+            }
+        }
         Ok(())
+    }
+
+    /// Each copy that says its group's last writes are damaged: its slot, group and route.
+    fn damage_stalls(&mut self) -> Vec<(usize, GroupId, (u32, u64))> {
+        let mut stalls = Vec::new();
+        for (slot, report) in self.drive_reports() {
+            for copy in report.copies {
+                if matches!(copy.state, CopyState::Stalled(Stall::NewestIsDamaged { .. })) {
+                    stalls.push((slot, copy.group, copy.route));
+                }
+            }
+        }
+        stalls
     }
 
     /// A copy that was away must not keep its old version of a block that its source has lost.

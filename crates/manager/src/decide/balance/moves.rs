@@ -181,6 +181,7 @@ impl<'a, 'b> Round<'a, 'b> {
         let place = group.members.iter().position(|member| member.drive == moving.from);
         next.members.push(self.scales.view.map.newcomer(moving.to));
         next.members.swap(place.expect("the copy is a member"), group.members.len());
+        assert!(group.counted().all(|it| next.counts(it)), "beginning a move would drop a copy");
         self.scales.count(group, moving);
         self.taken.insert(moving.to);
         self.groups.push(next);

@@ -79,6 +79,9 @@ impl Peering {
     }
 
     pub fn stall(&self, cx: &Context) -> Option<Stall> {
+        if planted("stall-forgotten-while-rereading") {
+            return self.stall.clone().or_else(|| self.config_proposal.stall(cx));
+        }
         self.stall.clone().or_else(|| self.config_proposal.stall(cx)).or(self.earlier_stall.clone())
     }
 

@@ -1,0 +1,134 @@
+//! What no edit may ever do to a record. Every edit is checked here before it is sent to etcd.
+//!
+//! Invariant: each check compares the new record with the one that it replaces, and demands of it
+//! only what that one satisfied. So a panic here is a bug in this manager's decision, and is never
+//! caused by an odd record that was read from etcd.
+
+use std::collections::BTreeSet;
+
+use holdfast_map::{COPIES, GroupRecord};
+
+use super::{GatewayRecord, Mirror, Record, VolumeRecord};
+
+impl Mirror {
+    pub(super) fn assert_may_write(&self, record: &Record) {
+        match record {
+            Record::Drive(id, new) => {
+                let old = self.drives.get(id);
+                assert!(old.is_none_or(|old| new.starts >= old.starts), "{id}'s starts fell");
+            }
+            Record::Group(new) => {
+                self.groups.get(&new.id).into_iter().for_each(|old| check_group(old, new));
+            }
+            Record::Gateway(new) => {
+                self.gateways.get(&new.id()).into_iter().for_each(|old| check_gateway(old, new));
+            }
+            Record::Volume(new) => {
+                self.volumes.get(&new.spec.id).into_iter().for_each(|old| check_volume(old, new));
+            }
+            Record::LastVolume(id) => assert!(*id >= self.last_volume, "an id would be reused"),
+            Record::Revoked(serials) => {
+                assert!(serials.is_superset(&self.revoked), "a revocation was forgotten");
+            }
+            _ => {}
+        }
+    }
+}
+
+fn check_group(old: &GroupRecord, new: &GroupRecord) {
+    let id = new.id;
+    assert!(new.config > old.config, "{id} changed without a new config");
+    let has_distinct_members = |group: &GroupRecord| {
+        let drives: BTreeSet<_> = group.members.iter().map(|member| member.drive).collect();
+        drives.len() == group.members.len()
+    };
+    assert!(has_distinct_members(new) || !has_distinct_members(old), "{id} lists a drive twice");
+    assert!(new.counts(new.primary) || !old.counts(old.primary), "{id}'s primary is not counted");
+    if let Some(loss) = old.lost {
+        assert!(new.lost.is_some_and(|it| it.and(loss) == it), "{id} forgot an accepted loss");
+    }
+    let accepts_a_loss = new.history_from != old.history_from;
+    if accepts_a_loss {
+        assert!(new.open_vote && new.history_from == new.config, "{id}'s history was redated");
+        return;
+    }
+    assert!(new.lost == old.lost, "{id} gave data up without an operator");
+    assert!(old.open_vote || !new.open_vote, "{id}'s vote was opened without an operator");
+    for drive in new.counted() {
+        assert!(old.member(drive).is_some(), "{id} counts {drive}, which has not caught up");
+    }
+    let removes_a_counted_copy = old.counted().any(|drive| new.member(drive).is_none());
+    assert!(
+        !removes_a_counted_copy || new.counted().count() >= COPIES,
+        "{id} lost a counted copy that it needs"
+    );
+}
+
+fn check_gateway(old: &GatewayRecord, new: &GatewayRecord) {
+    for (lane, old) in &old.starts {
+        let new = new.starts.get(lane);
+        assert!(new.is_some_and(|new| new.start >= old.start), "a lane's count of starts fell");
+    }
+}
+
+fn check_volume(old: &VolumeRecord, new: &VolumeRecord) {
+    let id = new.spec.id;
+    assert!(new.spec.groups == old.spec.groups, "{id}'s groups changed");
+    assert!(new.spec.size_bytes >= old.spec.size_bytes, "{id} shrank");
+    assert!(new.generation >= old.generation, "{id}'s generation fell");
+    let holder = |volume: &VolumeRecord| volume.attachment.map(|it| it.gateway);
+    if holder(new).is_some() && holder(new) != holder(old) {
+        assert!(new.generation > old.generation, "{id} was attached in an old generation");
+    }
+    check_layers(old, new);
+}
+
+fn check_layers(old: &VolumeRecord, new: &VolumeRecord) {
+    let id = new.spec.id;
+    let marks = |VolumeRecord { spec, history, .. }: &VolumeRecord| {
+        [history.sealed_below, history.vacated_below, spec.layer]
+    };
+    if marks(old).is_sorted() {
+        assert!(marks(new).is_sorted(), "{id} would seal a layer that is still being written");
+        let rise = marks(old).into_iter().zip(marks(new)).all(|(old, new)| old <= new);
+        assert!(rise, "{id} would go back to an earlier layer");
+    }
+    // Both lists ascend by their top layers, or the mirror would have refused the old record.
+    let (before, after) = (&old.history.snapshots, &new.history.snapshots);
+    let mut has_deleted_a_snapshot = false;
+    for snapshot in before {
+        match after.binary_search_by_key(&snapshot.top(), |it| it.top()) {
+            Ok(at) => assert!(after[at].layers == snapshot.layers, "a snapshot of {id} changed"),
+            Err(_) => has_deleted_a_snapshot = true,
+        }
+    }
+    let least_shape = old.history.shape + u64::from(has_deleted_a_snapshot);
+    assert!(new.history.shape >= least_shape, "{id}'s readers would not notice a deleted snapshot");
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_block::{DriveId, GroupId};
+    use holdfast_map::RackId;
+
+    use super::*;
+
+    fn group() -> GroupRecord {
+        GroupRecord::found(GroupId(0), &[1, 2, 3].map(|it| (DriveId(it), RackId(it))))
+    }
+
+    #[test]
+    #[should_panic(expected = "lost a counted copy")]
+    fn removing_a_needed_copy_is_a_bug() {
+        let mut next = GroupRecord { config: 2, ..group() };
+        next.members.pop();
+        check_group(&group(), &next);
+    }
+
+    #[test]
+    fn an_odd_record_from_etcd_can_still_be_edited() {
+        let mut odd = GroupRecord { primary: DriveId(9), history_from: 77, ..group() };
+        odd.members.push(odd.members[0]);
+        check_group(&odd, &GroupRecord { config: 2, ..odd.clone() });
+    }
+}

@@ -5,7 +5,7 @@ mod loop_device;
 use std::collections::BTreeSet;
 use std::fs;
 use std::mem::MaybeUninit;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -232,6 +232,25 @@ fn a_request_that_has_not_been_started_or_needs_no_kernel_sets_an_alarm() {
             assert_eq!(drive.wake_at(), None);
         }
     }
+}
+
+/// The kernel may still be using it. A buffer so large would be unmapped if it were freed.
+#[test]
+fn a_ring_that_is_dropped_does_not_free_the_buffer_of_a_request_in_flight() {
+    let (_directory, path) = drive_file(Kind::File);
+    let mut drive = real::open(&path, Some(Engine::Ring)).unwrap();
+    let mut buffer = Buffer::zeroed(BLOCKS as usize);
+    buffer.fill(7);
+    let address = buffer.as_ptr().addr() as u64;
+    drive.submit(
+        Time(0),
+        Request { tag: 0, operation: Operation::Write { block: 0, buffer, fua: false } },
+    );
+    drive.kick();
+    drop(drive);
+    let mut found = [0; 64];
+    fs::File::open("/proc/self/mem").unwrap().read_exact_at(&mut found, address).unwrap();
+    assert_eq!(found, [7; 64]);
 }
 
 #[test]

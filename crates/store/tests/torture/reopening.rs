@@ -3,13 +3,15 @@
 //!
 //! Invariant: each test first shows that it has reached its corner.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use holdfast_block::BLOCK_BYTES;
-use holdfast_drive::sim::Image;
+use holdfast_drive::sim::{Faults, Image};
 use holdfast_drive::{Drive, blocking};
-use holdfast_store::{Change, OpenError};
+use holdfast_store::{Change, Failure, Format, OpenError, Tuning};
 
 use crate::model::{Step, pattern};
-use crate::rig::{Rig, SMALL, identity};
+use crate::rig::{KEY, Rig, SMALL, identity};
 use crate::workload::{change, object, write};
 
 /// Submits changes that take about a twentieth of a journal block each.
@@ -31,12 +33,13 @@ fn expect_all_that_is_acknowledged_to_be_durable(rig: &mut Rig) {
 fn a_frame_may_be_split_anywhere_by_the_end_of_the_ring() {
     let mut rig = Rig::small(1);
     let ring = rig.store().layout().journal.clone();
-    let mut splits = std::collections::BTreeSet::new();
+    let mut splits = BTreeSet::new();
     for frame in 0..200 {
         submit_notes(&mut rig, 100 * frame + 1..100 * frame + 20 + frame * frame % 59);
         while rig.start_one() {}
         let writes: Vec<_> = rig.drive.in_flight().map(|it| it.range()).collect();
         assert!(!writes.iter().any(|it| it.start < ring.end && it.end > ring.end));
+        assert!(!writes.contains(&(ring.start..ring.start)), "an empty write");
         if writes.iter().any(|it| it.start == ring.start) {
             splits
                 .extend(writes.iter().filter(|it| it.end == ring.end).map(|it| it.end - it.start));
@@ -134,4 +137,72 @@ fn recovery_names_the_drive_before_it_writes_to_it() {
         recovery.handle_completion(blocking::wait(&mut rig.drive, &mut rig.now).unwrap());
     }
     assert_eq!((recovery.drive(), rig.drive.counters().writes), (Some(identity(7).drive), writes));
+}
+
+#[test]
+fn a_new_store_opens_from_its_very_first_superblock() {
+    let mut rig = Rig::on(Image::blank(SMALL), 0);
+    blocking::run(&mut rig.drive, &mut rig.now, Format::new(SMALL, identity(1)).unwrap()).unwrap();
+    [1, SMALL - 1].into_iter().for_each(|at| rig.drive.rot(at));
+    assert_eq!(open_and_watch(&mut rig, false), 1);
+}
+
+/// The caller may close the drive at once. The rig checks that nothing is in flight.
+#[test]
+fn a_recovery_that_fails_waits_for_its_other_requests() {
+    let mut rig = Rig::small(1);
+    (1..=4).for_each(|stamp| rig.commit(write(object(0), 0, 1, stamp)));
+    let first = rig.store().layout().journal.start;
+    let mut image = rig.drive.image().clone();
+    [first, first + 2].into_iter().for_each(|at| image.set_block(at, &pattern(0)));
+    let mut twin = rig.twin(image, 0);
+    twin.drive.set_faults(Faults { write_error: 1.0, ..Faults::default() });
+    assert!(matches!(twin.open(false), Err(OpenError::Failed(Failure::Write { .. }))));
+    assert_eq!(twin.drive.counters().write_errors, 2, "both repairs were under way");
+}
+
+/// Were it believed, two blocks of the store would share one block of the drive.
+#[test]
+fn a_journal_that_gives_one_address_out_twice_is_refused() {
+    const SEQUENCE_AT: usize = 24;
+    const LENGTH_AT: usize = 48;
+    const HEADER_BYTES: usize = 54;
+    let mut rig = Rig::small(1);
+    rig.commit(write(object(0), 0, 1, 1));
+    let (first, mut image) = (rig.store().layout().journal.start, rig.drive.image().clone());
+    let mut again = *image.block(first);
+    again[SEQUENCE_AT] += 1;
+    let checksum = KEY.of_bytes(&again[8..HEADER_BYTES + usize::from(again[LENGTH_AT])]);
+    again[..8].copy_from_slice(&checksum.0.to_le_bytes());
+    image.set_block(first + 1, &again);
+    let outcome = rig.twin(image, 0).open(true);
+    assert!(matches!(outcome, Err(OpenError::Failed(Failure::Metadata { .. }))), "{outcome:?}");
+}
+
+/// Replay reads 2,048 blocks at a time, and must keep the drive busy to start within its budget.
+#[test]
+fn a_long_journal_is_read_three_windows_ahead_and_an_empty_one_only_once() {
+    for (commits, windows) in [(0, 1), (5000, 3)] {
+        let large = Tuning {
+            journal_blocks: 16 << 10,
+            checkpoint_blocks: 16 << 10,
+            ..Tuning::for_drive(SMALL)
+        };
+        let mut rig = Rig::formatted(1, 300 * SMALL, large);
+        for sequence in 1..=commits {
+            submit_notes(&mut rig, sequence..sequence + 1);
+            rig.run_until(|rig| rig.history.unacknowledged() == 0);
+        }
+        assert_eq!(rig.store().stats().checkpoints, 0);
+        rig.kill();
+        // In order, so that each window has arrived before the next begins to.
+        let (mut recovery, mut queue, mut most) = (rig.recovery(false), VecDeque::new(), 0);
+        while recovery.poll_done().map(Result::unwrap).is_none() {
+            queue.extend(std::iter::from_fn(|| recovery.poll_io()));
+            most = most.max(queue.iter().map(|it| it.operation.range().count()).sum());
+            rig.drive.submit(rig.now, queue.pop_front().unwrap());
+            recovery.handle_completion(blocking::wait(&mut rig.drive, &mut rig.now).unwrap());
+        }
+        assert_eq!(most, windows * 2048);
+    }
 }

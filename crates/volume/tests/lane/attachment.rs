@@ -112,6 +112,20 @@ fn a_guest_that_closed_its_disk_may_open_a_later_attachment() {
 }
 
 #[test]
+fn the_managers_hear_at_once_that_a_detach_may_go_ahead_and_nothing_of_ordinary_commits() {
+    for is_releasing in [false, true] {
+        let mut rig = Rig::new();
+        assert_eq!(rig.ask(write(0, 1)), DONE);
+        rig.change_grant(|grant| grant.releasing = is_releasing);
+        rig.pass(300);
+        let before = rig.reports;
+        rig.save();
+        rig.pass(100);
+        assert_eq!(rig.reports > before, is_releasing);
+    }
+}
+
+#[test]
 fn a_fenced_gateway_fails_everything() {
     let mut rig = Rig::new();
     assert_eq!(rig.ask(write(0, 1)), DONE);

@@ -70,6 +70,18 @@ fn export() -> Rig {
 }
 
 #[test]
+fn a_snapshot_does_not_wait_for_the_writes_that_follow_it() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.change_grant(snapshot);
+    assert_eq!(rig.ask(write(1, 2)), DONE);
+    rig.groups[0].harden(1);
+    rig.groups[0].report();
+    rig.settle();
+    assert_eq!(report(&rig).vacated_below, LayerId(1));
+}
+
+#[test]
 fn a_snapshot_holds_up_nobody_and_waits_until_older_writes_are_durable() {
     let mut rig = Rig::new();
     assert_eq!(rig.ask(write(0, 1)), DONE);

@@ -186,3 +186,11 @@ fn a_damaged_answer_is_never_returned() {
         assert_eq!(rig.answer(tag), expected);
     }
 }
+
+#[test]
+fn a_request_that_is_not_in_whole_sectors_is_refused() {
+    let mut rig = Rig::new();
+    for (offset, length) in [(1, 512), (512, 1), (1, 1)] {
+        assert_eq!(rig.ask(Request::Read { offset, length }), Some(Err(Error::Malformed)));
+    }
+}

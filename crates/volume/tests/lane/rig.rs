@@ -33,6 +33,8 @@ pub struct Rig {
     pub managers_up: bool,
     /// Messages other than pings that the lane has sent to shards.
     pub messages: u64,
+    /// Reports that the lane has sent to the managers.
+    pub reports: u64,
     pub answers: BTreeMap<u64, Result<Answer, Error>>,
     /// While this is set, answers get no further than the gateway's own buffers.
     pub undelivered: Option<Vec<Receipt>>,
@@ -118,6 +120,7 @@ impl Rig {
             revision: 10,
             managers_up: true,
             messages: 0,
+            reports: 0,
             answers: BTreeMap::new(),
             undelivered: None,
             relayed: Vec::new(),
@@ -267,6 +270,7 @@ impl Rig {
 
     fn carry(&mut self, Outgoing { to, message, .. }: Outgoing) {
         let leads = |group: &Primary| Endpoint::Shard(group.shard()) == to;
+        self.reports += u64::from(matches!(message, Message::ToManager(ToManager::LaneReport(_))));
         match message {
             Message::Ping { sent } if self.groups.iter().any(|g| leads(g) && !g.frozen) => {
                 self.lane.handle_message(self.now, to, Message::Pong { sent });

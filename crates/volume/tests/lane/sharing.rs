@@ -106,6 +106,16 @@ fn a_flood_makes_way_only_while_others_are_served() {
 }
 
 #[test]
+fn a_flood_is_still_one_on_its_next_stream() {
+    let mut rig = stingy();
+    flood(&mut rig, 10, queueing);
+    rig.groups[0].cut_power();
+    rig.groups[0].last_was_heavy = false;
+    rig.begin(write(0, 1));
+    assert!(rig.groups[0].last_was_heavy);
+}
+
+#[test]
 fn a_flood_that_delays_nobody_keeps_its_depth() {
     let mut rig = stingy();
     crowd(&mut rig, true);

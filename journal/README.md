@@ -55,6 +55,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 
 - [Layers as sets, and who may read a parent](layers-as-sets.md)
 - [Snapshots without a pause](snapshots-without-a-pause.md)
+- [Snapshots in pages, and a map that nothing outgrows](snapshots-in-pages.md)
 - [Trims over nothing](trims-over-nothing.md)
 
 ## Speed

@@ -134,6 +134,8 @@ impl Copies {
     fn adopt(&mut self, shared: &mut Shared, route: &Route) {
         let (group, me) = (route.record.id, self.local.id);
         let old = self.copies.remove(&group);
+        let is_newer = old.as_ref().is_none_or(|(old, _)| old.freshness() < route.freshness());
+        assert!(is_newer, "a copy's route only moves forward");
         let is_dropped = !route.record.counts(me) && !route.record.excused.contains(&me);
         if is_dropped && old.as_ref().is_some_and(|(old, _)| old.record.counts(me)) {
             self.local.resting_until = self.stability.handle_drop(shared.now, &shared.timing);
@@ -152,6 +154,7 @@ impl Copies {
 
     fn erase(&mut self, shared: &mut Shared, route: &Route) -> Learned {
         let group = route.record.id;
+        assert!(route.record.member(self.local.id).is_none(), "a member never erases its copy");
         if let Some((_, mut roles)) = self.copies.remove(&group) {
             roles.leave_role(&mut Context { shared, local: &mut self.local, route });
         }

@@ -37,6 +37,7 @@ impl Credits {
 
     /// Tops the credits up, and says whether it grew.
     pub fn renew(&mut self, cx: &mut Context) -> bool {
+        assert!(self.flushed <= self.used && self.used <= self.granted, "credits are overdrawn");
         let (space, reservations) = (cx.local.store.space(), &mut cx.local.reservations);
         let window_end = self.flushed + reservations.window(space);
         let is_fair = self.wanted <= window_end + u64::from(MAX_WRITE_BLOCKS);

@@ -209,6 +209,7 @@ impl Following {
         if !self.credits.spend(cx, operation.data_blocks()) {
             return Err(Broken::Overdrawn);
         }
+        assert!(sequence > self.position.held, "an operation is applied only once");
         let version = self.position.epoch.at(sequence);
         let ticket = if let Operation::Fence { volume, fence } = operation {
             let ticket = fence_notes::set(cx, volume, Some(fence), Some(version))?;
@@ -298,6 +299,7 @@ impl Following {
             cx.is_durable(next.ticket) || planted("follower-acks-without-flush")
         };
         while let Some(flushed) = self.unflushed.pop_front_if(is_flushed) {
+            assert!(flushed.sequence > self.ack.durable, "operations become durable in order");
             (self.ack.durable, self.credits.flushed) = (flushed.sequence, flushed.credits_used);
             self.ack_due = true;
         }
@@ -313,6 +315,8 @@ impl Following {
     /// Records that the copy is whole.
     fn seal(&mut self, cx: &mut Context, history: &mut History) -> Result<Ticket, Refusal> {
         let Position { epoch, held } = self.position;
+        assert!(matches!(self.stage, Stage::Syncing(_)), "a sync ends only once");
+        assert!(epoch >= history.hard_state.activated, "a copy never returns to an older epoch");
         history.caught_up_in = epoch;
         if !self.lineage.contains(history.hard_state.settled) {
             history.hard_state.settled = Version::ZERO;
@@ -376,6 +380,8 @@ impl Following {
     }
 
     fn send_ack(&mut self, cx: &mut Context) {
+        assert!(self.ack.durable <= self.position.held, "only what is held can be durable");
+        assert!(self.ack.held <= self.position.held, "an ack takes nothing back");
         self.credits.renew(cx);
         self.ack = Ack {
             serial: self.ack.serial + 1,

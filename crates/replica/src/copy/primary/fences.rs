@@ -94,6 +94,7 @@ impl Fences {
                 gap.last = gap.last.min(VolumeId(other.0 - 1));
             }
         }
+        assert!(gap.contains(volume), "a delete covers its own volume");
         gap
     }
 
@@ -113,7 +114,14 @@ impl Fences {
         }
         let mut fence = Fence { version: sequencer.epoch.at(sequencer.last + 1), ..old };
         change(&mut fence);
+        assert!(
+            fence.holder.is_nobody() || !old.holder.is_nobody(),
+            "a deleted volume stays deleted"
+        );
+        assert!(fence.sealed_below >= old.sealed_below, "a sealed layer stays sealed");
+        assert!(fence.shape >= old.shape, "a deleted snapshot stays deleted");
         let sequence = sequencer.append(cx, Operation::Fence { volume, fence }, Origin::Group);
+        assert_eq!(sequence, fence.version.sequence, "a fence carries its own version");
         self.newest.extend(is_new.then_some(sequence));
         Some(fence)
     }

@@ -144,6 +144,11 @@ impl Sequencer {
 
     /// Needs a successful `make_room` first.
     pub fn append(&mut self, cx: &mut Context, operation: Operation, origin: Origin) -> u64 {
+        assert_eq!(
+            self.durable + self.in_flight.len() as u64,
+            self.last,
+            "the numbering has a gap"
+        );
         self.last += 1;
         let (mut header, blocks) = (self.header(cx), operation.data_blocks());
         if std::mem::replace(&mut self.map_version, header.map_version) == header.map_version {
@@ -218,6 +223,7 @@ impl Sequencer {
         if !self.counted().all(|progress| progress.ack.held > self.held) {
             return None;
         }
+        assert!(self.held < self.last, "no copy holds what has no number");
         self.held += 1;
         Some(self.in_flight[(self.held - self.durable - 1) as usize].origin)
     }

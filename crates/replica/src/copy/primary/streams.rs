@@ -378,6 +378,7 @@ impl Streams {
             if let Origin::Write { volume, stream, number, blocks, .. } = origin
                 && let Some(stream) = self.note_progress(volume, stream)
             {
+                assert!(number > stream.progress.durable, "a stream's writes are saved in order");
                 stream.progress.held = stream.progress.held.max(number);
                 stream.progress.durable = number;
                 stream.write_blocks -= blocks;
@@ -424,6 +425,7 @@ fn window_cost(write: &Write) -> u32 {
 
 fn refuse(cx: &mut Context, stream: &mut Stream) {
     let write = stream.queue.pop_front().expect("the caller looked at it");
+    assert!(!write.acknowledged, "a write that succeeded for its guest is never refused");
     cx.count(Rare::WriteRefusedFull);
     stream.write_blocks -= window_cost(&write);
     stream.progress.refused += 1;
@@ -434,6 +436,8 @@ fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, n
     let write = stream.queue.pop_front().expect("the caller looked at it");
     let blocks = window_cost(&write);
     let Write { number, extent, payload, report_held, acknowledged, .. } = write;
+    assert!(stream.state == State::Open, "only a stream that is fenced in may write");
+    assert_eq!(extent.object.volume, stream.id.volume, "a stream writes only its own volume");
     if acknowledged {
         need.charge_to_reserve(cx, sequencer, stream.id.volume);
     }

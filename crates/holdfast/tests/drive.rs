@@ -112,7 +112,9 @@ fn check_names_what_is_damaged() {
     shell.overwrite((data * BLOCK_BYTES) as u64, &[0]);
     shell.json("drive check d --quick");
     let output = shell.refuses("drive check d", "holdfast scrub");
-    assert!(String::from_utf8_lossy(&output.stdout).contains("g5: volume v0, layer l0, MiB 0"));
+    assert!(
+        String::from_utf8_lossy(&output.stdout).contains("g5: volume v0-00000000, layer l0, MiB 0")
+    );
 
     // The second copy of every page lies between the data and the last two blocks.
     let data_end = shell.json("drive inspect d")["layout"]["data"]["end"].as_u64().unwrap();

@@ -1,7 +1,7 @@
 //! Whether enough drives have vouched for the map.
 //!
 //! Every drive hears of a change within about a second, so almost any one of them exposes a map that
-//! is older than that. A majority is asked so that drives which were themselves away, or are old
+//! is older than that. Half are asked so that drives which were themselves away, or are old
 //! images, cannot vouch for a map alone.
 //!
 //! Invariant: drives count by the copies that they hold. No rack holds more than a third of those,
@@ -55,7 +55,7 @@ impl Tally {
         if planted("map-needs-no-confirmation") {
             return true;
         }
-        !self.is_disputed && (self.possible == 0 || self.confirming * 2 > self.possible)
+        !self.is_disputed && self.confirming * 2 >= self.possible
     }
 }
 

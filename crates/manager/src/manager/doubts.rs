@@ -20,6 +20,8 @@ use crate::mirror::Refusal;
 
 /// A drive that still wants to enrol asks again long before this.
 const ENROLMENT_LIFE: Duration = Duration::from_secs(2);
+/// Long enough for every server that is running to have connected and reported.
+const LISTENING_BEFORE_OVERRULING: Duration = Duration::from_secs(5);
 /// A count looks at every drive, so a large cluster has one less often.
 const COUNT_PERIOD_PER_DRIVE: Duration = Duration::from_micros(5);
 
@@ -36,6 +38,8 @@ pub struct Confirmation {
     /// They count towards the confirmation, and are answered the moment that it is complete.
     enrolments: BTreeMap<DriveId, (Time, ShardId, Box<Enrolment>)>,
     count_at: Time,
+    /// Since when nothing but the confirmation has been lacking.
+    awaited_since: Option<Time>,
 }
 
 impl Manager {
@@ -116,6 +120,8 @@ impl Manager {
     }
 
     pub(super) fn seek_confirmation(&mut self, now: Time) {
+        let since = self.confirmation.awaited_since.or(Some(now));
+        self.confirmation.awaited_since = since.filter(|_| self.session.awaits_confirmation(now));
         if self.session.has_map() || now < self.confirmation.count_at {
             return;
         }
@@ -130,6 +136,12 @@ impl Manager {
     /// For when too many drives are gone for good. It overrules silence, but never a drive's word.
     pub(super) fn confirm_for_operator(&mut self, now: Time) -> Result<(), Error> {
         if self.session.awaits_confirmation(now) && !self.tally(now).is_disputed {
+            let awaited_for = self.confirmation.awaited_since.map_or(Duration::ZERO, |it| now - it);
+            if awaited_for < LISTENING_BEFORE_OVERRULING {
+                return Err(ErrorKind::Unavailable.because(
+                    "the manager has not yet had time to hear from the drives; try again in a few seconds",
+                ));
+            }
             tracing::warn!("an operator has confirmed the map in the place of the drives");
             self.confirm(now);
         }

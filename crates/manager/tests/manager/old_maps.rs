@@ -114,7 +114,9 @@ fn an_operator_can_confirm_the_map_in_the_place_of_silent_drives() {
     let mut world = World::healthy(3, 3, 1);
     set_up(&mut world, |server| server == 0);
     restart_managers(&mut world);
-    world.run(3);
+    world.run(1);
+    assert!(world.call(0, Request::ConfirmMap).is_err(), "running drives may not have spoken yet");
+    world.run(5);
     assert_all_refuse(&mut world, "holdfast map confirm");
     world.call(0, Request::ConfirmMap).unwrap();
     assert!(world.call(0, Request::List { after: None }).is_ok());

@@ -17,10 +17,13 @@ fn expect_errors(disk: &mut Client, offsets: &[usize]) -> Result<()> {
     Ok(())
 }
 
-/// `image` is cloned as `vm`, and that as `nested`. Every drive then goes back to when `image` had
-/// other contents, which the managers notice.
+/// `image` is cloned as `early`, later as `vm`, and that as `nested`. Every drive then goes back to
+/// when only `early` had been made, and nothing written to it. The managers notice that.
 fn lose_the_newest_data(cluster: &mut Cluster) -> Result<()> {
     let mut image = connect(&cluster.volume("image", "--size 4M")?)?;
+    save(&mut image, &noise(0, SIZE))?;
+    cluster.run("snapshot create image@first")?;
+    cluster.run("volume clone image@first early")?;
     save(&mut image, &noise(1, SIZE / 2))?;
     let (servers, drives) = (["server1", "server2", "server3"], cluster.drive_paths()?);
     cluster.freeze(&servers)?;
@@ -30,6 +33,7 @@ fn lose_the_newest_data(cluster: &mut Cluster) -> Result<()> {
     cluster.start(&servers)?;
     cluster.wait_healthy()?;
     save(&mut image, &noise(2, SIZE))?;
+    save(&mut open(cluster, "early")?, &noise(4, MIB))?;
     cluster.run("snapshot create image@gold")?;
     cluster.run("volume clone image@gold vm")?;
     cluster.run("snapshot create vm@later")?;
@@ -49,6 +53,10 @@ fn lost_blocks_are_errors_until_rewritten() -> Result<()> {
     refused(&mut cluster.command("trust-survivor g0 --yes"), "no counted copy")?;
     cluster.run("accept-loss --all --yes")?;
     cluster.wait_healthy()?;
+    // This merges two layers that both hold outdated blocks.
+    cluster.run("volume delete early --force")?;
+    cluster.run("snapshot delete image@first")?;
+    await_merge(&cluster, "image")?;
     let damaged =
         json!({"volumes": ["image", "nested", "vm"], "snapshots": ["image@gold", "vm@later"]});
     assert_eq!(json(&cluster, "status")?["damaged"], damaged);
@@ -88,6 +96,10 @@ fn old_data_can_be_salvaged_on_request() -> Result<()> {
     cluster.wait_healthy()?;
     let mut disk = open(&cluster, "image")?;
     expect_at(&mut disk, 0, &noise(1, SIZE / 2))?;
-    expect_errors(&mut disk, &[SIZE / 2])?;
+    // The parent's data is there again, but must not stand in for what the clone wrote over it.
+    let mut clone = open(&cluster, "early")?;
+    expect_errors(&mut clone, &[0])?;
+    cluster.run("volume flatten early")?;
+    expect_errors(&mut clone, &[0])?;
     cluster.finish()
 }

@@ -57,6 +57,9 @@ pub enum Outcome {
 impl Peering {
     pub fn start(cx: &mut Context, above: Epoch, last_attempt: Option<&Self>) -> Self {
         let config = cx.route.record.config;
+        if planted("largest-round-overflows") {
+            std::hint::black_box(above.round + 1);
+        }
         let round = if above.config == config { above.round.saturating_add(1) } else { 1 };
         let epoch = Epoch { config, round };
         let question = if round > LAST_ROUND {

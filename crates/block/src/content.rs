@@ -51,7 +51,7 @@ pub struct Payload {
 
 impl Payload {
     /// Checksums `bytes`, which must fill `extent` exactly.
-    pub fn seal(key: &ChecksumKey, extent: Extent, bytes: Bytes) -> Self {
+    pub fn checksummed(key: &ChecksumKey, extent: Extent, bytes: Bytes) -> Self {
         assert_eq!(bytes.len(), usize::from(extent.count) * BLOCK_BYTES);
         let checksums = Self::checksums(key, extent, &bytes).collect();
         Self { checksums, bytes }

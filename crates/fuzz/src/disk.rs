@@ -203,7 +203,11 @@ impl Server {
             }
             _ => {
                 let data = vec![sequence as u8; 2 * BLOCK_BYTES];
-                Change::Write { extent, version, payload: Payload::seal(&KEY, extent, data.into()) }
+                Change::Write {
+                    extent,
+                    version,
+                    payload: Payload::checksummed(&KEY, extent, data.into()),
+                }
             }
         };
         let _ = self.store.submit(Entry { group: group(sequence), change, head: Some(version) });

@@ -58,7 +58,7 @@ impl Shell {
         let mut running = Running::open(&mut *drive).unwrap();
         let extent = Extent { object: ObjectKey::default(), first: 3, count: 1 };
         let bytes = vec![FILLER; BLOCK_BYTES].into();
-        let payload = Payload::seal(&running.store.identity().key, extent, bytes);
+        let payload = Payload::checksummed(&running.store.identity().key, extent, bytes);
         let change = Change::Write { extent, version: Epoch::ZERO.at(1), payload };
         let ticket = running.store.submit(Entry { group: GroupId(5), change, head: None }).unwrap();
         while !running.store.durable().covers(ticket) {

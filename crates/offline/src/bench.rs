@@ -241,7 +241,7 @@ impl<'a> Guest<'a> {
         let extent = Extent { object: ObjectKey { index, ..ObjectKey::default() }, first, count };
         let start = usize::from(first) * BLOCK_BYTES;
         let bytes = self.noise.slice(start..start + usize::from(count) * BLOCK_BYTES);
-        let payload = Payload::seal(&store.identity().key, extent, bytes);
+        let payload = Payload::checksummed(&store.identity().key, extent, bytes);
         self.sequence += 1;
         let version = Epoch { config: 1, round: 1 }.at(self.sequence);
         let change = Change::Write { extent, version, payload };

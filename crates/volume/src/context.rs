@@ -22,7 +22,8 @@ pub struct Context {
     pub config: Config,
     pub host: Box<dyn Host>,
     pub routes: Routes,
-    pub agenda: Agenda,
+    pub outbox: Outbox,
+    pub timers: Timers,
     pub completions: VecDeque<Completion>,
     /// The outcomes of visitors' requests, by tag.
     pub for_visitors: VecDeque<(u64, Result<Answer, Error>)>,
@@ -80,15 +81,14 @@ impl Alarm {
     }
 }
 
-/// Messages to send, and timers to fire.
+/// Messages to send, and the permits that go with them.
 #[derive(Default)]
-pub struct Agenda {
+pub struct Outbox {
     pub messages: VecDeque<Outgoing>,
     pub permits: Permits,
-    alarms: BinaryHeap<Reverse<(Time, Sleeper)>>,
 }
 
-impl Agenda {
+impl Outbox {
     pub fn ask(&mut self, site: &Site, mut stream: StreamId, request: Request) {
         let permit = match request {
             Request::Open { .. } => self.permits.of((stream.volume, stream.volume)),
@@ -112,7 +112,14 @@ impl Agenda {
             message: Message::ToPrimary(ToPrimary { drive: site.drive, stream, request, permit }),
         });
     }
+}
 
+#[derive(Default)]
+pub struct Timers {
+    alarms: BinaryHeap<Reverse<(Time, Sleeper)>>,
+}
+
+impl Timers {
     /// Free when an earlier alarm is set, so a busy stream touches the heap once per alarm, not
     /// once per request.
     pub fn wake_by(&mut self, at: Time, sleeper: Sleeper, alarm: &mut Alarm) {

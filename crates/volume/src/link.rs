@@ -16,7 +16,7 @@ use holdfast_wire::{Message, Outgoing};
 
 use crate::Timing;
 use crate::config::pause_after;
-use crate::context::{Agenda, Alarm, Sleeper};
+use crate::context::{Alarm, Outbox, Sleeper, Timers};
 
 /// A shard whose liveness proof was old has just pinged its followers, and hears from them in about this.
 const SOONEST_REPEAT: Duration = Duration::from_micros(200);
@@ -67,8 +67,8 @@ impl Link {
         self.down_since.is_some()
     }
 
-    pub fn wake_by(&mut self, at: Time, agenda: &mut Agenda) {
-        agenda.wake_by(at, Sleeper::Link(self.shard), &mut self.alarm);
+    pub fn wake_by(&mut self, at: Time, timers: &mut Timers) {
+        timers.wake_by(at, Sleeper::Link(self.shard), &mut self.alarm);
     }
 
     pub fn was_alive(
@@ -76,11 +76,12 @@ impl Link {
         (now, at): (Time, Time),
         volume: VolumeId,
         timing: &Timing,
-        agenda: &mut Agenda,
+        outbox: &mut Outbox,
+        timers: &mut Timers,
     ) -> bool {
         if self.needed.replace(now + timing.idle).is_none() {
-            self.ask(now, agenda);
-            self.wake_by(now + timing.doubt, agenda);
+            self.ask(now, outbox);
+            self.wake_by(now + timing.doubt, timers);
         }
         let alive = self.vouched.is_some_and(|vouched| at - vouched <= timing.silence);
         if !alive {
@@ -95,20 +96,20 @@ impl Link {
         now: Time,
         vouched: Option<Time>,
         timing: &Timing,
-        agenda: &mut Agenda,
+        timers: &mut Timers,
     ) -> BTreeSet<VolumeId> {
         self.vouched = self.vouched.max(vouched);
         (self.owed_since, self.down_since) = (None, None);
         let is_stale = vouched.is_some() && self.renew_at(timing) <= now;
         self.stale_since = self.stale_since.or(Some(now)).filter(|_| is_stale);
-        self.wake_by(self.ask_at(timing).max(now), agenda);
+        self.wake_by(self.ask_at(timing).max(now), timers);
         std::mem::take(&mut self.listeners)
     }
 
-    pub fn handle_down(&mut self, now: Time, agenda: &mut Agenda) {
+    pub fn handle_down(&mut self, now: Time, timers: &mut Timers) {
         self.down_since = Some(now);
         // Not at once: a peer that answers a ping and then hangs up must not make the lane spin.
-        self.wake_by(now + Duration::from_millis(1), agenda);
+        self.wake_by(now + Duration::from_millis(1), timers);
     }
 
     /// One of its groups has been in trouble for so long, so find out whether the shard is heard at
@@ -118,14 +119,15 @@ impl Link {
         now: Time,
         trouble: Duration,
         timing: &Timing,
-        agenda: &mut Agenda,
+        outbox: &mut Outbox,
+        timers: &mut Timers,
     ) -> Duration {
         let since = self.owed_since.into_iter().chain(self.down_since).min();
         if since.is_none()
             && self.asked.is_none_or(|at| now - at >= pause_after(trouble).max(timing.doubt))
         {
-            self.ask(now, agenda);
-            self.wake_by(now + timing.doubt, agenda);
+            self.ask(now, outbox);
+            self.wake_by(now + timing.doubt, timers);
         }
         since.map_or(Duration::ZERO, |since| now - since.max(self.heard))
     }
@@ -136,7 +138,8 @@ impl Link {
         now: Time,
         at: Time,
         timing: &Timing,
-        agenda: &mut Agenda,
+        outbox: &mut Outbox,
+        timers: &mut Timers,
     ) -> Option<Duration> {
         if !self.alarm.take(at) {
             return None;
@@ -145,7 +148,7 @@ impl Link {
         let unanswered = self.owed_since.map(|since| now - since).filter(|&d| d >= timing.doubt);
         let trouble = unanswered.max(self.down_since.map(|since| now - since));
         if trouble.is_some() || (self.owed_since.is_none() && self.ask_at(timing) <= now) {
-            self.ask(now, agenda);
+            self.ask(now, outbox);
         }
         let next = match (trouble, self.owed_since) {
             (Some(trouble), _) if self.is_down() => now + pause_after(trouble),
@@ -153,7 +156,7 @@ impl Link {
             (None, Some(since)) => since + timing.doubt,
             (None, None) => self.ask_at(timing),
         };
-        self.wake_by(next, agenda);
+        self.wake_by(next, timers);
         trouble
     }
 
@@ -171,7 +174,7 @@ impl Link {
     }
 
     /// A challenge may make the shard ping all its followers, so idle volumes make do with a ping.
-    fn ask(&mut self, now: Time, agenda: &mut Agenda) {
+    fn ask(&mut self, now: Time, outbox: &mut Outbox) {
         self.asked = Some(now);
         self.owed_since.get_or_insert(now);
         let message = match self.needed {
@@ -179,6 +182,6 @@ impl Link {
             None => Message::ping(now),
         };
         let (to, address) = (Endpoint::Shard(self.shard), Some(self.address));
-        agenda.messages.push_back(Outgoing { to, address, message });
+        outbox.messages.push_back(Outgoing { to, address, message });
     }
 }

@@ -12,7 +12,7 @@ use holdfast_wire::stream::{Request, StreamId};
 use rustc_hash::FxHashMap;
 
 use crate::Timing;
-use crate::context::{Agenda, RouteUser};
+use crate::context::{Outbox, RouteUser, Timers};
 use crate::link::Link;
 
 /// After this long, the copies that the lane knows of may all be gone, so managers are asked too.
@@ -79,7 +79,7 @@ impl Routes {
     }
 
     /// Takes the route if it is news. Returns the streams that must move to another primary.
-    pub fn adopt(&mut self, now: Time, route: Route, agenda: &mut Agenda) -> Vec<RouteUser> {
+    pub fn adopt(&mut self, now: Time, route: Route, timers: &mut Timers) -> Vec<RouteUser> {
         let id = route.record.id;
         let Some(group) = self.groups.get_mut(&id) else { return Vec::new() };
         let is_news = group.route.as_ref().is_none_or(|old| old.freshness() < route.freshness());
@@ -98,7 +98,7 @@ impl Routes {
             self.links.entry(new.shard).or_insert_with(|| Link::new(now, new.shard, new.address));
         link.address = new.address;
         link.groups.insert(id);
-        link.wake_by(now, agenda);
+        link.wake_by(now, timers);
         streams
     }
 
@@ -118,14 +118,15 @@ impl Routes {
         id: GroupId,
         trouble: Duration,
         timing: &Timing,
-        agenda: &mut Agenda,
+        outbox: &mut Outbox,
+        timers: &mut Timers,
     ) {
         if trouble >= LOST_AFTER {
             self.lost.insert(id);
         }
         let link = self.groups[&id].primary().and_then(|site| self.links.get_mut(&site.shard));
         let unheard_for =
-            link.map(|link| link.doubt(now, trouble, timing, agenda)).unwrap_or_default();
+            link.map(|link| link.doubt(now, trouble, timing, outbox, timers)).unwrap_or_default();
         let group = self.group(id);
         let (Some(route), Some((volume, claim))) = (&group.route, group.asker) else { return };
         if group.searched_at.is_some_and(|at| now - at < timing.reminder(trouble)) {
@@ -135,7 +136,7 @@ impl Routes {
         let stream = StreamId { group: id, volume, claim, number: 0 };
         for site in route.sites.iter().filter(|site| site.drive != route.record.primary) {
             let known_config = route.record.config;
-            agenda.ask(site, stream, Request::Locate { known_config, unheard_for });
+            outbox.ask(site, stream, Request::Locate { known_config, unheard_for });
         }
     }
 
@@ -159,11 +160,12 @@ impl Routes {
         (now, at): (Time, Time),
         volume: VolumeId,
         timing: &Timing,
-        agenda: &mut Agenda,
+        outbox: &mut Outbox,
+        timers: &mut Timers,
     ) -> bool {
         self.links
             .get_mut(&shard)
-            .is_some_and(|link| link.was_alive((now, at), volume, timing, agenda))
+            .is_some_and(|link| link.was_alive((now, at), volume, timing, outbox, timers))
     }
 
     pub fn hear(&mut self, now: Time, shard: ShardId) {
@@ -178,20 +180,20 @@ impl Routes {
         shard: ShardId,
         vouched: Option<Time>,
         timing: &Timing,
-        agenda: &mut Agenda,
+        timers: &mut Timers,
     ) -> (Vec<RouteUser>, BTreeSet<VolumeId>) {
         let Some(link) = self.links.get_mut(&shard) else { return Default::default() };
         let was_down = link.is_down();
-        let listeners = link.handle_echo(now, vouched, timing, agenda);
+        let listeners = link.handle_echo(now, vouched, timing, timers);
         (if was_down { self.streams_at(shard) } else { Vec::new() }, listeners)
     }
 
     /// Returns the streams that have just been cut.
-    pub fn link_down(&mut self, now: Time, shard: ShardId, agenda: &mut Agenda) -> Vec<RouteUser> {
+    pub fn link_down(&mut self, now: Time, shard: ShardId, timers: &mut Timers) -> Vec<RouteUser> {
         let Some(link) = self.links.get_mut(&shard).filter(|link| !link.is_down()) else {
             return Vec::new();
         };
-        link.handle_down(now, agenda);
+        link.handle_down(now, timers);
         self.streams_at(shard)
     }
 
@@ -207,13 +209,16 @@ impl Routes {
         (now, at): (Time, Time),
         shard: ShardId,
         timing: &Timing,
-        agenda: &mut Agenda,
+        outbox: &mut Outbox,
+        timers: &mut Timers,
     ) -> bool {
         let Some(link) = self.links.get_mut(&shard) else { return false };
-        let Some(trouble) = link.handle_timeout(now, at, timing, agenda) else { return false };
+        let Some(trouble) = link.handle_timeout(now, at, timing, outbox, timers) else {
+            return false;
+        };
         let hopeless = !link.is_down() && trouble.min(now - link.heard) >= timing.give_up;
         for id in link.groups.clone() {
-            self.search(now, id, trouble, timing, agenda);
+            self.search(now, id, trouble, timing, outbox, timers);
         }
         hopeless
     }

@@ -43,7 +43,7 @@ impl Intruder {
         let object = ObjectKey { volume: stream.volume, layer: LayerId(0), index };
         let extent = Extent { object, first, count };
         let data = vec![6; usize::from(count) * BLOCK_BYTES];
-        self.send_write(extent, Some(Payload::seal(&self.cluster.key, extent, data.into())));
+        self.send_write(extent, Some(Payload::checksummed(&self.cluster.key, extent, data.into())));
         let is_saved = |it: &Self| it.durable.get(&stream) == it.written.get(&stream);
         (0..20).any(|_| {
             self.take(Step::Wait { millis: 100 });

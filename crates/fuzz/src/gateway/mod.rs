@@ -240,7 +240,7 @@ impl Intruder {
                 if write.payload.is_some() && write.extent.is_valid() {
                     let data = vec![6; usize::from(write.extent.count) * BLOCK_BYTES];
                     write.payload =
-                        Some(Payload::seal(&self.cluster.key, write.extent, data.into()));
+                        Some(Payload::checksummed(&self.cluster.key, write.extent, data.into()));
                 }
             }
             Request::Read { epoch, read } => {

@@ -79,7 +79,7 @@ fn make_the_image_of_a_full_drive() {
         let Name { group, object } = name(random.random_range(0..OBJECTS));
         let extent = Extent { object, first: random.random_range(0..256), count: 1 };
         let version = Epoch::ZERO.at(sequence);
-        let payload = Payload::seal(&key, extent, data.clone());
+        let payload = Payload::checksummed(&key, extent, data.clone());
         let change = Change::Write { extent, version, payload };
         store.submit(Entry { group, change, head: Some(version) }).unwrap();
         if (sequence as usize).is_multiple_of(WRITES_PER_BATCH) {

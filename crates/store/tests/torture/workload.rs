@@ -30,7 +30,7 @@ pub fn version(sequence: u64) -> Version {
 
 pub fn payload(extent: Extent, stamp: impl FnMut(u16) -> u64) -> Payload {
     let blocks: Vec<_> = extent.indices().map(stamp).map(pattern).collect();
-    Payload::seal(&KEY, extent, blocks.into_flattened().into())
+    Payload::checksummed(&KEY, extent, blocks.into_flattened().into())
 }
 
 /// A write in [`GROUP`] whose version, head and data all follow from `sequence`.

@@ -58,7 +58,8 @@ impl Lane {
             config,
             host,
             routes: Default::default(),
-            agenda: Default::default(),
+            outbox: Default::default(),
+            timers: Default::default(),
             completions: VecDeque::new(),
             parent_reads: VecDeque::new(),
             for_visitors: VecDeque::new(),
@@ -170,7 +171,7 @@ impl Lane {
     }
 
     fn adopt(&mut self, route: Route) -> bool {
-        let moved = self.cx.routes.adopt(self.cx.now, route, &mut self.cx.agenda);
+        let moved = self.cx.routes.adopt(self.cx.now, route, &mut self.cx.timers);
         let has_moved = !moved.is_empty();
         self.reopen(moved);
         has_moved
@@ -191,8 +192,8 @@ impl Lane {
         }
         self.with_volume(id.volume, |volume, cx| {
             let stripe = volume.stripe_in(id.group)?;
-            let Revocation(why) = volume.with_stream(cx, stripe, |stream, cx, ledger| {
-                stream.handle_reply(cx, ledger, id, reply)
+            let Revocation(why) = volume.with_stream(cx, stripe, |stream, cx, outstanding| {
+                stream.handle_reply(cx, outstanding, id, reply)
             })?;
             // The new owner's fence can outrun the news of the handover, and is no cause for alarm.
             if !volume.is_at_rest {
@@ -205,12 +206,12 @@ impl Lane {
     fn handle_pong(&mut self, shard: ShardId, sent: Time, age: Option<Duration>) {
         // An echo from the future was meant for an earlier process.
         if sent <= self.cx.now {
-            let Context { now, routes, config, agenda, .. } = &mut self.cx;
+            let Context { now, routes, config, timers, .. } = &mut self.cx;
             let vouched =
                 age.map(
                     |age| if planted("voucher-age-ignored") { sent } else { sent.earlier_by(age) },
                 );
-            let (streams, listeners) = routes.echo(*now, shard, vouched, &config.timing, agenda);
+            let (streams, listeners) = routes.echo(*now, shard, vouched, &config.timing, timers);
             self.reopen(streams);
             for id in listeners {
                 self.with_volume(id, Volume::answer_flushes);
@@ -219,7 +220,7 @@ impl Lane {
     }
 
     fn cut(&mut self, shard: ShardId) {
-        let streams = self.cx.routes.link_down(self.cx.now, shard, &mut self.cx.agenda);
+        let streams = self.cx.routes.link_down(self.cx.now, shard, &mut self.cx.timers);
         self.reopen(streams);
     }
 }
@@ -255,7 +256,7 @@ impl Node for Lane {
 
     fn advance(&mut self, now: Time) {
         self.cx.now = now;
-        while let Some((at, sleeper)) = self.cx.agenda.pop_due(now) {
+        while let Some((at, sleeper)) = self.cx.timers.pop_due(now) {
             match sleeper {
                 Sleeper::Stream(key) => {
                     self.with_volume(key.volume, |volume, cx| {
@@ -278,8 +279,8 @@ impl Node for Lane {
                         .and_modify(|visit| visit.handle_timeout(&mut self.cx, at));
                 }
                 Sleeper::Link(shard) => {
-                    let Context { routes, config, agenda, .. } = &mut self.cx;
-                    if routes.handle_timeout((now, at), shard, &config.timing, agenda) {
+                    let Context { routes, config, outbox, timers, .. } = &mut self.cx;
+                    if routes.handle_timeout((now, at), shard, &config.timing, outbox, timers) {
                         self.cx.rare.count(Rare::GaveUp);
                         self.cut(shard);
                     }
@@ -292,11 +293,11 @@ impl Node for Lane {
     }
 
     fn poll_message(&mut self) -> Option<Outgoing> {
-        self.cx.agenda.messages.pop_front()
+        self.cx.outbox.messages.pop_front()
     }
 
     fn wake_at(&self) -> Option<Time> {
         let steer_at = self.steer_at();
-        Some(self.cx.agenda.next_alarm().map_or(steer_at, |at| at.min(steer_at)))
+        Some(self.cx.timers.next_alarm().map_or(steer_at, |at| at.min(steer_at)))
     }
 }

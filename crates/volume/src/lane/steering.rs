@@ -165,7 +165,7 @@ impl Lane {
 
     fn tell(&mut self, manager: ManagerId, message: ToManager) {
         let (to, message) = (Endpoint::Manager(manager), Message::ToManager(message));
-        self.cx.agenda.messages.push_back(Outgoing { to, address: None, message });
+        self.cx.outbox.messages.push_back(Outgoing { to, address: None, message });
     }
 
     /// A starting lane does not wait out its patience with a manager that is plainly down.
@@ -195,7 +195,7 @@ impl Lane {
                 let revision = receipt.version.revision;
                 if revision >= self.steering.least_revision || planted("stale-grants-obeyed") {
                     let granted: BTreeSet<_> = grants.iter().map(|it| it.volume.id).collect();
-                    self.cx.agenda.permits.renew(permits, |id| granted.contains(&id));
+                    self.cx.outbox.permits.renew(permits, |id| granted.contains(&id));
                     self.cx.receipt = Some(receipt);
                     self.apply_grants(start, revision, grants);
                 }

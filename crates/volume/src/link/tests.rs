@@ -13,7 +13,8 @@ fn millis(count: u64) -> Duration {
 
 struct Rig {
     link: Link,
-    agenda: Agenda,
+    outbox: Outbox,
+    timers: Timers,
     timing: Timing,
     now: Time,
     /// How old the shard's liveness proofs are. `None` if it does not answer.
@@ -27,44 +28,57 @@ impl Rig {
     fn new(proof_age: Option<Duration>) -> Self {
         let shard = ShardId { server: ServerId(1), index: 0 };
         let mut link = Link::new(START, shard, ([127, 0, 0, 1], 1).into());
-        let (mut agenda, timing) = (Agenda::default(), Timing::default());
-        link.wake_by(START, &mut agenda);
+        let (outbox, mut timers, timing) =
+            (Outbox::default(), Timers::default(), Timing::default());
+        link.wake_by(START, &mut timers);
         let (challenges, pings) = Default::default();
-        Self { link, agenda, timing, now: START, proof_age, challenges, pings }
+        Self { link, outbox, timers, timing, now: START, proof_age, challenges, pings }
     }
 
     fn answer(&mut self) {
-        while let Some(Outgoing { message, .. }) = self.agenda.messages.pop_front() {
+        while let Some(Outgoing { message, .. }) = self.outbox.messages.pop_front() {
             let is_challenge = matches!(message, Message::Challenge { .. });
             let log = if is_challenge { &mut self.challenges } else { &mut self.pings };
             log.push((self.now - START).as_micros());
             assert!(log.len() < 1000, "the link floods its shard");
             if let Some(age) = self.proof_age {
                 let vouched = is_challenge.then(|| Time(self.now.0 - age.as_nanos() as u64));
-                self.link.handle_echo(self.now, vouched, &self.timing, &mut self.agenda);
+                self.link.handle_echo(self.now, vouched, &self.timing, &mut self.timers);
             }
         }
     }
 
     fn pass(&mut self, span: Duration) {
         let end = self.now + span;
-        while let Some((at, _)) = self.agenda.pop_due(end) {
+        while let Some((at, _)) = self.timers.pop_due(end) {
             self.now = self.now.max(at);
-            self.link.handle_timeout(self.now, at, &self.timing, &mut self.agenda);
+            self.link.handle_timeout(
+                self.now,
+                at,
+                &self.timing,
+                &mut self.outbox,
+                &mut self.timers,
+            );
             self.answer();
         }
         self.now = end;
     }
 
     fn flush(&mut self) -> bool {
-        let alive =
-            self.link.was_alive((self.now, self.now), VOLUME, &self.timing, &mut self.agenda);
+        let alive = self.link.was_alive(
+            (self.now, self.now),
+            VOLUME,
+            &self.timing,
+            &mut self.outbox,
+            &mut self.timers,
+        );
         self.answer();
         alive
     }
 
     fn doubt(&mut self) -> Duration {
-        let silence = self.link.doubt(self.now, millis(60), &self.timing, &mut self.agenda);
+        let silence =
+            self.link.doubt(self.now, millis(60), &self.timing, &mut self.outbox, &mut self.timers);
         self.answer();
         silence
     }
@@ -112,7 +126,7 @@ fn a_silent_shard_is_reminded_slowly_and_a_broken_link_is_tried_quickly() {
     let mut rig = Rig::new(Some(Duration::ZERO));
     rig.pass(millis(10));
     rig.proof_age = None;
-    rig.link.handle_down(rig.now, &mut rig.agenda);
+    rig.link.handle_down(rig.now, &mut rig.timers);
     rig.pass(millis(12));
     assert_eq!(rig.challenges, [0, 11_000, 16_000, 21_000]);
 }
@@ -122,7 +136,7 @@ fn an_echo_wakes_just_the_flushes_that_waited_for_it() {
     let mut rig = Rig::new(None);
     for is_alive in [false, true] {
         assert_eq!(rig.flush(), is_alive);
-        let woken = rig.link.handle_echo(rig.now, Some(rig.now), &rig.timing, &mut rig.agenda);
+        let woken = rig.link.handle_echo(rig.now, Some(rig.now), &rig.timing, &mut rig.timers);
         assert_eq!(woken.contains(&VOLUME), !is_alive);
     }
 }

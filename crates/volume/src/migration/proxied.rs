@@ -73,7 +73,7 @@ impl ProxiedRequests {
                 Err(_) => continue,
             };
             let permit =
-                cx.agenda.permits.to_relay(proxied_request.id.volume, proxied_request.visitor);
+                cx.outbox.permits.to_relay(proxied_request.id.volume, proxied_request.visitor);
             if permit.is_none() {
                 // The visitor has left meanwhile.
                 continue;
@@ -86,7 +86,7 @@ impl ProxiedRequests {
                 permit,
             };
             let (to, message) = (Endpoint::Shard(proxied_request.via), Message::Relay(relay));
-            cx.agenda.messages.push_back(Outgoing { to, address: None, message });
+            cx.outbox.messages.push_back(Outgoing { to, address: None, message });
         }
     }
 }

@@ -163,20 +163,20 @@ impl Visit {
                 relayed.asking = Some(Asking { number, since, again_at });
                 if let Some((_, site)) = carrier {
                     let id = QuestionId { volume, start: self.start, number };
-                    cx.agenda.messages.push_back(Outgoing {
+                    cx.outbox.messages.push_back(Outgoing {
                         to: Endpoint::Shard(site.shard),
                         address: Some(site.address),
                         message: Message::Relay(Relay {
                             peer,
                             id,
                             body: Body::Question(relayed.question()),
-                            permit: cx.agenda.permits.to_relay(volume, peer),
+                            permit: cx.outbox.permits.to_relay(volume, peer),
                         }),
                     });
                 }
             }
             let again_at = relayed.asking.expect("just asked").again_at;
-            cx.agenda.wake_by(again_at, Sleeper::Visit(volume), &mut self.alarm);
+            cx.timers.wake_by(again_at, Sleeper::Visit(volume), &mut self.alarm);
         }
     }
 
@@ -201,7 +201,8 @@ impl Visit {
                 groups[self.carrier],
                 now - overdue.since,
                 &cx.config.timing,
-                &mut cx.agenda,
+                &mut cx.outbox,
+                &mut cx.timers,
             );
             self.carrier = (self.carrier + 1) % groups.len();
         }

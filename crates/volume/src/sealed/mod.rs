@@ -150,8 +150,8 @@ impl Reader {
             let (number, volume) = (cx.next_number(), parent_read.parties().1);
             let proven = self.proven_shapes.get(&parent_read.parties()).copied().unwrap_or(0);
             let id = StreamId { group: self.group, volume, claim: self.claim, number };
-            let permit = cx.agenda.permits.of(parent_read.parties());
-            cx.agenda.ask_with(&site, id, parent_read.question(number, proven), permit);
+            let permit = cx.outbox.permits.of(parent_read.parties());
+            cx.outbox.ask_with(&site, id, parent_read.question(number, proven), permit);
             self.asked_blocks += parent_read.window_blocks();
             self.asked.insert(number, (cx.now, parent_read));
         }
@@ -161,7 +161,7 @@ impl Reader {
                 true => self.paused_until,
                 false => cx.now + if trouble < doubt { doubt } else { pause_after(trouble) },
             };
-            cx.agenda.wake_by(at, Sleeper::Sealed(self.group), &mut self.alarm);
+            cx.timers.wake_by(at, Sleeper::Sealed(self.group), &mut self.alarm);
         }
     }
 
@@ -190,7 +190,14 @@ impl Reader {
                 parent_read.bad_answers += u8::from(matches!(refusal, Reply::Blocks { .. }));
                 let trouble = cx.now - self.quiet_since;
                 cx.rare.count(Rare::SealedReadRepeated);
-                cx.routes.search(cx.now, self.group, trouble, &cx.config.timing, &mut cx.agenda);
+                cx.routes.search(
+                    cx.now,
+                    self.group,
+                    trouble,
+                    &cx.config.timing,
+                    &mut cx.outbox,
+                    &mut cx.timers,
+                );
                 self.rewind(cx.now + pause_after(trouble));
                 self.dispatch(cx);
                 return None;
@@ -207,7 +214,14 @@ impl Reader {
         let (timing, trouble) = (cx.config.timing, cx.now - self.quiet_since);
         let oldest = self.asked.values().next().map(|&(asked_at, _)| asked_at);
         if trouble >= timing.doubt && (oldest.is_some() || !self.waiting.is_empty()) {
-            cx.routes.search(cx.now, self.group, trouble, &cx.config.timing, &mut cx.agenda);
+            cx.routes.search(
+                cx.now,
+                self.group,
+                trouble,
+                &cx.config.timing,
+                &mut cx.outbox,
+                &mut cx.timers,
+            );
         }
         if oldest.is_some_and(|at| cx.now - at >= timing.give_up * (1 << self.strikes)) {
             cx.rare.count(Rare::GaveUp);

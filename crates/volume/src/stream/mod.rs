@@ -17,7 +17,7 @@ use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
 use crate::config::pause_after;
 use crate::context::{Alarm, Context, Rare, RouteUser, Sleeper, StreamKey};
 use crate::retention::Recovered;
-use crate::volume::{Ledger, RequestKey};
+use crate::volume::{Outstanding, RequestKey};
 pub use piece::{Ack, Piece, Work};
 pub use pipeline::MAX_BAD_ANSWERS;
 use pipeline::Pipeline;
@@ -63,7 +63,7 @@ struct Channel {
 
 impl Channel {
     fn ask(&self, cx: &mut Context, request: Request) {
-        cx.agenda.ask(&self.site, self.id, request);
+        cx.outbox.ask(&self.site, self.id, request);
     }
 }
 
@@ -80,7 +80,7 @@ impl Stream {
     ) -> Self {
         cx.routes.join(group, RouteUser::Stream(key), (key.volume, claim));
         let mut alarm = Alarm::default();
-        cx.agenda.wake_by(cx.now, Sleeper::Stream(key), &mut alarm);
+        cx.timers.wake_by(cx.now, Sleeper::Stream(key), &mut alarm);
         Self {
             key,
             id: StreamId { group, volume: key.volume, claim, number: 0 },
@@ -117,11 +117,11 @@ impl Stream {
     pub fn hear_parents(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        outstanding: &mut Outstanding,
         asker: (RequestKey, Extent),
         blocks: &[Block],
     ) {
-        self.pipeline.hear_parents(cx, ledger, asker, blocks);
+        self.pipeline.hear_parents(cx, outstanding, asker, blocks);
         self.dispatch(cx);
     }
 
@@ -136,7 +136,7 @@ impl Stream {
     }
 
     fn wake_by(&mut self, cx: &mut Context, at: Time) {
-        cx.agenda.wake_by(at, Sleeper::Stream(self.key), &mut self.alarm);
+        cx.timers.wake_by(at, Sleeper::Stream(self.key), &mut self.alarm);
     }
 
     /// Ends the present stream, if there is one, and opens another if the primary can be reached.
@@ -155,7 +155,7 @@ impl Stream {
 
     fn ask_to_open(&mut self, cx: &mut Context, site: Site) {
         let saved = cx.routes.group(self.id.group).saved;
-        cx.agenda.ask(&site, self.id, Request::Open { saved, handed_over: self.handed_over });
+        cx.outbox.ask(&site, self.id, Request::Open { saved, handed_over: self.handed_over });
         self.state = State::Opening { site, asked_at: cx.now };
         self.wake_by(cx, cx.now + cx.config.timing.doubt);
     }
@@ -164,7 +164,7 @@ impl Stream {
     pub fn show_new_permit(&mut self, cx: &mut Context) {
         if let State::Open(Channel { site, .. }) | State::Opening { site, .. } = &self.state {
             let saved = cx.routes.group(self.id.group).saved;
-            cx.agenda.ask(site, self.id, Request::Open { saved, handed_over: self.handed_over });
+            cx.outbox.ask(site, self.id, Request::Open { saved, handed_over: self.handed_over });
         }
     }
 
@@ -172,14 +172,21 @@ impl Stream {
     fn retry(&mut self, cx: &mut Context) {
         let Some(since) = self.troubled_since else { return self.reopen(cx) };
         self.close(cx);
-        cx.routes.search(cx.now, self.id.group, cx.now - since, &cx.config.timing, &mut cx.agenda);
+        cx.routes.search(
+            cx.now,
+            self.id.group,
+            cx.now - since,
+            &cx.config.timing,
+            &mut cx.outbox,
+            &mut cx.timers,
+        );
         self.wake_by(cx, cx.now + pause_after(cx.now - since));
     }
 
     pub fn handle_reply(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        outstanding: &mut Outstanding,
         id: StreamId,
         reply: Reply,
     ) -> Option<Revocation> {
@@ -204,7 +211,7 @@ impl Stream {
                 self.retry(cx);
             }
             (Reply::Opened { epoch }, &State::Opening { site, .. }) => {
-                self.handle_opened(cx, ledger, Channel { site, id: self.id, epoch });
+                self.handle_opened(cx, outstanding, Channel { site, id: self.id, epoch });
             }
             (_, State::Opening { .. }) => {}
             // A repeated `Open` has reached a later epoch, so ours has ended.
@@ -212,7 +219,7 @@ impl Stream {
                 self.retry(cx);
             }
             (reply, &State::Open(Channel { epoch, .. })) => {
-                if self.handle_answer(cx, ledger, epoch, reply).is_err() {
+                if self.handle_answer(cx, outstanding, epoch, reply).is_err() {
                     self.retry(cx);
                 }
             }
@@ -220,7 +227,7 @@ impl Stream {
         None
     }
 
-    fn handle_opened(&mut self, cx: &mut Context, ledger: &mut Ledger, channel: Channel) {
+    fn handle_opened(&mut self, cx: &mut Context, outstanding: &mut Outstanding, channel: Channel) {
         let group = cx.routes.group(self.id.group);
         if channel.epoch < group.epoch && !planted("accept-older-epoch") {
             return self.retry(cx);
@@ -231,45 +238,45 @@ impl Stream {
             && !planted("gateway-keeps-old-followers")
         {
             let locate = Request::Locate { known_config: 0, unheard_for: Duration::ZERO };
-            cx.agenda.ask(&channel.site, self.id, locate);
+            cx.outbox.ask(&channel.site, self.id, locate);
         }
         group.epoch = channel.epoch;
         (self.state, self.is_turned_away) = (State::Open(channel), false);
         cx.has_news = true;
-        self.resume(cx, ledger);
+        self.resume(cx, outstanding);
     }
 
     fn handle_answer(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        outstanding: &mut Outstanding,
         open_in: Epoch,
         reply: Reply,
     ) -> Result<(), OutOfStep> {
         match reply {
             Reply::Progress(report) if report.epoch == open_in => {
-                self.pipeline.progress(cx, ledger, &report)?;
+                self.pipeline.progress(cx, outstanding, &report)?;
                 let group = cx.routes.group(self.id.group);
                 group.saved = group.saved.max(report.saved);
             }
             Reply::NoSpace { epoch, number } if epoch == open_in => {
-                self.pipeline.refuse(cx, ledger, number)?;
+                self.pipeline.refuse(cx, outstanding, number)?;
             }
             Reply::Blocks { epoch, id, blocks } if epoch == open_in => {
-                self.pipeline.deliver(cx, ledger, id, &blocks)?;
+                self.pipeline.deliver(cx, outstanding, id, &blocks)?;
             }
             _ => return Ok(()),
         }
         self.troubled_since = None;
-        self.resume(cx, ledger);
+        self.resume(cx, outstanding);
         Ok(())
     }
 
     /// The primary has just spoken.
-    fn resume(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+    fn resume(&mut self, cx: &mut Context, outstanding: &mut Outstanding) {
         let State::Open(channel) = &self.state else { return };
         self.quiet_since = cx.now;
-        self.pipeline.resume(cx, channel, ledger);
+        self.pipeline.resume(cx, channel, outstanding);
         if self.pipeline.oldest_sent_at().is_some() {
             self.wake_by(cx, cx.now + cx.config.timing.doubt);
         } else {
@@ -304,7 +311,14 @@ impl Stream {
         if trouble < timing.doubt {
             return self.wake_by(cx, since + timing.doubt);
         }
-        cx.routes.search(cx.now, self.id.group, trouble, &cx.config.timing, &mut cx.agenda);
+        cx.routes.search(
+            cx.now,
+            self.id.group,
+            trouble,
+            &cx.config.timing,
+            &mut cx.outbox,
+            &mut cx.timers,
+        );
         self.wake_by(cx, cx.now + pause_after(trouble));
     }
 
@@ -327,7 +341,8 @@ impl Stream {
                 (cx.now, asked_at),
                 self.key.volume,
                 timing,
-                &mut cx.agenda,
+                &mut cx.outbox,
+                &mut cx.timers,
             )
     }
 

@@ -18,7 +18,7 @@ use crate::Error;
 use crate::context::{Context, Rare};
 use crate::retention::Recovered;
 use crate::sealed::{ParentRead, Purpose, any_absent};
-use crate::volume::{Ledger, RequestKey};
+use crate::volume::{Outstanding, RequestKey};
 
 /// A piece may overtake this many that have to wait. The bound keeps each dispatch cheap.
 const MAX_OVERTAKEN: usize = 32;
@@ -65,8 +65,8 @@ impl Pipeline {
     }
 
     /// Sends all that can go, resends first.
-    pub fn resume(&mut self, cx: &mut Context, channel: &Channel, ledger: &mut Ledger) {
-        if self.writes.resend(cx, channel, ledger) {
+    pub fn resume(&mut self, cx: &mut Context, channel: &Channel, outstanding: &mut Outstanding) {
+        if self.writes.resend(cx, channel, outstanding) {
             self.dispatch(cx, channel);
         }
     }
@@ -142,7 +142,7 @@ impl Pipeline {
                 } else {
                     self.forget_patched(extent);
                 }
-                let payload = data.map(|data| Payload::seal(&cx.config.key, extent, data));
+                let payload = data.map(|data| Payload::checksummed(&cx.config.key, extent, data));
                 let content = (payload, piece.covers_parents);
                 self.writes.send(cx, channel, extent, content, (piece.request, ack));
             }
@@ -165,23 +165,23 @@ impl Pipeline {
     pub fn progress(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        outstanding: &mut Outstanding,
         report: &Progress,
     ) -> Result<(), OutOfStep> {
         if report.crowded {
-            ledger.share.note_crowded();
+            outstanding.share.note_crowded();
         }
         let durable = if planted("held-taken-for-durable") { report.held } else { report.durable };
-        self.writes.progress(cx, ledger, (report.held, durable), report.refused)
+        self.writes.progress(cx, outstanding, (report.held, durable), report.refused)
     }
 
     pub fn refuse(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        outstanding: &mut Outstanding,
         number: u64,
     ) -> Result<(), OutOfStep> {
-        let refused = self.writes.refuse(cx, ledger, number)?;
+        let refused = self.writes.refuse(cx, outstanding, number)?;
         if let Some(extent) = refused.filter(|_| !planted("refused-patch-remembered")) {
             self.forget_patched(extent);
         }
@@ -192,7 +192,7 @@ impl Pipeline {
     pub fn deliver(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        outstanding: &mut Outstanding,
         id: u64,
         blocks: &[Block],
     ) -> Result<(), OutOfStep> {
@@ -213,7 +213,7 @@ impl Pipeline {
         let (request, extent) = (piece.request, piece.extent);
         let parents = piece.beneath.as_ref().and_then(|it| it.sources.clone());
         match parents.filter(|_| any_absent(blocks)) {
-            _ if !intact => ledger.requests.finish(cx, request, Err(Error::Damaged)),
+            _ if !intact => outstanding.requests.finish(cx, request, Err(Error::Damaged)),
             Some(parents) if piece.is_read() => {
                 cx.rare.count(Rare::ReadFellThrough);
                 let mut parent_read = ParentRead::new(
@@ -236,8 +236,8 @@ impl Pipeline {
                 piece.awaits_parents = true;
                 self.waiting.push_front(piece);
             }
-            _ if piece.is_read() => ledger.requests.finish_read(cx, request, extent, blocks),
-            _ => self.merge(cx, ledger, piece, &blocks[0].content),
+            _ if piece.is_read() => outstanding.requests.finish_read(cx, request, extent, blocks),
+            _ => self.merge(cx, outstanding, piece, &blocks[0].content),
         }
         Ok(())
     }
@@ -245,7 +245,7 @@ impl Pipeline {
     pub fn hear_parents(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        outstanding: &mut Outstanding,
         asker: (RequestKey, Extent),
         blocks: &[Block],
     ) {
@@ -259,15 +259,23 @@ impl Pipeline {
             (piece.beneath, piece.awaits_parents) = (None, false);
         } else {
             let patch = self.waiting.remove(position).expect("just found");
-            self.merge(cx, ledger, patch, &blocks[0].content);
+            self.merge(cx, outstanding, patch, &blocks[0].content);
         }
     }
 
-    fn merge(&mut self, cx: &mut Context, ledger: &mut Ledger, mut patch: Piece, base: &Content) {
+    fn merge(
+        &mut self,
+        cx: &mut Context,
+        outstanding: &mut Outstanding,
+        mut patch: Piece,
+        base: &Content,
+    ) {
         match base {
             Content::Data { bytes, .. } => patch.merge(Some(bytes)),
             Content::Absent | Content::Zero => patch.merge(None),
-            Content::Lost => return ledger.requests.finish(cx, patch.request, Err(Error::Damaged)),
+            Content::Lost => {
+                return outstanding.requests.finish(cx, patch.request, Err(Error::Damaged));
+            }
         }
         // Whatever overlaps it has been waiting for it.
         self.waiting.push_front(patch);

@@ -15,7 +15,7 @@ use super::piece::{Ack, overlap};
 use crate::Origin;
 use crate::context::{Context, Rare};
 use crate::retention::{Kept, Recovered};
-use crate::volume::{Ledger, RequestKey};
+use crate::volume::{Outstanding, RequestKey};
 
 /// A write's data, or for zeros, whether a clone's parents may have data in their place.
 type Contents = (Option<Payload>, bool);
@@ -100,7 +100,12 @@ impl Writes {
 
     /// Sends what earlier streams left unsaved, as far as the window allows. Returns whether that
     /// is now all sent.
-    pub fn resend(&mut self, cx: &mut Context, channel: &Channel, ledger: &mut Ledger) -> bool {
+    pub fn resend(
+        &mut self,
+        cx: &mut Context,
+        channel: &Channel,
+        outstanding: &mut Outstanding,
+    ) -> bool {
         while let Some(write) = self.queue.get(self.sent) {
             if !self.has_room(write.window_blocks()) {
                 return false;
@@ -108,7 +113,7 @@ impl Writes {
             match write.debt {
                 Debt::Durability(_) if planted("retained-writes-not-resent") => {
                     let write = self.queue.remove(self.sent).expect("just seen");
-                    Self::settle(cx, ledger, write.debt);
+                    Self::settle(cx, outstanding, write.debt);
                     continue;
                 }
                 Debt::Durability(_) => cx.rare.count(Rare::AcknowledgedWriteResent),
@@ -170,7 +175,7 @@ impl Writes {
     pub fn progress(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        outstanding: &mut Outstanding,
         (held, durable): (u64, u64),
         refusals: u64,
     ) -> Result<(), OutOfStep> {
@@ -186,15 +191,15 @@ impl Writes {
         }
         for write in self.queue.drain(..count) {
             self.window_blocks -= write.window_blocks();
-            ledger.share.note_durable(cx.now, write.sent_at, write.window_blocks());
-            Self::settle(cx, ledger, write.debt);
+            outstanding.share.note_durable(cx.now, write.sent_at, write.window_blocks());
+            Self::settle(cx, outstanding, write.debt);
         }
         self.sent -= count;
         self.held = self.held.saturating_sub(count);
 
         // A write that is durable by the time it is reported held is thus never copied at all.
         while self.held < self.sent && self.queue[self.held].number <= held {
-            Self::acknowledge(cx, ledger, &mut self.queue[self.held]);
+            Self::acknowledge(cx, outstanding, &mut self.queue[self.held]);
             self.held += 1;
         }
         if (self.sent, self.held) != before {
@@ -203,16 +208,16 @@ impl Writes {
         Ok(())
     }
 
-    fn settle(cx: &mut Context, ledger: &mut Ledger, debt: Debt) {
+    fn settle(cx: &mut Context, outstanding: &mut Outstanding, debt: Debt) {
         match debt {
-            Debt::Answer(request, _) => ledger.requests.finish(cx, request, Ok(())),
-            Debt::Durability(kept) => ledger.retention.release(kept),
+            Debt::Answer(request, _) => outstanding.requests.finish(cx, request, Ok(())),
+            Debt::Durability(kept) => outstanding.retention.release(kept),
         }
     }
 
-    fn acknowledge(cx: &mut Context, ledger: &mut Ledger, write: &mut Unsaved) {
+    fn acknowledge(cx: &mut Context, outstanding: &mut Outstanding, write: &mut Unsaved) {
         let Debt::Answer(request, Ack::WhenHeld(guest)) = write.debt else { return };
-        match ledger.retention.keep(
+        match outstanding.retention.keep(
             cx,
             guest,
             write.extent,
@@ -221,7 +226,7 @@ impl Writes {
         ) {
             Some(kept) => {
                 write.debt = Debt::Durability(kept);
-                ledger.requests.finish(cx, request, Ok(()));
+                outstanding.requests.finish(cx, request, Ok(()));
             }
             // For good: retained later, it would be replayed over the writes that follow it.
             None => write.debt = Debt::Answer(request, Ack::WhenDurable),
@@ -233,7 +238,7 @@ impl Writes {
     pub fn refuse(
         &mut self,
         cx: &mut Context,
-        ledger: &mut Ledger,
+        outstanding: &mut Outstanding,
         number: u64,
     ) -> Result<Option<Extent>, OutOfStep> {
         let sent = self.queue.range(..self.sent);
@@ -251,7 +256,7 @@ impl Writes {
         self.sent -= 1;
         self.refusals += 1;
         cx.rare.count(Rare::WriteRefused);
-        ledger.requests.refuse(cx, request, extent);
+        outstanding.requests.refuse(cx, request, extent);
         Ok(Some(extent))
     }
 

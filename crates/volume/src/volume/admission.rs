@@ -22,7 +22,7 @@ impl Volume {
     }
 
     pub(super) fn charge(&mut self, cx: &mut Context, request: &Request) {
-        self.ledger.share.note_request(request);
+        self.outstanding.share.note_request(request);
         self.throttle.charge(cx.now, self.grant.volume.limits, request);
         if cx.now < self.throttle.opens_at() {
             self.wake_when_open(cx);
@@ -36,7 +36,7 @@ impl Volume {
 
     fn wake_when_open(&mut self, cx: &mut Context) {
         let (at, sleeper) = (self.throttle.opens_at(), Sleeper::Throttle(self.spec().id));
-        cx.agenda.wake_by(at, sleeper, &mut self.throttle.alarm);
+        cx.timers.wake_by(at, sleeper, &mut self.throttle.alarm);
     }
 
     /// Returns whether the throttle has opened.
@@ -50,13 +50,14 @@ impl Volume {
 
     /// A restrained volume's writes are cut smaller, or one piece would overshoot its window.
     pub(super) fn piece_blocks(&self, cx: &Context) -> u16 {
-        let half = self.ledger.share.window(cx.now).map_or(u32::MAX, |window| window.div_ceil(2));
+        let half =
+            self.outstanding.share.window(cx.now).map_or(u32::MAX, |window| window.div_ceil(2));
         half.clamp(LEAST_PIECE_BLOCKS, MAX_WRITE_BLOCKS.into()) as u16
     }
 
     /// Hands the streams all that may go now.
     pub(super) fn admit(&mut self, cx: &mut Context) {
-        let share = &mut self.ledger.share;
+        let share = &mut self.outstanding.share;
         if share.review(cx.now) {
             self.streams.iter_mut().for_each(|stream| stream.set_heavy(!share.is_light()));
         }

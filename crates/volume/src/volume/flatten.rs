@@ -78,7 +78,7 @@ impl Volume {
 
     pub(super) fn flatten(&mut self, cx: &mut Context) {
         while let Some(copying) = &mut self.flattening {
-            for (offset, result) in self.ledger.requests.copied.drain(..) {
+            for (offset, result) in self.outstanding.requests.copied.drain(..) {
                 copying.finish((offset / OBJECT_BYTES as u64) as u32, result.is_ok());
             }
             if !self.grant.backing.flatten {
@@ -125,8 +125,8 @@ impl Volume {
             return copying.finish(at.object.index, !is_damaged && !self.grant.is_letting_go());
         }
         let offset = at.object.volume_block(0) * BLOCK_BYTES as u64;
-        let request = self.ledger.requests.begin_copy(offset);
-        self.held_back.extend(self.ledger.requests.pieces(request, pieces.into_iter(), &None));
+        let request = self.outstanding.requests.begin_copy(offset);
+        self.held_back.extend(self.outstanding.requests.pieces(request, pieces.into_iter(), &None));
         self.admit(cx);
     }
 }

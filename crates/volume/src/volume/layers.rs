@@ -47,10 +47,10 @@ impl Volume {
 
     /// Obeys a newer grant of the same attachment.
     pub fn follow(&mut self, cx: &mut Context, mut grant: Grant) {
-        self.ledger.retention.note_receipt(cx);
+        self.outstanding.retention.note_receipt(cx);
         let old = &self.grant.volume;
         grant.volume.size_bytes = grant.volume.size_bytes.max(old.size_bytes);
-        if grant.volume.layer > old.layer && !self.ledger.requests.is_empty() {
+        if grant.volume.layer > old.layer && !self.outstanding.requests.is_empty() {
             cx.rare.count(Rare::LayerLeftUnderLoad);
         }
         let scope = |it: &Grant| (it.volume.size_bytes, it.volume.layer, it.backing.flatten);
@@ -117,7 +117,7 @@ impl Volume {
                 let backing = &self.grant.backing;
                 let baseline = backing.baselines.iter().find(|(name, _)| *name == **since);
                 let Some(((_, layers), own)) = baseline.zip(backing.sources.first()) else {
-                    return self.ledger.requests.finish(cx, *request, Err(Error::NoBaseline));
+                    return self.outstanding.requests.finish(cx, *request, Err(Error::NoBaseline));
                 };
                 Arc::from([Source { layers: layers.clone(), ..own.clone() }])
             }
@@ -141,12 +141,12 @@ impl Volume {
         drop(parent_read.sources);
         match purpose {
             Purpose::Read(request) | Purpose::Changes(request, _) => {
-                self.ledger.requests.finish_read(cx, request, extent, &blocks);
+                self.outstanding.requests.finish_read(cx, request, extent, &blocks);
             }
             Purpose::Piece(request) => {
                 let stripe = self.spec().stripe_of(extent.object.index);
-                self.with_stream(cx, stripe, |stream, cx, ledger| {
-                    stream.hear_parents(cx, ledger, (request, extent), &blocks);
+                self.with_stream(cx, stripe, |stream, cx, outstanding| {
+                    stream.hear_parents(cx, outstanding, (request, extent), &blocks);
                 });
             }
             Purpose::Flatten => self.underlay(cx, extent, &blocks),
@@ -166,8 +166,9 @@ impl Volume {
         let object = ObjectKey { layer: self.spec().layer, ..parent_read.extent.object };
         let extent = Extent { object, count: 1, ..parent_read.extent };
         let work = Work::Read { with_data: false, reader: Origin::Remote };
-        let probe = Piece::new(self.ledger.requests.begin_probe(parent_read), extent, work, &None);
-        self.ledger.requests.add_piece(probe.request, 0);
+        let probe =
+            Piece::new(self.outstanding.requests.begin_probe(parent_read), extent, work, &None);
+        self.outstanding.requests.add_piece(probe.request, 0);
         // At the front, since what is queued may be waiting for this very parent read.
         let stripe = self.spec().stripe_of(object.index);
         self.streams[stripe].enqueue_first(cx, probe);

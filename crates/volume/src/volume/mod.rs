@@ -55,7 +55,7 @@ pub struct Volume {
     /// Pieces that wait for the volume's share, in order of arrival.
     held_back: VecDeque<Piece>,
     throttle: Throttle,
-    ledger: Ledger,
+    outstanding: Outstanding,
     flushes: Flushes,
     failure: Option<String>,
     used_at: Time,
@@ -70,7 +70,7 @@ pub struct Volume {
 }
 
 /// What a volume owes its guests. Its streams settle it.
-pub struct Ledger {
+pub struct Outstanding {
     pub requests: Requests,
     pub retention: Retention,
     pub share: Share,
@@ -111,7 +111,7 @@ impl Volume {
             had_guest: false,
             held_back: VecDeque::new(),
             throttle: Throttle::default(),
-            ledger: Ledger { requests: Requests::default(), retention, share },
+            outstanding: Outstanding { requests: Requests::default(), retention, share },
             flushes: Flushes::default(),
             failure: None,
             used_at: cx.now,
@@ -121,7 +121,7 @@ impl Volume {
     /// Takes on the writes that an earlier process retained for this same attachment.
     pub fn inherit(&mut self, cx: &mut Context, mut remains: Remains) {
         let flaw = remains.flaw.take();
-        let writes = self.ledger.retention.inherit(remains);
+        let writes = self.outstanding.retention.inherit(remains);
         if let Some(flaw) = flaw {
             return self.stop(
                 cx,
@@ -131,11 +131,11 @@ impl Volume {
                 ),
             );
         }
-        self.ledger.retention.note_receipt(cx);
+        self.outstanding.retention.note_receipt(cx);
         for write in writes {
             cx.rare.count(Rare::WriteRecovered);
             if planted("retained-writes-not-recovered") {
-                self.ledger.retention.release(write.kept);
+                self.outstanding.retention.release(write.kept);
                 continue;
             }
             self.streams[self.grant.volume.stripe_of(write.extent.object.index)].inherit(write);
@@ -154,7 +154,7 @@ impl Volume {
         let accepted = match request {
             _ if self.failure.is_some() => Err(Error::Revoked),
             Request::Flush => {
-                self.flushes.push(cx, caller, &self.ledger.retention);
+                self.flushes.push(cx, caller, &self.outstanding.retention);
                 self.answer_flushes(cx);
                 Ok(())
             }
@@ -166,7 +166,7 @@ impl Volume {
                 .map(|range| self.read(cx, caller, origin, range, false)),
             Request::Changes { offset, length, since } => {
                 self.status_range(offset, length).map(|range| {
-                    let request = self.ledger.requests.begin(
+                    let request = self.outstanding.requests.begin(
                         caller,
                         range.clone(),
                         Gathered::for_changes(&range),
@@ -222,14 +222,14 @@ impl Volume {
         data: bool,
     ) {
         let gathered = if data { Gathered::for_data(&range) } else { Gathered::for_status(&range) };
-        let request = self.ledger.requests.begin(to, range.clone(), gathered);
+        let request = self.outstanding.requests.begin(to, range.clone(), gathered);
         if self.spec().is_export() {
             return self.read_sources(cx, range, data, request, Purpose::Read(request));
         }
         let work = Work::Read { with_data: data, reader: origin };
         let spec = &self.grant.volume;
         let pieces = split::read(spec, range).map(|extent| (extent, work.clone()));
-        self.held_back.extend(self.ledger.requests.pieces(request, pieces, &self.beneath));
+        self.held_back.extend(self.outstanding.requests.pieces(request, pieces, &self.beneath));
         self.admit(cx);
     }
 
@@ -243,7 +243,7 @@ impl Volume {
     ) {
         let extents: Vec<_> = split::read(self.spec(), range).collect();
         extents.iter().for_each(|it| {
-            self.ledger.requests.add_piece(request, if data { it.count } else { 0 })
+            self.outstanding.requests.add_piece(request, if data { it.count } else { 0 })
         });
         extents.into_iter().for_each(|extent| self.read_parent(cx, extent, data, purpose.clone()));
     }
@@ -256,10 +256,10 @@ impl Volume {
         at: Range<u64>,
         data: Option<Bytes>,
     ) {
-        let request = self.ledger.requests.begin(to, at.clone(), Gathered::Nothing);
+        let request = self.outstanding.requests.begin(to, at.clone(), Gathered::Nothing);
         let spec = &self.grant.volume;
         let pieces = split::write(spec, at, data, ack, self.piece_blocks(cx));
-        self.held_back.extend(self.ledger.requests.pieces(request, pieces, &self.beneath));
+        self.held_back.extend(self.outstanding.requests.pieces(request, pieces, &self.beneath));
         self.admit(cx);
     }
 
@@ -272,10 +272,10 @@ impl Volume {
         &mut self,
         cx: &mut Context,
         stripe: usize,
-        act: impl FnOnce(&mut Stream, &mut Context, &mut Ledger) -> T,
+        act: impl FnOnce(&mut Stream, &mut Context, &mut Outstanding) -> T,
     ) -> T {
         let Some(stream) = self.streams.get_mut(stripe) else { return T::default() };
-        let outcome = act(stream, cx, &mut self.ledger);
+        let outcome = act(stream, cx, &mut self.outstanding);
         self.admit(cx);
         self.answer_flushes(cx);
         cx.has_news |= self.may_be_released();
@@ -284,25 +284,25 @@ impl Volume {
     }
 
     pub fn answer_flushes(&mut self, cx: &mut Context) {
-        self.flushes.answer_ready(cx, &self.ledger.retention, &self.streams);
+        self.flushes.answer_ready(cx, &self.outstanding.retention, &self.streams);
     }
 
     /// Fails every request, now and from now on, and gives up what is retained.
     pub fn revoke(&mut self, cx: &mut Context, why: &str) {
-        self.ledger.retention.discard(cx);
+        self.outstanding.retention.discard(cx);
         self.stop(cx, why.to_owned());
     }
 
     pub fn close(&mut self, cx: &mut Context) {
-        if self.failure.is_none() && self.ledger.retention.used_bytes() == 0 {
-            self.ledger.retention.discard(cx);
+        if self.failure.is_none() && self.outstanding.retention.used_bytes() == 0 {
+            self.outstanding.retention.discard(cx);
         }
     }
 
     fn stop(&mut self, cx: &mut Context, why: String) {
         std::mem::take(&mut self.streams).into_iter().for_each(|stream| stream.end(cx));
         self.held_back = VecDeque::new();
-        self.ledger.requests.fail_all(cx, Error::Revoked);
+        self.outstanding.requests.fail_all(cx, Error::Revoked);
         (self.outdated, self.flattening) = (Vec::new(), None);
         self.flushes.fail_all(cx, Error::Revoked);
         tracing::info!(volume = self.spec().name, "no longer served: {why}");
@@ -311,11 +311,11 @@ impl Volume {
     }
 
     pub fn requests_under_way(&self) -> usize {
-        self.ledger.requests.count()
+        self.outstanding.requests.count()
     }
 
     pub fn used_bytes(&self) -> usize {
-        let Ledger { requests, retention, .. } = &self.ledger;
+        let Outstanding { requests, retention, .. } = &self.outstanding;
         requests.used_bytes() + retention.used_bytes() + self.flushes.used_bytes()
     }
 
@@ -335,7 +335,7 @@ impl Volume {
     }
 
     pub fn is_drained(&self) -> bool {
-        self.ledger.requests.is_empty() && self.flushes.used_bytes() == 0 && self.is_saved()
+        self.outstanding.requests.is_empty() && self.flushes.used_bytes() == 0 && self.is_saved()
     }
 
     /// Notices when a pending handover may go ahead.
@@ -345,7 +345,7 @@ impl Volume {
         } else if !self.is_at_rest
             && self.failure.is_none()
             && (self.is_drained()
-                || (planted("yielded-before-durable") && self.ledger.requests.is_empty()))
+                || (planted("yielded-before-durable") && self.outstanding.requests.is_empty()))
         {
             (self.is_at_rest, cx.has_news) = (true, true);
         }
@@ -354,9 +354,9 @@ impl Volume {
     /// Called about once a second.
     pub fn reclaim(&mut self, cx: &Context) {
         let idle = cx.now - self.used_at >= cx.config.timing.idle;
-        self.ledger.retention.reclaim(idle);
+        self.outstanding.retention.reclaim(idle);
         if idle {
-            self.ledger.requests.shrink();
+            self.outstanding.requests.shrink();
             self.flushes.shrink();
             self.held_back.shrink_to_fit();
             self.streams.iter_mut().for_each(Stream::shrink);

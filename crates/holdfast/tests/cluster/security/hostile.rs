@@ -112,7 +112,8 @@ fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
     let sealed =
         |layer| Request::ReadSealed { read: read(first_block(victim, layer, 0)), shape: 0 };
     let write = |epoch: Epoch, number, extent, parent_relation| {
-        let payload = Some(Payload::seal(&file.checksum_key(), extent, vec![6; BLOCK].into()));
+        let payload =
+            Some(Payload::checksummed(&file.checksum_key(), extent, vec![6; BLOCK].into()));
         let (acknowledged, report_held, heavy) = (false, true, false);
         Request::Write(Write {
             epoch,

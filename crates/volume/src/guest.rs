@@ -15,7 +15,7 @@ pub const SECTOR_BYTES: u64 = 512;
 /// The longest read or write, and the most that one status request describes.
 pub const MAX_DATA_BYTES: u32 = 32 << 20;
 
-/// One connection. The caller chooses it, from below `u64::MAX`, and never uses it twice.
+/// One connection. The caller chooses it, and never uses it twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 

@@ -11,8 +11,8 @@ use holdfast_plant::planted;
 
 use super::Lane;
 use crate::context::Rare;
-use crate::migration::{Residents, VISITORS, Visit, Waiting};
-use crate::volume::{Caller, Volume};
+use crate::migration::{Residents, Visit, Waiting};
+use crate::volume::{Caller, ClientCall, Volume};
 use crate::{ClientId, Error, GuestId, Origin, Program, Request};
 
 #[derive(Clone, Copy)]
@@ -80,7 +80,7 @@ impl Lane {
             }
         };
         let earlier = self.clients.insert(id, Client { volume, origin, barred, state });
-        assert!(earlier.is_none() && id != VISITORS, "{id:?} is already in use");
+        assert!(earlier.is_none(), "{id:?} is already in use");
         self.count_clients(volume, 1);
         self.review(id);
         if origin == Origin::Remote {
@@ -174,13 +174,16 @@ impl Lane {
     pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
         self.cx.now = now;
         let Some(client) = self.clients.get(&id) else { return };
-        let stamp = Some(self.cx.meter.arrive(now, client.volume, &request));
-        self.route(Waiting { caller: Caller { client: id, tag, stamp, receipt: None }, request });
+        let stamp = self.cx.meter.arrive(now, client.volume, &request);
+        self.route(Waiting {
+            caller: ClientCall { client: id, tag, stamp, receipt: None },
+            request,
+        });
     }
 
     pub(super) fn route(&mut self, waiting: Waiting) {
         let Some(&client) = self.clients.get(&waiting.caller.client) else {
-            return waiting.caller.stamp.into_iter().for_each(|it| self.cx.meter.abandon(it));
+            return self.cx.meter.abandon(waiting.caller.stamp);
         };
         let is_flush = matches!(waiting.request, Request::Flush);
         let refusal = match (self.volumes.get(&client.volume), client.state) {
@@ -212,7 +215,7 @@ impl Lane {
         let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
         self.demand.note(self.cx.now, &request, volume.requests_under_way(), &mut volume.depth);
         self.with_volume(client.volume, |volume, cx| {
-            volume.submit(cx, caller, client.origin, request);
+            volume.submit(cx, Caller::Client(caller), client.origin, request);
         });
     }
 

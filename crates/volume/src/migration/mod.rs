@@ -8,6 +8,6 @@ mod residents;
 mod visit;
 
 pub use parked::{Parked, Waiting};
-pub use proxied::{ProxiedRequests, VISITORS};
+pub use proxied::ProxiedRequests;
 pub use residents::Residents;
 pub use visit::Visit;

@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use holdfast_block::VolumeId;
 
 use crate::Request;
-use crate::volume::Caller;
+use crate::volume::ClientCall;
 
 /// What a request costs beyond its data, generously.
 const REQUEST_BYTES: usize = 1024;
 
 pub struct Waiting {
-    pub caller: Caller,
+    pub caller: ClientCall,
     pub request: Request,
 }
 

@@ -11,10 +11,8 @@ use holdfast_wire::{Message, Outgoing};
 
 use crate::context::{Context, Rare};
 use crate::volume::Caller;
-use crate::{Answer, ClientId, Error, Request};
+use crate::{Answer, Error, Request};
 
-/// Stands for all visitors as a caller.
-pub const VISITORS: ClientId = ClientId(u64::MAX);
 const MOST_FOR_A_VOLUME: usize = 16;
 
 struct ProxiedRequest {
@@ -54,7 +52,7 @@ impl ProxiedRequests {
         (busy < MOST_FOR_A_VOLUME).then(|| {
             self.last_tag += 1;
             self.under_way.insert(self.last_tag, ProxiedRequest { visitor, id, via });
-            (Caller { client: VISITORS, tag: self.last_tag, stamp: None, receipt: None }, request)
+            (Caller::Visitor(self.last_tag), request)
         })
     }
 

@@ -17,6 +17,7 @@ use holdfast_plant::planted;
 use smallvec::{SmallVec, smallvec};
 
 use crate::context::{Context, Rare};
+use crate::stream::Contents;
 use crate::{GuestId, Region};
 pub use layout::FORMAT;
 use layout::{CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Label, MAGIC, Slot};
@@ -52,8 +53,7 @@ pub struct Mark(u64);
 
 pub struct Recovered {
     pub extent: Extent,
-    pub payload: Option<Payload>,
-    pub covers_parents: bool,
+    pub contents: Contents,
     pub kept: Kept,
 }
 
@@ -84,12 +84,7 @@ impl Retention {
             self.next_ticket = write.ticket + 1;
             let kept =
                 Kept { guest: write.guest, ticket: write.ticket, slots: smallvec![write.slot] };
-            Recovered {
-                extent: write.extent,
-                payload: write.payload,
-                covers_parents: write.covers_parents,
-                kept,
-            }
+            Recovered { extent: write.extent, contents: write.contents, kept }
         });
         recovered.collect()
     }
@@ -100,9 +95,9 @@ impl Retention {
         cx: &mut Context,
         guest: GuestId,
         extent: Extent,
-        payload: Option<&Payload>,
-        covers_parents: bool,
+        contents: &Contents,
     ) -> Option<Kept> {
+        let payload = contents.payload();
         let needed = payload.map_or(1, |payload| payload.checksums.len());
         if self.free.len() < needed && !self.grow(cx, needed) {
             cx.rare.count(Rare::RetentionFull);
@@ -119,7 +114,7 @@ impl Retention {
                 layer: extent.object.layer.0.into(),
                 first: index.into(),
                 zeros: if payload.is_some() { 0 } else { extent.count }.into(),
-                covers_parents: covers_parents.into(),
+                covers_parents: contents.covers_parents().into(),
             };
             let (at, ticket) = (slot.descriptor_offset(), self.next_ticket);
             if planted("retained-before-stored") {

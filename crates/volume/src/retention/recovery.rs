@@ -11,6 +11,7 @@ use holdfast_plant::planted;
 
 use super::layout::{self, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Garbled, Label, MAGIC, Slot};
 use crate::context::Context;
+use crate::stream::Contents;
 use crate::{GuestId, Region};
 
 /// The contents of a region.
@@ -31,8 +32,7 @@ pub(super) struct Remnant {
     pub slot: Slot,
     pub guest: GuestId,
     pub extent: Extent,
-    pub payload: Option<Payload>,
-    pub covers_parents: bool,
+    pub contents: Contents,
 }
 
 impl Remains {
@@ -70,7 +70,7 @@ impl Remains {
                 Ok(Some((ticket, descriptor))) => {
                     let write = Remnant::read(region, volume, ticket, slot, &descriptor);
                     let intact = |payload: &Payload| payload.verifies(key, write.extent);
-                    if !write.extent.is_valid() || !write.payload.as_ref().is_none_or(intact) {
+                    if !write.extent.is_valid() || !write.contents.payload().is_none_or(intact) {
                         outcome = Err(Garbled);
                     }
                     self.writes.push(write);
@@ -107,19 +107,16 @@ impl Remnant {
         let object = ObjectKey { volume, index: descriptor.object.get(), layer };
         let zeros = descriptor.zeros.get();
         let extent = Extent { object, first: descriptor.first.get(), count: zeros.max(1) };
-        let payload = (zeros == 0).then(|| {
+        let contents = if zeros == 0 {
             let mut bytes = vec![0; BLOCK_BYTES];
             region.read(slot.data_offset(), &mut bytes);
-            Payload { checksums: vec![Checksum(descriptor.checksum.get())], bytes: bytes.into() }
-        });
-        Self {
-            ticket,
-            slot,
-            guest: GuestId(descriptor.guest.get()),
-            extent,
-            payload,
-            covers_parents: descriptor.covers_parents != 0
-                && !planted("recovered-trim-uncovers-parent"),
-        }
+            let checksums = vec![Checksum(descriptor.checksum.get())];
+            Contents::Data(Payload { checksums, bytes: bytes.into() })
+        } else if planted("recovered-trim-uncovers-parent") {
+            Contents::Zeros { covers_parents: false }
+        } else {
+            Contents::Zeros { covers_parents: descriptor.covers_parents != 0 }
+        };
+        Self { ticket, slot, guest: GuestId(descriptor.guest.get()), extent, contents }
     }
 }

@@ -18,7 +18,7 @@ use crate::config::pause_after;
 use crate::context::{Alarm, Context, Rare, RouteUser, Sleeper, StreamKey};
 use crate::retention::Recovered;
 use crate::volume::{Outstanding, RequestKey};
-pub use piece::{Ack, Piece, Work};
+pub use piece::{Ack, Contents, Piece, Work};
 pub use pipeline::MAX_BAD_ANSWERS;
 use pipeline::Pipeline;
 use writes::OutOfStep;

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, Extent, LayerId};
+use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, Extent, LayerId, Payload};
 use holdfast_plant::planted;
 
 use crate::volume::{Beneath, RequestKey};
@@ -53,6 +53,28 @@ pub enum Ack {
     WhenDurable,
     /// Likewise, but the write is the gateway's own, and copies a clone's parents.
     CopyUp,
+}
+
+/// What a write puts in its blocks.
+pub enum Contents {
+    Data(Payload),
+    Zeros {
+        /// A clone's parents may have data in their place.
+        covers_parents: bool,
+    },
+}
+
+impl Contents {
+    pub fn payload(&self) -> Option<&Payload> {
+        match self {
+            Self::Data(payload) => Some(payload),
+            Self::Zeros { .. } => None,
+        }
+    }
+
+    pub fn covers_parents(&self) -> bool {
+        matches!(self, Self::Zeros { covers_parents: true })
+    }
 }
 
 impl Work {

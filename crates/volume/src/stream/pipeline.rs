@@ -12,7 +12,7 @@ use holdfast_plant::planted;
 use holdfast_wire::stream::{Progress, Read, Request, WINDOW_BLOCKS};
 
 use super::Channel;
-use super::piece::{Piece, Work, overlap};
+use super::piece::{Contents, Piece, Work, overlap};
 use super::writes::{OutOfStep, Writes};
 use crate::Error;
 use crate::context::{Context, Rare};
@@ -142,9 +142,13 @@ impl Pipeline {
                 } else {
                     self.forget_patched(extent);
                 }
-                let payload = data.map(|data| Payload::checksummed(&cx.config.key, extent, data));
-                let content = (payload, piece.covers_parents);
-                self.writes.send(cx, channel, extent, content, (piece.request, ack));
+                let contents = match data {
+                    Some(data) => {
+                        Contents::Data(Payload::checksummed(&cx.config.key, extent, data))
+                    }
+                    None => Contents::Zeros { covers_parents: piece.covers_parents },
+                };
+                self.writes.send(cx, channel, extent, contents, (piece.request, ack));
             }
             Work::Read { .. } | Work::Patch { .. } => {
                 self.last_read_id += 1;

@@ -6,24 +6,20 @@
 
 use std::collections::VecDeque;
 
-use holdfast_block::{Extent, LayerId, Payload, Time};
+use holdfast_block::{Extent, LayerId, Time};
 use holdfast_plant::planted;
 use holdfast_wire::stream::{ParentRelation, Request, WINDOW_BLOCKS, Write};
 
 use super::Channel;
-use super::piece::{Ack, overlap};
+use super::piece::{Ack, Contents, overlap};
 use crate::Origin;
 use crate::context::{Context, Rare};
 use crate::retention::{Kept, Recovered};
 use crate::volume::{Outstanding, RequestKey};
 
-/// A write's data, or for zeros, whether a clone's parents may have data in their place.
-type Contents = (Option<Payload>, bool);
-
 struct Unsaved {
     extent: Extent,
-    payload: Option<Payload>,
-    covers_parents: bool,
+    contents: Contents,
     debt: Debt,
     /// These two are of its latest sending.
     number: u64,
@@ -69,23 +65,23 @@ impl Unsaved {
     fn parent_relation(&self) -> ParentRelation {
         match self.debt {
             Debt::Answer(_, Ack::CopyUp) => ParentRelation::CopyUp,
-            _ if self.covers_parents => ParentRelation::Covering,
+            _ if self.contents.covers_parents() => ParentRelation::Covering,
             _ => ParentRelation::Ground,
         }
     }
 
     fn window_blocks(&self) -> u32 {
-        if self.payload.is_some() { self.extent.count.into() } else { 1 }
+        if self.contents.payload().is_some() { self.extent.count.into() } else { 1 }
     }
 }
 
 impl Writes {
-    pub fn inherit(&mut self, Recovered { extent, payload, covers_parents, kept }: Recovered) {
-        self.push(extent, (payload, covers_parents), Debt::Durability(kept));
+    pub fn inherit(&mut self, Recovered { extent, contents, kept }: Recovered) {
+        self.push(extent, contents, Debt::Durability(kept));
     }
 
-    fn push(&mut self, extent: Extent, (payload, covers_parents): Contents, debt: Debt) {
-        let write = Unsaved { extent, payload, covers_parents, debt, number: 0, sent_at: Time(0) };
+    fn push(&mut self, extent: Extent, contents: Contents, debt: Debt) {
+        let write = Unsaved { extent, contents, debt, number: 0, sent_at: Time(0) };
         self.queue.push_back(write);
     }
 
@@ -162,7 +158,7 @@ impl Writes {
             epoch: channel.epoch,
             number: write.number,
             extent: write.extent,
-            payload: write.payload.clone(),
+            payload: write.contents.payload().cloned(),
             parent_relation: write.parent_relation(),
             acknowledged: matches!(write.debt, Debt::Durability(_)),
             heavy: self.is_heavy,
@@ -217,13 +213,7 @@ impl Writes {
 
     fn acknowledge(cx: &mut Context, outstanding: &mut Outstanding, write: &mut Unsaved) {
         let Debt::Answer(request, Ack::WhenHeld(guest)) = write.debt else { return };
-        match outstanding.retention.keep(
-            cx,
-            guest,
-            write.extent,
-            write.payload.as_ref(),
-            write.covers_parents,
-        ) {
+        match outstanding.retention.keep(cx, guest, write.extent, &write.contents) {
             Some(kept) => {
                 write.debt = Debt::Durability(kept);
                 outstanding.requests.finish(cx, request, Ok(()));

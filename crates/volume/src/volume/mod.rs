@@ -31,7 +31,7 @@ use crate::{Error, MAX_DATA_BYTES, Origin, Request, SECTOR_BYTES};
 use flatten::Copying;
 use flushes::Flushes;
 pub use layers::Beneath;
-pub use requests::{Caller, RequestKey};
+pub use requests::{Caller, ClientCall, RequestKey};
 use requests::{Gathered, Requests};
 use share::Share;
 use throttle::Throttle;

@@ -14,7 +14,6 @@ use slab::Slab;
 use super::Beneath;
 use crate::context::{Context, Rare};
 use crate::meter::Stamp;
-use crate::migration::VISITORS;
 use crate::sealed::ParentRead;
 use crate::stream::{Piece, Work};
 use crate::{Answer, ClientId, Completion, Error, Receipt, Span};
@@ -27,13 +26,26 @@ pub struct RequestKey(usize);
 
 /// Whom to answer.
 #[derive(Clone, Copy)]
-pub struct Caller {
+pub enum Caller {
+    Client(ClientCall),
+    /// Another gateway, whose proxied request has this tag.
+    Visitor(u64),
+}
+
+/// A request of one of the lane's own clients.
+#[derive(Clone, Copy)]
+pub struct ClientCall {
     pub client: ClientId,
     pub tag: u64,
-    /// Absent for another gateway's proxied request, which that gateway counts.
-    pub stamp: Option<Stamp>,
+    pub stamp: Stamp,
     /// Of a write that has started.
     pub receipt: Option<Receipt>,
+}
+
+impl ClientCall {
+    pub fn answer(self, cx: &mut Context, result: Result<Answer, Error>) {
+        Caller::Client(self).answer(cx, result);
+    }
 }
 
 impl Caller {
@@ -47,19 +59,13 @@ impl Caller {
         result: Result<Answer, Error>,
         refused: Vec<Range<u64>>,
     ) {
-        if self.client == VISITORS {
-            return cx.for_visitors.push_back((self.tag, result));
+        match self {
+            Self::Visitor(tag) => cx.for_visitors.push_back((tag, result)),
+            Self::Client(ClientCall { client, tag, stamp, receipt }) => {
+                cx.meter.answer(cx.now, stamp, result.is_ok());
+                cx.completions.push_back(Completion { client, tag, result, refused, receipt });
+            }
         }
-        if let Some(stamp) = self.stamp {
-            cx.meter.answer(cx.now, stamp, result.is_ok());
-        }
-        cx.completions.push_back(Completion {
-            client: self.client,
-            tag: self.tag,
-            result,
-            refused,
-            receipt: self.receipt,
-        });
     }
 }
 

@@ -74,6 +74,7 @@ impl Lane {
         if (is_wanted && !visits.is_yielded) || self.parked.of(id).any(|it| it.request.is_write()) {
             return Some(Move::Keep);
         }
+        assert!(!volume.is_at_rest || volume.used_bytes() == 0, "it would yield with work in hand");
         (volume.is_at_rest && !visits.is_yielded).then_some(Move::Yield)
     }
 

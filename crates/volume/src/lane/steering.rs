@@ -308,6 +308,8 @@ impl Lane {
     pub(super) fn give_up(&mut self, id: VolumeId, why: &str) -> Option<Volume> {
         self.with_volume(id, |volume, cx| volume.revoke(cx, why))?;
         self.sealed.forget(id);
-        self.volumes.remove(&id)
+        let volume = self.volumes.remove(&id)?;
+        assert_eq!(volume.used_bytes(), 0, "a volume that was given up still holds something");
+        Some(volume)
     }
 }

@@ -125,6 +125,7 @@ impl Visit {
 
     /// Takes anything but a write.
     pub fn submit(&mut self, cx: &mut Context, waiting: Waiting) {
+        assert!(!waiting.request.is_write(), "a visitor keeps no data");
         let spec = &self.grant.volume;
         let checked = match waiting.request {
             Request::Read { offset, length } => {

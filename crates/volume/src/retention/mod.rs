@@ -48,7 +48,7 @@ pub struct Kept {
 }
 
 /// Stands for all the writes retained before some moment.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark(u64);
 
 pub struct Recovered {
@@ -126,6 +126,8 @@ impl Retention {
             layout::store(region, &cx.config.key, at, ticket, &descriptor);
             self.next_ticket += 1;
         }
+        let newest = self.kept.last_key_value();
+        assert!(newest.is_none_or(|(&it, _)| it < kept.ticket), "tickets must rise");
         self.kept.insert(kept.ticket, guest);
         Some(kept)
     }
@@ -136,7 +138,8 @@ impl Retention {
             kept.slots.iter().for_each(|slot| region.commit(slot.descriptor_offset(), 0));
         }
         self.free.extend(kept.slots);
-        self.kept.remove(&kept.ticket);
+        assert!(self.kept.remove(&kept.ticket).is_some(), "a write was released twice");
+        assert_eq!(self.kept.is_empty(), self.free.len() == self.slots, "a slot has leaked");
     }
 
     pub fn mark(&self) -> Mark {

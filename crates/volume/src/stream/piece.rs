@@ -94,6 +94,16 @@ impl Piece {
         work: Work,
         beneath: &Option<Arc<Beneath>>,
     ) -> Self {
+        assert!(extent.is_valid(), "a piece must lie within one object");
+        match &work {
+            Work::Patch { at, data, .. } => {
+                assert!(extent.count == 1 && at + data.len() <= BLOCK_BYTES)
+            }
+            Work::Write { data: Some(data), .. } => {
+                assert_eq!(data.len(), usize::from(extent.count) * BLOCK_BYTES)
+            }
+            Work::Write { data: None, .. } | Work::Read { .. } => {}
+        }
         let is_needed = |beneath: &&Arc<Beneath>| match &work {
             Work::Write { data, .. } => data.is_none() && beneath.sources.is_some(),
             _ => true,

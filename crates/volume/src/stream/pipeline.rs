@@ -153,6 +153,7 @@ impl Pipeline {
             Work::Read { .. } | Work::Patch { .. } => {
                 self.last_read_id += 1;
                 self.reading_blocks += piece.window_blocks();
+                assert!(self.reading_blocks <= WINDOW_BLOCKS, "a stream's reads exceed its window");
                 let (id, with_data) = (self.last_read_id, piece.work.moves_data());
                 let below = piece.beneath.as_ref().map(|it| it.layers.clone()).unwrap_or_default();
                 let read = Read { id, extent, below, with_data };

@@ -153,6 +153,7 @@ impl Writes {
         self.sent += 1;
         self.last_number += 1;
         self.window_blocks += write.window_blocks();
+        assert!(self.window_blocks <= WINDOW_BLOCKS, "a stream's writes exceed its window");
         (write.number, write.sent_at) = (self.last_number, cx.now);
         let message = Write {
             epoch: channel.epoch,
@@ -198,6 +199,8 @@ impl Writes {
             Self::acknowledge(cx, outstanding, &mut self.queue[self.held]);
             self.held += 1;
         }
+        assert!(self.held <= self.sent && self.sent <= self.queue.len());
+        assert_eq!(self.sent == 0, self.window_blocks == 0, "the window has leaked");
         if (self.sent, self.held) != before {
             self.moved_at = cx.now;
         }

@@ -75,6 +75,8 @@ impl Volume {
             self.streams[self.grant.volume.stripe_of(piece.extent.object.index)].enqueue(cx, piece);
         }
         if !self.held_back.is_empty() {
+            let is_in_flight = self.streams.iter().any(|stream| stream.blocks_in_flight() > 0);
+            assert!(is_in_flight, "a piece is held back, and no write will end to release it");
             share.note_held_back();
             cx.rare.count(Rare::FloodRestrained);
         }

@@ -37,6 +37,7 @@ impl Flushes {
         if planted("shared-dirty-flag") && self.0.back().is_some_and(|other| other.needs == needs) {
             return caller.answer(cx, Ok(Answer::Done));
         }
+        assert!(self.0.back().is_none_or(|last| last.needs <= needs), "a later flush needs less");
         self.0.push_back(Flush { caller, needs, asked_at: cx.now });
     }
 

@@ -191,6 +191,8 @@ impl Volume {
         if let Err(error) = accepted {
             caller.answer(cx, Err(error));
         }
+        let is_inert = || self.streams.is_empty() && self.outstanding.requests.is_empty();
+        assert!(self.failure.is_none() || is_inert(), "a failed volume took on work");
     }
 
     fn range(&self, offset: u64, length: usize, limit: u32) -> Result<Range<u64>, Error> {

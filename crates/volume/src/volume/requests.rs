@@ -215,11 +215,13 @@ impl Requests {
         // A want of space must not hide a failure that a retry would not mend.
         let graver = result.err().filter(|_| earlier == Some(Error::NoSpace));
         pending.error = graver.or(earlier).or(result.err());
+        assert!(pending.pieces_left > 0, "a piece was finished twice");
         pending.pieces_left -= 1;
         if pending.pieces_left == 0 {
             let mut pending = self.pending.remove(key.0);
             let refused = std::mem::take(&mut pending.refused);
             self.used_bytes -= pending.cost_bytes;
+            assert!(!self.pending.is_empty() || self.used_bytes == 0, "memory has leaked");
             match pending.owner {
                 Owner::Guest(caller) => caller.answer_in_part(cx, pending.into_result(), refused),
                 Owner::Flattening => self.copied.push((pending.range.start, pending.into_result())),

@@ -19,7 +19,7 @@ impl World<'_> {
     }
 
     pub fn start_guest(&mut self, disk: usize, host: MachineId) {
-        self.disks[disk].host = Some(host);
+        (self.disks[disk].host, self.disks[disk].has_gateway_stopped) = (Some(host), false);
         self.add_guest(disk, host, Part::Running);
     }
 
@@ -82,11 +82,13 @@ impl World<'_> {
     }
 
     pub(crate) fn disconnect_guests(&mut self, pid: Pid) {
+        let host = Some(self.processes[pid].machine);
+        let served = self.disks.iter_mut().filter(|disk| disk.host == host);
+        served.for_each(|disk| disk.has_gateway_stopped = true);
         let guests = &mut self.processes[pid].guests;
         for guest in guests.iter_mut() {
             for (_, connection) in guest.connections.drain(..) {
                 self.disks[guest.disk].history.connection_lost(connection);
-                self.disks[guest.disk].has_lost_a_connection = true;
             }
             let unanswered = std::mem::take(&mut guest.unanswered).into_values();
             unanswered.rev().for_each(|sent| guest.resends.push_front((sent.op, sent.request)));

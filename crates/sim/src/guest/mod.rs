@@ -46,7 +46,8 @@ pub struct Disk {
     pub touched: Vec<Extent>,
     /// It has a write that no flush has followed.
     pub dirty: bool,
-    pub has_lost_a_connection: bool,
+    /// Since the volume was attached.
+    pub has_gateway_stopped: bool,
     pub outage: Option<OutageId>,
     pub longest_wait: Duration,
 }

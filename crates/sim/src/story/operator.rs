@@ -149,7 +149,7 @@ impl World<'_> {
             met_damage: false,
             touched: Vec::new(),
             dirty: false,
-            has_lost_a_connection: false,
+            has_gateway_stopped: false,
             outage: None,
             longest_wait: Duration::ZERO,
         });
@@ -178,8 +178,8 @@ impl World<'_> {
             match info.state {
                 VolumeState::Detached => return Ok(Some(())),
                 VolumeState::Detaching | VolumeState::Failed => {}
-                // A gateway cannot tell that a TCP client ended while it was down.
-                _ if world.disks[disk].remote && world.disks[disk].has_lost_a_connection => {
+                // A gateway cannot tell that a TCP client ended while it was down, or just before.
+                _ if world.disks[disk].remote && world.disks[disk].has_gateway_stopped => {
                     world.call(Request::Detach { name: name.clone(), force: true })?;
                 }
                 _ => return Err(world.failure("an unused volume was kept", format!("{info:?}"))),

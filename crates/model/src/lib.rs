@@ -6,16 +6,20 @@
 //! There are three copies of one block, one gateway and one record in etcd. A message and its
 //! answer are one step, taken at any later time or never, which covers delay, loss and silence.
 //! A message from a process that has since died needs no step of its own, because it could as well
-//! have arrived just before the death. Leases, fences, room and damage are left to the simulator.
+//! have arrived just before the death. Leases, fences, room and damage are left to the simulator,
+//! and [`witnesses`] to a model of their own.
 
 mod peering;
 mod properties;
 mod rules;
 mod state;
 mod steps;
+pub mod witnesses;
 mod writing;
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use std::hash::Hash;
+
+use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
 
 pub use rules::{Bounds, Rule, Start};
 pub use state::State;
@@ -29,10 +33,10 @@ pub struct Protocol {
 }
 
 #[derive(Debug)]
-pub struct Verdict {
+pub struct Verdict<S = Step> {
     pub states: usize,
     /// A broken property, and a way to break it.
-    pub violation: Option<(&'static str, Vec<Step>)>,
+    pub violation: Option<(&'static str, Vec<S>)>,
     /// The situations of interest that some run got into.
     pub reached: Vec<&'static str>,
 }
@@ -44,17 +48,25 @@ impl Protocol {
 
     /// Visits every state within the bounds, or stops at the first violation.
     pub fn check(self, threads: usize) -> Verdict {
-        let checker = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
-        let checker = checker.spawn_bfs().join();
-        let found = |name| checker.discovery(name).map(|path| (name, path.into_actions()));
-        Verdict {
-            states: checker.unique_state_count(),
-            violation: properties::ALWAYS.iter().find_map(|(name, _)| found(*name)),
-            reached: properties::SOMETIMES
-                .iter()
-                .filter_map(|(name, _)| Some(found(*name)?.0))
-                .collect(),
-        }
+        search(self, threads)
+    }
+}
+
+fn search<M>(model: M, threads: usize) -> Verdict<M::Action>
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + PartialEq,
+{
+    let (always, sometimes): (Vec<_>, Vec<_>) =
+        model.properties().into_iter().partition(|it| it.expectation == Expectation::Always);
+    let checker = model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    let checker = checker.spawn_bfs().join();
+    let found = |name| checker.discovery(name).map(|path| (name, path.into_actions()));
+    Verdict {
+        states: checker.unique_state_count(),
+        violation: always.iter().find_map(|property| found(property.name)),
+        reached: sometimes.iter().filter_map(|property| Some(found(property.name)?.0)).collect(),
     }
 }
 

@@ -37,7 +37,7 @@ impl Set {
     }
 
     pub fn iter(self) -> impl Iterator<Item = usize> {
-        (0..COPIES).filter(move |&copy| self.has(copy))
+        (0..u8::BITS as usize).filter(move |&copy| self.has(copy))
     }
 }
 

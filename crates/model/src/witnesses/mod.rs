@@ -1,0 +1,100 @@
+//! The rules about witnesses (docs/protocol.md), checked in every interleaving at small bounds.
+//!
+//! Invariant: this model shares no code with the implementation, so it judges the rules themselves.
+//!
+//! It has three members, up to two standbys, and two blocks, so that a witness can hold one block
+//! and lack the other. To afford that, it takes for granted what the main model proves: promises
+//! leave one epoch able to write at a time, and a copy activates an epoch only once it is identical
+//! to the authority. Every vote is taken as if all drives had just restarted, which is the hard case.
+
+mod properties;
+mod state;
+mod steps;
+mod votes;
+
+use stateright::{Model, Property};
+
+pub use self::state::State;
+pub use self::steps::Step;
+use crate::Verdict;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A write is durable only when every witness has flushed it too.
+    WaitForWitnesses,
+    /// A witness is never the authority, however far ahead it is.
+    WitnessIsNoAuthority,
+    /// A witness with no write since it was named cannot second a copy on its own.
+    EmptyWitnessSecondsNobody,
+    /// A copy that is behind its second takes the missing writes from it.
+    RollForward,
+    /// It may do so only within the last epoch that it activated.
+    RollForwardWithinAnEpoch,
+    /// It takes no block of an earlier epoch, which may have been cut off since.
+    TakeOnlyThatEpoch,
+    /// The record remembers drives that writes no longer wait for.
+    RememberPastTerms,
+    /// Such a drive seconds only if others show that nothing has been saved since its term ended.
+    PastTermsMustReachThePresent,
+    /// A standby erases its data only once every drive that writes wait for has served.
+    EraseOnlyOnceRelieved,
+    /// A drive that is known to be an old image says nothing, not even that it is empty.
+    KnownImageAbstains,
+}
+
+/// How many of each event one run may contain.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    pub standbys: usize,
+    pub writes: u8,
+    pub peerings: u8,
+    pub swaps: u8,
+    /// Whether the record may count one copy alone, with a member as its witness.
+    pub lone_survivor: bool,
+    /// Drives that may go back to an earlier image of themselves. Nothing exposes the first; the
+    /// count of starts exposes the second.
+    pub old_images: u8,
+}
+
+#[derive(Clone, Debug)]
+pub struct Witnesses {
+    pub bounds: Bounds,
+    /// A rule to leave out, to show that it is needed.
+    pub without: Option<Rule>,
+}
+
+impl Witnesses {
+    fn obeys(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    /// Visits every state within the bounds, or stops at the first violation.
+    pub fn check(self, threads: usize) -> Verdict<Step> {
+        crate::search(self, threads)
+    }
+}
+
+impl Model for Witnesses {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new()]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        self.candidates(state, steps);
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        self.take(&mut next, step)?;
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let always = properties::ALWAYS.map(|(name, holds)| Property::always(name, holds));
+        let sometimes = properties::SOMETIMES.map(|(name, holds)| Property::sometimes(name, holds));
+        always.into_iter().chain(sometimes).collect()
+    }
+}

@@ -1,0 +1,126 @@
+//! Everything that the model of witnesses remembers.
+//!
+//! Invariant: a drive is only what a power cut would leave of it. A write that is still in its
+//! cache is one that has not reached it.
+
+use crate::state::{Epoch, Version};
+
+/// The first drives are members, and the rest are standbys.
+pub const MEMBERS: usize = 3;
+pub const DRIVES: usize = 5;
+pub const BLOCKS: usize = 2;
+
+/// The configs during which every write waited for one drive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Term {
+    pub drive: usize,
+    pub is_witness: bool,
+    pub since: u8,
+    /// The first config that no longer waited for it.
+    pub until: Option<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Record {
+    pub config: u8,
+    pub terms: Vec<Term>,
+}
+
+impl Record {
+    pub fn awaited(&self) -> impl Iterator<Item = &Term> {
+        self.terms.iter().filter(|term| term.until.is_none())
+    }
+
+    pub fn counted(&self) -> impl Iterator<Item = &Term> {
+        self.awaited().filter(|term| !term.is_witness)
+    }
+
+    pub fn awaits(&self, drive: usize) -> bool {
+        self.awaited().any(|term| term.drive == drive)
+    }
+
+    pub fn counts(&self, drive: usize) -> bool {
+        self.counted().any(|term| term.drive == drive)
+    }
+}
+
+/// Each block is the version of the write that made it, or zeros if the drive lacks it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Contents {
+    pub head: Version,
+    pub blocks: [Version; BLOCKS],
+}
+
+impl Contents {
+    pub fn apply(&mut self, version: Version, block: usize) {
+        (self.head, self.blocks[block]) = (version, version);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Drive {
+    pub activated: Epoch,
+    pub contents: Contents,
+    pub outdated: bool,
+}
+
+impl Drive {
+    pub fn has_served_since(&self, config: u8) -> bool {
+        self.activated.max(self.contents.head.0).0 >= config
+    }
+}
+
+/// The one epoch that can still make progress.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Running {
+    pub epoch: Epoch,
+    pub record: Record,
+    /// What the authority held.
+    pub start: Contents,
+    /// The block that each write goes to.
+    pub log: Vec<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    pub etcd: Record,
+    pub drives: [Drive; DRIVES],
+    pub running: Option<Running>,
+    /// The group's contents as of the last write that was reported durable.
+    pub saved: Contents,
+    /// An image that has been taken of a drive, and has yet to be put back.
+    pub image: Option<(usize, Drive)>,
+    pub old_images: u8,
+    pub writes: u8,
+    pub peerings: u8,
+}
+
+impl State {
+    /// Three counted copies serve, and each has both blocks.
+    pub fn new() -> Self {
+        let (before, epoch) = ((1, 1), (1, 2));
+        let term = |drive| Term { drive, is_witness: false, since: 1, until: None };
+        let record = Record { config: 1, terms: (0..MEMBERS).map(term).collect() };
+        let start = Contents { head: (before, 2), blocks: [(before, 1), (before, 2)] };
+        let member = Drive { activated: epoch, contents: start, outdated: false };
+        Self {
+            etcd: record.clone(),
+            drives: std::array::from_fn(|it| if it < MEMBERS { member } else { Drive::default() }),
+            running: Some(Running { epoch, record, start, log: Vec::new() }),
+            saved: start,
+            image: None,
+            old_images: 0,
+            writes: 0,
+            peerings: 0,
+        }
+    }
+
+    /// The counted copies that have activated an epoch since they became counted.
+    pub fn voters(&self) -> impl Iterator<Item = usize> {
+        let votes = |term: &&Term| {
+            let drive = &self.drives[term.drive];
+            drive.activated.0 >= term.since && !drive.outdated
+        };
+        self.etcd.counted().filter(votes).map(|term| term.drive)
+    }
+}

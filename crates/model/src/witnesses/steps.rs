@@ -1,0 +1,187 @@
+//! All that can happen next in the model of witnesses.
+//!
+//! Invariant: a step that returns `None` is not possible in that state.
+
+use super::state::{BLOCKS, Drive, MEMBERS, Running, State, Term};
+use super::{Rule, Witnesses};
+use crate::state::Set;
+use crate::steps::require;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Ends the running epoch, and starts one from the answers of these drives.
+    Peer {
+        answering: Set,
+    },
+    Activate {
+        drive: usize,
+    },
+    Write {
+        block: usize,
+    },
+    /// The drive makes the epoch's next write durable.
+    Flush {
+        drive: usize,
+    },
+    /// An uncounted member that is catching up copies a block from the authority.
+    Pull {
+        drive: usize,
+        block: usize,
+    },
+    Swap {
+        counted: Set,
+        witnesses: Set,
+    },
+    Erase {
+        drive: usize,
+    },
+    TakeImage {
+        drive: usize,
+    },
+    RestoreImage,
+}
+
+impl Witnesses {
+    pub(super) fn sets(&self) -> impl Iterator<Item = Set> + use<> {
+        (0..1 << (MEMBERS + self.bounds.standbys)).map(Set)
+    }
+
+    pub(super) fn candidates(&self, state: &State, steps: &mut Vec<Step>) {
+        if state.peerings < self.bounds.peerings {
+            steps.extend(self.sets().map(|answering| Step::Peer { answering }));
+        }
+        if state.etcd.config <= self.bounds.swaps {
+            for counted in (1..1 << MEMBERS).map(Set) {
+                steps.extend(self.sets().map(|witnesses| Step::Swap { counted, witnesses }));
+            }
+        }
+        steps.extend((0..BLOCKS).map(|block| Step::Write { block }));
+        steps.push(Step::RestoreImage);
+        for drive in 0..MEMBERS + self.bounds.standbys {
+            steps.extend([Step::Activate { drive }, Step::Flush { drive }]);
+            steps.extend([Step::Erase { drive }, Step::TakeImage { drive }]);
+            if self.bounds.lone_survivor && drive < MEMBERS {
+                steps.extend((0..BLOCKS).map(|block| Step::Pull { drive, block }));
+            }
+        }
+    }
+
+    pub(super) fn take(&self, state: &mut State, step: Step) -> Option<()> {
+        match step {
+            Step::Peer { answering } => {
+                let start = self.choose(state, answering)?;
+                state.peerings += 1;
+                let (epoch, record) = ((state.etcd.config, 2 + state.peerings), state.etcd.clone());
+                state.running = Some(Running { epoch, record, start, log: Vec::new() });
+            }
+            Step::Activate { drive } => {
+                let Running { epoch, ref record, start, .. } = *state.running.as_ref()?;
+                require(record.counts(drive) && state.drives[drive].activated < epoch)?;
+                state.drives[drive] = Drive { activated: epoch, contents: start, outdated: false };
+            }
+            Step::Write { block } => {
+                let running =
+                    state.running.as_mut().filter(|_| state.writes < self.bounds.writes)?;
+                let is_active = |term: &Term| state.drives[term.drive].activated == running.epoch;
+                require(running.record.counted().all(is_active))?;
+                running.log.push(block);
+                state.writes += 1;
+            }
+            Step::Flush { drive } => self.flush(state, drive)?,
+            Step::Pull { drive, block } => {
+                let running = state.running.as_ref()?;
+                let own = &mut state.drives[drive].contents.blocks[block];
+                require(!running.record.counts(drive) && own.0 != running.epoch)?;
+                *own = running.start.blocks[block];
+            }
+            Step::Swap { counted, witnesses } => self.swap(state, counted, witnesses)?,
+            Step::Erase { drive } => {
+                let has_served = |it: &Term| state.drives[it.drive].has_served_since(it.since);
+                let is_relieved = state.etcd.awaited().all(has_served)
+                    || !self.obeys(Rule::EraseOnlyOnceRelieved);
+                require(drive >= MEMBERS && !state.etcd.awaits(drive) && is_relieved)?;
+                // It has heard of this config, so it takes nothing more from an earlier one.
+                state.running.take_if(|running| running.record.awaits(drive));
+                state.drives[drive] = Drive::default();
+            }
+            Step::TakeImage { drive } => {
+                require(state.image.is_none() && state.old_images < self.bounds.old_images)?;
+                state.image = Some((drive, state.drives[drive]));
+            }
+            Step::RestoreImage => {
+                let (drive, image) = state.image.take()?;
+                state.drives[drive] = image;
+                state.old_images += 1;
+                state.running = None;
+                self.restore_a_second_image(state, drive);
+            }
+        }
+        Some(())
+    }
+
+    /// The harshest second image is of a standby, from before it held anything.
+    fn restore_a_second_image(&self, state: &mut State, first: usize) {
+        if state.old_images < self.bounds.old_images && first != MEMBERS {
+            state.drives[MEMBERS] = Drive { outdated: true, ..Drive::default() };
+        }
+        state.old_images = self.bounds.old_images;
+    }
+
+    /// The earliest report promises the most, so a write is reported durable as soon as it may be.
+    fn flush(&self, state: &mut State, drive: usize) -> Option<()> {
+        let running = state.running.as_ref().filter(|it| it.record.awaits(drive))?;
+        let flushed = |it: &Drive| match it.contents.head {
+            (epoch, sequence) if epoch == running.epoch => sequence,
+            _ => 0,
+        };
+        let own = &mut state.drives[drive];
+        let next = flushed(own) + 1;
+        own.contents.apply((running.epoch, next), *running.log.get(usize::from(next) - 1)?);
+        own.outdated = false;
+
+        let is_needed = |term: &&Term| !term.is_witness || self.obeys(Rule::WaitForWitnesses);
+        let needed = running.record.awaited().filter(is_needed);
+        let durable = needed.map(|term| flushed(&state.drives[term.drive])).min()?;
+        if durable > 0 {
+            state.saved = running.start;
+            for (sequence, &block) in (1..=durable).zip(&running.log) {
+                state.saved.apply((running.epoch, sequence), block);
+            }
+        }
+        Some(())
+    }
+
+    /// Stands for every proposer. It allows more than they do: a copy may be counted without having
+    /// caught up, and a lone survivor need not have been proven.
+    fn swap(&self, state: &mut State, counted: Set, witnesses: Set) -> Option<()> {
+        let awaited = Set(counted.0 | witnesses.0);
+        let voters = state.voters().filter(|&drive| counted.has(drive)).count();
+        let members = awaited.iter().filter(|&drive| drive < MEMBERS).count();
+        require(counted.0 & witnesses.0 == 0 && awaited.len() <= 3)?;
+        require(match self.bounds.lone_survivor {
+            true => voters >= 1 && members >= 2,
+            false => voters >= 2 && awaited.len() == 3 && members == counted.len() as usize,
+        })?;
+        // The members are alike, and so are the standbys, so one first swap stands for its mirrors.
+        let is_first_of_its_kind = counted.has(0)
+            && (awaited.has(1) || !awaited.has(2))
+            && (counted.has(1) || !counted.has(2))
+            && (awaited.has(MEMBERS) || !awaited.has(MEMBERS + 1));
+        require(state.etcd.config > 1 || is_first_of_its_kind)?;
+
+        let record = &mut state.etcd;
+        record.config += 1;
+        for term in record.terms.iter_mut().filter(|term| term.until.is_none()) {
+            let goes_on = if term.is_witness { witnesses } else { counted }.has(term.drive);
+            term.until = (!goes_on).then_some(record.config);
+        }
+        record.terms.retain(|term| term.until.is_none() || self.obeys(Rule::RememberPastTerms));
+        for drive in awaited.iter() {
+            if !record.awaits(drive) {
+                let is_witness = witnesses.has(drive);
+                record.terms.push(Term { drive, is_witness, since: record.config, until: None });
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,63 @@
+//! The rules about witnesses hold in every state within each of these bounds, and within the same
+//! bounds they fail as soon as any one is left out.
+
+use holdfast_model::Verdict;
+use holdfast_model::witnesses::{Bounds, Rule, Step, Witnesses};
+
+const ONE_DROP: Bounds =
+    Bounds { standbys: 1, writes: 2, peerings: 2, swaps: 1, lone_survivor: false, old_images: 1 };
+const TWO_SWAPS: Bounds = Bounds { standbys: 2, writes: 1, swaps: 2, ..ONE_DROP };
+const THREE_SWAPS: Bounds = Bounds { swaps: 3, ..TWO_SWAPS };
+const TWO_IMAGES: Bounds = Bounds { old_images: 2, ..ONE_DROP };
+const LONE_SURVIVOR: Bounds = Bounds { lone_survivor: true, ..ONE_DROP };
+const LONE_AND_BACK: Bounds = Bounds { standbys: 0, writes: 1, swaps: 2, ..LONE_SURVIVOR };
+
+fn check(bounds: Bounds, without: Option<Rule>) -> Verdict<Step> {
+    let verdict = Witnesses { bounds, without }.check(2);
+    println!("{bounds:?} without {without:?}: {verdict:?}");
+    verdict
+}
+
+macro_rules! holds {
+    ($($name:ident: $bounds:expr, reaching $situation:literal;)*) => {$(
+        #[test]
+        fn $name() {
+            let verdict = check($bounds, None);
+            assert_eq!(verdict.violation, None);
+            assert!(verdict.reached.contains(&$situation));
+        }
+    )*};
+}
+
+holds! {
+    holds_while_a_copy_is_out: ONE_DROP, reaching "a witness repairs an old image";
+    holds_when_the_witness_is_replaced: TWO_SWAPS, reaching "a witness repairs an old image";
+    holds_through_three_swaps: THREE_SWAPS, reaching "a witness repairs an old image";
+    holds_beside_a_known_old_image: TWO_IMAGES, reaching "the witness is a known old image";
+    holds_for_a_lone_survivor: LONE_SURVIVOR, reaching "a write is saved with one whole copy";
+    holds_while_members_come_and_go: LONE_AND_BACK, reaching "a write is saved with one whole copy";
+}
+
+macro_rules! fails {
+    ($($name:ident: $rule:ident within $bounds:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            assert!(check($bounds, Some(Rule::$rule)).violation.is_some());
+        }
+    )*};
+}
+
+fails! {
+    fails_if_a_witness_may_lag: WaitForWitnesses within ONE_DROP;
+    fails_if_the_second_drive_may_lag: WaitForWitnesses within LONE_AND_BACK;
+    fails_if_a_witness_is_the_authority: WitnessIsNoAuthority within ONE_DROP;
+    fails_if_the_second_drive_votes_on_old_writes: WitnessIsNoAuthority within LONE_SURVIVOR;
+    fails_if_an_empty_witness_seconds: EmptyWitnessSecondsNobody within ONE_DROP;
+    fails_without_rolling_forward: RollForward within ONE_DROP;
+    fails_if_a_copy_rolls_across_epochs: RollForwardWithinAnEpoch within ONE_DROP;
+    fails_if_a_cut_off_write_returns: TakeOnlyThatEpoch within ONE_DROP;
+    fails_if_dropped_copies_are_forgotten: RememberPastTerms within ONE_DROP;
+    fails_if_any_dropped_copy_seconds: PastTermsMustReachThePresent within ONE_DROP;
+    fails_if_a_standby_erases_at_once: EraseOnlyOnceRelieved within TWO_SWAPS;
+    fails_if_a_known_image_is_believed: KnownImageAbstains within TWO_IMAGES;
+}

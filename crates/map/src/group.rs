@@ -2,7 +2,7 @@
 //!
 //! Invariant: every change to a [`GroupRecord`] raises `config` by one and is a compare-and-swap
 //! in etcd. The counted members include the primary, and no proposal is accepted unless they
-//! [suffice](GroupRecord::suffices).
+//! [suffice](GroupRecord::suffices), together with any members that are witnesses.
 
 use std::net::SocketAddr;
 
@@ -10,7 +10,7 @@ use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptedLoss, RackId, ShardId};
+use crate::{AcceptedLoss, RackId, ShardId, Term, Witness};
 
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
@@ -30,8 +30,15 @@ pub struct GroupRecord {
     /// group serves only after its primary has had this cleared.
     pub open_vote: bool,
     pub moving: Option<Relocation>,
-    /// Members that are about to be stopped. They are not counted while two others can be.
+    /// Drives that are about to be stopped. Writes do not wait for them while two others can serve.
     pub excused: Vec<DriveId>,
+    /// Drives that managers have named in advance, so that one can become a witness in the very
+    /// change that drops a copy. Until then they keep the route and nothing else.
+    pub standbys: Vec<DriveId>,
+    /// Standbys or uncounted members. There are none while three copies are counted.
+    pub witnesses: Vec<Witness>,
+    /// The latest first.
+    pub past_terms: Vec<Term>,
     /// An operator has sworn that this drive was not restored from an image, so its vote is enough
     /// alone. Managers clear this once the group serves.
     pub trusted: Option<DriveId>,
@@ -76,6 +83,7 @@ pub struct Proposal {
     pub config: u32,
     pub primary: DriveId,
     pub counted: Vec<DriveId>,
+    pub witnesses: Vec<DriveId>,
     /// Every one of `counted` has activated an epoch of this config, so an open vote can end.
     pub close_vote: bool,
 }
@@ -84,7 +92,7 @@ pub struct Proposal {
 pub enum Rejection {
     #[error("the group has changed since")]
     Outdated,
-    #[error("it must count members in two racks, the primary among them")]
+    #[error("it must wait for members in two racks, and count the primary")]
     Malformed,
 }
 
@@ -105,6 +113,9 @@ impl GroupRecord {
             open_vote: true,
             moving: None,
             excused: Vec::new(),
+            standbys: Vec::new(),
+            witnesses: Vec::new(),
+            past_terms: Vec::new(),
             trusted: None,
             lost: None,
         }
@@ -150,29 +161,40 @@ impl GroupRecord {
         if proposal.group != self.id || proposal.config != self.config {
             return Err(Rejection::Outdated);
         }
-        let next = self.recounted(proposal.primary, &proposal.counted)?;
+        let next = self.recounted(proposal.primary, &proposal.counted, &proposal.witnesses)?;
         Ok(Self { open_vote: self.open_vote && !proposal.close_vote, ..next })
     }
 
     /// The record that follows an operator's decision to go on with the best of `survivors`.
     pub fn after_accepting_loss(&self, survivors: &[DriveId]) -> Result<Self, Rejection> {
         let primary = *survivors.first().ok_or(Rejection::Malformed)?;
-        let mut next =
-            Self { moving: None, trusted: None, ..self.clone() }.recounted(primary, survivors)?;
+        let mut next = Self { moving: None, trusted: None, ..self.clone() }.recounted(
+            primary,
+            survivors,
+            &[],
+        )?;
         for member in &mut next.members {
             member.counted_since = member.counted_since.and(Some(next.config));
         }
-        Ok(Self { history_from: next.config, open_vote: true, ..next })
+        Ok(Self { history_from: next.config, open_vote: true, past_terms: Vec::new(), ..next })
     }
 
-    fn recounted(&self, primary: DriveId, counted: &[DriveId]) -> Result<Self, Rejection> {
+    fn recounted(
+        &self,
+        primary: DriveId,
+        counted: &[DriveId],
+        witnesses: &[DriveId],
+    ) -> Result<Self, Rejection> {
         let mut next = Self { config: self.config + 1, primary, ..self.clone() };
         for member in &mut next.members {
             let since = member.counted_since.unwrap_or(next.config);
             member.counted_since = counted.contains(&member.drive).then_some(since);
         }
+        next.name_witnesses(self, witnesses);
+        let awaited: Vec<_> = next.awaited().collect();
         let sound = next.counted().count() == counted.len()
-            && next.suffices(counted)
+            && next.drives().filter(|&drive| next.awaits(drive)).count() == awaited.len()
+            && next.suffices(&awaited)
             && next.counts(primary);
         sound.then_some(next).ok_or(Rejection::Malformed)
     }
@@ -190,7 +212,7 @@ pub struct Site {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     pub record: GroupRecord,
-    /// One for each member.
+    /// One for each of [`GroupRecord::drives`].
     pub sites: Vec<Site>,
     /// Rises whenever a site changes. It only orders routes of the same config.
     pub sites_revision: u64,
@@ -209,9 +231,10 @@ impl Route {
     /// Whether a route from outside the process keeps this module's invariant.
     pub fn is_sound(&self) -> bool {
         let record = &self.record;
-        record.counted().count() >= MIN_COUNTED
+        record.awaited().count() >= MIN_COUNTED
             && record.counts(record.primary)
-            && record.members.iter().all(|member| self.site(member.drive).is_some())
+            && record.witnesses().all(|drive| record.lists(drive))
+            && record.drives().all(|drive| self.site(drive).is_some())
     }
 }
 
@@ -228,7 +251,14 @@ mod tests {
     }
 
     fn proposal(config: u32, primary: DriveId, counted: &[DriveId]) -> Proposal {
-        Proposal { group: GroupId(0), config, primary, counted: counted.into(), close_vote: true }
+        Proposal {
+            group: GroupId(0),
+            config,
+            primary,
+            counted: counted.into(),
+            witnesses: Vec::new(),
+            close_vote: true,
+        }
     }
 
     #[test]

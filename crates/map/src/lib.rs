@@ -11,6 +11,7 @@ mod receipt;
 mod version;
 mod visits;
 mod volume;
+mod witness;
 
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, RackId, ServerId, ShardId};
 pub use group::{
@@ -22,3 +23,4 @@ pub use receipt::{ReceiptKey, SavedReceipt};
 pub use version::{MapVersion, VersionVector, WriterId};
 pub use visits::{Asker, Handover, Move, Reason, Terms, Visitor, Visits};
 pub use volume::{Backing, CacheMode, Claim, Grant, RateLimits, Source, VolumeSpec};
+pub use witness::{Term, Witness};

@@ -134,8 +134,11 @@ impl Routes {
         }
         group.searched_at = Some(now);
         let stream = StreamId { group: id, volume, claim, number: 0 };
-        for site in route.sites.iter().filter(|site| site.drive != route.record.primary) {
-            let known_config = route.record.config;
+        let record = &route.record;
+        let is_follower =
+            |it: &&Site| it.drive != record.primary && record.member(it.drive).is_some();
+        for site in route.sites.iter().filter(is_follower) {
+            let known_config = record.config;
             outbox.ask(site, stream, Request::Locate { known_config, unheard_for });
         }
     }

@@ -21,6 +21,8 @@ pub enum ToManager {
     /// The outcome arrives as routes in `Orders`: pushed to every member's shard if a proposal is
     /// accepted, and sent to the proposer if it is outdated. Guests are waiting for this.
     Propose(Vec<Proposal>),
+    /// From a lone survivor that wants to answer reads.
+    AskLease(LeaseRequest),
     /// The group has durably fenced the volume out and dropped its data.
     Purged {
         group: GroupId,
@@ -57,6 +59,8 @@ pub enum FromManager {
         versions: VersionVector,
     },
     Orders(Orders),
+    /// The config was still the current one in an etcd transaction that began after the request.
+    Lease(LeaseRequest),
     /// `start` is higher than any that this gateway's lanes were given before the request.
     LaneStarted {
         nonce: u64,
@@ -79,6 +83,14 @@ pub enum FromManager {
         permits: Vec<(VolumeId, Signed)>,
         routes: Vec<Route>,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseRequest {
+    pub drive: DriveId,
+    pub group: GroupId,
+    pub config: u32,
+    pub nonce: u64,
 }
 
 /// A drive presents itself twice at each start: with the `starts` it found, and again after it has
@@ -238,6 +250,8 @@ pub enum CopyState {
     Serving,
     Following,
     CatchingUp,
+    /// It is a standby, and not a witness now.
+    StandingBy,
     /// Between epochs, which normally takes milliseconds.
     Peering,
     Stalled(Stall),
@@ -248,8 +262,9 @@ pub enum Stall {
     /// Too few copies with a trustworthy history answer. One of `missing` must return, or an
     /// operator must accept a possible loss.
     TooFewVotes { voters: Vec<DriveId>, outdated: Vec<DriveId>, missing: Vec<DriveId> },
-    /// The history is safe, but there is no second drive to write to.
-    NoSecondCopy { missing: Vec<DriveId> },
+    /// The history is safe on `survivor`, but there is no second drive to write to. Once the
+    /// survivor is the primary, it answers reads.
+    NoSecondCopy { survivor: DriveId, missing: Vec<DriveId> },
     /// A change of membership has been proposed, and no manager has answered.
     NeedsManager,
     /// A gateway was told of saved writes that no answering copy has.

@@ -54,10 +54,9 @@ pub enum Body {
     Leave {
         incarnation: u64,
     },
-    /// Answered only by a whole copy that has applied the epoch's first `at_least` operations.
     Pull {
         id: u64,
-        at_least: u64,
+        source: SourceKind,
         query: Query,
     },
     /// `None` means "not now".
@@ -65,6 +64,17 @@ pub enum Body {
         id: u64,
         answer: Option<Pulled>,
     },
+}
+
+/// What a drive must be in order to answer a pull.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SourceKind {
+    /// A whole copy that has applied this many of the epoch's operations.
+    Whole { at_least: u64 },
+    /// Still under the promise with which it seconded the asker, and so as it then was.
+    Second { incarnation: u64 },
+    /// Anything that follows the epoch. The asker takes only versions that it knows to be right.
+    Witness,
 }
 
 /// What a copy knows of its own history.
@@ -75,12 +85,15 @@ pub struct ReplicaInfo {
     pub head: Version,
     pub lineage: Lineage,
     pub settled: Version,
+    /// The prunes of every layer merge that it has seen finish lie at or before this.
+    pub pruned_through: Version,
     pub outdated: bool,
     /// It has not restarted since it was activated, or an operator has sworn that it is no old image.
     pub unbroken: bool,
     /// The last epoch in which it finished a sync, since it started.
     pub caught_up_in: Epoch,
-    /// It has been dropped again and again, and asks to be left out for now.
+    /// It asks to be left out for now: it has been dropped again and again, or it is a standby
+    /// that is short of room.
     pub resting: bool,
     /// It is promised to the primary, and has lately heard from it.
     pub hears_primary: bool,
@@ -137,7 +150,7 @@ pub enum Order {
 }
 
 /// Become identical to `source`, and apply the epoch's operations from `after` on. A counted copy
-/// then activates the epoch.
+/// then activates the epoch. A standby only applies the operations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Follow {
     pub source: DriveId,
@@ -150,6 +163,9 @@ pub struct Follow {
     /// The group's guests gain nothing if this copy pauses to spare its drive's headroom: they are
     /// waiting for it, or the primary's drive is as full.
     pub may_use_headroom: bool,
+    /// The source is the copy's second, with this incarnation. Take from it only the writes of the
+    /// last activated epoch that lie beyond the copy's own head.
+    pub roll_forward: Option<u64>,
 }
 
 /// The primary's state, as of one order.

@@ -125,6 +125,11 @@ pub enum Reply {
     Opened {
         epoch: Epoch,
     },
+    /// From a lone survivor. Writes wait until a later stream, and this one says nothing of whether
+    /// the group could save them. No copy has activated the epoch, so a lower one may follow.
+    OpenedForReading {
+        epoch: Epoch,
+    },
     Progress(Progress),
     /// The write was not carried out, because a copy's drive is full. Its number is used up. If an
     /// earlier stream carried it out, that is durable by now.
@@ -140,7 +145,7 @@ pub enum Reply {
     },
     /// The stream is over, and what it had not reported durable may be lost.
     Closed(Closure),
-    Located(Route),
+    Located(Box<Route>),
 }
 
 /// Sent unasked: every copy starts a barrier as soon as it can, so there is no flush message.
@@ -165,7 +170,7 @@ pub enum Closure {
     /// Open a new stream at the same primary: the epoch ended, or a message went missing.
     Reset,
     /// This copy does not lead the group. The route is its best knowledge, if it has any.
-    NotPrimary(Option<Route>),
+    NotPrimary(Option<Box<Route>>),
     /// A higher claim has been made. This one is void for ever.
     Fenced,
     /// The volume has been deleted.

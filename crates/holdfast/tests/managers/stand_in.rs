@@ -163,6 +163,7 @@ impl StandIn {
             config: group.config,
             primary: able().next().expect("only one rack fails"),
             counted: able().collect(),
+            witnesses: Vec::new(),
             close_vote: true,
         })
     }

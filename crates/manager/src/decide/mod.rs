@@ -15,6 +15,7 @@ pub mod placement;
 pub mod rebuild;
 pub mod revocations;
 pub mod snapshots;
+pub mod standbys;
 pub mod starts;
 pub mod visits;
 pub mod volumes;

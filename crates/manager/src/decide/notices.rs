@@ -42,7 +42,7 @@ pub fn undrain(view: View, place: &Place) -> Outcome {
 
 pub fn remove(view: View, place: &Place) -> Outcome {
     let (map, scope) = (view.map, find(view, place)?);
-    let copies: usize = map.drives_in(&scope).map(|drive| map.load(drive)).sum();
+    let copies = map.drives_in(&scope).flat_map(|drive| map.groups_relying_on(drive)).count();
     if copies > 0 {
         let why = format!("{place} still holds {copies} copies; drain it first");
         return Err(ErrorKind::Conflict.because(why));

@@ -12,6 +12,7 @@ use holdfast_plant::planted;
 use holdfast_wire::control::{Headroom, Stall};
 
 use super::placement::Placer;
+use super::standbys;
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::{COPIES, Config};
@@ -56,8 +57,22 @@ pub fn review<'a>(
     next.trusted.take_if(|_| view.is_serving(group));
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
+    next.excused.extend(standbys::excused(view, &next));
     next.excused.sort_unstable();
+    next.primary = lone_survivor(view, group).unwrap_or(next.primary);
+    next.forget_strangers();
     (next != *group).then(|| GroupRecord { config: group.config + 1, ..next })
+}
+
+/// A copy that could answer reads, were it the primary. It does not propose that itself, because it
+/// cannot tell the others' silence from its own isolation.
+fn lone_survivor(view: View, group: &GroupRecord) -> Option<DriveId> {
+    match view.stall(group.id)? {
+        &Stall::NoSecondCopy { survivor, .. } if !view.is_up(group.primary) => {
+            Some(survivor).filter(|&drive| group.counts(drive) && view.is_up(drive))
+        }
+        _ => None,
+    }
 }
 
 fn add_member<'a>(
@@ -72,7 +87,7 @@ fn add_member<'a>(
     }
     let evicted = match group.members.len() {
         ..MOST_MEMBERS => None,
-        _ => Some(gone.iter().rfind(|member| member.counted_since.is_none())?),
+        _ => Some(gone.iter().rfind(|member| !group.awaits(member.drive))?),
     };
     let placer = placer.get_or_insert_with(|| Placer::new(view, |_| true));
     let heir = (gone.iter())
@@ -170,7 +185,9 @@ fn is_written_off(view: View, config: &Config, group: &GroupRecord, member: &Mem
             let absent = view.absent_for(member.drive);
             let soon = absent >= config.urgent_grace.min(config.rebuild_grace);
             match (view.stall(group.id), view.map.duty(member.drive)) {
-                (Some(Stall::NoSecondCopy { missing }), _) if missing.contains(&member.drive) => {
+                (Some(Stall::NoSecondCopy { missing, .. }), _)
+                    if missing.contains(&member.drive) =>
+                {
                     soon
                 }
                 _ if member.counted_since.is_some() => false,

@@ -27,7 +27,7 @@ pub fn enrol(map: &Mirror, shard: ShardId, enrolment: &Enrolment) -> Step<FromMa
     let Some(known) = known.filter(|known| known.starts >= record.starts) else {
         return Step::Edit(map.put(Record::Drive(enrolment.drive, record)));
     };
-    let groups = map.groups_on(enrolment.drive).chain(enrolment.groups.iter().copied());
+    let groups = map.groups_listing(enrolment.drive).chain(enrolment.groups.iter().copied());
     Step::Done(FromManager::Enrolled {
         nonce: enrolment.nonce,
         drive: enrolment.drive,

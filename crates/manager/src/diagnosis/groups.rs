@@ -99,7 +99,8 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     let up = || group.members.iter().map(|member| member.drive).filter(|&drive| view.is_up(drive));
     let is_excused = |drive: &DriveId| group.excused.contains(drive);
     let catching_up = || up().filter(|&drive| !group.counts(drive) && !is_excused(&drive));
-    let racks = rebuild::racks(view, up().chain(group.excused.iter().copied()));
+    let excused = group.members.iter().map(|member| member.drive).filter(is_excused);
+    let racks = rebuild::racks(view, up().chain(excused));
     if racks.len() < COPIES {
         let Some(drive) = placer.best_with_room(&racks, group.id) else {
             return Verdict::NowhereToRebuild;
@@ -160,7 +161,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             "Run `holdfast map rebuild`, or start etcd on its newest data.",
         ),
         Verdict::NoSecondCopy => status.critical(
-            stalled("the data is safe, but there is no second copy to write to"),
+            stalled("the data is safe, and may be read, but there is no second copy to write to"),
             format!("{} Or add a drive in a rack other than the survivor's.", bring_back()),
         ),
         Verdict::NeedsManager => status.critical(
@@ -204,7 +205,7 @@ fn bring_back(view: View, groups: &[GroupId]) -> String {
     for id in groups {
         let members = view.map.groups[id].members.iter().map(|member| member.drive);
         drives.extend(members.filter(|&drive| !view.is_up(drive)));
-        if let Some(Stall::TooFewVotes { missing, .. } | Stall::NoSecondCopy { missing }) =
+        if let Some(Stall::TooFewVotes { missing, .. } | Stall::NoSecondCopy { missing, .. }) =
             view.stall(*id)
         {
             drives.extend(missing);

@@ -16,7 +16,8 @@ pub fn examine(view: View, is_stuck: bool, status: &mut Status) {
     let map = view.map;
     for scope in &map.notices.draining {
         let place = scope.place();
-        let copies_left = map.drives_in(scope).map(|drive| map.load(drive)).sum();
+        let copies_left =
+            map.drives_in(scope).flat_map(|drive| map.groups_relying_on(drive)).count();
         if copies_left == 0 {
             status.notes.push(format!("Nothing is left on {place}. `holdfast remove` retires it."));
         } else if is_stuck && status.healthy {
@@ -30,9 +31,10 @@ pub fn examine(view: View, is_stuck: bool, status: &mut Status) {
         status.drains.push(DrainStatus { place, copies_left });
     }
     for (scope, window) in &map.notices.maintenance {
-        let groups: BTreeSet<_> = map.drives_in(scope).flat_map(|it| map.groups_on(it)).collect();
+        let groups: BTreeSet<_> =
+            map.drives_in(scope).flat_map(|it| map.groups_relying_on(it)).collect();
         let relies = |group: &&GroupRecord| {
-            let counts_it = group.counted().any(|drive| map.covers(scope, drive));
+            let counts_it = group.awaited().any(|drive| map.covers(scope, drive));
             (counts_it && !planted("safe-to-stop-while-counted")) || !view.is_serving(group)
         };
         let groups_relying = groups.iter().map(|id| &map.groups[id]).filter(relies).count();

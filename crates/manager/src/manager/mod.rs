@@ -172,6 +172,7 @@ impl Manager {
         match message {
             ToManager::Report(report) => self.handle_report(now, shard, report),
             ToManager::Enrol(enrolment) => self.handle_enrolment(now, shard, Box::new(enrolment)),
+            ToManager::AskLease(request) => self.begin(now, Job::Lease(shard, request)),
             ToManager::Purged { group, volume } => self.begin(now, Job::Purged(volume, group)),
             ToManager::LayerTaskDone { group, layer_task } => {
                 self.handle_layer_task_done(now, group, layer_task)

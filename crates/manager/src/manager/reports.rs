@@ -56,7 +56,7 @@ impl Manager {
     ) {
         let is_reported =
             |group: &GroupId| report.copies.binary_search_by_key(group, |it| it.group);
-        orders.routes.extend(self.map.groups_on(drive).filter(|it| is_reported(it).is_err()));
+        orders.routes.extend(self.map.groups_listing(drive).filter(|it| is_reported(it).is_err()));
         let is_excused = self.map.is_in_maintenance(drive);
         for copy in &report.copies {
             // Such a copy has been in a later config than its route's, and any copy in a first.

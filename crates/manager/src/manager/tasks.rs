@@ -10,7 +10,7 @@ use holdfast_block::{GroupId, LayerId, Time, VolumeId};
 use holdfast_map::{Endpoint, LaneId, MapVersion, Proposal, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::Message;
-use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo, Parents};
+use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo, LeaseRequest, Parents};
 
 use super::doubts::{Evidence, drive_name};
 use super::newcomers::Admission;
@@ -36,6 +36,7 @@ pub struct Task {
 pub enum Job {
     Propose(ShardId, Proposal),
     Enrol(ShardId, Box<Enrolment>),
+    Lease(ShardId, LeaseRequest),
     StartLane {
         lane: LaneId,
         nonce: u64,
@@ -142,6 +143,7 @@ impl Manager {
                 let step = self.start_lane(now, (*lane, *nonce), gateway)?;
                 self.answer(Endpoint::Lane(*lane), step)
             }
+            &mut Job::Lease(shard, request) => self.grant_lease(shard, request),
             Job::Grant(lane) => self.answer_with_grants(*lane),
             Job::Release(volume, serial) => volumes::release(&self.map, *volume, *serial),
             Job::Move(volume, step) => visits::apply(&self.map, *volume, *step),
@@ -178,6 +180,14 @@ impl Manager {
             self.orders.entry(from).or_default().routes.insert(proposal.group);
         }
         next.map(|next| self.map.put(Record::Group(next)))
+    }
+
+    fn grant_lease(&mut self, shard: ShardId, request: LeaseRequest) -> Option<Edit> {
+        if self.map.config(request.group) != request.config {
+            self.orders.entry(shard).or_default().routes.insert(request.group);
+            return None;
+        }
+        self.answer(Endpoint::Shard(shard), Step::Done(FromManager::Lease(request)))
     }
 
     fn answer_with_grants(&mut self, lane: LaneId) -> Option<Edit> {

@@ -13,6 +13,7 @@ use super::{Job, Manager, Task};
 use crate::api::{DriveCondition, Duty};
 use crate::decide::balance::{self, Need};
 use crate::decide::founding::Founder;
+use crate::decide::standbys::Candidates;
 use crate::decide::{notices, rebuild};
 use crate::etcd::Priority;
 use crate::fleet::View;
@@ -24,11 +25,15 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 const PATIENCE: u32 = 10;
 /// A survey looks at every group, so a large cluster that needs nothing has one less often.
 const SURVEY_PERIOD_PER_GROUP: Duration = Duration::from_micros(200);
+/// How many groups have their standbys looked at in each review period: Harrowgate's in 15 s.
+const STANDBYS_AT_ONCE: usize = 256;
 
 pub struct Upkeep {
     /// Groups that a report has shown to be stalled or irregular.
     to_review: BTreeSet<GroupId>,
     review_at: Time,
+    /// The group whose standbys are looked at next, and when.
+    next_standbys: (GroupId, Time),
     survey_at: Time,
     drive_added_at: Time,
     /// Once begun, founding goes on until there are enough groups.
@@ -43,6 +48,7 @@ impl Upkeep {
         Self {
             to_review: BTreeSet::new(),
             review_at: now,
+            next_standbys: (GroupId(0), now),
             survey_at: now,
             drive_added_at: now,
             founding: false,
@@ -82,6 +88,9 @@ impl Manager {
         if batch.is_empty() && self.upkeep.founding {
             batch = self.plan_founding(now);
         }
+        if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
+            batch = self.plan_standbys(now);
+        }
         self.upkeep.under_way = batch.len();
         for edit in batch {
             let task = Task { job: Job::Upkeep, deadline: now, current: false };
@@ -102,6 +111,29 @@ impl Manager {
                 self.upkeep.review_at = now + REVIEW_PERIOD;
             }
         }
+        batch
+    }
+
+    /// Goes round all the groups, a few at a time. Nothing reports a standby that has become unfit.
+    fn plan_standbys(&mut self, now: Time) -> Vec<Edit> {
+        let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+        let (first, due) = self.upkeep.next_standbys;
+        let quiet = (now - self.upkeep.drive_added_at).min(view.listened_for());
+        if now < due || quiet < self.config.settle {
+            return Vec::new();
+        }
+        let mut groups = self.map.groups.range(first..).map(|(_, group)| group);
+        let (mut batch, mut candidates) = (Vec::new(), Candidates::new(view));
+        for group in groups.by_ref().take(STANDBYS_AT_ONCE).filter(|it| view.is_serving(it)) {
+            let standbys = candidates.standbys_for(&self.config, group);
+            if standbys != group.standbys {
+                let mut next = GroupRecord { config: group.config + 1, standbys, ..group.clone() };
+                next.forget_strangers();
+                batch.push(self.map.put(Record::Group(next)));
+            }
+        }
+        let next = groups.next().map_or(GroupId(0), |group| group.id);
+        self.upkeep.next_standbys = (next, now + REVIEW_PERIOD);
         batch
     }
 
@@ -133,7 +165,11 @@ impl Manager {
 
     fn plan_founding(&mut self, now: Time) -> Vec<Edit> {
         let founder = Founder::new(self.view(now), self.config.groups_per_drive);
-        let batch: Vec<_> = founder.take(BATCH).collect();
+        let mut batch: Vec<_> = founder.take(BATCH).collect();
+        let mut candidates = Candidates::new(self.view(now));
+        for group in &mut batch {
+            group.standbys = candidates.standbys_for(&self.config, group);
+        }
         match batch.first() {
             Some(first) => tracing::info!("founding {} groups from {}", batch.len(), first.id),
             None => self.upkeep.founding = false,

@@ -216,14 +216,13 @@ impl Mirror {
         match self.drives.insert(id, drive) {
             None => self.news.drive_added = true,
             Some(old) if old.moves != moves => {
-                for group in self.groups_by_drive.get(&id).into_iter().flatten() {
-                    let members = &self.groups[group].members;
-                    self.news.routes.extend(members.iter().map(|member| (member.drive, *group)));
+                for group in self.groups_listing(id).collect::<Vec<_>>() {
+                    self.news.routes.extend(self.groups[&group].drives().map(|it| (it, group)));
                 }
             }
             Some(_) => {}
         }
-        for group in self.groups_on(id).collect::<Vec<_>>() {
+        for group in self.groups_listing(id).collect::<Vec<_>>() {
             self.summarise(group);
         }
     }
@@ -240,6 +239,14 @@ impl Mirror {
         for member in &group.members {
             self.groups_by_drive.entry(member.drive).or_default().insert(id);
             self.news.routes.insert((member.drive, id));
+        }
+        for standby in old.iter().flat_map(|old| old.pure_standbys()) {
+            self.standbys_by_drive.entry(standby).or_default().remove(&id);
+            self.news.routes.insert((standby, id));
+        }
+        for standby in group.pure_standbys() {
+            self.standbys_by_drive.entry(standby).or_default().insert(id);
+            self.news.routes.insert((standby, id));
         }
         self.groups.insert(id, group);
         self.summarise(id);

@@ -58,6 +58,8 @@ pub struct Mirror {
     page_names: BTreeMap<VolumeId, layout::PageNames>,
     summaries: Vec<summaries::Summary>,
     groups_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
+    /// The groups that name each drive as a standby.
+    standbys_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
     volumes_by_name: BTreeMap<String, VolumeId>,
     /// Attached volumes and exports, each with the volume whose record has it.
     served_by_gateway: BTreeMap<(GatewayId, VolumeId), VolumeId>,
@@ -149,6 +151,19 @@ impl Mirror {
         self.groups_by_drive.get(&drive).into_iter().flatten().copied()
     }
 
+    /// The groups whose routes the drive keeps: those that it is a member of, or a standby for.
+    pub fn groups_listing(&self, drive: DriveId) -> impl Iterator<Item = GroupId> + '_ {
+        self.groups_on(drive)
+            .chain(self.standbys_by_drive.get(&drive).into_iter().flatten().copied())
+    }
+
+    /// The groups that would lose something with the drive: a copy, or their witness.
+    pub fn groups_relying_on(&self, drive: DriveId) -> impl Iterator<Item = GroupId> + '_ {
+        self.groups_listing(drive).filter(move |id| {
+            self.groups[id].member(drive).is_some() || self.groups[id].is_witness(drive)
+        })
+    }
+
     pub fn load(&self, drive: DriveId) -> usize {
         self.groups_by_drive.get(&drive).map_or(0, BTreeSet::len)
     }
@@ -168,9 +183,9 @@ impl Mirror {
 
     pub fn route(&self, group: GroupId) -> Option<Route> {
         let record = self.groups.get(&group)?;
-        let sites = record.members.iter().map(|member| {
-            let drive = self.drives.get(&member.drive)?;
-            Some(Site { drive: member.drive, shard: drive.shard, address: drive.address })
+        let sites = record.drives().map(|id| {
+            let drive = self.drives.get(&id)?;
+            Some(Site { drive: id, shard: drive.shard, address: drive.address })
         });
         let sites = sites.collect::<Option<_>>()?;
         let (_, sites_revision) = self.summary(group).freshness;

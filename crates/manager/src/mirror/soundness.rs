@@ -47,7 +47,7 @@ fn is_sound_group(group: &GroupRecord, keys: &BTreeSet<Key>) -> bool {
         && (1..MOST_COUNTED_IN_32_BITS).contains(&group.config)
         && drives.len() == group.members.len()
         && drives.contains(&group.primary)
-        && drives.iter().all(|&drive| keys.contains(&Key::Drive(drive)))
+        && group.drives().all(|drive| keys.contains(&Key::Drive(drive)))
 }
 
 fn is_sound_volume(volume: &VolumeRecord, keys: &BTreeSet<Key>) -> bool {

@@ -24,8 +24,8 @@ impl Mirror {
 
     pub(super) fn summarise(&mut self, id: GroupId) {
         let group = &self.groups[&id];
-        // Members are fixed within a config and their `moves` only rise, so the sum does too.
-        let drives = group.members.iter().filter_map(|member| self.drives.get(&member.drive));
+        // Its drives are fixed within a config and their `moves` only rise, so the sum does too.
+        let drives = group.drives().filter_map(|drive| self.drives.get(&drive));
         let freshness = (group.config, drives.map(|drive| drive.moves).sum());
         let summary = Summary { freshness, is_regular: self.is_regular(group) };
         let position = id.0 as usize;

@@ -14,7 +14,7 @@ use crate::world::{Seat, World, assert_says, create};
 pub fn without(group: &GroupRecord, position: usize) -> Proposal {
     let counted = vec![group.primary, group.members[position].drive];
     let (primary, config) = (group.primary, group.config);
-    Proposal { group: group.id, config, primary, counted, close_vote: false }
+    Proposal { group: group.id, config, primary, counted, witnesses: Vec::new(), close_vote: false }
 }
 
 #[test]

@@ -224,6 +224,7 @@ fn proposal(group: &GroupRecord, working: &BTreeSet<DriveId>, script: &Script) -
         config: group.config,
         primary,
         counted,
+        witnesses: Vec::new(),
         close_vote: true,
     })
 }
@@ -240,7 +241,7 @@ fn state(
     } else if let Some(state) = script.primaries_say.clone().filter(|_| own == group.primary) {
         state
     } else if group.counted().count() - missing.len() < 2 {
-        CopyState::Stalled(Stall::NoSecondCopy { missing })
+        CopyState::Stalled(Stall::NoSecondCopy { survivor: own, missing })
     } else if !missing.is_empty() || group.open_vote {
         CopyState::Peering
     } else if own == group.primary {

@@ -79,7 +79,7 @@ impl Model for Witnesses {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::new()]
+        vec![State::serving()]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {

@@ -97,7 +97,7 @@ pub struct State {
 
 impl State {
     /// Three counted copies serve, and each has both blocks.
-    pub fn new() -> Self {
+    pub(super) fn serving() -> Self {
         let (before, epoch) = ((1, 1), (1, 2));
         let term = |drive| Term { drive, is_witness: false, since: 1, until: None };
         let record = Record { config: 1, terms: (0..MEMBERS).map(term).collect() };

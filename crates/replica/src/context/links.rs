@@ -27,7 +27,7 @@ pub struct Links {
 /// A shard that shares a group with this one.
 pub struct Peer {
     pub address: SocketAddr,
-    /// It has a counted copy of a group that is led from here.
+    /// It has a counted copy or a witness of a group that is led from here.
     pub is_follower: bool,
 }
 
@@ -132,12 +132,14 @@ impl Links {
         self.peers.get(&shard).is_some_and(|link| link.is_suspect(now, timing))
     }
 
+    pub fn doubts(&self, shard: ShardId, now: Time, timing: &Timing) -> bool {
+        self.peers.get(&shard).is_some_and(|link| link.is_late(now, timing))
+    }
+
     /// Whether some peer is late, but not yet given up. A failover may be about to start.
     pub fn in_doubt(&self, now: Time, timing: &Timing) -> bool {
-        self.peers.values().any(|link| {
-            let owed = link.owed_for(now);
-            (link.down_since.is_some() || owed >= timing.heartbeat) && owed <= timing.silence * 2
-        })
+        let is_recent = |link: &Link| link.owed_for(now) <= timing.silence * 2;
+        self.peers.values().any(|link| link.is_late(now, timing) && is_recent(link))
     }
 
     /// The copies must be ticked straight afterwards, so that they act on what is given up.
@@ -168,6 +170,10 @@ impl Link {
 
     fn owed_for(&self, now: Time) -> Duration {
         self.owed_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    fn is_late(&self, now: Time, timing: &Timing) -> bool {
+        self.down_since.is_some() || self.owed_for(now) >= timing.heartbeat
     }
 
     /// A follower asks after its primary only once a gateway has waited for one retry already.

@@ -90,6 +90,11 @@ impl Local {
     pub fn room_for_fences(&self) -> FenceRoom {
         self.reservations.room_for_fences(self.store.notes_free())
     }
+
+    pub fn has_room_to_witness(&self) -> bool {
+        self.reservations.has_room_to_witness(self.store.space())
+            && self.room_for_fences() == FenceRoom::Plenty
+    }
 }
 
 impl Context<'_> {
@@ -131,21 +136,22 @@ impl Context<'_> {
         self.route.site(drive).is_none_or(|site| links.suspects(site.shard, *now, timing))
     }
 
+    /// Whether that server is late, and so may soon be a suspect.
+    pub fn doubts(&self, drive: DriveId) -> bool {
+        let Shared { links, now, timing, .. } = &*self.shared;
+        self.route.site(drive).is_none_or(|site| links.doubts(site.shard, *now, timing))
+    }
+
+    /// Whether this drive holds nothing of the group but what it takes as a witness.
+    pub fn is_standby(&self) -> bool {
+        self.route.record.member(self.me()).is_none()
+    }
+
     /// All that is proposed for a group goes to one manager, which makes one swap of it. Only after
     /// a long wait is the next tried.
-    pub fn propose(
-        &mut self,
-        primary: DriveId,
-        counted: Vec<DriveId>,
-        close_vote: bool,
-        waited: Duration,
-    ) {
-        let (group, config) = (self.group(), self.route.record.config);
-        let turn = group.0 as usize + waited.div_duration_f64(self.timing().silence) as usize;
-        self.shared
-            .post
-            .proposals
-            .push((turn, Proposal { group, config, primary, counted, close_vote }));
+    pub fn propose(&mut self, proposal: Proposal, waited: Duration) {
+        let turns_waited = waited.div_duration_f64(self.timing().silence) as usize;
+        self.shared.post.proposals.push((proposal.group.0 as usize + turns_waited, proposal));
     }
 
     /// Submits a change to the store. The copy is woken when it is durable.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{GroupId, VolumeId};
+use holdfast_plant::planted;
 use holdfast_store::Space;
 use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::{FenceRoom, Room};
@@ -20,6 +21,7 @@ const WORST_CASE: u64 = 3;
 const SPARE_NOTES: u64 = 32;
 /// Deleting a volume that a group has never heard of can take a note.
 const NOTES_FOR_DELETES: u64 = 32;
+const FULLEST_WITNESS_PERCENT: u64 = 85;
 
 /// Managers plan copies up to 90% of a drive, so these apply only if guests have added data since.
 const LOW_PERCENT: u64 = 92;
@@ -71,6 +73,16 @@ impl Reservations {
     pub fn reserve_share(&self, space: Space) -> Option<u64> {
         let is_short = self.room(space) != Room::Plenty;
         is_short.then(|| self.spare(space) / self.groups.max(1) as u64)
+    }
+
+    /// A standby gives up well before its drive's own guests would be refused anything.
+    pub fn has_room_to_witness(&self, space: Space) -> bool {
+        if planted("witness-fills-its-drive") {
+            return true;
+        }
+        self.room_for(space, reserve(space)) == Room::Plenty
+            && space.used < space.capacity * FULLEST_WITNESS_PERCENT / 100
+            && !space.is_crowded
     }
 
     /// Each group may add a few more after it has been told of the last room.

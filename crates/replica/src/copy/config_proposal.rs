@@ -4,6 +4,7 @@
 //! not matter whether, or how late, the proposal is accepted.
 
 use holdfast_block::{DriveId, Time};
+use holdfast_map::Proposal;
 use holdfast_wire::control::Stall;
 
 use crate::context::{Context, Rare};
@@ -15,23 +16,29 @@ pub struct ConfigProposal {
 }
 
 impl ConfigProposal {
-    /// Proposes to count exactly `counted`, led by this copy if it is one of them.
-    pub fn recount(&mut self, cx: &mut Context, counted: Vec<DriveId>, why: Rare) {
+    /// Proposes to wait for exactly these drives, led by this copy if it is one of the counted.
+    pub fn recount(
+        &mut self,
+        cx: &mut Context,
+        counted: Vec<DriveId>,
+        witnesses: Vec<DriveId>,
+        why: Rare,
+    ) {
         let primary = if counted.contains(&cx.me()) { cx.me() } else { counted[0] };
-        self.send(cx, primary, counted, false, Some(why));
+        self.send(cx, Proposal { primary, counted, witnesses, ..unchanged(cx) }, Some(why));
     }
 
     pub fn hand_over(&mut self, cx: &mut Context, primary: DriveId, why: Rare) {
-        self.send(cx, primary, cx.route.record.counted().collect(), false, Some(why));
+        self.send(cx, Proposal { primary, ..unchanged(cx) }, Some(why));
     }
 
     /// Proposes a config that differs from this one only in its number.
     pub fn renew(&mut self, cx: &mut Context) {
-        self.send(cx, cx.me(), cx.route.record.counted().collect(), false, None);
+        self.send(cx, unchanged(cx), None);
     }
 
     pub fn close_vote(&mut self, cx: &mut Context) {
-        self.send(cx, cx.me(), cx.route.record.counted().collect(), true, None);
+        self.send(cx, Proposal { close_vote: true, ..unchanged(cx) }, None);
     }
 
     pub fn stall(&self, cx: &Context) -> Option<Stall> {
@@ -44,14 +51,7 @@ impl ConfigProposal {
         cx.now() - self.again_at > cx.timing().patience()
     }
 
-    fn send(
-        &mut self,
-        cx: &mut Context,
-        primary: DriveId,
-        counted: Vec<DriveId>,
-        close_vote: bool,
-        why: Option<Rare>,
-    ) {
+    fn send(&mut self, cx: &mut Context, proposal: Proposal, why: Option<Rare>) {
         if cx.now() < self.again_at {
             return;
         }
@@ -60,11 +60,24 @@ impl ConfigProposal {
         }
         if let (None, Some(why)) = (self.first, why) {
             cx.count(why);
-            let (group, config) = (cx.group(), cx.route.record.config);
-            tracing::info!(%group, config, drive = %cx.me(), %primary, ?counted, ?why, "proposing");
+            let Proposal { group, config, primary, counted, witnesses, .. } = &proposal;
+            let drive = cx.me();
+            tracing::info!(%group, config, %drive, %primary, ?counted, ?witnesses, ?why, "proposing");
         }
         let waited = cx.now() - *self.first.get_or_insert(cx.now());
         self.again_at = cx.now() + cx.timing().heartbeat;
-        cx.propose(primary, counted, close_vote, waited);
+        cx.propose(proposal, waited);
+    }
+}
+
+fn unchanged(cx: &Context) -> Proposal {
+    let record = &cx.route.record;
+    Proposal {
+        group: record.id,
+        config: record.config,
+        primary: record.primary,
+        counted: record.counted().collect(),
+        witnesses: record.witnesses().collect(),
+        close_vote: false,
     }
 }

@@ -67,7 +67,7 @@ pub fn set(
     }
 }
 
-/// A copy that is not counted holds up nobody, so it leaves the last notes to those that are.
+/// A copy that writes do not wait for holds up nobody, so it leaves the last notes to the others.
 fn put(
     cx: &mut Context,
     volume: VolumeId,
@@ -75,7 +75,7 @@ fn put(
     head: Option<Version>,
 ) -> Result<Ticket, Refusal> {
     let is_new = cx.local.store.note(cx.group(), name(volume)).is_none();
-    if is_new && !cx.route.record.counts(cx.me()) && cx.local.room_for_fences() == FenceRoom::Full {
+    if is_new && !cx.route.record.awaits(cx.me()) && cx.local.room_for_fences() == FenceRoom::Full {
         return Err(Refusal::Full);
     }
     cx.submit(notes::set(name(volume), &fence), head)

@@ -1,7 +1,8 @@
 //! One group on one drive.
 //!
 //! Invariant: all that a copy does in one config ends with that config. It is always a member; it
-//! also leads if the record names it, or else watches the primary if it is counted.
+//! also leads if the record names it, or else watches the primary if it is counted. A standby is
+//! a member here too, though it follows only while it is a witness.
 
 mod config_proposal;
 pub mod fence_notes;
@@ -9,6 +10,8 @@ mod member;
 pub mod notes;
 mod prepare_round;
 mod primary;
+mod second;
+mod standby;
 mod votes;
 mod watch;
 
@@ -23,6 +26,7 @@ use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToPrimary};
 use self::member::Member;
 use self::prepare_round::Answer;
 use self::primary::Primary;
+use self::standby::Standby;
 use self::watch::Watch;
 use crate::context::{Context, Found, Purpose};
 
@@ -37,6 +41,7 @@ enum Role {
     None,
     Primary(Box<Primary>),
     Watch(Box<Watch>),
+    Standby(Box<Standby>),
 }
 
 impl Roles {
@@ -57,6 +62,8 @@ impl Roles {
             Role::Primary(Box::new(Primary::start(cx, self.member.promised())))
         } else if record.counts(cx.me()) {
             Role::Watch(Box::default())
+        } else if cx.is_standby() && !record.is_witness(cx.me()) {
+            Role::Standby(Box::default())
         } else {
             Role::None
         };
@@ -71,15 +78,16 @@ impl Roles {
         }
         self.member.end_incarnation(cx);
         for (lane, stream, _) in std::mem::take(&mut self.locating).into_values() {
-            cx.reply(lane, stream, Reply::Located(cx.route.clone()));
+            cx.reply(lane, stream, Reply::Located(Box::new(cx.route.clone())));
         }
     }
 
     /// The drive cannot work, so tell the others rather than let them time out.
     pub fn withdraw(&mut self, cx: &mut Context) {
         self.leave_role(cx);
-        for member in &cx.route.record.members {
-            if member.drive != cx.me() {
+        let (record, me) = (&cx.route.record, cx.me());
+        if record.member(me).is_some() || record.is_witness(me) {
+            for member in record.members.iter().filter(|member| member.drive != me) {
                 cx.send(member.drive, self.member.promised(), Body::Unavailable);
             }
         }
@@ -91,8 +99,8 @@ impl Roles {
             (Body::Order { incarnation, order }, _) => {
                 self.member.handle_order(cx, from, epoch, incarnation, order);
             }
-            (Body::Pull { id, at_least, query }, _) => {
-                self.member.handle_pull(cx, from, epoch, id, at_least, query);
+            (Body::Pull { id, source, query }, _) => {
+                self.member.handle_pull(cx, from, epoch, id, source, query);
             }
             (Body::Pulled { id, answer }, role) => {
                 self.member.handle_pulled(cx, id, answer);
@@ -113,6 +121,7 @@ impl Roles {
                 match role {
                     Role::Primary(primary) => primary.handle_answer(cx, nonce, answer),
                     Role::Watch(watch) => watch.handle_answer(cx, nonce, answer),
+                    Role::Standby(standby) => standby.handle_answer(nonce, answer),
                     Role::None => {}
                 }
             }
@@ -137,7 +146,7 @@ impl Roles {
         match (&message.request, &mut self.role) {
             (&Request::Locate { known_config, unheard_for }, role) => {
                 if known_config < cx.route.record.config || matches!(role, Role::Primary(_)) {
-                    return cx.reply(lane, stream, Reply::Located(cx.route.clone()));
+                    return cx.reply(lane, stream, Reply::Located(Box::new(cx.route.clone())));
                 }
                 if let Role::Watch(watch) = role {
                     watch.handle_complaint(
@@ -152,7 +161,7 @@ impl Roles {
                 if let Some((lane, stream, _)) =
                     self.locating.insert(stream.volume, (lane, stream, until))
                 {
-                    cx.reply(lane, stream, Reply::Located(cx.route.clone()));
+                    cx.reply(lane, stream, Reply::Located(Box::new(cx.route.clone())));
                 }
             }
             (_, Role::Primary(primary)) => primary.handle_request(cx, lane, message),
@@ -205,6 +214,12 @@ impl Roles {
         }
     }
 
+    pub fn handle_lease(&mut self, nonce: u64) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.handle_lease(nonce);
+        }
+    }
+
     pub fn suspect_damage(&mut self, object: ObjectKey, blocks: BlockSet) {
         self.member.damage.suspect(object, blocks);
     }
@@ -221,7 +236,7 @@ impl Roles {
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         let now = cx.now();
         for (_, (lane, stream, _)) in self.locating.extract_if(.., |_, waiting| waiting.2 <= now) {
-            cx.reply(lane, stream, Reply::Located(cx.route.clone()));
+            cx.reply(lane, stream, Reply::Located(Box::new(cx.route.clone())));
         }
         self.member.tick(cx);
         let busy = match &mut self.role {
@@ -229,6 +244,12 @@ impl Roles {
             Role::Watch(watch) => {
                 watch.tick(cx, self.member.is_adrift(), self.member.last_contact);
                 watch.is_polling()
+            }
+            Role::Standby(standby) => {
+                if standby.tick(cx) {
+                    self.member.erase(cx);
+                }
+                false
             }
             Role::None => false,
         };
@@ -240,6 +261,7 @@ impl Roles {
         match &self.role {
             Role::Primary(primary) => primary.state(cx),
             Role::Watch(watch) => watch.stall(cx).map_or(self.member.state(), CopyState::Stalled),
+            Role::Standby(_) => CopyState::StandingBy,
             Role::None => self.member.state(),
         }
     }
@@ -263,7 +285,7 @@ impl Roles {
 }
 
 fn not_primary(route: &Route) -> Closure {
-    Closure::NotPrimary(Some(route.clone()))
+    Closure::NotPrimary(Some(Box::new(route.clone())))
 }
 
 /// The other counted copies, which can be asked for a block.

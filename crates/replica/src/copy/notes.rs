@@ -21,7 +21,7 @@ const NOTHING: u64 = 2;
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every note.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
@@ -30,6 +30,8 @@ pub struct HardState {
     pub settled: Version,
     /// The record's `history_from` when `settled` was learned. An accepted loss voids it.
     pub settled_under: u32,
+    /// As in `ReplicaInfo`. It is journaled ahead of the fence that ends a merge.
+    pub pruned_through: Version,
 }
 
 impl HardState {

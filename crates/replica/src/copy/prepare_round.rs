@@ -1,9 +1,12 @@
-//! Asking every member for its `ReplicaInfo`, and knowing when to stop waiting.
+//! Asking the group's drives for their `ReplicaInfo`, and knowing when to stop waiting.
 //!
-//! Invariant: a verdict is given only when each counted copy has answered or been given up, and
-//! only on answers to this prepare round from copies that still seem to be running.
+//! Invariant: a verdict is given only when each drive that writes wait for has answered or been
+//! given up, and only on answers to this prepare round from drives that still seem to be running.
+//! Standbys are asked only when a copy is missing, so a whole group needs no connection to them.
 
 use holdfast_block::{DriveId, Epoch, Time};
+use holdfast_map::COPIES;
+use holdfast_plant::planted;
 use holdfast_wire::peer::{Body, ReplicaInfo};
 
 use super::votes::{self, Verdict};
@@ -19,6 +22,7 @@ pub struct PrepareRound {
     question: Question,
     nonce: u64,
     pub started: Time,
+    standbys_asked: Option<Time>,
     ask_at: Time,
     answers: Vec<Answer>,
     unavailable: Vec<DriveId>,
@@ -33,15 +37,27 @@ pub struct Answer {
 impl PrepareRound {
     pub fn start(cx: &mut Context, question: Question) -> Self {
         let (nonce, now) = (cx.shared.nonce(), cx.now());
-        let (answers, unavailable) = Default::default();
-        let mut prepare_round =
-            Self { question, nonce, started: now, ask_at: now, answers, unavailable };
+        let (answers, unavailable, standbys_asked) = Default::default();
+        let mut prepare_round = Self {
+            question,
+            nonce,
+            started: now,
+            standbys_asked,
+            ask_at: now,
+            answers,
+            unavailable,
+        };
         prepare_round.tick(cx);
         prepare_round
     }
 
     pub fn asked(&self, nonce: u64) -> bool {
         nonce == self.nonce
+    }
+
+    /// Answers go stale, so a poll that leads nowhere is started afresh.
+    pub fn is_stale(&self, cx: &Context) -> bool {
+        cx.now() - self.started > cx.timing().silence * 2
     }
 
     pub fn record(&mut self, answer: Answer) {
@@ -72,33 +88,99 @@ impl PrepareRound {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.answers.retain(|answer| !cx.suspects(answer.drive));
-        if cx.now() < self.ask_at {
-            return;
+        let record = &cx.route.record;
+        // So that their answers are in by the time that the drive is given up.
+        let is_in_doubt = |drive| self.answer(drive).is_none() && cx.doubts(drive);
+        if cx.now() >= cx.local.patient_until && record.awaited().any(is_in_doubt) {
+            self.ask_standbys(cx);
         }
-        self.ask_at = cx.now() + cx.timing().retry();
-        for member in &cx.route.record.members {
-            if self.answer(member.drive).is_none() && !cx.suspects(member.drive) {
-                ask(cx, member.drive, self.question, self.nonce);
+        if cx.now() >= self.ask_at {
+            self.ask_at = cx.now() + cx.timing().retry();
+            let is_asked = |&drive: &DriveId| self.asked_since(cx, drive).is_some();
+            let drives: Vec<_> = record.drives().filter(is_asked).collect();
+            self.ask_each(cx, drives);
+        }
+    }
+
+    fn ask_standbys(&mut self, cx: &mut Context) {
+        if self.standbys_asked.is_none() {
+            self.standbys_asked = Some(cx.now());
+            let record = &cx.route.record;
+            self.ask_each(cx, record.pure_standbys().filter(|&it| !record.is_witness(it)));
+        }
+    }
+
+    fn ask_each(&self, cx: &mut Context, drives: impl IntoIterator<Item = DriveId>) {
+        for drive in drives {
+            if self.answer(drive).is_none() && !cx.suspects(drive) {
+                ask(cx, drive, self.question, self.nonce);
             }
         }
     }
 
-    pub fn verdict(&self, cx: &Context) -> Option<Verdict> {
+    fn asked_since(&self, cx: &Context, drive: DriveId) -> Option<Time> {
         let record = &cx.route.record;
-        let is_decided = |drive| self.answer(drive).is_some() || self.gives_up_on(cx, drive);
-        if !record.counted().all(is_decided) {
+        let is_always_asked = record.member(drive).is_some() || record.is_witness(drive);
+        if is_always_asked { Some(self.started) } else { self.standbys_asked }
+    }
+
+    pub fn verdict(&mut self, cx: &mut Context) -> Option<Verdict> {
+        let record = &cx.route.record;
+        if !record.awaited().all(|drive| self.is_decided(cx, drive)) {
             return None;
         }
         let verdict = votes::judge(record, &self.standings());
-        // An uncounted member's answer matters only when the counted ones are not enough.
-        let settled = matches!(verdict, Verdict::Proceed { .. } | Verdict::Recount { .. });
-        (settled || record.members.iter().all(|member| is_decided(member.drive))).then_some(verdict)
+        // Other drives' answers matter only when these are not enough.
+        if let Verdict::Recruit { .. } | Verdict::Stalled(_) = verdict {
+            self.ask_standbys(cx);
+            return record.drives().all(|drive| self.is_decided(cx, drive)).then_some(verdict);
+        }
+        Some(verdict)
+    }
+
+    /// The witnesses that make `counted` up to three drives, as far as there are any: `recruit`
+    /// first, then the present ones, then a standby. `None` while an answer is worth waiting for.
+    pub fn witnesses_for(
+        &mut self,
+        cx: &mut Context,
+        counted: &[DriveId],
+        recruit: Option<DriveId>,
+        too_slow: &[DriveId],
+    ) -> Option<Vec<DriveId>> {
+        let (record, wanted) = (&cx.route.record, COPIES.saturating_sub(counted.len()));
+        if wanted == 0 || planted("no-witness-is-named") {
+            return Some(recruit.into_iter().collect());
+        }
+        if !record.witnesses().all(|drive| self.is_decided(cx, drive)) {
+            return None;
+        }
+        let is_fit = |drive| {
+            let is_needed = record.member(drive).is_some() && !record.suffices(counted);
+            let is_spared = too_slow.contains(&drive) || record.excused.contains(&drive);
+            self.answer(drive).is_some_and(|it| is_needed || !(is_spared || it.info.resting))
+        };
+        let mut chosen = Vec::new();
+        for drive in recruit.into_iter().chain(record.witnesses()).chain(record.pure_standbys()) {
+            if chosen.len() < wanted && !chosen.contains(&drive) && !counted.contains(&drive) {
+                chosen.extend(is_fit(drive).then_some(drive));
+            }
+        }
+        if chosen.len() == wanted {
+            return Some(chosen);
+        }
+        self.ask_standbys(cx);
+        record.pure_standbys().all(|drive| self.is_decided(cx, drive)).then_some(chosen)
+    }
+
+    fn is_decided(&self, cx: &Context, drive: DriveId) -> bool {
+        self.answer(drive).is_some() || self.gives_up_on(cx, drive)
     }
 
     fn gives_up_on(&self, cx: &Context, drive: DriveId) -> bool {
+        let is_overdue = |since| cx.now() - since > cx.timing().silence;
         let gone = self.unavailable.contains(&drive)
             || cx.suspects(drive)
-            || cx.now() - self.started > cx.timing().silence;
+            || self.asked_since(cx, drive).is_some_and(is_overdue);
         gone && cx.now() >= cx.local.patient_until
     }
 }

@@ -11,15 +11,22 @@ use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
 use holdfast_wire::peer::ReplicaInfo;
 
+use super::second::{self, Seconded};
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// Every counted copy is able. The others sync from `authority`, and all activate.
     Proceed {
         authority: DriveId,
     },
-    /// The record must count these instead.
+    /// The record must count these, and name other witnesses if need be.
     Recount {
         counted: Vec<DriveId>,
+    },
+    /// Only `authority` votes, and it must first take the last writes of its epoch from `second`.
+    RollForward {
+        authority: DriveId,
+        second: DriveId,
     },
     /// Only `authority` votes, so `recruit` must be brought up to date first.
     Recruit {
@@ -41,29 +48,42 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdi
         answers.iter().filter(|(drive, said)| keep(*drive, said)).map(|(drive, _)| *drive).collect()
     };
     let heard = drives(&|_, _| true);
-    let missing: Vec<_> = record.counted().filter(|drive| !heard.contains(drive)).collect();
+    let is_silent = |drive: &DriveId| !heard.contains(drive);
     let voters = drives(&|drive, said| votes(record, drive, said));
 
-    let Some((authority, best)) = authority(record, answers, missing.is_empty()) else {
+    let all_heard = !record.counted().any(|drive| is_silent(&drive));
+    let Some((authority, best, proof)) = authority(record, answers, all_heard) else {
         // An operator is offered only a survivor that nobody can show to be an old image.
         let is_exposed = |own: &ReplicaInfo| answers.iter().any(|(_, said)| exposes(said, own));
         let exposed = drives(&|drive, said| voters.contains(&drive) && is_exposed(said));
         let voters = if exposed.is_empty() { voters } else { Vec::new() };
-        let outdated = drives(&|drive, _| !voters.contains(&drive));
+        let outdated = drives(&|it, _| record.member(it).is_some() && !voters.contains(&it));
+        let missing = record.awaited().filter(is_silent).collect();
         return Verdict::Stalled(Stall::TooFewVotes { voters, outdated, missing });
     };
+    if let Seconded::AfterRollingForward(second) = proof {
+        return Verdict::RollForward { authority, second };
+    }
     let is_able = |drive, said: &ReplicaInfo| {
-        voters.contains(&drive) || said.caught_up_in >= best.activated.max(record_start(record))
+        let has_caught_up = said.caught_up_in >= best.activated.max(record_start(record));
+        voters.contains(&drive) || (has_caught_up && record.member(drive).is_some())
     };
     let able_counted = drives(&|drive, said| record.counts(drive) && is_able(drive, said));
+    let is_willing = |drive, said: &ReplicaInfo| !said.resting || record.member(drive).is_some();
+    let witnesses = drives(&|drive, said| record.is_witness(drive) && is_willing(drive, said));
     // Copies that were counted apart may since have been carried into one rack.
-    if able_counted.len() == record.counted().count() && record.suffices(&able_counted) {
-        return Verdict::Proceed { authority };
+    if able_counted.len() == record.counted().count()
+        && record.suffices(&[&able_counted[..], &witnesses].concat())
+    {
+        return match witnesses.len() == record.witnesses.len() {
+            true => Verdict::Proceed { authority },
+            false => Verdict::Recount { counted: able_counted },
+        };
     }
     if record.suffices(&voters) {
         return Verdict::Recount { counted: drives(&is_able) };
     }
-    // Nobody is dropped until two others vote: one more restart would leave too few for ever.
+    // Nobody is dropped yet: if the others return, they can do without the authority.
     let others =
         answers.iter().filter(|&&(it, _)| it != authority && record.suffices(&[authority, it]));
     match others
@@ -73,7 +93,10 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdi
             Verdict::Recount { counted: record.counted().chain([recruit]).collect() }
         }
         Some(&(recruit, _)) => Verdict::Recruit { authority, recruit },
-        None => Verdict::Stalled(Stall::NoSecondCopy { missing }),
+        None => {
+            let missing = record.members.iter().map(|it| it.drive).filter(is_silent).collect();
+            Verdict::Stalled(Stall::NoSecondCopy { survivor: authority, missing })
+        }
     }
 }
 
@@ -112,8 +135,8 @@ pub fn source(
     // A copy that was dropped for being late still shows what the last epoch had saved.
     let was_counted_last = |said: &ReplicaInfo| said.activated == voters[0].1.activated;
     let is_seconded = answers.iter().any(|&(other, said)| {
-        let is_witness = votes(record, other, said) || was_counted_last(said);
-        other != drive && is_witness && rank(said) <= rank(own) && could_be_whole(said)
+        let can_second = votes(record, other, said) || was_counted_last(said);
+        other != drive && can_second && rank(said) <= rank(own) && could_be_whole(said)
     });
     let is_proven = drive == authority || own.unbroken || is_seconded || record.open_vote;
     if is_proven || planted("understudy-needs-no-second") {
@@ -123,10 +146,10 @@ pub fn source(
     }
 }
 
-/// Whether `witness` proves that `voter` has gone back in time: it lacks a saved write, or missed an
+/// Whether `other` proves that `voter` has gone back in time: it lacks a saved write, or missed an
 /// epoch that numbered writes, which happens only once every counted copy has activated it.
-fn exposes(witness: &ReplicaInfo, voter: &ReplicaInfo) -> bool {
-    !voter.lineage.contains(witness.settled) || voter.activated < witness.head.epoch
+fn exposes(other: &ReplicaInfo, voter: &ReplicaInfo) -> bool {
+    !voter.lineage.contains(other.settled) || voter.activated < other.head.epoch
 }
 
 /// No sync from before this says anything about the group as it is now.
@@ -138,7 +161,7 @@ fn authority<'a>(
     record: &GroupRecord,
     answers: &[(DriveId, &'a ReplicaInfo)],
     all_heard: bool,
-) -> Option<(DriveId, &'a ReplicaInfo)> {
+) -> Option<(DriveId, &'a ReplicaInfo, Seconded)> {
     let voters = || answers.iter().copied().filter(|(drive, said)| votes(record, *drive, said));
     let enough = if record.open_vote {
         // An operator chose these survivors, and the silent one may be the best of them.
@@ -157,7 +180,11 @@ fn authority<'a>(
     let unrefuted = record.open_vote
         || planted("primary-is-always-authority")
         || answers.iter().all(|(_, said)| !exposes(said, best));
-    (enough && unrefuted).then_some((drive, best))
+    let proof = match enough || record.open_vote {
+        true => enough.then_some(Seconded::AsItIs),
+        false => second::find(record, answers, (drive, best)),
+    };
+    proof.filter(|_| unrefuted).map(|proof| (drive, best, proof))
 }
 
 #[cfg(test)]
@@ -175,7 +202,14 @@ mod tests {
 
     fn record(counted: &[DriveId]) -> GroupRecord {
         let (group, counted) = (GroupId(0), counted.to_vec());
-        let proposal = Proposal { group, config: 1, primary: A, counted, close_vote: true };
+        let proposal = Proposal {
+            group,
+            config: 1,
+            primary: A,
+            counted,
+            witnesses: Vec::new(),
+            close_vote: true,
+        };
         GroupRecord::found(group, &[A, B, C].map(|drive| (drive, RackId(drive.0))))
             .after(&proposal)
             .unwrap()

@@ -105,8 +105,7 @@ impl Watch {
         let (now, silence) = (cx.now(), cx.timing().silence);
         let neglected =
             now - last_contact > if adrift { silence } else { cx.timing().idle_check() * 2 };
-        // Answers go stale, so a poll that leads nowhere is started afresh.
-        let stale = self.poll.take_if(|poll| now - poll.started > silence * 2).is_some();
+        let stale = self.poll.take_if(|poll| poll.is_stale(cx)).is_some();
         if stale || cx.suspects(cx.route.record.primary) || (neglected && now >= self.calm_until) {
             self.start_poll(cx, adrift);
         }
@@ -123,24 +122,30 @@ impl Watch {
     }
 
     fn decide(&mut self, cx: &mut Context) {
-        let Some(poll) = &self.poll else { return };
+        let Some(poll) = &mut self.poll else { return };
         let Some(verdict) = poll.verdict(cx) else { return };
         let (me, record) = (cx.me(), &cx.route.record);
         // The followers take turns, so that one failure usually makes one proposal.
         let ahead = record.counted().take_while(|&drive| drive != me);
         let turn = ahead.filter(|&drive| poll.answer(drive).is_some()).count() as u32;
         let vacant_since = *self.vacant_since.get_or_insert(cx.now());
-        self.stall = None;
+        let last_stall = self.stall.take();
         match verdict {
-            Verdict::Stalled(stall) => self.stall = Some(stall),
+            Verdict::Stalled(stall) => {
+                cx.shared.post.has_news |= last_stall.is_none();
+                self.stall = Some(stall);
+            }
             _ if cx.now() < vacant_since + cx.timing().retry() * turn => {}
             Verdict::Recount { counted } => {
-                self.config_proposal.recount(cx, counted, Rare::TakeoverProposed)
+                if let Some(witnesses) = poll.witnesses_for(cx, &counted, None, &[]) {
+                    self.config_proposal.recount(cx, counted, witnesses, Rare::TakeoverProposed);
+                }
             }
-            Verdict::Recruit { authority, recruit } => {
-                // If the recruit hears the primary, only our link is broken, and the primary is
+            Verdict::Recruit { authority, recruit: other }
+            | Verdict::RollForward { authority, second: other } => {
+                // If the other hears the primary, only our link is broken, and the primary is
                 // already doing what we would do.
-                if poll.answer(recruit).is_some_and(|answer| !answer.info.hears_primary) {
+                if poll.answer(other).is_some_and(|answer| !answer.info.hears_primary) {
                     self.config_proposal.hand_over(cx, authority, Rare::TakeoverProposed);
                 }
             }

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use holdfast_block::GroupId;
-use holdfast_map::Route;
+use holdfast_block::{DriveId, GroupId};
+use holdfast_map::{GroupRecord, Route};
 use holdfast_plant::planted;
 use holdfast_store::{Change, Entry};
 
@@ -120,14 +120,14 @@ impl Copies {
         {
             return Learned::Displaced(site.address);
         }
-        match record.member(self.local.id) {
-            None if is_known || is_current => self.erase(shared, route),
-            None => Learned::Nothing,
-            Some(_) if is_known || is_current => {
+        match record.lists(self.local.id) {
+            false if is_known || is_current => self.erase(shared, route),
+            false => Learned::Nothing,
+            true if is_known || is_current => {
                 self.adopt(shared, route);
                 Learned::Nothing
             }
-            Some(_) => Learned::NewGroup,
+            true => Learned::NewGroup,
         }
     }
 
@@ -136,8 +136,7 @@ impl Copies {
         let old = self.copies.remove(&group);
         let is_newer = old.as_ref().is_none_or(|(old, _)| old.freshness() < route.freshness());
         assert!(is_newer, "a copy's route only moves forward");
-        let is_dropped = !route.record.counts(me) && !route.record.excused.contains(&me);
-        if is_dropped && old.as_ref().is_some_and(|(old, _)| old.record.counts(me)) {
+        if old.as_ref().is_some_and(|(old, _)| is_dropped(me, &old.record, &route.record)) {
             self.local.resting_until = self.stability.handle_drop(shared.now, &shared.timing);
         }
         let cx = &mut Context { shared, local: &mut self.local, route };
@@ -168,8 +167,18 @@ impl Copies {
 
     fn note_change(&mut self, shared: &mut Shared, group: GroupId) {
         self.gone_backwards.remove(&group);
-        self.local.reservations.groups = self.copies.len();
+        let me = self.local.id;
+        let takes_writes = |it: &GroupRecord| it.member(me).is_some() || it.is_witness(me);
+        self.local.reservations.groups =
+            self.copies.values().filter(|(route, _)| takes_writes(&route.record)).count();
         shared.links.are_outdated = true;
         shared.post.has_news = true;
     }
+}
+
+/// Whether writes have stopped waiting for the drive through some fault of its own. A witness that
+/// makes way for a returning copy is not at fault.
+fn is_dropped(drive: DriveId, old: &GroupRecord, new: &GroupRecord) -> bool {
+    let is_relieved = old.is_witness(drive) && new.counted().count() > old.counted().count();
+    old.awaits(drive) && !new.awaits(drive) && !new.excused.contains(&drive) && !is_relieved
 }

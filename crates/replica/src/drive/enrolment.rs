@@ -5,7 +5,10 @@
 //! marks that an outdated drive must carry. So a lower count than etcd's always means an old image,
 //! and an old image can never shed that knowledge by restarting.
 
+use std::collections::BTreeSet;
+
 use holdfast_block::Time;
+use holdfast_map::Route;
 use holdfast_plant::planted;
 use holdfast_store::{Entry, Refusal, Store, Ticket};
 use holdfast_wire::control::{self, ToManager};
@@ -64,6 +67,7 @@ impl Enrolment {
         store: &mut Store,
         nonce: u64,
         known_starts: u64,
+        routes: &[Route],
     ) -> Result<bool, Refusal> {
         if self.asking.take_if(|(asked, _)| *asked == nonce).is_none() {
             return Ok(false);
@@ -80,10 +84,20 @@ impl Enrolment {
                     );
                     shared.rare.count(Rare::OutdatedDriveNoticed);
                 }
-                for group in store.groups().into_iter().filter(|&group| group != OF_THE_DRIVE) {
+                // An image from before a group's writes waited for it would seem to show that
+                // nothing was saved.
+                let has_term =
+                    |it: &&Route| it.record.terms().any(|it| it.drive == self.form.drive);
+                let with_terms: BTreeSet<_> =
+                    routes.iter().filter(has_term).map(|route| route.record.id).collect();
+                let mut groups: BTreeSet<_> = store.groups().into_iter().collect();
+                groups.remove(&OF_THE_DRIVE);
+                for &group in groups.union(&with_terms) {
                     fence_notes::finish_purges(store, group)?;
                     let hard_state = HardState::load(store, group);
-                    if is_outdated && hard_state != HardState::default() {
+                    if is_outdated
+                        && (hard_state != HardState::default() || with_terms.contains(&group))
+                    {
                         let change = HardState { outdated: true, ..hard_state }.as_change();
                         store.submit(Entry { group, change, head: None })?;
                     }

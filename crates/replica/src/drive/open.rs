@@ -1,6 +1,6 @@
 //! A drive whose store has recovered: it hands each message and each store event to its copy.
 //!
-//! Invariant: a copy sees a message only if it comes from a member and agrees on the config. The
+//! Invariant: a copy sees a message only if it comes from one of its group's drives and agrees on the config. The
 //! side that is behind is brought up to date first.
 
 use std::collections::VecDeque;
@@ -12,7 +12,8 @@ use holdfast_drive::{Completion, Request};
 use holdfast_map::{Endpoint, LaneId, Route, ShardId, VersionVector};
 use holdfast_store::{Event, Failure, Store};
 use holdfast_wire::control::{
-    self, CopyReport, CopyState, DriveCounters, DriveReport, DriveState, Orders, Stall,
+    self, CopyReport, CopyState, DriveCounters, DriveReport, DriveState, LeaseRequest, Orders,
+    Stall,
 };
 use holdfast_wire::peer::{Body, Envelope, Room};
 use holdfast_wire::stream::{Closure, MAX_WRITE_BLOCKS, Reply, ToPrimary};
@@ -111,7 +112,7 @@ impl OpenDrive {
         self.copies.iter().flat_map(move |(route, _)| {
             route.sites.iter().map(move |site| {
                 let record = &route.record;
-                let is_follower = record.primary == self.id() && record.counts(site.drive);
+                let is_follower = record.primary == self.id() && record.awaits(site.drive);
                 (site.shard, Peer { address: site.address, is_follower }, route.sites_revision)
             })
         })
@@ -131,7 +132,7 @@ impl OpenDrive {
         let was_enrolled = self.enrolment.is_done();
         let store = &mut self.copies.local.store;
         // A refusal means that the store has failed, which it reports by itself.
-        if self.enrolment.handle_answer(shared, store, nonce, starts) != Ok(true) {
+        if self.enrolment.handle_answer(shared, store, nonce, starts, routes) != Ok(true) {
             return;
         }
         if !was_enrolled {
@@ -154,6 +155,10 @@ impl OpenDrive {
                 .with(shared, *group, |roles, _| roles.handle_layer_task(layer_task.clone()));
         }
         self.scrub.handle_round(orders.scrub_round);
+    }
+
+    pub fn handle_lease(&mut self, shared: &mut Shared, lease: &LeaseRequest) {
+        self.copies.with(shared, lease.group, |roles, _| roles.handle_lease(lease.nonce));
     }
 
     fn learn(&mut self, shared: &mut Shared, route: &Route, is_current: bool) {
@@ -185,7 +190,7 @@ impl OpenDrive {
                     Envelope { group, from: to, to: from, epoch, body },
                 );
             }
-        } else if route.record.member(from).is_some() {
+        } else if route.record.lists(from) {
             self.copies.with(shared, group, |roles, cx| roles.handle_peer(cx, envelope));
         }
     }
@@ -288,7 +293,9 @@ impl OpenDrive {
             blocks: 0,
             stands_in: false,
         }));
-        let losses = self.copies.iter().flat_map(|(route, roles)| roles.losses(route));
+        let is_member = |(route, _): &&(Route, _)| route.record.member(self.id()).is_some();
+        let losses =
+            self.copies.iter().filter(is_member).flat_map(|(route, roles)| roles.losses(route));
         let (local, space) = (&self.copies.local, self.store().space());
         DriveReport {
             slot: self.enrolment.form.slot.clone(),

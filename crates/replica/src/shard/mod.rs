@@ -148,6 +148,9 @@ impl Shard {
                 {
                     open.handle_enrolled(&mut self.shared, *nonce, *starts, routes, versions);
                 }
+                FromManager::Lease(lease) if lease.drive == open.id() => {
+                    open.handle_lease(&mut self.shared, lease);
+                }
                 FromManager::Orders(orders) => open.handle_orders(&mut self.shared, orders),
                 _ => {}
             }

@@ -74,7 +74,10 @@ impl Costs {
                 _ => &mut self.replication,
             },
             Message::ToLane(it) => match it.reply {
-                Reply::Opened { .. } | Reply::Closed(_) | Reply::Located(_) => &mut self.searching,
+                Reply::Opened { .. }
+                | Reply::OpenedForReading { .. }
+                | Reply::Closed(_)
+                | Reply::Located(_) => &mut self.searching,
                 _ => &mut self.replication,
             },
             Message::Peer(it) => match it.body {

@@ -183,7 +183,7 @@ impl Lane {
             Reply::Closed(Closure::NotPrimary(route)) => route.take(),
             _ => None,
         };
-        if route.is_some_and(|route| self.adopt(route)) {
+        if route.is_some_and(|route| self.adopt(*route)) {
             return self.cx.rare.count(Rare::PrimaryMoved);
         }
         if is_sealed_read(id) {

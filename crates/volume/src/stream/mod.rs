@@ -59,6 +59,8 @@ struct Channel {
     site: Site,
     id: StreamId,
     epoch: Epoch,
+    /// The primary is a lone survivor, so the group could save nothing.
+    is_read_only: bool,
 }
 
 impl Channel {
@@ -210,12 +212,22 @@ impl Stream {
                 }
                 self.retry(cx);
             }
-            (Reply::Opened { epoch }, &State::Opening { site, .. }) => {
-                self.handle_opened(cx, outstanding, Channel { site, id: self.id, epoch });
+            (
+                reply @ (Reply::Opened { epoch } | Reply::OpenedForReading { epoch }),
+                &State::Opening { site, .. },
+            ) => {
+                let is_read_only = matches!(reply, Reply::OpenedForReading { .. });
+                self.handle_opened(
+                    cx,
+                    outstanding,
+                    Channel { site, id: self.id, epoch, is_read_only },
+                );
             }
             (_, State::Opening { .. }) => {}
             // A repeated `Open` has reached a later epoch, so ours has ended.
-            (Reply::Opened { epoch }, State::Open(channel)) if epoch > channel.epoch => {
+            (Reply::Opened { epoch } | Reply::OpenedForReading { epoch }, State::Open(channel))
+                if epoch > channel.epoch =>
+            {
                 self.retry(cx);
             }
             (reply, &State::Open(Channel { epoch, .. })) => {
@@ -240,7 +252,9 @@ impl Stream {
             let locate = Request::Locate { known_config: 0, unheard_for: Duration::ZERO };
             cx.outbox.ask(&channel.site, self.id, locate);
         }
-        group.epoch = channel.epoch;
+        if !channel.is_read_only {
+            group.epoch = channel.epoch;
+        }
         (self.state, self.is_turned_away) = (State::Open(channel), false);
         cx.has_news = true;
         self.resume(cx, outstanding);
@@ -336,6 +350,7 @@ impl Stream {
             .chain(stuck_since)
             .any(|since| asked_at - since >= timing.doubt);
         !overdue
+            && !channel.is_read_only
             && cx.routes.was_alive(
                 channel.site.shard,
                 (cx.now, asked_at),
@@ -347,7 +362,7 @@ impl Stream {
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(self.state, State::Open(_))
+        matches!(self.state, State::Open(Channel { is_read_only: false, .. }))
     }
 
     /// Of writes that the present stream has sent, and that are not yet durable.

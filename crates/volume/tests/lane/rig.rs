@@ -284,7 +284,7 @@ impl Rig {
                 self.messages += 1;
                 let group = &mut self.groups[message.stream.group.0 as usize];
                 if let stream::Request::Locate { .. } = message.request {
-                    let reply = Reply::Located(group.route.clone());
+                    let reply = Reply::Located(Box::new(group.route.clone()));
                     let located = Message::ToLane(ToLane { stream: message.stream, reply });
                     self.lane.handle_message(self.now, to, located);
                 } else if leads(group) {

@@ -41,11 +41,12 @@ pub struct History {
 pub enum Broken {
     Gap,
     Overdrawn,
+    NoRoomToWitness,
     Store(Refusal),
 }
 
 pub struct Following {
-    pub incarnation: u64,
+    incarnation: u64,
     position: Position,
     stage: Stage,
     /// The history that the sync leads to.
@@ -64,6 +65,8 @@ enum Stage {
     /// Whole, and waiting for that to be durable.
     Sealing(Ticket),
     Ready,
+    /// A standby, which takes the epoch's operations and is never whole.
+    Witnessing,
 }
 
 struct Unflushed {
@@ -81,6 +84,20 @@ impl History {
             sealed: None,
             save_at: Time::default(),
         }
+    }
+
+    /// A copy that is rolled forward from this one could not learn of the merge's prunes.
+    fn note_end_of_merge(
+        &mut self,
+        cx: &mut Context,
+        operation: &Operation,
+        settled: Version,
+    ) -> Result<(), Refusal> {
+        if matches!(operation, Operation::Fence { fence, .. } if fence.merged == fence.version) {
+            self.hard_state.pruned_through = settled;
+            cx.submit(self.hard_state.as_change(), None)?;
+        }
+        Ok(())
     }
 
     fn settle(&mut self, cx: &Context, settled: Version) {
@@ -106,11 +123,16 @@ impl Following {
         history: &History,
         is_voter: bool,
     ) -> Self {
-        let sync = Sync::start(cx, follow, &history.hard_state, is_voter);
+        let stage = match cx.is_standby() {
+            true => Stage::Witnessing,
+            false => {
+                Stage::Syncing(Box::new(Sync::start(cx, follow, &history.hard_state, is_voter)))
+            }
+        };
         Self {
             incarnation,
             position: Position { epoch, held: follow.after },
-            stage: Stage::Syncing(Box::new(sync)),
+            stage,
             lineage: follow.lineage.clone(),
             unflushed: VecDeque::new(),
             credits: Credits::default(),
@@ -129,13 +151,17 @@ impl Following {
         matches!(self.stage, Stage::Ready)
     }
 
-    pub fn is_busy(&self) -> bool {
-        !self.is_ready() || !self.repairs.is_empty() || self.ack.room == Room::Reclaiming
+    pub fn is_catching_up(&self) -> bool {
+        matches!(self.stage, Stage::Syncing(_) | Stage::Sealing(_))
     }
 
-    pub fn can_answer(&self, epoch: Epoch, at_least: u64) -> bool {
-        let is_whole = !matches!(self.stage, Stage::Syncing(_));
-        is_whole && epoch == self.position.epoch && self.position.held >= at_least
+    pub fn is_busy(&self) -> bool {
+        self.is_catching_up() || !self.repairs.is_empty() || self.ack.room == Room::Reclaiming
+    }
+
+    /// Whether it is whole, and has applied at least this many of the epoch's operations.
+    pub fn is_whole_at(&self, sequence: u64) -> bool {
+        matches!(self.stage, Stage::Sealing(_) | Stage::Ready) && self.position.held >= sequence
     }
 
     pub fn handle_order(
@@ -165,7 +191,13 @@ impl Following {
             Order::Append { header, .. } if header.sequence <= self.position.held => {}
             Order::Append { header, operation, report_held } => {
                 self.take_header(cx, header, self.position.held + 1, history)?;
+                history.note_end_of_merge(cx, &operation, header.settled)?;
                 self.apply(cx, operation, header.sequence, damage)?;
+                // Its head is now in this epoch, of which it holds everything.
+                if history.hard_state.outdated && cx.route.record.is_witness(cx.me()) {
+                    history.hard_state.outdated = false;
+                    cx.submit(history.hard_state.as_change(), None)?;
+                }
                 self.ack_due |= report_held;
                 // Riding with a write, the note costs no barrier of its own.
                 if self.is_ready() && cx.now() >= history.save_at {
@@ -279,9 +311,17 @@ impl Following {
         history: &mut History,
         damage: &mut Damage,
     ) -> Result<(), Broken> {
+        // Before any ack could pass the shortage on to the group's guests.
+        if matches!(self.stage, Stage::Witnessing) && !cx.local.has_room_to_witness() {
+            cx.count(Rare::WitnessOutOfRoom);
+            return Err(Broken::NoRoomToWitness);
+        }
         if let Stage::Syncing(sync) = &mut self.stage
             && sync.advance(cx, self.position, damage)?
         {
+            if sync.has_met_a_merge {
+                history.hard_state.pruned_through = self.lineage.last();
+            }
             let ticket = self.seal(cx, history)?;
             (self.stage, history.sealed) = (Stage::Sealing(ticket), Some(ticket));
             damage.retain_volumes(|volume| !fence_notes::is_deleted(cx, volume));

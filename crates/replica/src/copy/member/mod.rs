@@ -12,14 +12,15 @@ mod sync;
 
 use holdfast_block::{DriveId, Epoch, Time, Version, VolumeId};
 use holdfast_plant::planted;
+use holdfast_store::Change;
 use holdfast_wire::control::CopyState;
-use holdfast_wire::peer::{Body, Order, Pulled, Query, ReplicaInfo};
+use holdfast_wire::peer::{Body, Order, Pulled, Query, ReplicaInfo, SourceKind};
 
 pub use self::damage::Damage;
 use self::following::{Broken, Following, History};
 use super::notes::{self, HardState};
 use super::votes;
-use crate::context::{Asker, Context, Found, Purpose};
+use crate::context::{Asker, Context, Found, Purpose, Rare};
 
 pub struct Member {
     history: History,
@@ -68,6 +69,16 @@ impl Member {
         }
     }
 
+    /// Drops all that a standby took while it was a witness.
+    pub fn erase(&mut self, cx: &mut Context) {
+        assert!(cx.is_standby() && self.following().is_none(), "only an idle standby erases");
+        cx.count(Rare::WitnessErased);
+        // A refusal means that the store has failed, which it reports by itself.
+        let _ = cx.submit(Change::DropGroup, None);
+        (self.history, self.damage) = (History::new(HardState::default()), Damage::default());
+        self.end_incarnation(cx);
+    }
+
     pub fn handle_poll(&self, cx: &mut Context, from: DriveId, nonce: u64) {
         self.answer(cx, from, Epoch::ZERO, nonce, None);
     }
@@ -95,8 +106,8 @@ impl Member {
             return;
         }
         let is_ours = |incarnation: &&Promise| incarnation.nonce == nonce;
-        // An uncounted copy may be invited into one epoch many times.
-        let floor_is_fine = epoch == self.promised && !record.counts(cx.me());
+        // A copy that writes do not wait for may be invited into one epoch many times.
+        let floor_is_fine = epoch == self.promised && !record.awaits(cx.me());
         if self.incarnation.as_ref().filter(is_ours).is_none()
             && (epoch > self.promised || floor_is_fine)
         {
@@ -142,18 +153,24 @@ impl Member {
         drive: DriveId,
         epoch: Epoch,
         id: u64,
-        at_least: u64,
+        kind: SourceKind,
         query: Query,
     ) {
-        match self.following().filter(|following| following.can_answer(epoch, at_least)) {
-            Some(following) => {
-                source::answer(
-                    cx,
-                    Asker { drive, epoch, id, incarnation: following.incarnation },
-                    query,
-                );
+        let can_answer = |promise: &&Promise| match (kind, &promise.following) {
+            _ if epoch != self.promised => false,
+            (SourceKind::Second { incarnation }, _) => incarnation == promise.token,
+            (SourceKind::Whole { at_least }, Some(following)) => following.is_whole_at(at_least),
+            (SourceKind::Witness, Some(_)) => true,
+            (_, None) => false,
+        };
+        match (self.incarnation.as_ref().filter(can_answer), kind) {
+            (Some(promise), _) => {
+                source::answer(cx, Asker { drive, epoch, id, incarnation: promise.token }, query);
             }
-            None => cx.send(drive, epoch, Body::Pulled { id, answer: None }),
+            (None, SourceKind::Second { incarnation }) => {
+                cx.send(cx.route.record.primary, epoch, Body::Leave { incarnation });
+            }
+            (None, _) => cx.send(drive, epoch, Body::Pulled { id, answer: None }),
         }
     }
 
@@ -197,8 +214,8 @@ impl Member {
 
     pub fn state(&self) -> CopyState {
         match self.following() {
-            Some(following) if following.is_ready() => CopyState::Following,
-            Some(_) => CopyState::CatchingUp,
+            Some(following) if following.is_catching_up() => CopyState::CatchingUp,
+            Some(_) => CopyState::Following,
             None => CopyState::Peering,
         }
     }
@@ -246,10 +263,12 @@ impl Member {
             head: store.head(group),
             lineage: notes::lineage(store, group),
             settled: if is_void { Version::ZERO } else { hard_state.settled },
+            pruned_through: hard_state.pruned_through,
             outdated: hard_state.outdated,
             unbroken: unbroken || record.trusted == Some(cx.me()),
             caught_up_in,
-            resting: cx.now() < cx.local.resting_until,
+            resting: cx.now() < cx.local.resting_until
+                || (cx.is_standby() && !cx.local.has_room_to_witness()),
             hears_primary: self.incarnation.is_some()
                 && cx.now() - self.last_contact < cx.timing().silence,
         }

@@ -12,7 +12,7 @@ use holdfast_block::{
 use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
 use holdfast_wire::control::Headroom;
-use holdfast_wire::peer::{Body, Pulled, Query};
+use holdfast_wire::peer::{Body, Pulled, Query, SourceKind};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::damage::Damage;
@@ -50,14 +50,13 @@ impl Asking {
     pub fn send_if_due(
         &mut self,
         cx: &mut Context,
-        position: Position,
-        source: DriveId,
+        epoch: Epoch,
+        (drive, source): (DriveId, SourceKind),
         query: impl FnOnce() -> Query,
     ) {
         if cx.now() >= self.again_at {
             self.again_at = cx.now() + cx.timing().silence;
-            let pull = Body::Pull { id: self.id, at_least: position.held, query: query() };
-            cx.send(source, position.epoch, pull);
+            cx.send(drive, epoch, Body::Pull { id: self.id, source, query: query() });
         }
     }
 
@@ -76,8 +75,37 @@ pub enum Goal {
         may_object: bool,
         spares_headroom: bool,
     },
+    /// Take from `second`, which may hold little else, the blocks that are newer than `floor`.
+    RollForward { second: DriveId, incarnation: u64, floor: Version },
     /// Replace the blocks that turn out to be damaged.
     Repair,
+}
+
+impl Goal {
+    /// What `drive` must be, to answer for this goal.
+    pub fn asks(self, cx: &Context, position: Position, drive: DriveId) -> (DriveId, SourceKind) {
+        let kind = match self {
+            Self::RollForward { incarnation, .. } => SourceKind::Second { incarnation },
+            Self::Repair if cx.route.record.is_witness(drive) => SourceKind::Witness,
+            _ => SourceKind::Whole { at_least: position.held },
+        };
+        (drive, kind)
+    }
+
+    /// The last is asked first.
+    fn sources(self, cx: &Context) -> Vec<DriveId> {
+        let mut counted = other_counted(cx);
+        match self {
+            Self::Sync { source, .. } => {
+                counted.sort_by_key(|&drive| drive == source);
+                counted
+            }
+            Self::RollForward { second, .. } => vec![second],
+            Self::Repair => {
+                cx.route.record.witnesses().filter(|&it| it != cx.me()).chain(counted).collect()
+            }
+        }
+    }
 }
 
 pub struct Pull {
@@ -88,6 +116,8 @@ pub struct Pull {
     own: Vec<Option<Version>>,
     /// The blocks in which we held data then, so that replacing them takes no more room.
     own_data: BlockSet,
+    /// The version that the store gave for each damaged block: its own, or a bound on it.
+    damaged: BTreeMap<u16, Version>,
     touched: BlockSet,
     /// Still to be had from the current source.
     wanted: BlockSet,
@@ -121,10 +151,7 @@ enum Step {
 impl Pull {
     pub fn start(cx: &mut Context, object: ObjectKey, blocks: BlockSet, goal: Goal) -> Self {
         let (id, group) = (cx.shared.nonce(), cx.group());
-        let mut sources = other_counted(cx);
-        if let Goal::Sync { source, .. } = goal {
-            sources.sort_by_key(|&drive| drive == source);
-        }
+        let sources = goal.sources(cx);
         // Only reading the data shows which blocks are really damaged.
         let with_data = matches!(goal, Goal::Repair);
         cx.local.read(group, object, blocks, with_data, Purpose::OwnSide { id });
@@ -134,6 +161,7 @@ impl Pull {
             goal,
             own: Vec::new(),
             own_data: BlockSet::EMPTY,
+            damaged: BTreeMap::new(),
             touched: BlockSet::EMPTY,
             wanted: blocks,
             doubtful: BlockSet::EMPTY,
@@ -163,7 +191,9 @@ impl Pull {
             if matches!(block.content, Content::Data { .. }) {
                 self.own_data.insert(index);
             }
-            if block.content != Content::Lost {
+            if block.content == Content::Lost {
+                self.damaged.insert(index, block.version);
+            } else {
                 self.own[usize::from(index)] = Some(block.version);
                 if matches!(self.goal, Goal::Repair) {
                     self.wanted.remove(index);
@@ -185,9 +215,15 @@ impl Pull {
             return Ok(());
         };
         let (mut usable, mut doubtful) = (Vec::new(), BlockSet::EMPTY);
+        let is_from_witness = matches!(self.goal, Goal::Repair)
+            && self.sources.last().is_some_and(|&source| cx.route.record.is_witness(source));
         for (index, block) in blocks {
             if index >= OBJECT_BLOCKS || !self.wanted.contains(index) {
                 return Err(Refusal::Invalid);
+            } else if self.is_beneath_floor(block.version) {
+                continue;
+            } else if is_from_witness && !self.is_the_damaged_one(index, &block) {
+                doubtful.insert(index);
             } else if block.content == Content::Lost {
                 cx.count(Rare::SourceBlockDamaged);
                 if !self.own_is_right(index, block.version) {
@@ -208,6 +244,9 @@ impl Pull {
             return Ok(());
         }
         self.data_blocks_pulled += usable.iter().filter(has_data).count();
+        if is_from_witness && !usable.is_empty() {
+            cx.count(Rare::RepairedFromWitness);
+        }
         if matches!(self.goal, Goal::Repair) {
             damage.fetched = Some((self.object, usable.clone()));
         }
@@ -230,9 +269,29 @@ impl Pull {
             && cx.local.headroom() != Headroom::Enough
     }
 
+    /// A second's older blocks may be missing, or left from a history that was cut off.
+    fn is_beneath_floor(&self, version: Version) -> bool {
+        if planted("second-supplies-old-blocks") {
+            return false;
+        }
+        matches!(self.goal, Goal::RollForward { floor, .. } if version <= floor)
+    }
+
+    /// A witness may lack any later write of an earlier epoch, so only the very version will do.
+    fn is_the_damaged_one(&self, index: u16, block: &Block) -> bool {
+        if planted("repair-trusts-a-witness") {
+            return true;
+        }
+        *block != Block::ABSENT && self.damaged.get(&index) == Some(&block.version)
+    }
+
     /// The true version of the block is at most `bound`.
     fn own_is_right(&self, index: u16, bound: Version) -> bool {
-        let Goal::Sync { complete_through, .. } = self.goal else { return false };
+        let complete_through = match self.goal {
+            Goal::Sync { complete_through, .. } => complete_through,
+            Goal::RollForward { floor, .. } => floor,
+            Goal::Repair => return false,
+        };
         self.own[usize::from(index)].is_some_and(|own| {
             own == bound
                 || (own < bound && bound <= complete_through)
@@ -246,7 +305,7 @@ impl Pull {
             Goal::Sync { source, background, .. } => {
                 background || self.sources.last() == Some(&source)
             }
-            Goal::Repair => true,
+            Goal::RollForward { .. } | Goal::Repair => true,
         }
     }
 
@@ -334,7 +393,8 @@ impl Pull {
         {
             // A slow or silent source must not hold up the drive's other pulls.
             turn.take_if(|_| cx.now() - *since >= cx.timing().tick());
-            asking.send_if_due(cx, position, source, || Query::Blocks {
+            let source = self.goal.asks(cx, position, source);
+            asking.send_if_due(cx, position.epoch, source, || Query::Blocks {
                 object: self.object,
                 blocks: self.wanted,
                 held: self.wanted.iter().map(|index| self.own[usize::from(index)]).collect(),
@@ -364,7 +424,7 @@ impl Pull {
 
     fn must_object(&self) -> bool {
         let is_intact = |index: u16| self.own[usize::from(index)].is_some();
-        matches!(self.goal, Goal::Sync { may_object: true, .. })
+        matches!(self.goal, Goal::Sync { may_object: true, .. } | Goal::RollForward { .. })
             && self.doubtful.iter().any(is_intact)
     }
 
@@ -374,7 +434,7 @@ impl Pull {
 
     fn give_up_on_doubtful(&mut self, cx: &mut Context) -> Result<BlockSet, Refusal> {
         let lost = self.doubtful;
-        if matches!(self.goal, Goal::Sync { .. }) {
+        if !matches!(self.goal, Goal::Repair) {
             let mark = |index| {
                 (index, Block { version: self.lost_versions[&index], content: Content::Lost })
             };

@@ -3,6 +3,8 @@
 //! Invariant: an object that holds nothing newer than `floor` on either copy is the same on both,
 //! unless it was pruned from one. So it is enough to compare the others, and to see which objects
 //! exist in volumes that have had layers merged since.
+//!
+//! Rolling forward is the same walk, but takes only what is newer than `floor`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -23,10 +25,7 @@ const URGENT_PULLS: usize = 16;
 pub struct Sync {
     source: DriveId,
     floor: Version,
-    complete_through: Version,
-    background: bool,
-    may_object: bool,
-    spares_headroom: bool,
+    goal: Goal,
     step: Step,
     queue: VecDeque<ObjectKey>,
     pulls: Vec<(Pull, Option<Slot>)>,
@@ -34,6 +33,8 @@ pub struct Sync {
     merged: Vec<VolumeId>,
     /// The one of those that is being listed.
     census: Option<VolumeId>,
+    /// There was such a volume, so the sync may bring prunes that the copy never saw.
+    pub has_met_a_merge: bool,
 }
 
 enum Step {
@@ -76,25 +77,36 @@ impl Sync {
         } else {
             Step::Fences { after: None, asking: Asking::new(cx) }
         };
-        let record = &cx.route.record;
+        let Follow { source, background, .. } = *follow;
+        let (floor, goal) = if let Some(incarnation) = follow.roll_forward {
+            let floor = head.max(hard_state.activated.at(0));
+            (floor, Goal::RollForward { second: source, incarnation, floor })
+        } else {
+            let complete_through = if is_prefix { head } else { floor };
+            let may_object = follow.may_object && !planted("damaged-authority-spreads-loss");
+            let record = &cx.route.record;
+            let spares_headroom =
+                !record.counts(cx.me()) && (record.is_extra(cx.me()) || !follow.may_use_headroom);
+            (
+                floor,
+                Goal::Sync { source, complete_through, background, may_object, spares_headroom },
+            )
+        };
         Self {
-            source: follow.source,
-            spares_headroom: !record.counts(cx.me())
-                && (record.is_extra(cx.me()) || !follow.may_use_headroom),
+            source,
             floor: if planted("catch-up-trusts-own-head") { head } else { floor },
-            complete_through: if is_prefix { head } else { floor },
-            background: follow.background,
-            may_object: follow.may_object && !planted("damaged-authority-spreads-loss"),
+            goal,
             step,
             queue: VecDeque::new(),
             pulls: Vec::new(),
             merged: Vec::new(),
             census: None,
+            has_met_a_merge: false,
         }
     }
 
     pub fn is_background(&self) -> bool {
-        self.background
+        matches!(self.goal, Goal::Sync { background: true, .. })
     }
 
     pub fn pulls(&mut self) -> impl Iterator<Item = &mut Pull> {
@@ -115,17 +127,23 @@ impl Sync {
             }
             (&mut Step::Fences { after, .. }, Some(Pulled::Fences { fences, more })) => {
                 let through = fences.last().map(|&(volume, _)| volume).filter(|_| more);
-                match adopt_fences(cx, position, after, through, &fences) {
+                let outcome = match self.goal {
+                    Goal::RollForward { floor, .. } => adopt_newer_fences(cx, floor, &fences),
+                    _ => adopt_fences(cx, position, after, through, &fences),
+                };
+                match outcome {
                     // The question is repeated. Deleting volumes makes room.
                     Err(Refusal::Full) => return Ok(()),
                     outcome => outcome?,
                 }
                 let merged = fences.iter().filter(|(_, fence)| {
                     fence.merged > self.floor
+                        && matches!(self.goal, Goal::Sync { .. })
                         && !fence.holder.is_nobody()
                         && !planted("pruned-objects-return")
                 });
                 self.merged.extend(merged.map(|&(volume, _)| volume));
+                self.has_met_a_merge |= !self.merged.is_empty();
                 self.step = match through {
                     Some(_) => Step::Fences { after: through, asking: Asking::new(cx) },
                     None => Step::Paused { after: None },
@@ -204,16 +222,14 @@ impl Sync {
             };
             damage.suspect(self.pulls.swap_remove(next).0.object, lost);
         }
-        let Self { source, complete_through, background, may_object, spares_headroom, .. } = *self;
+        let background = self.is_background();
         while let Some(&object) = self.queue.front() {
             let slot = if background { self.background_slot(cx) } else { None };
             if (background && slot.is_none()) || self.pulls.len() >= URGENT_PULLS {
                 break;
             }
             self.queue.pop_front();
-            let goal =
-                Goal::Sync { source, complete_through, background, may_object, spares_headroom };
-            self.pulls.push((Pull::start(cx, object, BlockSet::ALL, goal), slot));
+            self.pulls.push((Pull::start(cx, object, BlockSet::ALL, self.goal), slot));
         }
         Ok(())
     }
@@ -232,12 +248,13 @@ impl Sync {
             cx.local.list(group, after, newer_than, Purpose::OwnSide { id: asking.id });
             self.step = Step::Listing { after, asking, own: None, theirs: None };
         }
+        let source = self.goal.asks(cx, position, self.source);
         match self.step {
             Step::Fences { after, ref mut asking } => {
-                asking.send_if_due(cx, position, self.source, || Query::Fences { after });
+                asking.send_if_due(cx, position.epoch, source, || Query::Fences { after });
             }
             Step::Listing { after, ref mut asking, theirs: None, .. } => {
-                asking.send_if_due(cx, position, self.source, || Query::Objects {
+                asking.send_if_due(cx, position.epoch, source, || Query::Objects {
                     after,
                     newer_than,
                 });
@@ -247,8 +264,33 @@ impl Sync {
     }
 }
 
-/// Makes our fences for the volumes in `(after, through]` the same as `theirs`. Gaps are only
-/// ever added: deleted data cannot be brought back, and the managers will repeat the delete.
+/// Gaps are only ever added: deleted data cannot be brought back, and the managers will repeat the
+/// delete. They go before other fences, since they make room.
+fn adopt_gaps(cx: &mut Context, theirs: &[(VolumeId, Fence)]) -> Result<(), Refusal> {
+    for &(volume, fence) in theirs {
+        let Some(gap) = fence.holder.gap() else { continue };
+        let known = fence_notes::get(cx, volume).and_then(|own| own.holder.gap());
+        if known.is_none_or(|known| known.join(gap) != Some(known)) && !planted("gaps-not-pulled") {
+            cx.count(Rare::GapPulled);
+            fence_notes::set(cx, volume, Some(fence), None)?;
+        }
+    }
+    Ok(())
+}
+
+fn adopt_newer_fences(
+    cx: &mut Context,
+    floor: Version,
+    theirs: &[(VolumeId, Fence)],
+) -> Result<(), Refusal> {
+    adopt_gaps(cx, theirs)?;
+    for &(volume, fence) in theirs.iter().filter(|(_, fence)| fence.version > floor) {
+        fence_notes::set(cx, volume, Some(fence), None)?;
+    }
+    Ok(())
+}
+
+/// Makes our fences for the volumes in `(after, through]` the same as `theirs`.
 fn adopt_fences(
     cx: &mut Context,
     position: Position,
@@ -259,15 +301,7 @@ fn adopt_fences(
     if planted("fences-not-pulled") {
         return Ok(());
     }
-    // These first, since they make room.
-    for &(volume, fence) in theirs {
-        let Some(gap) = fence.holder.gap() else { continue };
-        let known = fence_notes::get(cx, volume).and_then(|own| own.holder.gap());
-        if known.is_none_or(|known| known.join(gap) != Some(known)) && !planted("gaps-not-pulled") {
-            cx.count(Rare::GapPulled);
-            fence_notes::set(cx, volume, Some(fence), None)?;
-        }
-    }
+    adopt_gaps(cx, theirs)?;
     let is_alive = |&(_, fence): &(VolumeId, Fence)| !fence.holder.is_nobody();
     let theirs: BTreeMap<_, _> = theirs.iter().copied().filter(is_alive).collect();
     let own: BTreeMap<_, _> = fence_notes::after(&cx.local.store, cx.group(), after)

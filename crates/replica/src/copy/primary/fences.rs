@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use holdfast_block::VolumeId;
+use holdfast_block::{Version, VolumeId};
 use holdfast_plant::planted;
 use holdfast_wire::control::Purge;
 use holdfast_wire::peer::{Fence, FenceRoom, Gap, Holder, Operation};
@@ -25,6 +25,15 @@ pub struct Fences {
 }
 
 impl Fences {
+    /// For a lone survivor. A fence that the silent copies may lack never becomes durable here.
+    pub fn unsettled_after(cx: &Context, settled: Version) -> Self {
+        if planted("lone-survivor-trusts-its-tail") {
+            return Self::default();
+        }
+        let stored = fence_notes::after(&cx.local.store, cx.group(), None);
+        Self { live: stored.filter(|(_, it)| it.version > settled).collect(), ..Self::default() }
+    }
+
     pub fn get(&self, cx: &Context, volume: VolumeId) -> Fence {
         let covers = |it: &&Fence| it.holder.gap().is_some_and(|gap| gap.contains(volume));
         let numbered = self.live.get(&volume).or_else(|| self.deleted.values().find(covers));
@@ -105,7 +114,7 @@ impl Fences {
         volume: VolumeId,
         change: impl FnOnce(&mut Fence),
     ) -> Option<Fence> {
-        let held = sequencer.counted().map(|progress| progress.ack.held).min().unwrap_or(0);
+        let held = sequencer.awaited().map(|progress| progress.ack.held).min().unwrap_or(0);
         self.newest.retain(|&sequence| sequence > held);
         let old = self.get(cx, volume);
         let is_new = old == Fence::default();
@@ -129,6 +138,6 @@ impl Fences {
 
 fn room(cx: &Context, sequencer: &Sequencer) -> FenceRoom {
     let is_asked = |drive| drive == cx.me() || !planted("only-the-primary-counts-notes");
-    let followers = sequencer.counted().filter(|progress| is_asked(progress.drive));
+    let followers = sequencer.awaited().filter(|progress| is_asked(progress.drive));
     followers.map(|progress| progress.ack.room_for_fences).max().unwrap_or_default()
 }

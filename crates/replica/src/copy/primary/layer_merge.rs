@@ -58,6 +58,10 @@ enum Step {
     Pausing {
         until_durable: u64,
     },
+    /// So that a copy which lacks a prune, beside a witness that has the last fence, is an old image.
+    Draining {
+        until_durable: u64,
+    },
     Ending,
 }
 
@@ -98,6 +102,9 @@ impl LayerMerger {
                 Step::Beginning if fences.is_durable(sequencer, volume) => Step::Next,
                 Step::Pausing { until_durable } if *until_durable <= sequencer.durable => {
                     Step::Next
+                }
+                Step::Draining { until_durable } if *until_durable <= sequencer.durable => {
+                    Step::Ending
                 }
                 Step::Next => match self.next(cx, sequencer) {
                     Some(step) => step,
@@ -155,7 +162,9 @@ impl LayerMerger {
             cx.local.list(group, after, Version::ZERO, Purpose::LayerMerger { id });
             return Some(Step::Listing { id });
         }
-        let Some(layer) = self.pass.next_layer else { return Some(Step::Ending) };
+        let Some(layer) = self.pass.next_layer else {
+            return Some(Step::Draining { until_durable: sequencer.last });
+        };
         self.pass = Pass { layer: Some(layer), ..Pass::default() };
         Some(Step::Pausing { until_durable: sequencer.last })
     }

@@ -6,6 +6,7 @@
 mod fences;
 mod layer_merge;
 mod layer_tasks;
+mod manager_lease;
 mod need;
 mod peering;
 mod progress;
@@ -36,6 +37,8 @@ use crate::context::{Context, Found, Rare};
 
 pub struct Primary {
     phase: Phase,
+    /// While peering is stalled with this copy as the lone survivor, it serves reads.
+    read_only: Option<Box<Serving>>,
     /// Gateways that asked while the group was peering: the highest stream of each volume.
     waiting: BTreeMap<VolumeId, Opening>,
 }
@@ -58,16 +61,24 @@ impl Primary {
     pub fn start(cx: &mut Context, above: Epoch) -> Self {
         Self {
             phase: Phase::Peering(Box::new(Peering::start(cx, above, None))),
+            read_only: None,
             waiting: BTreeMap::new(),
         }
     }
 
     pub fn resign(mut self, cx: &mut Context, closure: &Closure) {
-        if let Phase::Serving(serving) = &mut self.phase {
+        if let Some(serving) = self.serving_guests() {
             serving.close_all(cx, closure);
         }
         for Opening { lane, id, .. } in self.waiting.into_values() {
             cx.reply(lane, id, Reply::Closed(closure.clone()));
+        }
+    }
+
+    fn serving_guests(&mut self) -> Option<&mut Serving> {
+        match &mut self.phase {
+            Phase::Peering(_) => self.read_only.as_deref_mut(),
+            Phase::Serving(serving) => Some(serving),
         }
     }
 
@@ -88,6 +99,7 @@ impl Primary {
     }
 
     fn restart(&mut self, cx: &mut Context, above: Epoch) {
+        self.end_read_only(cx);
         let above = above.max(self.epoch());
         let last_attempt = match &mut self.phase {
             Phase::Peering(peering) => Some(&**peering),
@@ -101,8 +113,8 @@ impl Primary {
 
     /// The copy may no longer be following.
     pub fn lose(&mut self, cx: &mut Context, drive: DriveId) {
-        let counted = self.progress(drive).map(|progress| progress.counted);
-        match (&mut self.phase, counted) {
+        let is_awaited = self.progress(drive).map(|progress| progress.is_awaited);
+        match (&mut self.phase, is_awaited) {
             (Phase::Peering(peering), None) => peering.prepare_round().forget(drive),
             (Phase::Serving(serving), None | Some(false)) => {
                 serving.roster.dismiss(cx, &mut serving.sequencer, drive);
@@ -114,6 +126,13 @@ impl Primary {
     pub fn handle_leave(&mut self, cx: &mut Context, from: DriveId, incarnation: u64) {
         if self.progress(from).is_some_and(|progress| progress.is(from, incarnation)) {
             self.lose(cx, from);
+        } else if let Phase::Peering(peering) = &mut self.phase
+            && peering
+                .prepare_round()
+                .answer(from)
+                .is_some_and(|it| it.incarnation == Some(incarnation))
+        {
+            self.restart(cx, Epoch::ZERO);
         }
     }
 
@@ -148,12 +167,12 @@ impl Primary {
 
     pub fn handle_request(&mut self, cx: &mut Context, lane: LaneId, message: ToPrimary) {
         let id = message.stream;
-        match (&mut self.phase, Opening::asked(lane, &message)) {
-            (Phase::Serving(serving), Some(opening)) => {
+        match (self.serving_guests(), Opening::asked(lane, &message)) {
+            (Some(serving), Some(opening)) => {
                 serving.streams.open(cx, &serving.sequencer, &serving.fences, opening);
             }
-            (Phase::Serving(serving), None) => serving.handle_request(cx, lane, message),
-            (Phase::Peering(_), Some(opening)) => {
+            (Some(serving), None) => serving.handle_request(cx, lane, message),
+            (None, Some(opening)) => {
                 let highest = self.waiting.entry(id.volume).or_insert(opening);
                 if (id.claim, id.number) > (highest.id.claim, highest.id.number) {
                     *highest = opening;
@@ -161,13 +180,13 @@ impl Primary {
                     highest.scope.widen(opening.scope);
                 }
             }
-            (Phase::Peering(_), _) => cx.reply(lane, id, Reply::Closed(Closure::Reset)),
+            (None, None) => cx.reply(lane, id, Reply::Closed(Closure::Reset)),
         }
     }
 
     pub fn handle_found(&mut self, cx: &mut Context, id: u64, found: Found, damage: &mut Damage) {
-        let Phase::Serving(serving) = &mut self.phase else { return };
-        let Serving { sequencer, streams, fences, reads, layer_tasks, .. } = &mut **serving;
+        let Some(serving) = self.serving_guests() else { return };
+        let Serving { sequencer, streams, fences, reads, layer_tasks, .. } = serving;
         match (found, &mut layer_tasks.layer_merge) {
             (found, Some(layer_merge)) if layer_merge.awaits(id) => {
                 layer_merge.handle_found(cx, found, damage)
@@ -193,8 +212,15 @@ impl Primary {
 
     pub fn handle_lane_down(&mut self, cx: &mut Context, lane: LaneId) {
         self.waiting.retain(|_, opening| opening.lane != lane);
-        if let Phase::Serving(serving) = &mut self.phase {
+        if let Some(serving) = self.serving_guests() {
             serving.streams.close_all(cx, Some(lane), &Closure::Reset);
+        }
+    }
+
+    pub fn handle_lease(&mut self, nonce: u64) {
+        let lease = self.read_only.as_mut().and_then(|it| it.sequencer.manager_lease.as_mut());
+        if let Some(lease) = lease {
+            lease.handle_grant(nonce);
         }
     }
 
@@ -215,34 +241,58 @@ impl Primary {
     pub fn advance(&mut self, cx: &mut Context, damage: &Damage) {
         if let Phase::Peering(peering) = &mut self.phase {
             match peering.advance(cx) {
-                Outcome::Pending => {}
+                Outcome::Pending => self.review_read_only(cx),
                 Outcome::Restart => self.restart(cx, Epoch::ZERO),
                 Outcome::Activated(activated) => {
                     self.serve(cx, Sequencer::new(cx.now(), activated))
                 }
             }
         }
-        if let Phase::Serving(serving) = &mut self.phase {
+        if let Some(serving) = self.serving_guests() {
             serving.advance(cx, damage);
         }
     }
 
-    fn serve(&mut self, cx: &mut Context, sequencer: Sequencer) {
+    fn serve(&mut self, cx: &mut Context, mut sequencer: Sequencer) {
         tracing::debug!(group = %cx.group(), epoch = ?sequencer.epoch, "serving");
-        let (mut streams, fences, reads, layer_tasks): (Streams, _, _, _) = Default::default();
+        self.end_read_only(cx);
+        // A witness proves nothing of an epoch until it holds one of its operations.
+        if !cx.route.record.witnesses.is_empty() {
+            sequencer.sound_out(cx);
+        }
+        self.phase = Phase::Serving(self.let_guests_in(cx, sequencer, Fences::default()));
+        cx.shared.post.has_news = true;
+    }
+
+    fn review_read_only(&mut self, cx: &mut Context) {
+        let Phase::Peering(peering) = &self.phase else { return };
+        let Some(own) = peering.as_lone_survivor(cx) else { return self.end_read_only(cx) };
+        if self.read_only.is_none() {
+            cx.count(Rare::ServedReadsAlone);
+            let sequencer = Sequencer::read_only(cx.now(), peering.epoch, own.lineage.clone());
+            let fences = Fences::unsettled_after(cx, own.settled);
+            self.read_only = Some(self.let_guests_in(cx, sequencer, fences));
+        }
+    }
+
+    fn end_read_only(&mut self, cx: &mut Context) {
+        if let Some(mut serving) = self.read_only.take() {
+            serving.close_all(cx, &Closure::Reset);
+        }
+    }
+
+    fn let_guests_in(
+        &mut self,
+        cx: &mut Context,
+        sequencer: Sequencer,
+        fences: Fences,
+    ) -> Box<Serving> {
+        let (mut streams, reads, layer_tasks): (Streams, _, _) = Default::default();
         for opening in std::mem::take(&mut self.waiting).into_values() {
             streams.open(cx, &sequencer, &fences, opening);
         }
         let roster = Roster::new(cx);
-        self.phase = Phase::Serving(Box::new(Serving {
-            sequencer,
-            streams,
-            fences,
-            reads,
-            layer_tasks,
-            roster,
-        }));
-        cx.shared.post.has_news = true;
+        Box::new(Serving { sequencer, streams, fences, reads, layer_tasks, roster })
     }
 
     /// Runs timers, and says whether any of them is close.
@@ -250,7 +300,7 @@ impl Primary {
         match &mut self.phase {
             Phase::Peering(peering) => peering.tick(cx),
             Phase::Serving(it)
-                if it.sequencer.counted().any(|progress| cx.suspects(progress.drive)) =>
+                if it.sequencer.awaited().any(|progress| cx.suspects(progress.drive)) =>
             {
                 self.restart(cx, Epoch::ZERO);
             }
@@ -278,7 +328,7 @@ impl Serving {
             Request::Open { .. } => return,
             Request::Write(write) => return streams.write(cx, lane, stream, write),
             Request::Locate { .. } => {
-                return cx.reply(lane, stream, Reply::Located(cx.route.clone()));
+                return cx.reply(lane, stream, Reply::Located(Box::new(cx.route.clone())));
             }
             Request::Read { epoch, read } => match streams.addressed(cx, lane, stream, epoch) {
                 Some(_) => (Right::OpenStream, read),

@@ -97,7 +97,7 @@ impl Need {
         let is_crowded = || {
             let is_modest = objects_added < (cx.local.store.layout().max_objects >> 12).max(MODEST);
             let refuses = |ack: Ack| if is_modest { ack.is_overcrowded } else { ack.is_crowded };
-            sequencer.counted().any(|progress| refuses(progress.ack))
+            sequencer.awaited().any(|progress| refuses(progress.ack))
                 && !planted("markers-fill-the-directory")
         };
         match self {

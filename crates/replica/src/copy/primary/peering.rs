@@ -2,12 +2,12 @@
 //! copy. docs/protocol.md numbers the steps.
 //!
 //! Invariant: only [`Outcome::Activated`] lets a group serve, and it needs every counted copy of a
-//! closed vote to have durably activated this epoch.
+//! closed vote to have durably activated this epoch, and every witness to be following it.
 
 use holdfast_block::{DriveId, Epoch, Time};
 use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
-use holdfast_wire::peer::{Ack, Follow, Lineage, Order};
+use holdfast_wire::peer::{Ack, Follow, Lineage, Order, ReplicaInfo};
 
 use super::progress::FollowerProgress;
 use crate::context::{Context, Rare};
@@ -36,9 +36,39 @@ pub struct Peering {
 struct Syncing {
     follow: Follow,
     followers: Vec<FollowerProgress>,
-    /// The counted copies that are left out have yet to be dropped.
-    is_recruiting: bool,
+    aim: Aim,
+    started: Time,
     enough_ready_since: Option<Time>,
+}
+
+/// All but the first leave counted copies out, so they end in another round of peering.
+#[derive(Clone, Copy, PartialEq)]
+enum Aim {
+    Serve,
+    Recruit(DriveId),
+    RollForward,
+}
+
+impl Syncing {
+    /// A witness that is a member catches up while the group serves.
+    fn follow_for(&self, cx: &Context, drive: DriveId) -> Follow {
+        match self.is_witness(cx, drive) {
+            true => Follow { background: true, may_object: false, ..self.follow.clone() },
+            false => self.follow.clone(),
+        }
+    }
+
+    fn is_witness(&self, cx: &Context, drive: DriveId) -> bool {
+        self.aim == Aim::Serve && cx.route.record.is_witness(drive)
+    }
+
+    /// A witness has nothing to sync and nothing to flush, so it only has to have answered.
+    fn unready(&self, cx: &Context) -> Vec<DriveId> {
+        let is_ready = |it: &&FollowerProgress| {
+            it.ack.ready || (self.is_witness(cx, it.drive) && it.ack.serial > 0)
+        };
+        self.followers.iter().filter(|it| !is_ready(it)).map(|it| it.drive).collect()
+    }
 }
 
 /// Proof that an epoch may serve.
@@ -88,6 +118,14 @@ impl Peering {
         self.stall.clone().or_else(|| self.config_proposal.stall(cx)).or(self.earlier_stall.clone())
     }
 
+    /// What this copy knows of itself, if it is proven to hold every saved write but has nobody to
+    /// write with.
+    pub fn as_lone_survivor(&self, cx: &Context) -> Option<&ReplicaInfo> {
+        let Some(Stall::NoSecondCopy { survivor, .. }) = self.stall else { return None };
+        let answer = self.prepare_round.answer(survivor)?;
+        (survivor == cx.me() && !cx.route.record.open_vote).then_some(&answer.info)
+    }
+
     /// If the copy has promised too much to take this epoch, returns what it has promised.
     pub fn handle_answer(&mut self, nonce: u64, answer: Answer) -> Option<Epoch> {
         if !self.prepare_round.asked(nonce) || self.epoch.round > LAST_ROUND {
@@ -121,10 +159,13 @@ impl Peering {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.prepare_round.tick(cx);
-        let Some(Syncing { follow, followers, .. }) = &mut self.syncing else { return };
-        for progress in followers.iter_mut().filter(|progress| !progress.ack.ready) {
-            if progress.needs_prod(cx.now(), cx.timing().retry()) {
-                progress.order(cx, self.epoch, Order::Follow(follow.clone()));
+        let Some(syncing) = &mut self.syncing else { return };
+        for drive in syncing.unready(cx) {
+            let follow = syncing.follow_for(cx, drive);
+            if let Some(progress) = syncing.followers.iter_mut().find(|it| it.drive == drive)
+                && progress.needs_prod(cx.now(), cx.timing().retry())
+            {
+                progress.order(cx, self.epoch, Order::Follow(follow));
             }
         }
     }
@@ -152,39 +193,62 @@ impl Peering {
             self.damaged.push(syncing.follow.source);
             return Outcome::Restart;
         }
-        let ready: Vec<_> = syncing
-            .followers
-            .iter()
-            .filter(|progress| progress.ack.ready)
-            .map(|progress| progress.drive)
-            .collect();
-        let all_ready = ready.len() == syncing.followers.len();
-        if syncing.is_recruiting {
-            // A copy that returns is quicker than a recruit that is still being filled.
-            let has_returned = !matches!(
-                self.prepare_round.verdict(cx),
-                None | Some(Verdict::Recruit { .. } | Verdict::Stalled(_))
-            );
-            return if all_ready || has_returned { Outcome::Restart } else { Outcome::Pending };
+        let unready = syncing.unready(cx);
+        if syncing.aim != Aim::Serve {
+            return if unready.is_empty() { Outcome::Restart } else { self.await_sync(cx) };
         }
-        if all_ready && cx.route.record.open_vote {
+        if !unready.is_empty() {
+            self.drop_if_late(cx, &unready);
+        } else if cx.route.record.open_vote {
             self.config_proposal.close_vote(cx);
-        } else if all_ready {
+        } else {
             let Syncing { follow, followers, .. } = self.syncing.take().expect("checked above");
-            return Outcome::Activated(Activated {
-                epoch: self.epoch,
-                lineage: follow.lineage,
-                followers,
-            });
-        } else if cx.route.record.suffices(&ready) {
-            // A copy is late only by comparison, so a cluster that is slow all over drops nobody.
-            let since = *syncing.enough_ready_since.get_or_insert(cx.now());
-            let others_took = (since - self.prepare_round.started).min(cx.timing().patience());
-            if cx.now() - since > cx.timing().silence.max(others_took) {
-                self.config_proposal.recount(cx, ready, Rare::LateCopyDropped);
-            }
+            let (epoch, lineage) = (self.epoch, follow.lineage);
+            return Outcome::Activated(Activated { epoch, lineage, followers });
         }
         Outcome::Pending
+    }
+
+    /// While a recruit is being filled, or the authority is rolling forward.
+    fn await_sync(&mut self, cx: &mut Context) -> Outcome {
+        let Some(Syncing { aim, started, follow, .. }) = &self.syncing else {
+            return Outcome::Pending;
+        };
+        match (*aim, self.prepare_round.verdict(cx)) {
+            // A copy has returned, which is quicker.
+            (_, Some(Verdict::Proceed { .. } | Verdict::Recount { .. })) => Outcome::Restart,
+            (Aim::RollForward, _) if self.prepare_round.answer(follow.source).is_none() => {
+                Outcome::Restart
+            }
+            // A recruit that has much to pull does so as a witness, while the group serves.
+            (Aim::Recruit(recruit), Some(Verdict::Recruit { .. }))
+                if cx.now() - *started > cx.timing().silence && !cx.route.record.open_vote =>
+            {
+                let counted = vec![follow.source];
+                let witnesses = self.prepare_round.witnesses_for(cx, &counted, Some(recruit), &[]);
+                if let Some(witnesses) = witnesses {
+                    self.config_proposal.recount(cx, counted, witnesses, Rare::RecruitMadeWitness);
+                }
+                Outcome::Pending
+            }
+            _ => Outcome::Pending,
+        }
+    }
+
+    /// A copy is late only by comparison, so a cluster that is slow all over drops nobody.
+    fn drop_if_late(&mut self, cx: &mut Context, unready: &[DriveId]) {
+        let record = &cx.route.record;
+        let ready: Vec<_> = record.counted().filter(|drive| !unready.contains(drive)).collect();
+        let Some(syncing) = self.syncing.as_mut().filter(|_| record.suffices(&ready)) else {
+            return;
+        };
+        let since = *syncing.enough_ready_since.get_or_insert(cx.now());
+        let others_took = (since - self.prepare_round.started).min(cx.timing().patience());
+        if cx.now() - since > cx.timing().silence.max(others_took)
+            && let Some(witnesses) = self.prepare_round.witnesses_for(cx, &ready, None, unready)
+        {
+            self.config_proposal.recount(cx, ready, witnesses, Rare::LateCopyDropped);
+        }
     }
 
     fn act_on_verdict(&mut self, cx: &mut Context) {
@@ -196,49 +260,80 @@ impl Peering {
             Verdict::Proceed { authority } => {
                 let (record, answers) = (&cx.route.record, self.prepare_round.standings());
                 match votes::source(record, &answers, authority, &self.damaged) {
-                    Ok(source) => self.sync(cx, source, record.counted().collect(), false),
+                    Ok(source) => self.sync(
+                        cx,
+                        self.follow_whole(source),
+                        record.awaited().collect(),
+                        Aim::Serve,
+                    ),
                     Err(stall) => self.stall = Some(stall),
                 }
             }
             Verdict::Recruit { authority, recruit } => {
                 cx.count(Rare::SecondCopyRecruited);
-                self.sync(cx, sole(authority), vec![authority, recruit], true);
+                let follow = self.follow_whole(sole(authority));
+                self.sync(cx, follow, vec![authority, recruit], Aim::Recruit(recruit));
+            }
+            Verdict::RollForward { authority, second } if self.damaged.contains(&second) => {
+                self.stall = Some(Stall::NewestIsDamaged { intact: authority });
+            }
+            Verdict::RollForward { authority, second } => {
+                cx.count(Rare::RolledForward);
+                let follow = self.follow_second(authority, second);
+                self.sync(cx, follow, vec![authority], Aim::RollForward);
             }
             Verdict::Recount { counted } if planted("serves-before-the-swap") => {
                 let heard =
                     counted.into_iter().filter(|&drive| self.prepare_round.answer(drive).is_some());
-                self.sync(cx, sole(cx.me()), heard.collect(), false);
+                self.sync(cx, self.follow_whole(sole(cx.me())), heard.collect(), Aim::Serve);
             }
             Verdict::Recount { counted } => {
-                self.config_proposal.recount(cx, counted, Rare::AbsentCopyDropped);
+                if let Some(witnesses) = self.prepare_round.witnesses_for(cx, &counted, None, &[]) {
+                    self.config_proposal.recount(cx, counted, witnesses, Rare::AbsentCopyDropped);
+                }
             }
             Verdict::Stalled(stall) => self.stall = Some(stall),
         }
         if let Some(stall) = self.stall.as_ref().filter(|_| self.stall != last_stall) {
             cx.count(Rare::StalledForVotes);
+            cx.shared.post.has_news = true;
             tracing::warn!(group = %cx.group(), ?stall, "the group cannot serve");
         }
     }
 
-    fn sync(&mut self, cx: &mut Context, source: Source, crew: Vec<DriveId>, is_recruiting: bool) {
-        let Source { drive: source, has_fallback_source: may_object } = source;
-        let answer =
-            |drive| self.prepare_round.answer(drive).expect("a verdict names only those heard");
-        let lineage = answer(source).info.lineage.clone();
-        let follow = Follow {
-            source,
-            lineage,
+    fn follow_whole(&self, Source { drive, has_fallback_source }: Source) -> Follow {
+        Follow {
+            source: drive,
+            lineage: self.answer(drive).info.lineage.clone(),
             after: 0,
             background: false,
-            may_object,
+            may_object: has_fallback_source,
             may_use_headroom: true,
-        };
-        let progress = |drive| {
-            let incarnation = answer(drive).incarnation.expect("only promises are recorded");
-            FollowerProgress::offer(cx, self.epoch, drive, incarnation, follow.clone())
-        };
-        let followers = crew.into_iter().map(progress).collect();
+            roll_forward: None,
+        }
+    }
+
+    fn follow_second(&self, authority: DriveId, second: DriveId) -> Follow {
+        let own = self.follow_whole(Source { drive: authority, has_fallback_source: false });
+        let Answer { incarnation, info, .. } = self.answer(second);
+        let lineage = own.lineage.extended_to(info.head);
+        Follow { source: second, lineage, roll_forward: *incarnation, ..own }
+    }
+
+    fn answer(&self, drive: DriveId) -> &Answer {
+        self.prepare_round.answer(drive).expect("a verdict names only those heard")
+    }
+
+    fn sync(&mut self, cx: &mut Context, follow: Follow, crew: Vec<DriveId>, aim: Aim) {
+        let (started, followers) = (cx.now(), Vec::new());
+        let mut syncing = Syncing { follow, followers, aim, started, enough_ready_since: None };
+        for drive in crew {
+            let incarnation = self.answer(drive).incarnation.expect("only promises are recorded");
+            let follow = syncing.follow_for(cx, drive);
+            let progress = FollowerProgress::offer(cx, self.epoch, drive, incarnation, follow);
+            syncing.followers.push(progress);
+        }
         self.config_proposal = ConfigProposal::default();
-        self.syncing = Some(Syncing { follow, followers, is_recruiting, enough_ready_since: None });
+        self.syncing = Some(syncing);
     }
 }

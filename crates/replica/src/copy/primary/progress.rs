@@ -13,7 +13,8 @@ use crate::context::Context;
 pub struct FollowerProgress {
     pub drive: DriveId,
     pub incarnation: u64,
-    pub counted: bool,
+    /// Writes wait for it: it is a counted copy or a witness.
+    pub is_awaited: bool,
     pub ack: Ack,
     /// Of the credits.
     pub spent: u64,
@@ -38,7 +39,7 @@ impl FollowerProgress {
         let progress = Self {
             drive,
             incarnation,
-            counted: cx.route.record.counts(drive),
+            is_awaited: cx.route.record.awaits(drive),
             ack: Ack { held: follow.after, durable: follow.after, ..Ack::default() },
             spent: 0,
             wanted: 0,

@@ -1,5 +1,5 @@
 //! Who should be counted, judged while the group serves: bring absent members back, drop a copy
-//! that holds the others up or is excused, and hand the group back to its first member.
+//! that holds the others up or is excused, keep a witness while a copy is out, and hand the group back to its first member.
 //!
 //! Invariant: this only proposes. A counted copy is waited for until the record says otherwise,
 //! and a copy is slow only by comparison with two others, so a busy cluster drops nobody.
@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, Time};
+use holdfast_map::COPIES;
 use holdfast_plant::planted;
 use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::Follow;
@@ -16,7 +17,7 @@ use super::progress::FollowerProgress;
 use super::sequencer::Sequencer;
 use crate::context::{Context, Rare};
 use crate::copy::config_proposal::ConfigProposal;
-use crate::copy::prepare_round::{self, Answer, Question};
+use crate::copy::prepare_round::{self, Answer, PrepareRound, Question};
 
 /// A copy is slow if it takes this many times as long as the others.
 const SLOW_FACTOR: u32 = 4;
@@ -25,11 +26,13 @@ const MAX_JOINER_LAG: u64 = 8192;
 
 pub struct Roster {
     joiners: BTreeMap<DriveId, Joiner>,
+    /// Finds out which drives are fit to be witnesses.
+    poll: Option<PrepareRound>,
     config_proposal: ConfigProposal,
     last_tick: Time,
 }
 
-/// An uncounted member.
+/// An uncounted member. If it is a witness, it has followed since the epoch began.
 #[derive(Default)]
 struct Joiner {
     invitation: Option<u64>,
@@ -45,11 +48,17 @@ impl Roster {
         let uncounted = record.members.iter().filter(|it| it.counted_since.is_none());
         let wanted = uncounted.filter(|member| !record.excused.contains(&member.drive));
         let joiners = wanted.map(|member| (member.drive, Joiner::default())).collect();
-        Self { joiners, config_proposal: ConfigProposal::default(), last_tick: cx.now() }
+        Self {
+            joiners,
+            poll: None,
+            config_proposal: ConfigProposal::default(),
+            last_tick: cx.now(),
+        }
     }
 
     pub fn is_busy(&self, sequencer: &Sequencer) -> bool {
-        sequencer.followers.iter().any(|progress| !progress.counted || !progress.debt.is_zero())
+        let is_joining = |progress: &FollowerProgress| self.joiners.contains_key(&progress.drive);
+        sequencer.followers.iter().any(|progress| is_joining(progress) || !progress.debt.is_zero())
     }
 
     /// If the copy has promised too much to take this epoch, returns what it has promised.
@@ -58,8 +67,13 @@ impl Roster {
         cx: &mut Context,
         sequencer: &mut Sequencer,
         nonce: u64,
-        Answer { drive, incarnation, info }: Answer,
+        answer: Answer,
     ) -> Option<Epoch> {
+        if let Some(poll) = self.poll.as_mut().filter(|poll| poll.asked(nonce)) {
+            poll.record(answer);
+            return None;
+        }
+        let Answer { drive, incarnation, info } = answer;
         let joiner = self.joiners.get_mut(&drive)?;
         joiner.invitation.take_if(|invitation| *invitation == nonce)?;
         let Some(incarnation) = incarnation else { return Some(info.promised) };
@@ -67,15 +81,14 @@ impl Roster {
             cx.count(Rare::FlappingDamped);
             return None;
         }
-        let (lineage, after) = (sequencer.lineage(), sequencer.last);
-        let may_use_headroom = cx.local.headroom() != Headroom::Enough;
         let follow = Follow {
             source: cx.me(),
-            lineage,
-            after,
+            lineage: sequencer.lineage(),
+            after: sequencer.last,
             background: true,
             may_object: false,
-            may_use_headroom,
+            may_use_headroom: cx.local.headroom() != Headroom::Enough,
+            roll_forward: None,
         };
         sequencer.followers.push(FollowerProgress::offer(
             cx,
@@ -91,7 +104,7 @@ impl Roster {
     pub fn dismiss(&mut self, cx: &mut Context, sequencer: &mut Sequencer, drive: DriveId) {
         if let Some(joiner) = self.joiners.get_mut(&drive)
             && let Some(progress) =
-                sequencer.followers.iter().position(|progress| progress.drive == drive)
+                sequencer.followers.iter().position(|it| it.drive == drive && !it.is_awaited)
         {
             cx.count(Rare::JoinerDismissed);
             sequencer.followers.remove(progress);
@@ -108,33 +121,70 @@ impl Roster {
         for drive in self.joiners.keys().copied().collect::<Vec<_>>() {
             self.tend_joiner(cx, sequencer, drive);
         }
-        let is_slow = |progress: &FollowerProgress| progress.debt > cx.timing().silence;
-        let keeping: Vec<_> = sequencer
-            .counted()
-            .filter(|progress| !is_slow(progress))
-            .map(|progress| progress.drive)
-            .collect();
-        let joining = self.joiners.iter().filter(|(_, it)| it.has_passed).map(|(&drive, _)| drive);
-        let record = &cx.route.record;
-        let first = record.members[0].drive;
+        self.poll.take_if(|poll| poll.is_stale(cx));
+        if let Some(poll) = &mut self.poll {
+            poll.tick(cx);
+        }
+        let is_slow = |progress: &&FollowerProgress| progress.debt > cx.timing().silence;
+        let slow: Vec<_> = sequencer.awaited().filter(is_slow).map(|it| it.drive).collect();
 
-        if keeping.len() < sequencer.counted().count() && record.suffices(&keeping) {
-            self.config_proposal.recount(cx, keeping, Rare::SlowCopyDropped);
-        } else if joining.clone().next().is_some() {
-            let counted = cx.route.record.counted().chain(joining).collect();
-            self.config_proposal.recount(cx, counted, Rare::JoinerCounted);
-        } else if let Some(staying) = without_excused(cx, sequencer) {
-            self.config_proposal.recount(cx, staying, Rare::ExcusedCopyDropped);
-        } else if first != cx.me()
-            && !record.excused.contains(&first)
-            && !cx.local.stand_ins.stays(cx.now(), record.id)
-            && sequencer
-                .counted()
-                .any(|progress| progress.drive == first && progress.debt.is_zero())
-            && cx.now() - sequencer.started > cx.timing().silence
-        {
+        if let Some((counted, why)) = self.better_count(cx, sequencer, &slow) {
+            if let Some(witnesses) = self.witnesses_for(cx, &counted, &slow) {
+                self.config_proposal.recount(cx, counted, witnesses, why);
+            }
+        } else if let Some(witnesses) = self.better_witnesses(cx, &slow) {
+            let counted = cx.route.record.counted().collect();
+            self.config_proposal.recount(cx, counted, witnesses, Rare::WitnessChanged);
+        } else if let Some(first) = rightful_primary(cx, sequencer) {
             self.config_proposal.hand_over(cx, first, Rare::PrimaryHandedBack);
         }
+    }
+
+    /// The copies to count instead, and why.
+    fn better_count(
+        &self,
+        cx: &Context,
+        sequencer: &Sequencer,
+        slow: &[DriveId],
+    ) -> Option<(Vec<DriveId>, Rare)> {
+        let record = &cx.route.record;
+        let keeping: Vec<_> = record.counted().filter(|drive| !slow.contains(drive)).collect();
+        let joining = self.joiners.iter().filter(|(_, it)| it.has_passed).map(|(&drive, _)| drive);
+        if keeping.len() < record.counted().count() && record.suffices(&keeping) {
+            Some((keeping, Rare::SlowCopyDropped))
+        } else if joining.clone().next().is_some() {
+            Some((record.counted().chain(joining).collect(), Rare::JoinerCounted))
+        } else {
+            Some((without_excused(cx, sequencer)?, Rare::ExcusedCopyDropped))
+        }
+    }
+
+    /// The witnesses to name instead, if one is missing, slow or excused.
+    fn better_witnesses(&mut self, cx: &mut Context, slow: &[DriveId]) -> Option<Vec<DriveId>> {
+        let record = &cx.route.record;
+        let is_short = record.awaited().count() < COPIES
+            && record.pure_standbys().any(|drive| !record.is_witness(drive));
+        let is_unfit = |drive| slow.contains(&drive) || record.excused.contains(&drive);
+        if !is_short && !record.witnesses().any(is_unfit) {
+            return None;
+        }
+        let witnesses = self.witnesses_for(cx, &record.counted().collect::<Vec<_>>(), slow)?;
+        let is_same = witnesses.len() == record.witnesses.len()
+            && witnesses.iter().all(|&drive| record.is_witness(drive));
+        (!is_same).then_some(witnesses)
+    }
+
+    fn witnesses_for(
+        &mut self,
+        cx: &mut Context,
+        counted: &[DriveId],
+        slow: &[DriveId],
+    ) -> Option<Vec<DriveId>> {
+        if counted.len() >= COPIES {
+            return Some(Vec::new());
+        }
+        let start = || PrepareRound::start(cx, Question::Poll { adrift: false });
+        self.poll.get_or_insert_with(start).witnesses_for(cx, counted, None, slow)
     }
 
     fn tend_joiner(&mut self, cx: &mut Context, sequencer: &mut Sequencer, drive: DriveId) {
@@ -149,7 +199,7 @@ impl Roster {
             }
             return;
         };
-        if progress.debt > tolerance || cx.suspects(drive) {
+        if !progress.is_awaited && (progress.debt > tolerance || cx.suspects(drive)) {
             return self.dismiss(cx, sequencer, drive);
         }
         if progress.ack.ready {
@@ -166,14 +216,27 @@ impl Roster {
     }
 }
 
+/// The first member, if it is time to hand the group back to it.
+fn rightful_primary(cx: &Context, sequencer: &Sequencer) -> Option<DriveId> {
+    let record = &cx.route.record;
+    let first = record.members[0].drive;
+    let is_due = first != cx.me()
+        && record.counts(first)
+        && !record.excused.contains(&first)
+        && !cx.local.stand_ins.stays(cx.now(), record.id)
+        && sequencer.awaited().any(|progress| progress.drive == first && progress.debt.is_zero())
+        && cx.now() - sequencer.started > cx.timing().silence;
+    is_due.then_some(first)
+}
+
 /// The copies to count instead, if some are excused and the others are all keeping up.
 fn without_excused(cx: &Context, sequencer: &Sequencer) -> Option<Vec<DriveId>> {
     let record = &cx.route.record;
     if !record.excused.iter().any(|&drive| record.counts(drive)) || planted("excuse-ignored") {
         return None;
     }
-    let staying =
-        || sequencer.counted().filter(|progress| !record.excused.contains(&progress.drive));
+    let stays = |drive| record.counts(drive) && !record.excused.contains(&drive);
+    let staying = || sequencer.awaited().filter(|progress| stays(progress.drive));
     let drives: Vec<_> = staying().map(|progress| progress.drive).collect();
     (record.suffices(&drives) && staying().all(|progress| progress.debt.is_zero()))
         .then_some(drives)
@@ -190,7 +253,7 @@ fn charge_debts(cx: &Context, sequencer: &mut Sequencer, elapsed: Duration) {
     let last = sequencer.last;
     for progress in &mut sequencer.followers {
         // An uncounted copy holds the group up only by withholding room.
-        let is_hindrance = !progress.counted
+        let is_hindrance = !progress.is_awaited
             && (progress.ack.credits < progress.wanted
                 || last - progress.ack.durable > MAX_JOINER_LAG);
         progress.debt = if is_hindrance || slow == Some(progress.drive) {

@@ -1,16 +1,17 @@
 //! Numbering an epoch's operations, and knowing how far every counted copy has got with them.
 //!
 //! Invariant: an operation gets its number only when every follower has room for it, and it is
-//! held, or durable, only when it is so on every counted copy.
+//! held, or durable, only when it is so on every counted copy and every witness.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, LayerId, ObjectKey, Time, Version, VolumeId};
-use holdfast_map::MapVersion;
+use holdfast_map::{MIN_COUNTED, MapVersion};
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Ack, AppendHeader, Lineage, Operation, Order, Room};
 
+use super::manager_lease::ManagerLease;
 use super::peering::Activated;
 use super::progress::FollowerProgress;
 use crate::config::LEASE;
@@ -38,6 +39,8 @@ pub struct Sequencer {
     lease_asked: Option<Time>,
     /// As of the last `Append`.
     map_version: Option<MapVersion>,
+    /// Only a lone survivor has one. It has no followers, and numbers nothing.
+    pub manager_lease: Option<ManagerLease>,
 }
 
 /// Whom to tell about an operation.
@@ -83,11 +86,24 @@ impl Sequencer {
             latency: Duration::ZERO,
             lease_asked: None,
             map_version: None,
+            manager_lease: None,
         }
     }
 
-    pub fn counted(&self) -> impl Iterator<Item = &FollowerProgress> {
-        self.followers.iter().filter(|progress| progress.counted)
+    pub fn read_only(now: Time, epoch: Epoch, lineage: Lineage) -> Self {
+        let manager_lease = Some(ManagerLease::default());
+        Self {
+            manager_lease,
+            ..Self::new(now, Activated { epoch, lineage, followers: Vec::new() })
+        }
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.manager_lease.is_some()
+    }
+
+    pub fn awaited(&self) -> impl Iterator<Item = &FollowerProgress> {
+        self.followers.iter().filter(|progress| progress.is_awaited)
     }
 
     fn version(&self, sequence: u64) -> Version {
@@ -107,12 +123,12 @@ impl Sequencer {
     }
 
     pub fn room(&self) -> Room {
-        self.counted().map(|progress| progress.ack.room).max().unwrap_or_default()
+        self.awaited().map(|progress| progress.ack.room).max().unwrap_or_default()
     }
 
     /// `None` while every counted copy has plenty of room.
     pub fn reserve_share(&self) -> Option<u64> {
-        self.counted().filter_map(|progress| progress.ack.reserve_share).min()
+        self.awaited().filter_map(|progress| progress.ack.reserve_share).min()
     }
 
     /// Whether an object exists in its layer or any down to `lowest`, or will once this copy has
@@ -130,7 +146,7 @@ impl Sequencer {
     /// Whether an operation with this much data can be numbered now. If not, asks for the room.
     pub fn make_room(&mut self, cx: &mut Context, blocks: u64) -> bool {
         let header = self.header(cx);
-        let mut fits = self.in_flight.len() < MAX_IN_FLIGHT;
+        let mut fits = self.in_flight.len() < MAX_IN_FLIGHT && !self.is_read_only();
         for progress in self.followers.iter_mut().filter(|progress| !progress.has_room_for(blocks))
         {
             fits = false;
@@ -149,6 +165,7 @@ impl Sequencer {
             self.last,
             "the numbering has a gap"
         );
+        assert!(self.awaited().count() >= MIN_COUNTED, "a write was numbered for one drive");
         self.last += 1;
         let (mut header, blocks) = (self.header(cx), operation.data_blocks());
         if std::mem::replace(&mut self.map_version, header.map_version) == header.map_version {
@@ -175,7 +192,7 @@ impl Sequencer {
             if progress.ack.durable + 1 == self.last {
                 progress.quiet_since = cx.now();
             }
-            let report_held = report_held && progress.counted;
+            let report_held = report_held && progress.is_awaited;
             progress.order(cx, self.epoch, Order::Append { header, operation, report_held });
         }
         self.last
@@ -183,7 +200,7 @@ impl Sequencer {
 
     /// Gives every drive something to flush, if there is nothing, so that they can be compared.
     pub fn sound_out(&mut self, cx: &mut Context) {
-        if self.is_idle() {
+        if self.is_idle() && !self.is_read_only() {
             self.append(cx, Operation::Nothing, Origin::Group);
         }
     }
@@ -208,7 +225,7 @@ impl Sequencer {
         }
         progress.handle_ack(now, ack);
         self.twice_durable = self.twice_durable.max(self.durable);
-        while self.counted().filter(|progress| progress.ack.durable > self.twice_durable).count()
+        while self.awaited().filter(|progress| progress.ack.durable > self.twice_durable).count()
             >= 2
         {
             self.in_flight[(self.twice_durable - self.durable) as usize].twice_durable_at =
@@ -220,7 +237,7 @@ impl Sequencer {
     /// The next operation that every counted copy has come to hold.
     pub fn next_held(&mut self) -> Option<Origin> {
         self.held = self.held.max(self.durable);
-        if !self.counted().all(|progress| progress.ack.held > self.held) {
+        if self.held == self.last || self.awaited().any(|progress| progress.ack.held <= self.held) {
             return None;
         }
         assert!(self.held < self.last, "no copy holds what has no number");
@@ -231,11 +248,14 @@ impl Sequencer {
     /// The next operation that every counted copy has durably flushed.
     pub fn next_durable(&mut self, cx: &Context) -> Option<Origin> {
         let has_it = |progress: &FollowerProgress| {
+            if planted("witness-not-awaited") && cx.route.record.is_witness(progress.drive) {
+                return true;
+            }
             progress.ack.durable > self.durable
                 || (planted("fastest-two-are-enough") && self.twice_durable > self.durable)
                 || (planted("flush-on-primary-barrier-alone") && progress.drive != cx.me())
         };
-        if !self.counted().all(has_it) {
+        if !self.awaited().all(has_it) {
             return None;
         }
         let done = self.in_flight.pop_front()?;
@@ -246,7 +266,7 @@ impl Sequencer {
 
     pub fn straggler(&self, now: Time) -> Option<Straggler> {
         let oldest = self.in_flight.front()?;
-        let progress = self.counted().find(|progress| progress.ack.durable <= self.durable)?;
+        let progress = self.awaited().find(|progress| progress.ack.durable <= self.durable)?;
         let others_done = oldest.twice_durable_at?;
         Some(Straggler {
             drive: progress.drive,
@@ -257,14 +277,21 @@ impl Sequencer {
 
     /// Whether no later epoch can have let another gateway in. Renews the lease in good time.
     pub fn holds_lease(&mut self, cx: &mut Context) -> bool {
-        let confirmed = self.counted().map(|progress| progress.ack.echo).min().flatten();
-        let age = confirmed.map_or(Duration::MAX, |sent| cx.now() - Time(sent));
+        let confirmed = match &self.manager_lease {
+            Some(_) if planted("lone-survivor-needs-no-lease") => return true,
+            Some(lease) => lease.confirmed,
+            None => self.awaited().map(|progress| progress.ack.echo).min().flatten().map(Time),
+        };
+        let age = confirmed.map_or(Duration::MAX, |sent| cx.now() - sent);
         let is_asking = self.lease_asked.is_some_and(|at| cx.now() - at < cx.timing().retry());
         if age > LEASE / 2 && !is_asking {
             self.lease_asked = Some(cx.now());
             let header = self.header(cx);
-            for progress in self.counted() {
+            for progress in self.awaited() {
                 progress.confirm(cx, self.epoch, header);
+            }
+            if let Some(lease) = &mut self.manager_lease {
+                lease.ask(cx);
             }
         }
         age < LEASE || planted("reads-without-lease")
@@ -280,7 +307,7 @@ impl Sequencer {
                 || progress.ack.credits < progress.wanted
                 || progress.ack.room != Room::Plenty
                 || progress.told_settled < header.settled
-                || !progress.counted;
+                || !progress.is_awaited;
             let span = if owes { cx.timing().heartbeat } else { cx.timing().idle_check() };
             // Idle groups must not sit on the last of a drive's room. One that waits for another
             // copy's grant keeps its own until the next prod.

@@ -111,7 +111,7 @@ impl Stream {
             Holder::Gateway(fenced) if fenced == claim => {
                 if fences.is_durable(sequencer, volume) || planted("fence-not-awaited") {
                     self.state = State::Open;
-                    self.reply(cx, Reply::Opened { epoch: sequencer.epoch });
+                    self.reply(cx, opened(sequencer));
                 }
             }
             // Only the generation that yielded is known to have stopped reading.
@@ -193,7 +193,7 @@ impl Streams {
                 match stream.state {
                     State::Fencing if stream.id == id => return,
                     State::Open if stream.id == id => {
-                        return stream.reply(cx, Reply::Opened { epoch: sequencer.epoch });
+                        return stream.reply(cx, opened(sequencer));
                     }
                     _ => Closure::Reset,
                 }
@@ -399,6 +399,18 @@ impl Streams {
             self.to_report.push(volume);
         }
         Some(stream)
+    }
+}
+
+fn opened(sequencer: &Sequencer) -> Reply {
+    let epoch = sequencer.epoch;
+    if planted("lone-survivor-answers-flushes") {
+        return Reply::Opened { epoch };
+    }
+    if sequencer.is_read_only() {
+        Reply::OpenedForReading { epoch }
+    } else {
+        Reply::Opened { epoch }
     }
 }
 

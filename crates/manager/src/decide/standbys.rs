@@ -1,0 +1,132 @@
+//! Names each group's standbys: the drives that can become its witness when a copy is dropped.
+//!
+//! Invariant: the two stand in different racks, and where possible in racks of the group's own
+//! copies. Whichever two copies are left, one standby then has power for as long as they do.
+//! A standby that is a witness now is never replaced from here; its primary relieves it first.
+
+use std::collections::BTreeMap;
+
+use holdfast_block::DriveId;
+use holdfast_map::GroupRecord;
+
+use super::balance::FULLEST;
+use crate::Config;
+use crate::api::{DriveCondition, Duty};
+use crate::fleet::View;
+use crate::mirror::shuffle;
+
+const STANDBYS: usize = 2;
+
+/// How well a drive suits a group, the best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fit {
+    /// In the rack of a copy, on another server.
+    Beside,
+    /// It may lose power before both of the remaining copies.
+    OtherRack,
+    /// It is lost with that copy if their server is.
+    SameServer,
+}
+
+/// The drives that may be named, by rack. It is filled on first need, for one batch of choices.
+pub struct Candidates<'a> {
+    view: View<'a>,
+    racks: Option<BTreeMap<&'a str, Vec<DriveId>>>,
+}
+
+impl<'a> Candidates<'a> {
+    pub fn new(view: View<'a>) -> Self {
+        Self { view, racks: None }
+    }
+
+    /// The standbys that the group should have. Those that it has stay, unless others suit it better.
+    pub fn standbys_for(&mut self, config: &Config, group: &GroupRecord) -> Vec<DriveId> {
+        let view = self.view;
+        let may_stay = |&drive: &DriveId| group.is_witness(drive) || is_usable(view, config, drive);
+        let mut options: Vec<_> = group.pure_standbys().filter(may_stay).collect();
+        let is_ideal = options.len() == STANDBYS
+            && options.iter().all(|&drive| fit(view, group, drive) == Fit::Beside)
+            && view.map.rack(options[0]) != view.map.rack(options[1]);
+        if is_ideal {
+            return options;
+        }
+        options.extend(self.best_of_each_rack(group));
+        // The sort is stable, so among equals the present standbys come first.
+        options.sort_by_key(|&drive| (!group.is_witness(drive), fit(view, group, drive)));
+        let mut chosen: Vec<DriveId> = Vec::new();
+        for drive in options {
+            let is_apart = chosen.iter().all(|&it| view.map.rack(it) != view.map.rack(drive));
+            if group.is_witness(drive) && !chosen.contains(&drive)
+                || (is_apart && chosen.len() < STANDBYS)
+            {
+                chosen.push(drive);
+            }
+        }
+        chosen.sort_unstable();
+        chosen
+    }
+
+    /// Each group draws its own order of racks and of drives, which spreads the standbys evenly.
+    fn best_of_each_rack(&mut self, group: &GroupRecord) -> Vec<DriveId> {
+        let view = self.view;
+        let lot = |drive: DriveId| shuffle(group.id.0.into(), drive.0);
+        let best_of = |drives: &Vec<DriveId>| {
+            let (before, after) = drives.split_at(lot(drives[0]) as usize % drives.len());
+            let mut free = after.iter().chain(before).filter(|&&it| group.member(it).is_none());
+            let apart = free.clone().find(|&&drive| fit(view, group, drive) != Fit::SameServer);
+            apart.or(free.next()).copied()
+        };
+        let racks = self.racks.get_or_insert_with(|| by_rack(view));
+        let mut best: Vec<_> = racks.values().filter_map(best_of).collect();
+        best.sort_by_key(|&drive| lot(drive));
+        best
+    }
+}
+
+/// The standbys that should not be made witnesses, or stay so. They are named only while a copy is
+/// out or about to be, so that maintenance changes no record of a group that it does not weaken.
+pub fn excused(view: View, group: &GroupRecord) -> Vec<DriveId> {
+    let is_at_risk = group.members.iter().any(|member| view.map.is_in_maintenance(member.drive))
+        || !group.witnesses.is_empty();
+    let is_going = |&drive: &DriveId| view.map.duty(drive) != Duty::InService;
+    group.pure_standbys().filter(|drive| is_at_risk && is_going(drive)).collect()
+}
+
+fn by_rack<'a>(view: View<'a>) -> BTreeMap<&'a str, Vec<DriveId>> {
+    let mut racks = BTreeMap::<_, Vec<_>>::new();
+    for (&drive, record) in &view.map.drives {
+        if view.is_up(drive) && view.map.duty(drive) == Duty::InService && !is_full(view, drive) {
+            racks.entry(record.rack.as_str()).or_default().push(drive);
+        }
+    }
+    racks
+}
+
+fn fit(view: View, group: &GroupRecord, drive: DriveId) -> Fit {
+    let server = |drive| view.map.drives.get(&drive).map(|record| record.shard.server);
+    if group.members.iter().any(|member| server(member.drive) == server(drive)) {
+        Fit::SameServer
+    } else if group.members.iter().any(|it| view.map.rack(it.drive) == view.map.rack(drive)) {
+        Fit::Beside
+    } else {
+        Fit::OtherRack
+    }
+}
+
+/// Every change of a record pauses its group for a moment, so an absent drive gets the same grace
+/// as a copy would.
+fn is_usable(view: View, config: &Config, drive: DriveId) -> bool {
+    match view.condition(drive) {
+        _ if view.map.is_leaving(drive) => false,
+        DriveCondition::Up => !view.bay(drive).is_some_and(|bay| bay.full),
+        DriveCondition::Failed | DriveCondition::Replaced => false,
+        DriveCondition::Silent | DriveCondition::Starting | DriveCondition::Hung => {
+            view.absent_for(drive) < config.rebuild_grace || view.map.is_in_maintenance(drive)
+        }
+    }
+}
+
+fn is_full(view: View, drive: DriveId) -> bool {
+    view.bay(drive)
+        .is_none_or(|bay| bay.full || bay.used_blocks as f64 > bay.capacity_blocks as f64 * FULLEST)
+}

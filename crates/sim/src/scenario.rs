@@ -48,12 +48,14 @@ pub enum Profile {
     Rolling,
     /// A disaster among snapshots and clones, which are read, cloned, flattened and merged afterwards.
     Loss,
+    /// One of a few scripted conspiracies against a group with a witness, or with one copy left.
+    Witness,
     /// The network flips bits in guests' data. Only on request.
     Garbled,
 }
 
 impl Profile {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -71,9 +73,10 @@ impl Profile {
         Self::Reshape,
         Self::Rolling,
         Self::Loss,
+        Self::Witness,
         Self::Garbled,
     ];
-    const WEIGHTS: [u32; 18] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 0];
+    const WEIGHTS: [u32; 19] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 0];
 }
 
 impl fmt::Display for Profile {
@@ -164,6 +167,8 @@ impl Scenario {
         let mut timers = Timers::draw(dice, haste, measured);
         if profile == Profile::Rolling {
             timers.rebuild_grace = millis(500);
+        } else if profile == Profile::Witness {
+            timers.rebuild_grace = holdfast_manager::Config::default().rebuild_grace;
         }
         Self {
             seed,
@@ -249,6 +254,16 @@ impl Topology {
                 managers: if profile == Profile::Rolling { 3 } else { usual.managers },
                 ..usual
             },
+            Profile::Witness => Self {
+                racks: dice.within(3..=4),
+                servers_per_rack: 2,
+                shards_per_server: 1,
+                drives_per_shard: 1,
+                drive_blocks: 8192,
+                groups_per_drive: 1,
+                groups_per_volume: 1,
+                ..usual
+            },
             Profile::Flushes => Self { drive_blocks: 1 << 16, ..usual },
             _ => usual,
         }
@@ -260,7 +275,7 @@ impl Physics {
         let solid = [Latency::DATACENTER_NVME, Latency::CONSUMER_NVME, Latency::SATA_SSD];
         let drive = match profile {
             Profile::Busy => dice.pick(&[Latency::HDD, Latency::CONSUMER_NVME]),
-            Profile::Stall | Profile::Rolling => dice.pick(&solid),
+            Profile::Stall | Profile::Rolling | Profile::Witness => dice.pick(&solid),
             // Flushes pile up behind slow barriers, which still overtake each other.
             Profile::Flushes => Latency { barrier: Span::micros(1000, 10_000), ..Latency::ERRATIC },
             _ if haste == 1 && dice.chance(0.2) => Latency::HDD,
@@ -326,7 +341,7 @@ impl Load {
             _ => dice.span(timers.shard.silence / 16, timers.shard.silence),
         };
         let volumes = dice.within(match profile {
-            Profile::Compaction | Profile::Churn | Profile::Discards => 1..=1,
+            Profile::Compaction | Profile::Churn | Profile::Discards | Profile::Witness => 1..=1,
             Profile::Cuts | Profile::Snapshots | Profile::Migrations => 1..=2,
             Profile::Rebuild => 2..=3,
             Profile::Flushes => 24..=32,

@@ -42,6 +42,19 @@ fn ambushes() {
 }
 
 #[test]
+fn witnesses_and_lone_survivors() {
+    let tally = run(Some(Profile::Witness), 0..330);
+    for path in [
+        "copy rolled forward from its second",
+        "block repaired from a witness",
+        "recruit made a witness",
+        "witness ran out of room",
+    ] {
+        assert!(count(&tally, "shard", path) > 0, "{path} never ran");
+    }
+}
+
+#[test]
 fn disasters() {
     run(Some(Profile::Disaster), 0..200);
 }

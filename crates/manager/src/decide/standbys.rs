@@ -121,7 +121,11 @@ fn is_usable(view: View, config: &Config, drive: DriveId) -> bool {
         DriveCondition::Up => !view.bay(drive).is_some_and(|bay| bay.full),
         DriveCondition::Failed | DriveCondition::Replaced => false,
         DriveCondition::Silent | DriveCondition::Starting | DriveCondition::Hung => {
-            view.absent_for(drive) < config.rebuild_grace || view.map.is_in_maintenance(drive)
+            // This manager may be the one that is cut off, so the drive's groups must miss it too.
+            let is_counted = view.map.groups_on(drive).any(|id| view.map.groups[&id].counts(drive));
+            is_counted
+                || view.absent_for(drive) < config.rebuild_grace
+                || view.map.is_in_maintenance(drive)
         }
     }
 }

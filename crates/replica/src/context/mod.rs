@@ -70,6 +70,8 @@ pub struct Local {
     pub patient_until: Time,
     /// Until then, the drive asks not to be counted again.
     pub resting_until: Time,
+    /// Until then, it asks not to be a witness: it has lately run out of room as one.
+    pub no_witness_until: Time,
     pub stand_ins: StandIns,
     /// Whom to wake as changes become durable, in order.
     pub awaiting: VecDeque<(Ticket, GroupId)>,
@@ -91,8 +93,9 @@ impl Local {
         self.reservations.room_for_fences(self.store.notes_free())
     }
 
-    pub fn has_room_to_witness(&self) -> bool {
-        self.reservations.has_room_to_witness(self.store.space())
+    pub fn has_room_to_witness(&self, now: Time) -> bool {
+        now >= self.no_witness_until
+            && self.reservations.has_room_to_witness(self.store.space())
             && self.room_for_fences() == FenceRoom::Plenty
     }
 }

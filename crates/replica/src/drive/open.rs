@@ -59,6 +59,7 @@ impl OpenDrive {
             counters: Default::default(),
             patient_until: shared.now,
             resting_until: shared.now,
+            no_witness_until: shared.now,
             stand_ins: Default::default(),
             awaiting: VecDeque::new(),
         });

@@ -60,9 +60,11 @@ struct Numbered {
 struct Claim {
     kind: &'static str,
     group: GroupId,
-    /// It speaks for every copy that is counted in this config, or for one drive.
+    /// It speaks for every drive that writes wait for in this config, or for one drive.
     config: u32,
     only: Option<DriveId>,
+    /// A witness activates nothing, and need hold nothing from an earlier epoch.
+    binds_witnesses: bool,
     fact: Fact,
 }
 
@@ -124,7 +126,14 @@ impl Auditor {
             Body::Answer { info, .. } => {
                 let Some(record) = self.records.get(&group) else { return };
                 let (config, fact) = (record.config, Fact::Activated(info.activated));
-                self.claims.push(Claim { kind: "vote", group, config, only: Some(from), fact });
+                self.claims.push(Claim {
+                    kind: "vote",
+                    group,
+                    config,
+                    only: Some(from),
+                    binds_witnesses: false,
+                    fact,
+                });
             }
             _ => {}
         }
@@ -168,7 +177,15 @@ impl Auditor {
     }
 
     fn claim(&mut self, kind: &'static str, group: GroupId, epoch: Epoch, fact: Fact) {
-        self.claims.push(Claim { kind, group, config: epoch.config, only: None, fact });
+        let binds_witnesses = matches!(fact, Fact::Holds(version, _) if version.epoch == epoch);
+        self.claims.push(Claim {
+            kind,
+            group,
+            config: epoch.config,
+            only: None,
+            binds_witnesses,
+            fact,
+        });
     }
 }
 
@@ -210,7 +227,10 @@ impl World<'_> {
             }
         }
         let record = self.auditor.records.get(&claim.group).filter(|it| it.config == claim.config);
-        let drives = record.into_iter().flat_map(GroupRecord::counted);
+        let is_bound = |record: &GroupRecord, drive| claim.binds_witnesses || record.counts(drive);
+        let drives = record
+            .into_iter()
+            .flat_map(|it| it.awaited().filter(move |&drive| is_bound(it, drive)));
         drives
             .filter(|&drive| claim.only.is_none_or(|only| only == drive))
             .filter(|&drive| !self.auditor.has_proven(drive, claim))

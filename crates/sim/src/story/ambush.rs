@@ -61,17 +61,17 @@ impl<'a> World<'a> {
         self.calm()
     }
 
-    fn first_group(&self) -> GroupRecord {
+    pub(super) fn first_group(&self) -> GroupRecord {
         let group = self.disks[0].info.groups[0];
         self.groups().into_iter().find(|record| record.id == group).expect("a manager runs")
     }
 
-    fn silence(&self) -> Duration {
+    pub(super) fn silence(&self) -> Duration {
         self.scenario.timers.shard.silence
     }
 
     /// Some writes, all of them saved.
-    fn work(&mut self) -> Result<(), Failure> {
+    pub(super) fn work(&mut self) -> Result<(), Failure> {
         self.nemesis.guests_rest = false;
         let events = self.dice.within(200..=800);
         self.rush(events)?;
@@ -79,7 +79,7 @@ impl<'a> World<'a> {
     }
 
     /// So that no gateway remembers what was saved, and the copies must know it by themselves.
-    fn cut_hypervisors(&mut self) {
+    pub(super) fn cut_hypervisors(&mut self) {
         self.machines_of(Role::Gateway).into_iter().for_each(|id| self.cut_for(id, micros(100)));
     }
 
@@ -158,7 +158,7 @@ impl<'a> World<'a> {
     }
 
     /// Leaves writes on the primary alone, while its followers' drives hang for `span` more.
-    fn run_ahead(&mut self, [_, b, c]: Cast, span: Duration) -> Result<(), Failure> {
+    pub(super) fn run_ahead(&mut self, [_, b, c]: Cast, span: Duration) -> Result<(), Failure> {
         let writing = span / 8;
         self.afflict(b, Faults::hung(), writing + span + micros(1));
         self.afflict(c, Faults::hung(), writing + span + micros(1));

@@ -17,6 +17,7 @@ mod operator;
 mod reckoning;
 mod reshaping;
 mod snapshots;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -50,6 +51,7 @@ impl World<'_> {
             }
             Profile::Full => self.overfill(),
             Profile::Ambush => self.ambush(),
+            Profile::Witness => self.plot_against_witnesses(),
             Profile::Disaster | Profile::Loss => self.disaster(),
             Profile::Stall => self.measure_stalls(),
             Profile::Busy => self.overload(),
@@ -81,6 +83,7 @@ impl World<'_> {
         for _ in 0..self.scenario.load.volumes {
             let workload = match self.scenario.profile {
                 Profile::Busy => Workload::bulk(&mut self.dice, 1024),
+                Profile::Witness => self.workload_for_witnesses(),
                 Profile::Flushes => Workload::flushing(&mut self.dice),
                 Profile::Compaction => Workload::scattered(&mut self.dice, 768),
                 Profile::Rebuild => Workload::scattered(&mut self.dice, 192),

@@ -24,6 +24,8 @@ use crate::copy::notes::{self, HardState};
 /// After a restart, peering compares the objects written in about this long.
 const SAVE_SETTLED_EVERY: Duration = Duration::from_secs(1);
 const MAX_REPAIRS: usize = 4;
+/// In units of the timing's silence: about a minute.
+const SHORT_OF_ROOM_FOR: u32 = 128;
 
 /// What a copy knows of its past, across epochs.
 pub struct History {
@@ -312,7 +314,9 @@ impl Following {
         damage: &mut Damage,
     ) -> Result<(), Broken> {
         // Before any ack could pass the shortage on to the group's guests.
-        if matches!(self.stage, Stage::Witnessing) && !cx.local.has_room_to_witness() {
+        if matches!(self.stage, Stage::Witnessing) && !cx.local.has_room_to_witness(cx.now()) {
+            // Leaving frees its credits, which could make it seem to have room again at once.
+            cx.local.no_witness_until = cx.now() + cx.timing().silence * SHORT_OF_ROOM_FOR;
             cx.count(Rare::WitnessOutOfRoom);
             return Err(Broken::NoRoomToWitness);
         }

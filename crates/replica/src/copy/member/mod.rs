@@ -268,7 +268,7 @@ impl Member {
             unbroken: unbroken || record.trusted == Some(cx.me()),
             caught_up_in,
             resting: cx.now() < cx.local.resting_until
-                || (cx.is_standby() && !cx.local.has_room_to_witness()),
+                || (cx.is_standby() && !cx.local.has_room_to_witness(cx.now())),
             hears_primary: self.incarnation.is_some()
                 && cx.now() - self.last_contact < cx.timing().silence,
         }

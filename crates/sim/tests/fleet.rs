@@ -8,6 +8,8 @@ fn a_fleet_is_quiet_when_idle_and_keeps_its_promises_through_cuts() {
     let mut stretches = Vec::new();
     let report = fleet.simulate(&mut |costs| stretches.push(costs.clone())).unwrap();
     assert!(report.lost_from_caches > 0);
+    assert!(report.staggered_cut.groups_left_with_one_voter > 0);
+    assert_eq!(report.staggered_cut.groups_waiting, 0);
 
     let stretch = |name| stretches.iter().find(|costs| costs.name == name).unwrap();
     let for_each_drive = |costs: &Costs| costs.total().messages as f64 / costs.seconds / 60.0;

@@ -2,7 +2,7 @@
 
 use anyhow::{Error, Result, ensure};
 use clap::{Args, value_parser};
-use holdfast_sim::{Costs, Fleet};
+use holdfast_sim::{Costs, Fleet, StaggeredCut};
 
 #[derive(Args)]
 #[command(after_help = "docs/scale.md says how much time and memory it takes.")]
@@ -43,18 +43,36 @@ impl SimulateFleet {
                 "groups": report.groups,
                 "lost_from_caches": report.lost_from_caches,
                 "restart_s": report.restart.as_secs_f64(),
+                "staggered_cut": report.staggered_cut,
                 "verdict": report.verdict,
             });
             println!("{outcome}");
         } else {
             println!(
                 "{} groups. The cuts took {} writes from drives' caches. All guests were served \
-                 {:.1?} after the power returned.\n{}",
-                report.groups, report.lost_from_caches, report.restart, report.verdict
+                 {:.1?} after the power returned.",
+                report.groups, report.lost_from_caches, report.restart
             );
+            print_staggered_cut(report.staggered_cut);
+            println!("{}", report.verdict);
         }
         Ok(())
     }
+}
+
+fn print_staggered_cut(cut: StaggeredCut) {
+    println!(
+        "In the staggered cut {} groups dropped a copy, and {} drives never returned. That left {} \
+         of those groups with one counted copy. {} groups lost two drives, and {} wait for an \
+         operator, with {} volumes. All other guests were served {:.1} s after the power returned.",
+        cut.groups_degraded,
+        cut.drives_lost,
+        cut.groups_left_with_one_voter,
+        cut.groups_that_lost_two_drives,
+        cut.groups_waiting,
+        cut.volumes_waiting,
+        cut.restart_s
+    );
 }
 
 fn print_costs(costs: &Costs, servers: usize) {

@@ -35,3 +35,4 @@ mod tools;
 mod unreadable;
 mod vhost_user;
 mod watching;
+mod witnesses;

@@ -26,6 +26,7 @@ pub enum Mood {
 }
 
 pub struct Guest {
+    pub volume: VolumeId,
     pub history: History,
     pub due: Time,
     /// Its next request is a write, whatever its mood.
@@ -49,6 +50,7 @@ impl Guest {
         let mut history = History::new(volume.to_string(), volume.number().into());
         Self {
             connection: history.connect(),
+            volume,
             history,
             due: Time(0),
             must_write: false,

@@ -1,4 +1,4 @@
-//! A whole fleet, idle and through two power cuts, to count what each costs. docs/scale.md has the
+//! A whole fleet, idle and through three power cuts, to count what each costs. docs/scale.md has the
 //! results. It has none of the small world's mischief, and so gets by with far less work per event.
 //!
 //! Invariant: the cores are the ones that ship, with their default settings, and they take no time.
@@ -8,18 +8,22 @@ mod costs;
 mod etcd;
 mod guests;
 mod network;
+mod staggered;
 mod world;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use holdfast_block::{GroupId, VolumeId};
 use holdfast_checker::{Limits, Scope, Verdict, judge};
-use holdfast_manager::api::{Attach, NewVolume, Request, Status};
+use holdfast_manager::api::{Attach, NewVolume, Request, Response, Status};
 
 pub use self::costs::Costs;
 use self::guests::{Guest, Mood};
+pub use self::staggered::StaggeredCut;
 use self::world::{MANAGERS, World};
 use crate::dice::millis;
-use crate::world::{Core, Input};
+use crate::world::{Core, Input, Pid};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const STALL_BUDGET: Duration = Duration::from_secs(1);
@@ -43,19 +47,23 @@ pub struct FleetReport {
     pub lost_from_caches: u64,
     /// From the power's return until every guest has had a flush answered.
     pub restart: Duration,
+    pub staggered_cut: StaggeredCut,
     pub verdict: Verdict,
 }
 
 struct Story<'a> {
     fleet: Fleet,
     world: World,
+    groups_of: BTreeMap<VolumeId, Vec<GroupId>>,
+    lost_from_caches: u64,
     tell: &'a mut dyn FnMut(&Costs),
 }
 
 impl Fleet {
     /// Tells the costs of each stretch as it ends. Fails if a promise or a budget is broken.
     pub fn simulate(self, tell: &mut dyn FnMut(&Costs)) -> Result<FleetReport, String> {
-        Story { fleet: self, world: World::new(&self), tell }.run()
+        let (world, groups_of) = (World::new(&self), BTreeMap::new());
+        Story { fleet: self, world, groups_of, lost_from_caches: 0, tell }.run()
     }
 }
 
@@ -71,9 +79,8 @@ impl Story<'_> {
         self.pass("flushing", Mood::Flushing, millis(2000))?;
         self.pass("working", Mood::Working, millis(1000))?;
 
-        let mut lost_from_caches = 0;
         let stall = self.stretch("a rack's cut", |story| {
-            lost_from_caches += story.cut(|rack| rack == 0);
+            story.cut(|rack| rack == 0);
             story.world.run_for(STALL_BUDGET * 2);
             story.until_all_have_flushed()
         })?;
@@ -86,7 +93,7 @@ impl Story<'_> {
         })?;
 
         self.stretch("everything dark", |story| {
-            lost_from_caches += story.cut(|_| true);
+            story.cut(|_| true);
             let now = story.world.now - Default::default();
             let begin = |guest: &mut Guest| guest.history.outage_began(now, Scope::Volume);
             let outages: Vec<_> = story.guests().map(begin).collect();
@@ -109,13 +116,16 @@ impl Story<'_> {
             story.until_status("the cluster is healthy", |status| status.healthy)
         })?;
 
+        let staggered_cut = self.staggered_cut()?;
+
         let mut verdict = Verdict::default();
         self.guests().for_each(|guest| verdict.merge(judge(&guest.history, &Limits::default())));
         match self.guests().map(|guest| guest.errors).sum::<u64>() {
             _ if !verdict.is_clean() => Err(format!("a promise was broken: {verdict}")),
             0 => {
                 let groups = self.status().groups.total;
-                Ok(FleetReport { groups, lost_from_caches, restart, verdict })
+                let lost_from_caches = self.lost_from_caches;
+                Ok(FleetReport { groups, lost_from_caches, restart, staggered_cut, verdict })
             }
             errors => Err(format!("guests got {errors} errors")),
         }
@@ -189,10 +199,14 @@ impl Story<'_> {
         (0..self.world.processes.len()).for_each(|pid| self.world.prod(pid));
     }
 
-    /// One after another within half a second, so that timers are not in step.
     fn power_on(&mut self) {
+        self.power_on_all_but(&BTreeSet::new());
+    }
+
+    /// One after another within half a second, so that timers are not in step.
+    fn power_on_all_but(&mut self, dead: &BTreeSet<Pid>) {
         let mut off: Vec<_> = (0..self.world.processes.len()).collect();
-        off.retain(|&pid| self.world.processes[pid].core.is_none());
+        off.retain(|&pid| self.world.processes[pid].core.is_none() && !dead.contains(&pid));
         for batch in off.chunks(off.len().div_ceil(100)) {
             batch.iter().for_each(|&pid| self.world.start(pid));
             self.world.run_for(millis(5));
@@ -200,14 +214,15 @@ impl Story<'_> {
     }
 
     /// Every guest begins a commit first, so that the cut finds some saved and some in caches.
-    fn cut(&mut self, picks: impl Fn(usize) -> bool) -> u64 {
+    fn cut(&mut self, picks: impl Fn(usize) -> bool) {
         let now = self.world.now;
         self.guests().for_each(|guest| (guest.must_write, guest.due) = (true, now));
         self.set_mood(Mood::Working);
         self.world.run_for(millis(3));
         let mut victims: Vec<_> = (0..self.world.processes.len()).collect();
         victims.retain(|&pid| self.world.processes[pid].rack.is_some_and(&picks));
-        victims.into_iter().map(|pid| self.world.cut_power(pid)).sum()
+        self.lost_from_caches +=
+            victims.into_iter().map(|pid| self.world.cut_power(pid)).sum::<u64>();
     }
 
     /// Of 50 to 500 GB.
@@ -244,7 +259,10 @@ impl Story<'_> {
             }
             self.world.run_for(millis(1));
             for (number, response) in self.world.responses.drain(..) {
-                response.map_err(|error| format!("volume {number}: {error}"))?;
+                let response = response.map_err(|error| format!("volume {number}: {error}"))?;
+                if let Response::Volume(info) = response {
+                    self.groups_of.insert(info.id, info.groups);
+                }
                 answered += 1;
             }
         }

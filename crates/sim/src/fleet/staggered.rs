@@ -1,0 +1,132 @@
+//! A site's power cut as it really happens: rack after rack, and some drives never come back.
+//!
+//! Invariant: a group may wait for an operator afterwards only if it has lost two of its drives.
+//! Every volume that has no part in such a group is served, and reads back all that it saved.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use holdfast_block::{DriveId, GroupId};
+use holdfast_map::GroupRecord;
+use holdfast_replica::Bay;
+
+use super::guests::{Guest, Mood};
+use super::world::{MANAGERS, Process};
+use super::{RESTART_BUDGET, Story};
+use crate::world::{Core, Pid};
+
+const GOING_DARK: Duration = Duration::from_secs(10);
+const DARK: Duration = Duration::from_millis(2500);
+const DRIVES_FOR_EACH_LOST: usize = 100;
+
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct StaggeredCut {
+    pub drives_lost: usize,
+    /// Groups that went dark with a copy dropped.
+    pub groups_degraded: usize,
+    /// Those of them that then lost a counted copy, and so could not serve without a second.
+    pub groups_left_with_one_voter: usize,
+    pub groups_that_lost_two_drives: usize,
+    pub groups_waiting: usize,
+    pub volumes_waiting: usize,
+    /// From the power's return until every other guest has had a flush answered.
+    pub restart_s: f64,
+}
+
+impl Story<'_> {
+    pub(super) fn staggered_cut(&mut self) -> Result<StaggeredCut, String> {
+        let (lost_pids, lost) = self.draw_lost_drives();
+        let mut records = Vec::new();
+        self.stretch("going dark rack by rack", |story| {
+            records = story.go_dark();
+            Ok(())
+        })?;
+        let counts_a_lost = |it: &&GroupRecord| it.counted().any(|drive| lost.contains(&drive));
+        let degraded = || records.iter().filter(|it| it.counted().count() < it.members.len());
+        let may_wait: BTreeSet<_> =
+            records.iter().filter(|it| drives_lost(it, &lost) >= 2).map(|it| it.id).collect();
+        let mut outcome = StaggeredCut {
+            drives_lost: lost.len(),
+            groups_degraded: degraded().count(),
+            groups_left_with_one_voter: degraded().filter(counts_a_lost).count(),
+            groups_that_lost_two_drives: may_wait.len(),
+            ..StaggeredCut::default()
+        };
+
+        self.stretch("its return without some drives", |story| {
+            let returned = story.world.now;
+            story.power_on_all_but(&lost_pids);
+            story.until_all_outside(&may_wait, |guest| guest.flushed > returned)?;
+            outcome.restart_s = (story.world.now - returned).as_secs_f64();
+            story.set_mood(Mood::ReadingBack);
+            story.until_all_outside(&may_wait, Guest::has_read_all_back)?;
+            story.until("only groups that lost two drives wait", |story| {
+                story.world.run_for(Duration::from_millis(900));
+                let status = story.status();
+                status.groups.not_serving <= may_wait.len()
+                    && status.stalled_groups.iter().all(|group| may_wait.contains(group))
+            })
+        })?;
+        if outcome.restart_s > RESTART_BUDGET.as_secs_f64() {
+            return Err(format!("guests waited {:.1} s after a staggered cut", outcome.restart_s));
+        }
+        let waiting: BTreeSet<_> = self.status().stalled_groups.into_iter().collect();
+        outcome.groups_waiting = waiting.len();
+        let waits = |groups: &&Vec<GroupId>| groups.iter().any(|group| waiting.contains(group));
+        outcome.volumes_waiting = self.groups_of.values().filter(waits).count();
+        Ok(outcome)
+    }
+
+    fn draw_lost_drives(&mut self) -> (BTreeSet<Pid>, BTreeSet<DriveId>) {
+        let drive_of = |(pid, process): (Pid, &Process)| match &process.core {
+            Some(Core::Shard(shard)) => Some((pid, shard.store(Bay(0))?.identity().drive)),
+            _ => None,
+        };
+        let mut drives: Vec<_> =
+            self.world.processes.iter().enumerate().filter_map(drive_of).collect();
+        let count = drives.len().div_ceil(DRIVES_FOR_EACH_LOST);
+        (0..count).map(|_| drives.swap_remove(self.world.dice.below(drives.len()))).unzip()
+    }
+
+    /// The managers' racks go last, so that as many copies as possible are dropped. Returns the map
+    /// as it was at the end.
+    fn go_dark(&mut self) -> Vec<GroupRecord> {
+        let racks = self.fleet.racks;
+        let mut moments: Vec<_> = (2..racks).map(|_| self.world.dice.within(0..=1000)).collect();
+        moments.extend([0, 1000]);
+        moments.sort_unstable();
+        let (mut last, mut records) = (0, Vec::new());
+        for (rack, moment) in (0..racks).rev().zip(moments) {
+            self.world.run_for(GOING_DARK * (moment - last) / 1000);
+            last = moment;
+            if let Some(Core::Manager(manager)) = &self.world.processes[rack.min(MANAGERS - 1)].core
+            {
+                records = manager.groups().cloned().collect();
+            }
+            self.cut(|other| other == rack);
+        }
+        self.world.run_for(DARK);
+        records
+    }
+
+    fn until_all_outside(
+        &mut self,
+        groups: &BTreeSet<GroupId>,
+        is_done: impl Fn(&Guest) -> bool,
+    ) -> Result<(), String> {
+        let mut excused = self.groups_of.clone();
+        excused.retain(|_, its| its.iter().any(|group| groups.contains(group)));
+        self.until("guests whose groups lost at most one drive are served", |story| {
+            story.guests().all(|guest| excused.contains_key(&guest.volume) || is_done(guest))
+        })
+    }
+}
+
+/// Of its members, and of the standbys that have been its witnesses since it was last whole.
+fn drives_lost(record: &GroupRecord, lost: &BTreeSet<DriveId>) -> usize {
+    let is_its = |&drive: &DriveId| {
+        let has_been_witness = record.terms().any(|term| term.drive == drive);
+        record.member(drive).is_some() || (has_been_witness && !record.witnesses.is_empty())
+    };
+    record.drives().filter(is_its).filter(|drive| lost.contains(drive)).count()
+}

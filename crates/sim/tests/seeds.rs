@@ -80,6 +80,7 @@ fn every_rare_path_runs() {
     // Few seeds draw a disaster, and few disasters end with a lost block.
     tally.merge(&run(Some(Profile::Disaster), 200..400));
     tally.merge(&run(Some(Profile::Loss), 100..160));
+    tally.merge(&run(Some(Profile::Witness), 330..440));
     tally
         .counts
         .iter()

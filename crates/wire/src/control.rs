@@ -60,7 +60,10 @@ pub enum FromManager {
     },
     Orders(Orders),
     /// The config was still the current one in an etcd transaction that began after the request.
-    Lease(LeaseRequest),
+    Lease {
+        request: LeaseRequest,
+        versions: VersionVector,
+    },
     /// `start` is higher than any that this gateway's lanes were given before the request.
     LaneStarted {
         nonce: u64,

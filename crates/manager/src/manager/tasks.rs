@@ -187,7 +187,8 @@ impl Manager {
             self.orders.entry(shard).or_default().routes.insert(request.group);
             return None;
         }
-        self.answer(Endpoint::Shard(shard), Step::Done(FromManager::Lease(request)))
+        let versions = self.map.version_vector(&self.fleet.versions_known_to(shard));
+        self.answer(Endpoint::Shard(shard), Step::Done(FromManager::Lease { request, versions }))
     }
 
     fn answer_with_grants(&mut self, lane: LaneId) -> Option<Edit> {

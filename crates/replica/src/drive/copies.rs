@@ -153,7 +153,7 @@ impl Copies {
 
     fn erase(&mut self, shared: &mut Shared, route: &Route) -> Learned {
         let group = route.record.id;
-        assert!(route.record.member(self.local.id).is_none(), "a member never erases its copy");
+        assert!(!route.record.lists(self.local.id), "a member never erases its copy");
         if let Some((_, mut roles)) = self.copies.remove(&group) {
             roles.leave_role(&mut Context { shared, local: &mut self.local, route });
         }

@@ -158,8 +158,15 @@ impl OpenDrive {
         self.scrub.handle_round(orders.scrub_round);
     }
 
-    pub fn handle_lease(&mut self, shared: &mut Shared, lease: &LeaseRequest) {
-        self.copies.with(shared, lease.group, |roles, _| roles.handle_lease(lease.nonce));
+    pub fn handle_lease(
+        &mut self,
+        shared: &mut Shared,
+        lease: &LeaseRequest,
+        versions: &VersionVector,
+    ) {
+        if self.copies.local.admit_map(versions) {
+            self.copies.with(shared, lease.group, |roles, _| roles.handle_lease(lease.nonce));
+        }
     }
 
     fn learn(&mut self, shared: &mut Shared, route: &Route, is_current: bool) {

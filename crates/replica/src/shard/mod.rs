@@ -148,8 +148,8 @@ impl Shard {
                 {
                     open.handle_enrolled(&mut self.shared, *nonce, *starts, routes, versions);
                 }
-                FromManager::Lease(lease) if lease.drive == open.id() => {
-                    open.handle_lease(&mut self.shared, lease);
+                FromManager::Lease { request, versions } if request.drive == open.id() => {
+                    open.handle_lease(&mut self.shared, request, versions);
                 }
                 FromManager::Orders(orders) => open.handle_orders(&mut self.shared, orders),
                 _ => {}

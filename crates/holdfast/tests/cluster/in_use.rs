@@ -150,11 +150,10 @@ fn a_second_gateway_of_the_same_name_starts_only_when_the_first_has_gone() -> Re
     let dir = cluster.dir().display().to_string();
     let start = format!("gateway --name gateway1 --socket-dir {dir}/twin --retain-dir {dir}/kept");
     let mut twin = shell::Running::start(&mut cluster.command(&start))?;
-    let ending = eventually("the twin to give up", || {
-        ensure!(guest.can("write -f -P 7")?, "the guest lost its disk");
-        twin.exit_code()
+    eventually("the twin to give up, or to win", || {
+        Ok((twin.has_ended()? || !guest.can("write -f -P 7")?).then_some(()))
     })?;
-    assert_eq!(ending, 78);
+    assert_eq!(twin.exit_code()?, Some(78));
     ensure!(guest.can("read -P 7")?, "the guest lost its disk");
 
     cluster.kill(&GATEWAY)?;

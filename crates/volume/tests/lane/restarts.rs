@@ -74,7 +74,10 @@ fn a_stale_list_of_grants_discards_nothing() {
     assert_eq!(rig.ask(write(0, 1)), DONE);
     rig.groups[0].cut_power();
     rig.kill();
+    rig.revision += 2;
     rig.hear_manager(FromManager::LaneStarted { nonce: 1, start: 2, revision: rig.revision });
+    rig.push_grants(rig.revision - 3, None);
+    // Newer than all that the last process saw, but perhaps made for its number of lanes.
     rig.push_grants(rig.revision - 1, None);
     rig.connect();
     assert_eq!(rig.ask(read(0)), filled(1));

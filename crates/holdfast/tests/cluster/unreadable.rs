@@ -37,14 +37,16 @@ fn changed(drive: &Path, before: &[u8], region: Range<usize>) -> Result<Vec<usiz
 fn cut_during_an_overwrite(ruined: [Ruined; 3]) -> Result<Vec<u8>> {
     let mut cluster = Cluster::up(Spec { drives_per_server: 1, drive_bytes: 64 << 20, ..spec() })?;
     let (uri, drives) = (cluster.volume("disk", "--size 1M")?, cluster.drive_paths()?);
-    cluster.stop(&["server1"])?;
-    let layout = json(&cluster, &format!("drive inspect {}", drives[0].display()))?;
+    // From a copy, because a restart would start changes of epoch, which need barriers.
+    let copy = cluster.dir().join("copy.img");
+    let layout = eventually("a copy of a drive that opens", || {
+        fs::copy(&drives[0], &copy)?;
+        json(&cluster, &format!("drive inspect {}", copy.display())).map(Some)
+    })?;
     let region = |name: &str| {
         let [start, end] = ["start", "end"].map(|it| layout["layout"][name][it].as_u64().unwrap());
         start as usize..end as usize
     };
-    cluster.start(&["server1"])?;
-    cluster.wait_healthy()?;
 
     let mut disk = connect(&uri)?;
     save(&mut disk, &noise(1, COMMIT))?;

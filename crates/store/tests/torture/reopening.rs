@@ -206,3 +206,23 @@ fn a_long_journal_is_read_three_windows_ahead_and_an_empty_one_only_once() {
         assert_eq!(most, windows * 2048);
     }
 }
+
+#[test]
+fn a_page_is_taken_from_its_second_copy_and_named_if_both_are_damaged() {
+    let mut rig = Rig::small(1);
+    submit_notes(&mut rig, 77..78);
+    rig.settle();
+    let journal = rig.store().layout().journal.clone();
+    let mut image = rig.drive.image().clone();
+    let holds_note = |at: &u64| image.block(*at).windows(90).any(|it| it == [77; 90]);
+    let copies = Vec::from_iter((0..SMALL).filter(|at| !journal.contains(at)).filter(holds_note));
+    let (front, back): (Vec<u64>, Vec<u64>) = copies.iter().partition(|at| **at < journal.start);
+
+    front.iter().for_each(|&at| image.set_block(at, &pattern(1)));
+    let mut twin = rig.twin(image.clone(), 0);
+    twin.open(false).unwrap();
+    twin.verify_whole();
+    back.iter().for_each(|&at| image.set_block(at, &pattern(1)));
+    let outcome = rig.twin(image, 0).open_within(true, 10_000).expect("recovery gives up");
+    assert!(matches!(outcome, Err(OpenError::Failed(Failure::Metadata { .. }))), "{outcome:?}");
+}

@@ -146,3 +146,27 @@ fn a_permit_for_a_larger_volume_is_shown_on_the_streams_that_are_open() {
     rig.change_grant(|grant| grant.volume.size_bytes *= 2);
     assert_eq!((rig.messages - before, rig.groups[0].stream), (2, stream));
 }
+
+#[test]
+fn the_managers_hear_at_once_that_a_stream_has_opened() {
+    let mut rig = Rig::new();
+    rig.pass(300);
+    let before = rig.reports;
+    rig.groups[0].cut_power();
+    rig.pass(100);
+    assert!(rig.reports > before);
+}
+
+/// The new primary may lack the write until it says that it holds it.
+#[test]
+fn a_read_waits_until_a_write_that_was_sent_again_is_held_again() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.groups[0].tight_lipped = true;
+    rig.groups[0].cut_power();
+    rig.settle();
+    let tag = rig.begin(read(0));
+    assert_eq!(rig.answer(tag), None);
+    rig.groups[0].report();
+    assert_eq!(rig.answer(tag), filled(1));
+}

@@ -4,6 +4,8 @@
 //! own copy takes the same path as every other.
 
 mod crowd;
+#[cfg(test)]
+pub mod fixture;
 mod links;
 mod lookups;
 mod map_version;
@@ -85,6 +87,23 @@ pub struct Context<'a> {
 }
 
 impl Local {
+    pub fn new(now: Time, id: DriveId, store: Store) -> Self {
+        Self {
+            id,
+            map_version: stored_map_version(&store),
+            store,
+            lookups: Default::default(),
+            reservations: Default::default(),
+            pace: Default::default(),
+            counters: Default::default(),
+            patient_until: now,
+            resting_until: now,
+            no_witness_until: now,
+            stand_ins: Default::default(),
+            awaiting: VecDeque::new(),
+        }
+    }
+
     pub fn headroom(&self) -> Headroom {
         self.reservations.headroom(self.store.space())
     }

@@ -194,3 +194,6 @@ pub fn ask(cx: &mut Context, drive: DriveId, question: Question, nonce: u64) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

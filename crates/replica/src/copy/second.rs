@@ -115,6 +115,12 @@ mod tests {
     }
 
     #[test]
+    fn an_empty_witness_alone_seconds_a_copy_that_activated_in_its_term() {
+        let own = ReplicaInfo { activated: AFTER, ..copy(BEFORE, 9) };
+        assert_eq!(second_of(own, &[(W, &ReplicaInfo::default())]), Some(Seconded::AsItIs));
+    }
+
+    #[test]
     fn a_dropped_copy_seconds_only_beside_a_witness_that_has_had_no_write() {
         let (dropped, empty) = (copy(BEFORE, 9), ReplicaInfo::default());
         let both = second_of(copy(BEFORE, 8), &[(W, &empty), (C, &dropped)]);

@@ -299,6 +299,54 @@ mod tests {
     }
 
     #[test]
+    fn of_equal_histories_the_primarys_is_taken() {
+        let verdict = judge(&record(&[A, B, C]), &[(B, &at(5)), (A, &at(5)), (C, &at(5))]);
+        assert_eq!(verdict, Verdict::Proceed { authority: A });
+    }
+
+    #[test]
+    fn a_stall_says_who_votes_who_is_outdated_and_who_is_missing() {
+        let old = ReplicaInfo { outdated: true, ..at(3) };
+        let stall = Stall::TooFewVotes { voters: vec![A], outdated: vec![B], missing: vec![C] };
+        assert_eq!(judge(&record(&[A, B, C]), &[(A, &at(5)), (B, &old)]), Verdict::Stalled(stall));
+    }
+
+    #[test]
+    fn a_survivor_recruits_nobody_from_its_own_rack() {
+        let mut record = record(&[A, B]);
+        record.members[2].rack = record.members[0].rack;
+        let verdict = judge(&record, &[(A, &ReplicaInfo { unbroken: true, ..at(5) }), (C, &at(1))]);
+        assert_eq!(
+            verdict,
+            Verdict::Stalled(Stall::NoSecondCopy { survivor: A, missing: vec![B] })
+        );
+    }
+
+    #[test]
+    fn an_open_vote_waits_for_every_survivor_that_an_operator_chose() {
+        let (new, answers) = (ReplicaInfo::default(), [(A, &at(5)), (B, &at(5))]);
+        let accepted = record(&[A, B, C]).after_accepting_loss(&[A, B, C]).unwrap();
+        assert!(is_stalled(judge(&accepted, &answers)));
+        let found = GroupRecord::found(GroupId(0), &[A, B, C].map(|it| (it, RackId(it.0))));
+        assert_eq!(
+            judge(&found, &[(A, &new), (B, &new)]),
+            Verdict::Recount { counted: vec![A, B] }
+        );
+    }
+
+    #[test]
+    fn an_accepted_loss_overrules_a_copy_that_knows_of_more_and_voids_its_catching_up() {
+        let record = record(&[A, B]).after_accepting_loss(&[A, B]).unwrap();
+        let knows_more = ReplicaInfo { settled: EPOCH.at(8), caught_up_in: EPOCH, ..at(8) };
+        let answers = [(A, &at(5)), (B, &at(5)), (C, &knows_more)];
+        assert_eq!(judge(&record, &answers), Verdict::Proceed { authority: A });
+
+        let mut record = record;
+        record.members[1].rack = record.members[0].rack;
+        assert_eq!(judge(&record, &answers), Verdict::Recruit { authority: A, recruit: C });
+    }
+
+    #[test]
     fn a_known_old_image_seconds_nobody() {
         let damaged = ReplicaInfo { settled: EPOCH.at(6), ..at(9) };
         let answers = [(A, &at(5)), (B, &at(7)), (C, &damaged)];

@@ -3,7 +3,6 @@
 //! Invariant: a copy sees a message only if it comes from one of its group's drives and agrees on the config. The
 //! side that is behind is brought up to date first.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -22,7 +21,7 @@ use super::copies::{Copies, Learned};
 use super::enrolment::Enrolment;
 use super::scrub::Scrub;
 use crate::config::Config;
-use crate::context::{Found, Local, Peer, Purpose, Rare, Shared, stored_map_version};
+use crate::context::{Found, Local, Peer, Purpose, Rare, Shared};
 
 const MAX_REPORTED_LOSSES: usize = 1024;
 
@@ -49,20 +48,7 @@ impl OpenDrive {
             starts: 0,
             groups: Vec::new(),
         };
-        let copies = Copies::new(Local {
-            id,
-            map_version: stored_map_version(&store),
-            store,
-            lookups: Default::default(),
-            reservations: Default::default(),
-            pace: Default::default(),
-            counters: Default::default(),
-            patient_until: shared.now,
-            resting_until: shared.now,
-            no_witness_until: shared.now,
-            stand_ins: Default::default(),
-            awaiting: VecDeque::new(),
-        });
+        let copies = Copies::new(Local::new(shared.now, id, store));
         Self {
             enrolment: Enrolment::new(shared, form),
             scrub: Scrub::load(shared, &copies),

@@ -337,3 +337,6 @@ impl Peering {
         self.syncing = Some(syncing);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -324,3 +324,6 @@ impl Sequencer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,92 @@
+//! A [`Context`] for testing one role alone: drive `A` leads a group whose other drives are played
+//! by the test. The simulator judges whether guests get right answers, and so cannot see a rule that
+//! only costs time or messages, or that matters only when several others have failed.
+
+use std::time::Duration;
+
+use holdfast_block::{ChecksumKey, ClusterId, DriveId, GroupId, Time};
+use holdfast_drive::blocking;
+use holdfast_drive::sim::{SimConfig, SimDrive};
+use holdfast_map::{GroupRecord, PermitKey, Proposal, RackId, Route, ServerId, ShardId, Site};
+use holdfast_store::{Format, Identity, OpenOptions, Recovery};
+use holdfast_wire::peer::Body;
+
+use super::{Context, Local, Post, RarePaths, Shared};
+
+pub const A: DriveId = DriveId(1);
+pub const B: DriveId = DriveId(2);
+pub const C: DriveId = DriveId(3);
+/// A standby.
+pub const W: DriveId = DriveId(4);
+pub const INSTANT: Duration = Duration::from_nanos(1);
+const BLOCKS: u64 = 1024;
+
+/// The record in config 2, with its vote closed.
+pub fn record(counted: &[DriveId], witnesses: &[DriveId]) -> GroupRecord {
+    let (group, members) = (GroupId(0), [A, B, C].map(|drive| (drive, RackId(drive.0))));
+    let (counted, witnesses) = (counted.to_vec(), witnesses.to_vec());
+    let proposal = Proposal { group, config: 1, primary: A, counted, witnesses, close_vote: true };
+    let found = GroupRecord { standbys: vec![W], ..GroupRecord::found(group, &members) };
+    found.after(&proposal).unwrap()
+}
+
+pub struct Fixture {
+    pub shared: Shared,
+    pub local: Local,
+    pub route: Route,
+}
+
+impl Fixture {
+    pub fn new(record: GroupRecord) -> Self {
+        let (mut drive, mut now) = (SimDrive::new(BLOCKS, SimConfig::default()), Time(0));
+        let identity = Identity { cluster: ClusterId(1), drive: A, key: ChecksumKey::new([7; 32]) };
+        blocking::run(&mut drive, &mut now, Format::new(BLOCKS, identity).unwrap()).unwrap();
+        let recovery = Recovery::new(BLOCKS, OpenOptions::default());
+        let store = blocking::run(&mut drive, &mut now, recovery).unwrap();
+
+        // With every drive on this shard, all messages end up in one queue.
+        let shard = ShardId { server: ServerId(1), index: 0 };
+        let site = |drive| Site { drive, shard, address: ([127, 0, 0, 1], 1).into() };
+        let route = Route { sites: record.drives().map(site).collect(), record, sites_revision: 1 };
+        let shared = Shared {
+            now,
+            timing: Default::default(),
+            post: Post::new(shard),
+            links: Default::default(),
+            crowd: Default::default(),
+            receipts: PermitKey::new([7; 32]).for_saved_receipts(),
+            rare: RarePaths::new(),
+            last_nonce: 0,
+        };
+        Self { shared, local: Local::new(now, A, store), route }
+    }
+
+    pub fn cx(&mut self) -> Context<'_> {
+        Context { shared: &mut self.shared, local: &mut self.local, route: &self.route }
+    }
+
+    pub fn pass(&mut self, span: Duration) {
+        self.shared.now = self.shared.now + span;
+    }
+
+    /// From now on, the drive's server seems dead.
+    pub fn suspect(&mut self, drive: DriveId) {
+        self.route.sites.retain(|site| site.drive != drive);
+    }
+
+    /// The messages since the last call.
+    pub fn sent(&mut self) -> Vec<(DriveId, Body)> {
+        self.shared.post.local.drain(..).map(|it| (it.to, it.body)).collect()
+    }
+
+    /// Whom those messages were for.
+    pub fn addressed(&mut self) -> Vec<DriveId> {
+        self.sent().into_iter().map(|(drive, _)| drive).collect()
+    }
+
+    /// The counted copies and the witnesses of what has been proposed since the last call.
+    pub fn proposed(&mut self) -> Option<(Vec<DriveId>, Vec<DriveId>)> {
+        let proposal = self.shared.post.proposals.drain(..).next_back();
+        proposal.map(|(_, it)| (it.counted, it.witnesses))
+    }
+}

@@ -1,0 +1,132 @@
+use holdfast_wire::control::Stall;
+
+use super::*;
+use crate::context::fixture::{A, B, C, Fixture, INSTANT, W, record};
+
+const EPOCH: Epoch = Epoch { config: 2, round: 1 };
+
+fn start(counted: &[DriveId], witnesses: &[DriveId]) -> (Fixture, PrepareRound) {
+    let mut it = Fixture::new(record(counted, witnesses));
+    let round = PrepareRound::start(&mut it.cx(), Question::Prepare(EPOCH));
+    (it, round)
+}
+
+fn answer(drive: DriveId) -> Answer {
+    let info = ReplicaInfo { activated: EPOCH, ..ReplicaInfo::default() };
+    Answer { drive, incarnation: Some(1), info }
+}
+
+#[test]
+fn only_drives_that_are_silent_and_seem_alive_are_asked_again() {
+    let (mut it, mut round) = start(&[A, B, C], &[]);
+    assert_eq!(it.addressed(), [A, B, C]);
+    round.record(answer(A));
+    let retry = it.shared.timing.retry();
+    for (span, asked) in [(retry - INSTANT, vec![]), (INSTANT, vec![B, C])] {
+        it.pass(span);
+        round.tick(&mut it.cx());
+        assert_eq!(it.addressed(), asked);
+    }
+}
+
+#[test]
+fn a_silent_copy_is_given_up_after_the_silence_and_an_unavailable_one_at_once() {
+    let without_c = Some(Verdict::Recount { counted: vec![A, B] });
+    let (mut it, mut round) = start(&[A, B, C], &[]);
+    [A, B].into_iter().for_each(|drive| round.record(answer(drive)));
+    it.pass(it.shared.timing.silence);
+    assert_eq!(round.verdict(&mut it.cx()), None);
+    it.pass(2 * INSTANT);
+    assert_eq!(round.verdict(&mut it.cx()), without_c);
+
+    let (mut it, mut round) = start(&[A, B, C], &[]);
+    round.record_unavailable(C);
+    [A, B].into_iter().for_each(|drive| round.record(answer(drive)));
+    assert_eq!(round.verdict(&mut it.cx()), without_c);
+
+    // It came back, and then may have restarted, so it is waited for again.
+    round.record(answer(C));
+    round.forget(C);
+    assert_eq!(round.verdict(&mut it.cx()), None);
+}
+
+#[test]
+fn a_poll_is_stale_after_twice_the_silence() {
+    let (mut it, round) = start(&[A, B, C], &[]);
+    it.pass(it.shared.timing.silence * 2);
+    assert!(!round.is_stale(&it.cx()));
+    it.pass(INSTANT);
+    assert!(round.is_stale(&it.cx()));
+}
+
+#[test]
+fn standbys_are_asked_as_soon_as_a_copy_that_has_not_answered_is_in_doubt() {
+    for (is_patient, asked) in [(false, vec![W]), (true, vec![])] {
+        let (mut it, mut round) = start(&[A, B, C], &[]);
+        it.local.patient_until = it.shared.now + INSTANT * u32::from(is_patient);
+        it.sent();
+        round.tick(&mut it.cx());
+        assert_eq!(it.addressed(), []);
+        it.suspect(C);
+        round.tick(&mut it.cx());
+        assert_eq!(it.addressed(), asked);
+    }
+}
+
+#[test]
+fn a_stall_is_declared_only_once_the_standbys_have_had_their_say() {
+    let (mut it, mut round) = start(&[A, B, C], &[]);
+    round.record(answer(A));
+    [B, C].into_iter().for_each(|drive| round.record_unavailable(drive));
+    it.sent();
+    assert_eq!((round.verdict(&mut it.cx()), it.addressed()), (None, vec![W]));
+    round.record_unavailable(W);
+    let verdict = round.verdict(&mut it.cx());
+    assert!(matches!(verdict, Some(Verdict::Stalled(Stall::TooFewVotes { .. }))));
+}
+
+#[test]
+fn a_standby_becomes_a_witness_unless_it_is_resting_slow_excused_or_gone() {
+    let choose = |change: fn(&mut Fixture, &mut Answer), too_slow: &[DriveId]| {
+        let (mut it, mut round) = start(&[A, B, C], &[]);
+        assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B, C], None, &[]), Some(vec![]));
+        assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B], None, &[]), None);
+        let mut said = answer(W);
+        change(&mut it, &mut said);
+        round.record(said);
+        round.tick(&mut it.cx());
+        round.witnesses_for(&mut it.cx(), &[A, B], None, too_slow).unwrap()
+    };
+    assert_eq!(choose(|_, _| {}, &[]), [W]);
+    assert_eq!(choose(|_, _| {}, &[W]), []);
+    assert_eq!(choose(|_, said| said.info.resting = true, &[]), []);
+    assert_eq!(choose(|it, _| it.route.record.excused.push(W), &[]), []);
+    assert_eq!(choose(|it, _| it.suspect(W), &[]), []);
+}
+
+#[test]
+fn a_member_is_a_witness_even_if_slow_where_no_write_could_do_without_it() {
+    let (mut it, mut round) = start(&[A, B], &[]);
+    [C, W].into_iter().for_each(|drive| round.record(answer(drive)));
+    let mut choose = |counted: &[DriveId], too_slow: &[DriveId]| {
+        round.witnesses_for(&mut it.cx(), counted, Some(C), too_slow).unwrap()
+    };
+    assert_eq!(choose(&[A], &[C, W]), [C]);
+    assert_eq!(choose(&[A], &[]), [C, W]);
+    assert_eq!(choose(&[A, B], &[C]), [W]);
+    assert_eq!(choose(&[A, B], &[]), [C]);
+}
+
+#[test]
+fn an_answer_to_an_earlier_round_is_not_for_this_one() {
+    let (mut it, earlier) = start(&[A, B, C], &[]);
+    let nonce = it.shared.last_nonce;
+    let later = PrepareRound::start(&mut it.cx(), Question::Prepare(EPOCH));
+    assert!(earlier.asked(nonce) && !later.asked(nonce));
+}
+
+#[test]
+fn three_counted_copies_do_not_wait_to_hear_from_the_witness_that_they_relieve() {
+    let (mut it, mut round) = start(&[A, B], &[W]);
+    assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B, C], None, &[]), Some(vec![]));
+}

@@ -1,0 +1,183 @@
+use std::time::Duration;
+
+use holdfast_wire::peer::Body;
+
+use super::*;
+use crate::context::fixture::{A, B, C, Fixture, INSTANT, W, record};
+
+const LAST: Epoch = Epoch { config: 2, round: 1 };
+
+fn at(sequence: u64) -> ReplicaInfo {
+    let head = LAST.at(sequence);
+    let lineage = Lineage::default().extended_to(head);
+    ReplicaInfo { activated: LAST, head, lineage, ..ReplicaInfo::default() }
+}
+
+struct Rig {
+    it: Fixture,
+    peering: Peering,
+    serial: u64,
+}
+
+impl Rig {
+    /// The drives that are not among the `answers` are unavailable.
+    fn new(mut it: Fixture, damaged: &[DriveId], answers: &[(DriveId, ReplicaInfo)]) -> Self {
+        let mut peering = Peering::start(&mut it.cx(), LAST, None);
+        peering.damaged = damaged.to_vec();
+        [A, B, C, W].into_iter().for_each(|it| peering.prepare_round().record_unavailable(it));
+        let mut rig = Self { it, peering, serial: 0 };
+        answers.iter().for_each(|(drive, info)| rig.answer(*drive, info.clone()));
+        rig.it.sent();
+        assert!(matches!(rig.advance(Duration::ZERO), Outcome::Pending));
+        rig
+    }
+
+    fn syncing_all_three() -> Self {
+        Self::new(Fixture::new(record(&[A, B, C], &[])), &[], &[A, B, C].map(|it| (it, at(5))))
+    }
+
+    fn answer(&mut self, drive: DriveId, info: ReplicaInfo) {
+        let answer = Answer { drive, incarnation: Some(1), info };
+        assert_eq!(self.peering.handle_answer(self.it.shared.last_nonce, answer), None);
+    }
+
+    fn ack(&mut self, drive: DriveId, ready: bool) {
+        self.serial += 1;
+        let ack = Ack { serial: self.serial, ready, ..Ack::default() };
+        self.peering.handle_ack(self.it.shared.now, drive, 1, ack);
+    }
+
+    fn advance(&mut self, span: Duration) -> Outcome {
+        self.it.pass(span);
+        self.peering.advance(&mut self.it.cx())
+    }
+
+    fn told_to_follow(&mut self) -> Vec<(DriveId, Follow)> {
+        let follow = |(drive, body)| match body {
+            Body::Order { order: Order::Follow(follow), .. } => Some((drive, follow)),
+            _ => None,
+        };
+        self.it.sent().into_iter().filter_map(follow).collect()
+    }
+}
+
+#[test]
+fn only_a_copy_that_is_not_ready_is_told_again_to_follow() {
+    let mut rig = Rig::syncing_all_three();
+    assert_eq!(rig.told_to_follow().len(), 3);
+    [A, B].into_iter().for_each(|drive| rig.ack(drive, true));
+    rig.it.pass(rig.it.shared.timing.retry());
+    rig.peering.tick(&mut rig.it.cx());
+    assert!(matches!(rig.told_to_follow()[..], [(C, _)]));
+}
+
+#[test]
+fn a_copy_is_late_once_it_has_taken_twice_as_long_as_the_others_and_the_silence_too() {
+    for (others_take, grace) in [(100, 450), (1000, 1000)] {
+        let [others_take, grace] = [others_take, grace].map(Duration::from_millis);
+        let mut rig = Rig::syncing_all_three();
+        rig.it.pass(others_take);
+        [A, B].into_iter().for_each(|drive| rig.ack(drive, true));
+        for span in [Duration::ZERO, grace] {
+            rig.advance(span);
+            assert_eq!(rig.it.proposed(), None);
+        }
+        rig.advance(INSTANT);
+        assert_eq!(rig.it.proposed(), Some((vec![A, B], vec![])));
+    }
+}
+
+#[test]
+fn a_witness_must_have_answered_but_need_not_be_ready_and_may_not_object() {
+    let answers = [(A, at(5)), (B, at(5)), (W, ReplicaInfo::default())];
+    let mut rig = Rig::new(Fixture::new(record(&[A, B], &[W])), &[], &answers);
+    let terms = |(drive, it): (DriveId, Follow)| (drive, it.background, it.may_object);
+    let told = Vec::from_iter(rig.told_to_follow().into_iter().map(terms));
+    assert_eq!(told, [(A, false, true), (B, false, true), (W, true, false)]);
+    [A, B].into_iter().for_each(|drive| rig.ack(drive, true));
+    assert!(matches!(rig.advance(INSTANT), Outcome::Pending));
+    rig.ack(W, false);
+    assert!(matches!(rig.advance(INSTANT), Outcome::Activated(_)));
+}
+
+#[test]
+fn a_damaged_source_is_reported_once_and_read_again_much_later() {
+    let it = Fixture::new(record(&[A, B], &[]));
+    let mut rig = Rig::new(it, &[B], &[(A, at(5)), (B, at(9))]);
+    let stall = Some(Stall::NewestIsDamaged { intact: A });
+    assert_eq!(rig.peering.stall(&rig.it.cx()), stall);
+    assert!(std::mem::take(&mut rig.it.shared.post.has_news));
+    assert!(matches!(rig.advance(rig.it.shared.timing.silence * REREAD_AFTER), Outcome::Pending));
+    assert!(!rig.it.shared.post.has_news);
+    assert!(matches!(rig.advance(2 * INSTANT), Outcome::Restart));
+
+    // The next attempt goes on reporting it, until its answers show some other trouble.
+    rig.peering = Peering::start(&mut rig.it.cx(), LAST, Some(&rig.peering));
+    assert_eq!(rig.peering.stall(&rig.it.cx()), stall);
+    rig.answer(A, at(5));
+    rig.answer(B, at(9));
+    rig.advance(INSTANT);
+    assert_eq!((rig.told_to_follow().len(), rig.peering.stall(&rig.it.cx())), (2, stall));
+}
+
+fn recruiting() -> Rig {
+    let answers = [(A, ReplicaInfo { unbroken: true, ..at(5) }), (C, ReplicaInfo::default())];
+    Rig::new(Fixture::new(record(&[A, B], &[])), &[], &answers)
+}
+
+#[test]
+fn a_recruit_that_takes_longer_than_the_silence_becomes_a_witness() {
+    let mut rig = recruiting();
+    rig.advance(rig.it.shared.timing.silence);
+    assert_eq!(rig.it.proposed(), None);
+    assert!(matches!(rig.advance(2 * INSTANT), Outcome::Pending));
+    assert_eq!(rig.it.proposed(), Some((vec![A], vec![C])));
+}
+
+#[test]
+fn a_copy_that_returns_ends_the_wait_for_a_recruit() {
+    let mut rig = recruiting();
+    rig.answer(B, at(5));
+    assert!(matches!(rig.advance(INSTANT), Outcome::Restart));
+}
+
+#[test]
+fn a_copy_rolls_forward_only_from_a_second_that_is_sound_and_still_there() {
+    let witness = ReplicaInfo { head: LAST.at(7), ..ReplicaInfo::default() };
+    let start = |damaged| {
+        Rig::new(Fixture::new(record(&[A, B], &[W])), damaged, &[(A, at(5)), (W, witness.clone())])
+    };
+    let mut rig = start(&[W]);
+    assert_eq!(rig.peering.stall(&rig.it.cx()), Some(Stall::NewestIsDamaged { intact: A }));
+
+    let mut rig = start(&[]);
+    let [(A, follow)] = &rig.told_to_follow()[..] else { panic!("only the copy follows") };
+    assert_eq!((follow.source, follow.roll_forward), (W, Some(1)));
+    assert_eq!(follow.lineage.last(), LAST.at(7));
+    assert!(matches!(rig.advance(INSTANT), Outcome::Pending));
+    rig.peering.prepare_round().forget(W);
+    assert!(matches!(rig.advance(INSTANT), Outcome::Restart));
+}
+
+#[test]
+fn only_the_survivor_itself_serves_alone() {
+    for survivor in [A, B] {
+        let answers = [(survivor, ReplicaInfo { unbroken: true, ..at(5) })];
+        let mut rig = Rig::new(Fixture::new(record(&[A, B, C], &[])), &[], &answers);
+        assert_eq!(rig.peering.as_lone_survivor(&rig.it.cx()).is_some(), survivor == A);
+    }
+}
+
+#[test]
+fn the_last_round_is_used_and_then_a_new_config_is_proposed() {
+    for (round, is_used) in [(LAST_ROUND, true), (LAST_ROUND + 1, false)] {
+        let mut it = Fixture::new(record(&[A, B, C], &[]));
+        let peering = Peering::start(&mut it.cx(), Epoch { round: round - 1, ..LAST }, None);
+        assert_eq!(matches!(it.sent()[0], (_, Body::Prepare { .. })), is_used);
+        let mut rig = Rig { it, peering, serial: 0 };
+        rig.answer(A, at(5));
+        assert_eq!(rig.peering.prepare_round().answer(A).is_some(), is_used);
+        rig.advance(INSTANT);
+        assert_eq!(rig.it.proposed().is_none(), is_used);
+    }
+}

@@ -1,0 +1,207 @@
+use holdfast_wire::peer::Body;
+
+use super::*;
+use crate::context::fixture::{A, B, C, Fixture, INSTANT, record};
+
+const EPOCH: Epoch = Epoch { config: 2, round: 1 };
+const EARLIER: Epoch = Epoch { config: 1, round: 1 };
+const WRITE: Origin =
+    Origin::Write { volume: VolumeId(1), stream: 1, number: 1, blocks: 1, report_held: true };
+
+struct Rig {
+    it: Fixture,
+    sequencer: Sequencer,
+}
+
+impl Rig {
+    /// All three follow, and writes wait for the `counted`.
+    fn new(counted: &[DriveId]) -> Self {
+        let it = Fixture::new(record(counted, &[]));
+        let now = it.shared.now;
+        let followers = [A, B, C].map(|drive| FollowerProgress {
+            drive,
+            incarnation: 1,
+            is_awaited: counted.contains(&drive),
+            ack: Ack { credits: 10, ..Ack::default() },
+            spent: 0,
+            wanted: 0,
+            told_settled: EARLIER.at(9),
+            quiet_since: now,
+            debt: Duration::ZERO,
+        });
+        let lineage = Lineage::default().extended_to(EARLIER.at(9));
+        let activated = Activated { epoch: EPOCH, lineage, followers: followers.into() };
+        Self { it, sequencer: Sequencer::new(now, activated) }
+    }
+
+    fn append(&mut self) {
+        self.sequencer.append(&mut self.it.cx(), Operation::Nothing, WRITE);
+    }
+
+    fn follower(&mut self, drive: DriveId) -> &mut FollowerProgress {
+        self.sequencer.followers.iter_mut().find(|it| it.drive == drive).unwrap()
+    }
+
+    fn hear(&mut self, drive: DriveId, change: impl FnOnce(&mut Ack)) {
+        let mut ack = self.follower(drive).ack;
+        ack.serial += 1;
+        change(&mut ack);
+        self.sequencer.handle_ack(self.it.shared.now, drive, 1, ack);
+    }
+
+    /// Returns whether that made one more operation held, and one more durable.
+    fn ack(&mut self, drive: DriveId, held: u64, durable: u64) -> (bool, bool) {
+        self.hear(drive, |ack| (ack.held, ack.durable) = (held, durable));
+        (self.sequencer.next_held().is_some(), self.sequencer.next_durable(&self.it.cx()).is_some())
+    }
+
+    fn prodded_after(&mut self, span: Duration) -> Vec<DriveId> {
+        self.it.sent();
+        self.it.pass(span);
+        self.sequencer.tick(&mut self.it.cx());
+        self.it.addressed()
+    }
+}
+
+#[test]
+fn an_operation_is_held_and_then_durable_once_it_is_so_on_every_drive_that_is_awaited() {
+    let mut rig = Rig::new(&[A, B]);
+    rig.append();
+    let asks_if_held = |(_, body)| {
+        matches!(body, Body::Order { order: Order::Append { report_held: true, .. }, .. })
+    };
+    assert_eq!(Vec::from_iter(rig.it.sent().into_iter().map(asks_if_held)), [true, true, false]);
+    assert_eq!([rig.ack(C, 1, 1), rig.ack(A, 1, 1)], [(false, false); 2]);
+    assert_eq!(rig.ack(B, 1, 0), (true, false));
+    assert_eq!((rig.sequencer.settled(), rig.sequencer.is_idle()), (EARLIER.at(9), false));
+    assert_eq!(rig.sequencer.lineage().last(), EPOCH.at(1));
+    assert_eq!(rig.ack(B, 1, 1), (false, true));
+    assert_eq!((rig.sequencer.settled(), rig.sequencer.is_idle()), (EPOCH.at(1), true));
+}
+
+#[test]
+fn an_ack_that_cannot_be_true_is_ignored() {
+    for (held, durable) in [(0, 1), (2, 1), (2, 2)] {
+        let mut rig = Rig::new(&[A, B]);
+        rig.append();
+        rig.ack(A, 1, 1);
+        assert_eq!(rig.ack(B, held, durable), (false, false));
+    }
+}
+
+#[test]
+fn the_group_has_the_room_of_its_fullest_awaited_drive() {
+    let mut rig = Rig::new(&[A, B]);
+    for (drive, room, share) in [(B, Room::Reclaiming, 7), (C, Room::Full, 0)] {
+        rig.hear(drive, |ack| (ack.room, ack.reserve_share) = (room, Some(share)));
+        assert_eq!(rig.sequencer.room(), Room::Reclaiming);
+        assert_eq!(rig.sequencer.reserve_share(), Some(7));
+    }
+}
+
+#[test]
+fn operations_without_data_are_bounded_too() {
+    let mut rig = Rig::new(&[A, B, C]);
+    for _ in 0..MAX_IN_FLIGHT {
+        assert!(rig.sequencer.make_room(&mut rig.it.cx(), 0));
+        rig.append();
+    }
+    assert!(!rig.sequencer.make_room(&mut rig.it.cx(), 0));
+}
+
+#[test]
+fn only_an_idle_group_is_sounded_out() {
+    let mut rig = Rig::new(&[A, B, C]);
+    (0..2).for_each(|_| rig.sequencer.sound_out(&mut rig.it.cx()));
+    assert_eq!(rig.sequencer.last, 1);
+}
+
+#[test]
+fn the_lease_is_renewed_after_half_its_time_and_ends_with_the_oldest_echo() {
+    let mut rig = Rig::new(&[A, B]);
+    let sent = rig.it.shared.now.0;
+    [A, B].into_iter().for_each(|drive| rig.hear(drive, |ack| ack.echo = Some(sent)));
+    let retry = rig.it.shared.timing.retry();
+    let mut after = |span| {
+        rig.it.pass(span);
+        (rig.sequencer.holds_lease(&mut rig.it.cx()), rig.it.addressed().len())
+    };
+    assert_eq!([after(LEASE / 2), after(INSTANT)], [(true, 0), (true, 2)]);
+    assert_eq!([after(retry - INSTANT), after(INSTANT)], [(true, 0), (true, 2)]);
+    assert_eq!([after(LEASE / 2 - retry - 2 * INSTANT), after(INSTANT)], [(true, 2), (false, 0)]);
+}
+
+#[test]
+fn a_follower_that_owes_nothing_is_prodded_seldom() {
+    let mut rig = Rig::new(&[A, B, C]);
+    let idle_check = rig.it.shared.timing.idle_check();
+    assert_eq!(rig.prodded_after(idle_check - INSTANT), []);
+    assert_eq!(rig.prodded_after(INSTANT), [A, B, C]);
+    assert_eq!(rig.follower(B).spent, 0, "a drive with plenty of room keeps its credits");
+}
+
+#[test]
+fn a_follower_that_owes_anything_is_prodded_after_a_heartbeat() {
+    let debts: [fn(&mut Rig); 5] = [
+        |rig| {
+            rig.append();
+            [A, C].into_iter().for_each(|drive| _ = rig.ack(drive, 1, 1));
+        },
+        |rig| rig.follower(B).wanted = 11,
+        |rig| (rig.follower(B).ack.room, rig.follower(B).spent) = (Room::Full, 10),
+        |rig| rig.follower(B).told_settled = Version::ZERO,
+        |rig| rig.follower(B).is_awaited = false,
+    ];
+    for (number, debt) in debts.into_iter().enumerate() {
+        let mut rig = Rig::new(&[A, B, C]);
+        rig.follower(C).wanted = 10;
+        debt(&mut rig);
+        let heartbeat = rig.it.shared.timing.heartbeat;
+        assert_eq!(rig.prodded_after(heartbeat - INSTANT), [], "debt {number}");
+        assert_eq!(rig.prodded_after(INSTANT), [B], "debt {number}");
+    }
+}
+
+#[test]
+fn a_followers_silence_counts_from_the_oldest_operation_that_it_owes() {
+    let mut rig = Rig::new(&[A, B, C]);
+    let half = rig.it.shared.timing.heartbeat / 2;
+    rig.it.pass(10 * half);
+    for prodded in [vec![], vec![A, B, C]] {
+        rig.append();
+        assert_eq!(rig.prodded_after(half), prodded);
+    }
+}
+
+#[test]
+fn an_idle_group_gives_a_full_drives_credits_back_unless_it_is_asking_for_anothers() {
+    let cases = [
+        ((|_| {}) as fn(&mut Rig), true),
+        (|rig| rig.follower(C).wanted = 10, true),
+        (|rig| rig.follower(C).wanted = 11, false),
+        (Rig::append, false),
+    ];
+    for (circumstance, gives_back) in cases {
+        let mut rig = Rig::new(&[A, B, C]);
+        rig.follower(B).ack.room = Room::Reclaiming;
+        circumstance(&mut rig);
+        assert_eq!(rig.prodded_after(INSTANT), Vec::from_iter(gives_back.then_some(B)));
+        assert_eq!(rig.follower(B).spent, if gives_back { 10 } else { 0 });
+    }
+}
+
+#[test]
+fn an_object_may_be_held_from_when_its_write_is_numbered_until_the_store_says_otherwise() {
+    let mut rig = Rig::new(&[A, B, C]);
+    let at = |layer| ObjectKey { layer: LayerId(layer), ..ObjectKey::default() };
+    let extent = holdfast_block::Extent { object: at(1), first: 0, count: 1 };
+    let payload =
+        holdfast_block::Payload { checksums: Default::default(), bytes: Default::default() };
+    rig.sequencer.append(&mut rig.it.cx(), Operation::Write { extent, payload }, WRITE);
+    let may_hold =
+        |rig: &mut Rig, lowest| rig.sequencer.may_hold(&rig.it.cx(), at(2), LayerId(lowest));
+    assert!(may_hold(&mut rig, 1) && !may_hold(&mut rig, 2));
+    let nothing = holdfast_store::Change::Note { name: 0, value: None };
+    rig.it.cx().submit(nothing, Some(EPOCH.at(1))).unwrap();
+    assert!(!may_hold(&mut rig, 1));
+}

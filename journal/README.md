@@ -72,6 +72,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [Judging a history without searching](judging-histories.md)
 - [What the store's torture tests found](torturing-the-store.md)
 - [Sectors that a power cut leaves unreadable](unreadable-sectors.md)
+- [Tests that can see a lost write](barriers-and-mutants.md)
 - [Modelling the protocol](modelling-the-protocol.md)
 - [Bugs found by simulation](bugs-found-by-simulation.md)
 - [Judging snapshots, and what that found](judging-snapshots.md)

@@ -203,3 +203,18 @@ fn reshaping_and_rolling_restarts_stall_nobody() {
     println!("{:?}", tally.stalls);
     assert_eq!(count(&tally, "judged", "rolling-restarts"), 30);
 }
+
+/// Seeds that the other tests run too, chosen so that most mutants fail within seconds.
+#[test]
+#[ignore = "for scripts/mutants"]
+fn a_few_seeds_of_many_profiles() {
+    use Profile::*;
+    let shares = [(Ambush, 30), (Witness, 12), (Mixed, 12), (Full, 3), (Disaster, 4), (Stall, 4)];
+    let costlier =
+        [Cuts, Churn, Garbled, Snapshots, Migrations, Reshape, Rolling].map(|it| (it, 2));
+    for round in 0..4 {
+        for (profile, seeds) in shares.into_iter().chain(costlier) {
+            run(Some(profile), round * seeds..(round + 1) * seeds);
+        }
+    }
+}

@@ -81,3 +81,13 @@ fn a_gateway_that_stops_removes_a_region_only_if_it_holds_nothing() {
         assert_eq!(rig.host.used_bytes() == 0, is_saved);
     }
 }
+
+#[test]
+fn a_region_that_the_host_had_no_memory_for_is_not_written_to() {
+    let mut rig = Rig::new();
+    rig.host.set_full(true);
+    let tag = rig.begin(write(0, 1));
+    rig.change_grant(|grant| grant.volume.size_bytes *= 2);
+    rig.save();
+    assert_eq!((rig.answer(tag), rig.host.used_bytes()), (DONE, 0));
+}

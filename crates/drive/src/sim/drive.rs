@@ -51,6 +51,8 @@ pub struct SimDrive<M = Memory> {
     latest_completed: u64,
     /// When the last barrier that was scheduled starts and ends.
     flushing: (Time, Time),
+    /// When the next request may start, while their rate is limited.
+    next_turn: Time,
 }
 
 impl<M: Medium> SimDrive<M> {
@@ -67,6 +69,7 @@ impl<M: Medium> SimDrive<M> {
             submitted: 0,
             latest_completed: 0,
             flushing: Default::default(),
+            next_turn: Time::default(),
         }
     }
 
@@ -103,7 +106,7 @@ impl<M: Medium> SimDrive<M> {
 
     pub(super) fn abandon_requests(&mut self) -> Vec<Operation> {
         self.busy.clear();
-        self.flushing = Default::default();
+        (self.flushing, self.next_turn) = Default::default();
         let operations = std::mem::take(&mut self.pending).into_values();
         let operations = operations.map(|pending| pending.request.operation);
         operations.filter(|operation| self.holds(operation)).collect()
@@ -151,7 +154,16 @@ impl<M: Medium> SimDrive<M> {
         }
     }
 
+    fn take_turn(&mut self, now: Time) -> Time {
+        let Some(rate) = self.faults.requests_per_second else { return now };
+        let turn = self.next_turn.max(now);
+        self.next_turn = turn + Duration::from_secs(1) / rate.get();
+        self.counters.delayed += u64::from(turn > now);
+        turn
+    }
+
     fn completion_time(&mut self, now: Time, operation: &Operation) -> Time {
+        let now = self.take_turn(now);
         let latency = self.config.latency;
         let random = &mut self.random;
         let mut span = match operation {

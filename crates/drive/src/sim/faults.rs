@@ -1,6 +1,8 @@
 //! Invariant: [`Counters`] count what really happened to a request, never what was only asked for,
 //! so a test can prove that its faults were delivered.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 use super::CutReport;
@@ -27,6 +29,8 @@ pub struct Faults {
     pub delay_micros: u64,
     /// Added to each barrier's latency besides, which keeps writes in the cache for that long.
     pub barrier_delay_micros: u64,
+    /// The most that it starts in a second. The rest wait their turn.
+    pub requests_per_second: Option<NonZeroU32>,
     /// Nothing completes until this is cleared.
     pub hung: bool,
 }

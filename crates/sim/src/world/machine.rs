@@ -10,6 +10,7 @@ use holdfast_map::{Endpoint, GatewayId, LaneId, ManagerId, ServerId, ShardId};
 use holdfast_volume::SimulatedHost;
 
 use super::clock::Clock;
+use super::limps::{Limp, Uplink};
 use super::{Pid, Process, World};
 use crate::Profile;
 use crate::trace::trace;
@@ -39,6 +40,8 @@ pub struct Machine {
     pub cuts: u32,
     pub kills: u32,
     pub pauses: u32,
+    pub limp: Limp,
+    pub(super) uplink: Uplink,
 }
 
 impl Machine {
@@ -105,6 +108,8 @@ impl World<'_> {
             cuts: 1,
             kills: 0,
             pauses: 0,
+            limp: Limp::default(),
+            uplink: Uplink::default(),
         });
         pids
     }

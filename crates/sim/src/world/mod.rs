@@ -5,6 +5,7 @@
 mod agenda;
 mod clock;
 mod etcd;
+mod limps;
 mod machine;
 mod network;
 mod process;

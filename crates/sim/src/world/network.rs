@@ -188,7 +188,8 @@ impl World<'_> {
     }
 
     fn transmit(&mut self, packet: Packet) {
-        let due = self.now + self.latency();
+        let [from, to] = [packet.from, packet.to].map(|pid| self.processes[pid].machine);
+        let due = self.past_limps(from, to, packet.message.as_ref()) + self.latency();
         let link = self.network.links.get_mut(&pair(packet.from, packet.to)).expect("connected");
         let last = &mut link.last_arrival[packet.side()];
         *last = due.max(*last);

@@ -210,7 +210,10 @@ impl World<'_> {
         if self.machines[id].pauses > 0 {
             return;
         }
-        let Some(mut core) = process.core.take() else { return };
+        if let Some(end) = self.end_of_pause(id) {
+            return self.run_by(pid, end);
+        }
+        let Some(mut core) = self.processes[pid].core.take() else { return };
         let took = self.dice.span(micros(1), self.scenario.physics.processing);
         self.processes[pid].busy_until = self.now + took;
         let worked = self.run(pid, &mut core);

@@ -27,6 +27,7 @@ enum Verdict {
     NoSecondCopy,
     NeedsManager,
     Peering,
+    OneWholeCopy,
     NowhereToRebuild,
     CopyMissing,
     WaitingForRoom,
@@ -95,6 +96,8 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     let following = followers.all(|drive| view.copy(group, drive) == Some(&CopyState::Following));
     if following && rebuild::is_whole(view, group) && !group.open_vote {
         return Verdict::Healthy;
+    } else if group.counted().count() == 1 {
+        return Verdict::OneWholeCopy;
     }
     let up = || group.members.iter().map(|member| member.drive).filter(|&drive| view.is_up(drive));
     let is_excused = |drive: &DriveId| group.excused.contains(drive);
@@ -171,6 +174,10 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::Peering => status.warn(
             format!("The copies of {named} are agreeing on a new epoch."),
             "This should take well under a second. If it lasts, read the servers' logs.",
+        ),
+        Verdict::OneWholeCopy => status.warn(
+            format!("Only one whole copy is left of {named}. Guests are served."),
+            format!("Do not stop that copy's server until another has caught up. {}", bring_back()),
         ),
         Verdict::CopyMissing => status.warn(
             format!("A copy is missing from {named}. Guests are served."),

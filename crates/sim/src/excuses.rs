@@ -77,7 +77,7 @@ impl Excuse {
             (ErrorOnLostBlock, Disaster) => 25,
             (BlockLost, Disaster) => 10,
             (ErrorOnLostBlock | BlockLost, Loss) => 30,
-            // One of its eleven plots rots every block of two copies.
+            // One of its twelve plots rots every block of two copies.
             (ErrorOnLostBlock | BlockLost, Witness) => 10,
             (FlattenBlocked, Loss) => 8,
             (ErrorAfterAcceptedLoss, Disaster | Loss) => 60,

@@ -21,7 +21,7 @@ use crate::world::{Role, World};
 type Cast = [usize; 3];
 type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
 
-const PLOTS: u64 = 11;
+const PLOTS: u64 = 12;
 /// The smallest that a store can be.
 const SMALL_DRIVE_BLOCKS: u64 = 1024;
 
@@ -42,6 +42,7 @@ impl<'a> World<'a> {
             ("old-image-beside-a-witness", Self::old_image_beside_a_witness),
             ("old-image-beside-an-empty-witness", Self::old_image_beside_an_empty_witness),
             ("old-image-as-the-copy-returns", Self::old_image_as_the_copy_returns),
+            ("old-image-as-witnesses-change", Self::old_image_as_witnesses_change),
             ("witness-is-an-old-image", Self::witness_is_an_old_image),
             ("both-copies-rot", Self::both_copies_rot),
             ("lone-survivor", Self::lone_survivor),
@@ -202,6 +203,25 @@ impl<'a> World<'a> {
         self.afflict(c, Faults::hung(), span + micros(1));
         self.run_for(span)?;
         self.restore_image(a, &[b]);
+        self.read_without(&[b])
+    }
+
+    /// The new witness has flushed nothing, so the one that it replaces must keep what it has.
+    fn old_image_as_witnesses_change(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        let witness = self.lose_copy(c)?;
+        self.take_snapshot(a);
+        self.work()?;
+        let config = self.first_group().config;
+        self.pause(witness);
+        self.run_until(self.silence() * 40, |world| world.first_group().config > config)?;
+        self.resume(witness);
+        let span = self.silence() * 3 / 4;
+        if let Some(next) = self.first_group().witnesses().next() {
+            self.afflict(self.slot_of(next), Faults::hung(), span + micros(1));
+        }
+        self.run_for(span)?;
+        self.restore_image(a, &[b]);
+        self.restore_power(c);
         self.read_without(&[b])
     }
 

@@ -12,6 +12,7 @@ mod room;
 mod scale;
 mod server;
 mod snapshots;
+mod standbys;
 mod status;
 mod visits;
 mod volumes;

@@ -1,5 +1,7 @@
 # Restoring the map
 
+Backups of the map have since been removed: see [drives-describe-themselves.md](drives-describe-themselves.md).
+
 ## The problem
 
 An old map is worse than none. Servers already refused one in which a group's config had fallen, but most changes touch no group.

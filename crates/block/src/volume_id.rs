@@ -26,6 +26,9 @@ impl VolumeId {
     /// The two highest bits are left free, so that an id can be part of a 64-bit key.
     pub const MAX: Self = Self::new(u32::MAX, RANDOM_MASK);
 
+    /// No volume has this id. Each group keeps its catalog of the map's records under it.
+    pub const CATALOG: Self = Self::MAX;
+
     /// Only the lowest bits of `entropy` are used.
     pub const fn new(number: u32, entropy: u64) -> Self {
         Self((number as u64) << RANDOM_BITS | entropy & RANDOM_MASK)
@@ -37,7 +40,7 @@ impl VolumeId {
 
     /// The id for the next volume. `None` once every number has been used.
     pub fn next(self, entropy: u64) -> Option<Self> {
-        let number = self.number().checked_add(1)?;
+        let number = self.number().checked_add(1).filter(|&it| it < Self::CATALOG.number())?;
         if planted("volume-ids-are-only-counted") {
             return Some(Self::new(number, 0));
         }

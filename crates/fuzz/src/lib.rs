@@ -3,6 +3,7 @@
 //! Invariant: a target panics, hangs or runs out of memory only if the code under it is wrong. Each
 //! makes checksums and signatures right by itself, since no fuzzer can guess them.
 
+mod catalog;
 mod cluster;
 mod config;
 mod disk;
@@ -33,7 +34,7 @@ pub fn target(name: &str) -> Option<Target> {
         "gateway" => gateway::run,
         "disk" => disk::run,
         "config" => config::run,
-        "backup" => config::run_backup,
+        "catalog" => catalog::run,
         _ => return None,
     })
 }

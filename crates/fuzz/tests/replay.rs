@@ -29,4 +29,4 @@ macro_rules! corpora {
     )*};
 }
 
-corpora!(nbd, vhost, frames, gateway, disk, config, backup);
+corpora!(nbd, vhost, frames, gateway, disk, config, catalog);

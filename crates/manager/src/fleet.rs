@@ -176,7 +176,14 @@ impl<'a> View<'a> {
     }
 
     pub fn condition(self, drive: DriveId) -> DriveCondition {
-        let Some(bay) = self.bay(drive) else { return DriveCondition::Silent };
+        let Some(bay) = self.bay(drive) else {
+            // Its slot is not known, but its server has opened every drive and this is not one.
+            let stand_in = self.map.drives.get(&drive).filter(|record| record.is_stand_in());
+            let mut bays =
+                stand_in.into_iter().flat_map(|it| self.bays(it.shard.server)).peekable();
+            let is_gone = bays.peek().is_some() && bays.all(|bay| bay.drive.is_some());
+            return if is_gone { DriveCondition::Replaced } else { DriveCondition::Silent };
+        };
         match bay.state {
             DriveState::Starting => DriveCondition::Starting,
             _ if bay.drive.is_some_and(|id| id != drive) => DriveCondition::Replaced,

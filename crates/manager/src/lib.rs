@@ -11,13 +11,12 @@
 //! | `decide` | Pure functions from the mirror and the fleet to the next edit |
 //! | `diagnosis` | A pure function from those two to [`api::Status`] |
 //! | `chronicle` | The last few minutes of traffic and events, as [`api::Activity`] |
-//! | [`backup`] | Copies the mirror out, and judges whether a copy may be restored |
+//! | `map_rebuild` | Makes a current map from what the drives hold |
 //! | [`etcd`] | Batches edits into transactions |
 //! | [`synthetic`] | Makes up old snapshots, for benchmarks |
 //! | `manager` | Turns messages and calls into tasks, and steps each until it is done |
 
 pub mod api;
-pub mod backup;
 mod chronicle;
 mod config;
 mod decide;
@@ -25,6 +24,7 @@ mod diagnosis;
 pub mod etcd;
 mod fleet;
 mod manager;
+mod map_rebuild;
 mod mirror;
 mod peers;
 pub mod synthetic;

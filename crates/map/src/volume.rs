@@ -33,6 +33,11 @@ impl VolumeSpec {
         self.groups.is_empty()
     }
 
+    /// What each of its groups would hold if it were written in full.
+    pub fn share_bytes(&self) -> u64 {
+        self.size_bytes / self.groups.len().max(1) as u64
+    }
+
     /// The position in `groups` of the group that holds this object.
     pub fn stripe_of(&self, object_index: u32) -> usize {
         object_index as usize % self.groups.len()

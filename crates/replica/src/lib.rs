@@ -6,6 +6,7 @@
 //! drives; a drive has a copy of each of its groups; every copy is a member, and one is also the
 //! primary. `context` holds what all of them share, and depends on none of them.
 
+mod catalog;
 mod config;
 mod context;
 mod copy;
@@ -14,5 +15,6 @@ mod shard;
 
 pub use config::{Config, Timing};
 pub use copy::notes::activated;
+pub use copy::route_notes::count as route_notes;
 pub use drive::Activity;
 pub use shard::{Bay, Shard};

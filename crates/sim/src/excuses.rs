@@ -89,8 +89,9 @@ impl Excuse {
             (DriveNotAudited, Disaster | Loss | Rebuild) => 100,
             (DriveNotAudited, _) => 85,
             (DrivesFilled, Full) | (SurplusTrim, Discards) | (Rivalled, Migrations) => 100,
+            (Rivalled, LostMap) => 15,
             (DrivesFilled, Ambush) => 12,
-            (Deposed, Snapshots | Loss | Rebuild | Churn | Discards | Full) => 100,
+            (Deposed, Snapshots | LostMap | Loss | Rebuild | Churn | Discards | Full) => 100,
             (Deposed, _) => 75,
             _ => 1,
         }
@@ -157,6 +158,11 @@ impl Excuses {
 
     pub fn need_of_operator(&mut self, group: GroupId) -> bool {
         self.grant(Excuse::OperatorNeeded, self.exposed.contains(&group))
+    }
+
+    /// Whether the map may have to be rebuilt with `--accept-missing`.
+    pub fn rebuild_without_drives(&mut self) -> bool {
+        self.grant(Excuse::OperatorNeeded, self.has_exposed_groups())
     }
 
     pub fn failed_drive(&mut self, slot: usize) -> bool {

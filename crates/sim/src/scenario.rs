@@ -50,12 +50,14 @@ pub enum Profile {
     Loss,
     /// One of a few scripted conspiracies against a group with a witness, or with one copy left.
     Witness,
+    /// One of the operator's stories, in which etcd also loses its data or goes back to an old copy.
+    LostMap,
     /// The network flips bits in guests' data. Only on request.
     Garbled,
 }
 
 impl Profile {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -74,9 +76,12 @@ impl Profile {
         Self::Rolling,
         Self::Loss,
         Self::Witness,
+        Self::LostMap,
         Self::Garbled,
     ];
-    const WEIGHTS: [u32; 19] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 0];
+    const STORIES_OF_LOST_MAPS: [(Self, u32); 4] =
+        [(Self::Snapshots, 6), (Self::Reshape, 2), (Self::Mixed, 2), (Self::Migrations, 1)];
+    const WEIGHTS: [u32; 20] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 3, 0];
 }
 
 impl fmt::Display for Profile {
@@ -98,7 +103,9 @@ impl FromStr for Profile {
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub seed: u64,
+    /// Whose story is told. Never `LostMap`, which borrows another's.
     pub profile: Profile,
+    pub loses_map: bool,
     pub topology: Topology,
     pub physics: Physics,
     pub timers: Timers,
@@ -161,6 +168,9 @@ impl Scenario {
         let dice = &mut Dice::new(seed);
         let weighted: Vec<_> = Profile::ALL.into_iter().zip(Profile::WEIGHTS).collect();
         let profile = profile.unwrap_or(dice.weighted(&weighted));
+        let loses_map = profile == Profile::LostMap;
+        let profile =
+            if loses_map { dice.weighted(&Profile::STORIES_OF_LOST_MAPS) } else { profile };
         let measured =
             matches!(profile, Profile::Stall | Profile::Busy | Profile::Flushes | Profile::Rolling);
         let haste = if measured { 1 } else { dice.pick(&[1, 4, 10, 10, 10]) };
@@ -173,6 +183,7 @@ impl Scenario {
         Self {
             seed,
             profile,
+            loses_map,
             topology: Topology::draw(dice, profile),
             physics: Physics::draw(dice, profile, haste),
             load: Load::draw(dice, profile, &timers),

@@ -55,6 +55,20 @@ fn witnesses_and_lone_survivors() {
 }
 
 #[test]
+fn lost_maps_are_rebuilt() {
+    let tally = run(Some(Profile::LostMap), 0..300);
+    let during =
+        ["snapshot", "clone", "rollback", "delete", "delete-snapshot", "flatten", "a-move"];
+    let wanted = during.map(|it| ("map-lost-during", it)).into_iter().chain([
+        ("fault", "etcd-emptied"),
+        ("fault", "etcd-taken-back"),
+        ("fault", "map-rebuild-cut"),
+        ("operator", "map-rebuild"),
+    ]);
+    wanted.for_each(|(source, name)| assert!(count(&tally, source, name) > 0, "no {name}"));
+}
+
+#[test]
 fn disasters() {
     run(Some(Profile::Disaster), 0..200);
 }

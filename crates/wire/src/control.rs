@@ -10,6 +10,7 @@ use holdfast_map::{Grant, MapReceipt, MapVersion, Move, Proposal, Route, Signed,
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::{self, Inquiry, Saved};
 use crate::peer::Gap;
 use crate::traffic::Traffic;
 
@@ -42,6 +43,9 @@ pub enum ToManager {
     },
     /// From each lane to every manager, each second and soon after a change.
     LaneReport(LaneReport),
+    /// To every manager, in answer to [`Orders::entries`].
+    Saved(Vec<Saved>),
+    Answer(Inquiry, catalog::Answer),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +90,7 @@ pub enum FromManager {
         permits: Vec<(VolumeId, Signed)>,
         routes: Vec<Route>,
     },
+    Inquiry(Inquiry),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +128,8 @@ pub struct Orders {
     pub purges: Vec<(GroupId, Purge)>,
     /// For the groups that it leads. Repeated until `LayerTaskDone`.
     pub layer_tasks: Vec<(GroupId, LayerTask)>,
+    /// For the catalogs of the groups that it leads. Repeated until `Saved`.
+    pub entries: Vec<(GroupId, catalog::Entry)>,
     /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
     pub scrub_round: u64,
     /// Of the map that these come from. A drive obeys nothing unless that contains its own version.

@@ -3,6 +3,7 @@
 //! Invariant: safety never depends on delivery. Any message may be lost, delayed or repeated.
 
 mod bulk;
+pub mod catalog;
 pub mod control;
 pub mod frame;
 pub mod handshake;

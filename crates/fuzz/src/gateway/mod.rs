@@ -153,9 +153,11 @@ impl Intruder {
     }
 
     fn check_manager(&mut self) {
-        for request in
-            [api::Request::List { after: None }, api::Request::Activity, api::Request::Testimony]
-        {
+        for request in [
+            api::Request::List { after: None },
+            api::Request::Activity,
+            api::Request::ShowMapRebuild,
+        ] {
             let response = self.cluster.call(request).expect("the manager still answers");
             serde_json::to_vec(&response).expect("in JSON");
         }

@@ -1,28 +1,30 @@
-//! `holdfast map`. Invariant: a restore that is refused has changed nothing.
+//! `holdfast map`.
+//!
+//! Invariant: a rebuild shows what it found before it changes anything, and one that is refused or
+//! declined has changed nothing.
 
-use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, SyncSender};
-use std::thread;
-use std::time::Duration;
+use std::io;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
+use holdfast_manager::api::{Findings, MapRebuild, MapRebuildState as State, RebuildMap};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::{Backup, BackupError, Client};
+use holdfast_runtime::manager::Client;
 
-/// Well ahead of the drives, which hear of a change within about a second.
-const FOLLOW_EVERY: Duration = Duration::from_millis(100);
+use crate::listing::{print, print_json, table};
+use crate::units::format_size;
+
+const PROGRESS_EVERY: Duration = Duration::from_secs(2);
+const MOST_DRIVES_NAMED: usize = 50;
 
 #[derive(clap::Subcommand)]
 pub enum Map {
-    /// Copy it to a file, from the manager that has the newest. That works even with etcd gone.
-    Backup {
-        file: PathBuf,
-        /// Keep the file current until stopped. Only a current backup can be restored.
-        #[arg(long)]
-        follow: bool,
-    },
-    /// Put a backup into a new, empty etcd. Refused if the cluster has seen a later map.
-    Restore { file: PathBuf },
+    /// Make a current map from the drives, and put it in an empty or outdated etcd.
+    ///
+    /// It shows what it found, and asks before it changes anything. It can be interrupted and run
+    /// again. A map that is current is left alone.
+    Rebuild(Rebuild),
     /// Have the managers use the map although most drives are gone for good and cannot confirm it.
     ///
     /// If etcd was restored from an old copy, this can undo saved writes. It is refused if any drive
@@ -30,62 +32,146 @@ pub enum Map {
     Confirm,
 }
 
+#[derive(clap::Args)]
+pub struct Rebuild {
+    /// Do not ask.
+    #[arg(long)]
+    yes: bool,
+    /// Go on without drives that are needed to be sure. Only for drives that are dead: it can undo
+    /// saved writes, and recent changes to volumes.
+    #[arg(long)]
+    accept_missing: bool,
+    /// Print what was found as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
 impl Map {
     pub fn run(self, cluster: Option<&Path>) -> Result<()> {
-        let cluster = ClusterFile::find(cluster)?;
-        let managers = Client::new(&cluster).of_each_manager();
+        let client = Client::new(&ClusterFile::find(cluster)?);
         match self {
-            Self::Backup { file, follow } => {
-                let mut backup = Backup::resume(&file, &cluster)?;
-                if follow {
-                    return Ok(keep_current(backup, &file, managers)?);
-                } else if backup.catch_up(&managers)? {
-                    backup.save(&file)?;
-                }
-                eprintln!("{} holds revision {} of the map.", file.display(), backup.revision);
-            }
-            Self::Restore { file } => {
-                Backup::load(&file, &cluster)?.restore(&cluster, &managers)?;
-                eprintln!("Restored. `holdfast wait healthy` says when all is back.");
-            }
+            Self::Rebuild(rebuild) => rebuild.run(&client),
             Self::Confirm => {
-                for failure in Client::new(&cluster).confirm_map()? {
+                for failure in client.confirm_map()? {
                     eprintln!("One manager has not confirmed it: {failure}");
                 }
                 eprintln!("Confirmed. `holdfast status` says what to do next.");
+                Ok(())
             }
         }
-        Ok(())
     }
 }
 
-/// Each manager is followed by itself, so that one that is silent holds up nothing.
-fn keep_current(backup: Backup, file: &Path, managers: Vec<Client>) -> Result<(), BackupError> {
-    let (sender, newer) = mpsc::sync_channel(0);
-    for manager in managers {
-        let (backup, sender) = (backup.clone(), sender.clone());
-        thread::spawn(move || follow(backup, manager, &sender));
-    }
-    let mut saved = backup.revision;
-    for backup in newer {
-        if backup.revision > saved {
-            backup.save(file)?;
-            saved = backup.revision;
+impl Rebuild {
+    fn run(self, client: &Client) -> Result<()> {
+        eprintln!("Asking the drives what they hold.");
+        let survey = self.ask(client, false)?;
+        self.show(&survey)?;
+        if survey.state != State::Surveyed {
+            return conclude(&survey);
         }
+        ensure!(
+            self.yes || is_agreed()?,
+            "nothing was changed; give --yes to go on without asking"
+        );
+        let rebuild = self.ask(client, true)?;
+        // The drives are asked again if the answer took more than a moment.
+        if rebuild.findings != survey.findings && !self.json {
+            self.show(&rebuild)?;
+        }
+        conclude(&rebuild)
+    }
+
+    fn ask(&self, client: &Client, apply: bool) -> Result<MapRebuild> {
+        let (request, mut shown_at) =
+            (RebuildMap { apply, accept_missing: self.accept_missing }, Instant::now());
+        Ok(client.rebuild_map(request, |rebuild| {
+            if shown_at.elapsed() >= PROGRESS_EVERY {
+                shown_at = Instant::now();
+                eprintln!("  {}", rebuild.detail);
+            }
+        })?)
+    }
+
+    fn show(&self, rebuild: &MapRebuild) -> Result<()> {
+        match &rebuild.findings {
+            _ if self.json => print_json(rebuild),
+            Some(findings) => print(&describe(findings)),
+            None => Ok(()),
+        }
+    }
+}
+
+fn is_agreed() -> Result<bool> {
+    eprint!("Replace what etcd holds with this map? [y/N] ");
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    Ok(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()))
+}
+
+fn conclude(MapRebuild { state, detail, findings }: &MapRebuild) -> Result<()> {
+    match state {
+        State::Done => {
+            eprintln!("The map is rebuilt. `holdfast wait healthy` says when all is back.")
+        }
+        State::NotNeeded => eprintln!("There is nothing to rebuild: {detail}."),
+        State::Refused => {
+            let remedy = findings.as_ref().filter(|it| !it.doubts.is_empty()).map(remedy);
+            bail!("nothing was changed: {detail}{}", remedy.unwrap_or_default());
+        }
+        _ => bail!("the rebuild did not finish: {detail}. Run it again"),
     }
     Ok(())
 }
 
-fn follow(mut backup: Backup, manager: Client, newer: &SyncSender<Backup>) {
-    let (manager, mut was_failing) = ([manager], false);
-    loop {
-        let outcome = backup.catch_up(&manager);
-        match &outcome {
-            Ok(true) if newer.send(backup.clone()).is_err() => return,
-            Err(error) if !was_failing => tracing::warn!("one manager cannot be followed: {error}"),
-            _ => {}
-        }
-        was_failing = outcome.is_err();
-        thread::sleep(FOLLOW_EVERY);
+fn remedy(Findings { needed_drives: needed, .. }: &Findings) -> String {
+    let mut text = String::from(". Bring back these drives, and run it again:");
+    for it in needed.iter().take(MOST_DRIVES_NAMED) {
+        text += &format!(
+            "\n  {} in {}, on {} ({}) at {}, for {} groups",
+            it.drive, it.rack, it.server, it.address, it.slot, it.groups
+        );
     }
+    if needed.len() > MOST_DRIVES_NAMED {
+        text += &format!("\n  and {} more, which --json lists", needed.len() - MOST_DRIVES_NAMED);
+    } else if needed.is_empty() {
+        text = String::from(". Start every storage server, and run it again.");
+    }
+    text + "\nIf the drives are gone for good, see --accept-missing and docs/guides/backup.md"
+}
+
+fn describe(found: &Findings) -> String {
+    let mut text = format!(
+        "{} drives answered, and {} did not. They hold {} groups, and these records:\n\
+         {} volumes ({} of them clones), {} snapshots, {} unfinished deletes, {} gateways and {} \
+         revoked credentials.\n",
+        found.drives,
+        found.absent_drives,
+        found.groups,
+        found.volumes,
+        found.clones,
+        found.snapshots,
+        found.unfinished_deletes,
+        found.gateways,
+        found.revoked_credentials
+    );
+    if !found.first_volumes.is_empty() {
+        let volumes = found.first_volumes.iter();
+        let rows = volumes
+            .map(|it| [it.name.clone(), format_size(it.size_bytes), it.snapshots.to_string()]);
+        text += &format!(
+            "\n{}",
+            table([["NAME", "SIZE", "SNAPSHOTS"].map(String::from)].into_iter().chain(rows))
+        );
+    }
+    if found.volumes > found.first_volumes.len() {
+        text += &format!("and {} more\n", found.volumes - found.first_volumes.len());
+    }
+    for (heading, sentences) in
+        [("In doubt", &found.doubts), ("Not recovered", &found.unrecoverable)]
+    {
+        if !sentences.is_empty() {
+            text += &format!("\n{heading}:\n  {}\n", sentences.join("\n  "));
+        }
+    }
+    text
 }

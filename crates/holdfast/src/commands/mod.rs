@@ -80,7 +80,7 @@ pub enum Command {
     AcceptLoss(loss::AcceptLoss),
     /// Stop listing volumes as damaged by an accepted loss, once they have been restored.
     DismissLoss(loss::DismissLoss),
-    /// Back up and restore the map: all that etcd holds.
+    /// Rebuild the map, which is all that etcd holds, from the drives.
     #[command(subcommand)]
     Map(map::Map),
     /// Write the cluster file and credentials for an installation on many machines.

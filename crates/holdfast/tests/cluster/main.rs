@@ -19,7 +19,7 @@ mod images;
 mod in_use;
 mod local;
 mod lost_disks;
-mod map_backup;
+mod map_rebuild;
 mod migration;
 mod old_etcd;
 mod power;

@@ -134,6 +134,10 @@ impl StandIn {
                 Message::FromManager(FromManager::Orders(orders)) => {
                     self.map_version = self.map_version.max(orders.versions.newest());
                     routes.extend(orders.routes);
+                    if !orders.entries.is_empty() {
+                        let saved = orders.entries.iter().map(|(group, it)| it.saved_in(*group));
+                        self.send(from, Message::ToManager(ToManager::Saved(saved.collect())));
+                    }
                 }
                 Message::FromManager(FromManager::Enrolled { drive, .. }) => {
                     self.unenrolled.remove(&drive);

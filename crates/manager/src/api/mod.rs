@@ -4,8 +4,8 @@
 //! as new as the request. None waits for a gateway: the caller watches [`VolumeInfo::state`].
 
 mod activity;
-mod backup;
 mod losses;
+mod map_rebuild;
 mod peers;
 mod places;
 mod snapshots;
@@ -18,8 +18,10 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
-pub use backup::{Excerpt, Records, Testimony};
 pub use losses::{AcceptLoss, Affected, TrustSurvivors};
+pub use map_rebuild::{
+    Findings, FoundVolume, MapRebuild, MapRebuildState, NeededDrive, RebuildMap,
+};
 pub use peers::{EtcdDatabase, Peer, PeerCondition, PeerState, PeerStatus};
 pub use places::{DrainStatus, Duty, Maintenance, MaintenanceStatus, Place, PlaceKind};
 pub use snapshots::{ExportInfo, NewClone, SnapshotInfo, SnapshotName, SnapshotState};
@@ -133,12 +135,10 @@ pub enum Request {
     },
     /// Answered at once, from what this manager has heard.
     Activity,
-    /// Likewise: the records that have changed since a revision, for a backup.
-    Map {
-        after: u64,
-    },
-    /// Likewise.
-    Testimony,
+    /// Begins to make a current map from the drives, and is answered at once.
+    RebuildMap(RebuildMap),
+    /// How that is going. Only the same manager knows.
+    ShowMapRebuild,
     /// Has this one manager use the map although too few drives have confirmed it. Refused if any
     /// drive or gateway has seen a later map.
     ConfirmMap,
@@ -185,6 +185,30 @@ pub enum Request {
     },
 }
 
+impl Request {
+    /// The name of the volume that it creates or changes, if any.
+    pub(crate) fn volume_changed(&self) -> Option<&str> {
+        match self {
+            Self::Create(NewVolume { name, .. })
+            | Self::Clone { clone: NewClone { name, .. }, .. }
+            | Self::Resize { name, .. }
+            | Self::Limit { name, .. }
+            | Self::Delete { name, .. }
+            | Self::Attach { name, .. }
+            | Self::Invite { name, .. }
+            | Self::Dismiss { name }
+            | Self::Detach { name, .. }
+            | Self::Flatten { name } => Some(name),
+            Self::CreateSnapshot { snapshot, .. }
+            | Self::DeleteSnapshot { snapshot, .. }
+            | Self::Rollback { snapshot, .. }
+            | Self::Export { snapshot, .. }
+            | Self::Unexport { snapshot } => Some(&snapshot.volume),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewVolume {
@@ -219,8 +243,7 @@ pub enum Response {
     Snapshots(Vec<SnapshotInfo>),
     Status(Box<Status>),
     Activity(Activity),
-    Excerpt(Excerpt),
-    Testimony(Testimony),
+    MapRebuild(Box<MapRebuild>),
     Scrub(ScrubRound),
     Place(Place),
     Affected(Affected),

@@ -11,18 +11,20 @@ use holdfast_wire::control::Parents;
 use super::snapshots::{self, Found};
 use super::{Step, affected, layers, volumes};
 use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
+use crate::fleet::View;
 use crate::mirror::{Edit, Mirror, Record, VolumeRecord};
 
 /// Each costs a round trip in a read that falls through, and an operation in one swap.
 const MOST_PARENTS: usize = 5;
 
 pub fn create<'a>(
-    map: &'a Mirror,
+    view: View<'a>,
     of: &SnapshotName,
     (new, token): (&NewClone, u64),
     stripes: usize,
     entropy: u64,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
+    let map = view.map;
     if let Some(made) = volumes::made_before(map, &new.name, token)? {
         return Ok(Step::Done(made));
     }
@@ -35,7 +37,7 @@ pub fn create<'a>(
         )));
     }
     let (name, size_bytes) = (new.name.clone(), snapshot.size_bytes);
-    let mut clone = volumes::Creation::new(map, 1, stripes, entropy).blank(
+    let mut clone = volumes::Creation::new(view, 1, stripes, entropy).blank(
         &NewVolume { name, size_bytes, cache: new.cache, limits: Default::default(), token: None },
         token,
     )?;

@@ -60,7 +60,10 @@ impl Tally {
 }
 
 fn is_gone(view: View, drive: DriveId) -> bool {
-    view.bay(drive).is_some_and(|bay| {
-        matches!(bay.state, DriveState::Failed(_)) || bay.drive.is_some_and(|other| other != drive)
-    })
+    // It was absent when the map was rebuilt, and nothing says in which slot to look for it.
+    view.map.drives.get(&drive).is_some_and(|record| record.is_stand_in())
+        || view.bay(drive).is_some_and(|bay| {
+            matches!(bay.state, DriveState::Failed(_))
+                || bay.drive.is_some_and(|other| other != drive)
+        })
 }

@@ -10,7 +10,7 @@ use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use holdfast_plant::planted;
 use holdfast_wire::control::{LayerMerge, LayerTask};
 
-use crate::mirror::{Edit, Mirror, PendingLayerTask, Record, VolumeRecord};
+use crate::mirror::{Edit, Mirror, PendingLayerTask, Record, Saving, VolumeRecord};
 
 /// Every rollback leaves a gap in the layers that a volume reads, and every read names those. Beyond
 /// this many runs, the gaps whose layers have been dropped are closed.
@@ -155,5 +155,7 @@ pub fn layer_tasks_done(
         let stays = |&layer: &LayerId| !merge.layers().contains(layer) || Some(layer) == kept;
         history.occupied = history.occupied.iter().filter(stays).collect();
     }
-    (volume != *old).then(|| save(map, volume))
+    let is_any_finished = volume.history.errands().count() < old.history.errands().count();
+    let edit = (volume != *old).then(|| save(map, volume))?;
+    Some(if is_any_finished { edit } else { edit.saved(Saving::Never) })
 }

@@ -8,21 +8,11 @@ use holdfast_map::{LaneId, ShardId};
 use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo};
 
 use super::Step;
-use crate::mirror::{DriveRecord, GatewayRecord, LaneStart, Mirror, Record};
+use crate::mirror::{DriveRecord, GatewayRecord, LaneStart, Mirror, Record, Saving};
 
 pub fn enrol(map: &Mirror, shard: ShardId, enrolment: &Enrolment) -> Step<FromManager> {
     let known = map.drives.get(&enrolment.drive);
-    let moved = |known: &DriveRecord| (known.shard, known.address) != (shard, enrolment.address);
-    let record = DriveRecord {
-        rack: enrolment.rack.clone(),
-        server: enrolment.server.clone(),
-        slot: enrolment.slot.clone(),
-        shard,
-        address: enrolment.address,
-        moves: known.map_or(0, |known| known.moves + u64::from(moved(known))),
-        capacity_blocks: enrolment.capacity_blocks,
-        starts: enrolment.starts,
-    };
+    let record = DriveRecord::enrolling(shard, enrolment, known);
     // Only a new start may move the drive, so a late message cannot move it back.
     let Some(known) = known.filter(|known| known.starts >= record.starts) else {
         return Step::Edit(map.put(Record::Drive(enrolment.drive, record)));
@@ -49,5 +39,11 @@ pub fn start_lane(map: &Mirror, lane: LaneId, nonce: u64, info: &GatewayInfo) ->
     }
     let start = starts.values().map(|given| given.start).max().unwrap_or(0) + 1;
     starts.insert(lane.index, LaneStart { nonce, start });
-    Step::Edit(map.put(Record::Gateway(GatewayRecord { info: info.clone(), starts })))
+    let edit = map.put(Record::Gateway(GatewayRecord { info: info.clone(), starts }));
+    // A rebuilt map counts starts from above any that can have been given.
+    Step::Edit(if known.is_some_and(|it| it.info == *info) {
+        edit.saved(Saving::Never)
+    } else {
+        edit
+    })
 }

@@ -16,13 +16,14 @@ use crate::LONGEST_NAME;
 use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
 use crate::fleet::View;
 use crate::mirror::{
-    Attachment, Edit, GatewayRecord, History, Key, Mirror, Provision, PurgeRecord, Record,
+    Attachment, Edit, GatewayRecord, History, Key, Mirror, Provision, PurgeRecord, Record, Saving,
     VolumeRecord, shuffle,
 };
 
 const LARGEST_BYTES: u64 = 256 << 40;
 /// At this rate the largest request already takes half a minute.
 const LEAST_BYTES_PER_SECOND: u64 = 1 << 20;
+const MOST_PASSED_OVER: usize = 256;
 
 type Outcome<'a> = Result<Step<&'a VolumeRecord>, Error>;
 
@@ -43,9 +44,18 @@ pub struct Creation<'a> {
 }
 
 impl<'a> Creation<'a> {
-    pub fn new(map: &'a Mirror, most_volumes: usize, stripes: usize, entropy: u64) -> Self {
-        let stripes = stripes.max(1);
-        let emptiest = map.emptiest_groups().take(most_volumes * stripes).collect();
+    /// Groups that are not serving are passed over if enough others are, so that a volume is not
+    /// born stalled.
+    pub fn new(view: View<'a>, most_volumes: usize, stripes: usize, entropy: u64) -> Self {
+        let (map, stripes) = (view.map, stripes.max(1));
+        let wanted = most_volumes * stripes;
+        let is_serving =
+            |it: &Provision| map.groups.get(&it.group).is_some_and(|it| view.is_serving(it));
+        let nearly_emptiest = map.emptiest_groups().take(wanted + MOST_PASSED_OVER);
+        let mut emptiest: BTreeSet<_> = nearly_emptiest.filter(is_serving).take(wanted).collect();
+        if emptiest.len() < stripes {
+            emptiest = map.emptiest_groups().take(wanted).collect();
+        }
         Self { map, stripes, entropy, emptiest, volumes: Vec::new() }
     }
 
@@ -192,7 +202,11 @@ pub fn detach<'a>(view: View<'a>, name: &str, force: bool, began: &mut Option<u6
         }
         _ => {}
     }
-    Ok(change(view.map, volume, new))
+    Ok(match change(view.map, volume, new) {
+        // It must not wait for the groups, since it comes before the delete that makes them room.
+        Step::Edit(edit) if force => Step::Edit(edit.saved(Saving::Afterwards)),
+        step => step,
+    })
 }
 
 fn detached(volume: &VolumeRecord) -> VolumeRecord {
@@ -220,9 +234,9 @@ pub fn delete(map: &Mirror, name: &str, id: &mut Option<VolumeId>) -> Result<Ste
         clones::check_unneeded(map, (volume, snapshot))?;
     }
     let id = *id.insert(volume.spec.id);
-    let (groups, parents) = (volume.spec.groups.clone(), volume.history.parent_ids().collect());
-    let purge = Record::Purge(id, PurgeRecord { groups, parents });
-    Ok(Step::Edit(map.delete(Key::Volume(id)).and(map.put(purge))))
+    let purge = Record::Purge(id, PurgeRecord::of(volume));
+    // Full groups may be unable to serve until the purge has made room.
+    Ok(Step::Edit(map.delete(Key::Volume(id)).and(map.put(purge)).saved(Saving::Afterwards)))
 }
 
 pub fn check_detached(map: &Mirror, volume: &VolumeRecord) -> Result<(), Error> {
@@ -238,7 +252,8 @@ pub fn purged(map: &Mirror, id: VolumeId, group: GroupId) -> Option<Edit> {
     let mut purge = map.purges.get(&id).filter(|it| it.groups.contains(&group))?.clone();
     purge.groups.retain(|&other| other != group);
     let last = purge.groups.is_empty();
-    Some(if last { map.delete(Key::Purge(id)) } else { map.put(Record::Purge(id, purge)) })
+    let edit = if last { map.delete(Key::Purge(id)) } else { map.put(Record::Purge(id, purge)) };
+    Some(edit.saved(Saving::Never))
 }
 
 pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {

@@ -131,7 +131,7 @@ fn has_last_changes_of(mirror: &Mirror, entries: &[Entry]) -> bool {
 }
 
 /// One that cannot be read counts as none here, and is refused when the mirror reads it.
-fn revision_base(entries: &[Entry]) -> Revision {
+pub fn revision_base(entries: &[Entry]) -> Revision {
     let key = Key::RevisionBase.to_string();
     let entry = entries.iter().find(|entry| entry.key == key);
     match entry.and_then(|entry| Record::decode(Key::RevisionBase, &entry.value)) {

@@ -7,6 +7,9 @@
 mod continuity;
 mod session;
 
+use serde::{Deserialize, Serialize};
+
+pub(crate) use continuity::revision_base;
 pub(crate) use session::{Priority, Session};
 
 /// etcd's revision: it rises by one with each transaction that changes something.
@@ -33,7 +36,7 @@ pub struct Swap {
     pub writes: Vec<Change>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
     pub key: String,
     /// `None` deletes the key.

@@ -359,7 +359,7 @@ impl<T> Session<T> {
         let is_first = batch.swaps == 0;
         let changes = || next.0.iter().flat_map(|write| &write.changes);
         batch.swaps += usize::from(!next.0.is_empty());
-        batch.widest = batch.widest.max(changes().count());
+        batch.widest = batch.widest.max(changes().count()).max(next.0.len());
         batch.bytes += changes().map(Change::size_bytes).sum::<usize>();
         // etcd adds the widest swap's operations to the number of swaps.
         let operations =

@@ -12,13 +12,12 @@ use holdfast_wire::Message;
 
 use super::{Job, Manager};
 use crate::api::{CallId, Error, ErrorKind, PAGE_ITEMS, Request, Response, ScrubRound};
-use crate::backup;
 use crate::decide::{
     Step, affected, clones, loss, notices, revocations, snapshots, visits, volumes,
 };
 use crate::diagnosis;
 use crate::fleet::View;
-use crate::mirror::{Edit, Record, VolumeRecord, Window, shuffle};
+use crate::mirror::{Edit, Key, Locked, Mirror, Record, VolumeRecord, Window, shuffle};
 
 const MOST_PARKED: usize = 256;
 const PARKED_CHECK_PERIOD: Duration = Duration::from_millis(20);
@@ -32,9 +31,53 @@ pub struct Call {
     /// What the request found on its first look, to tell its own effect from an earlier one's.
     first_number: Option<u64>,
     first_configs: BTreeMap<GroupId, u32>,
+    /// For the drives to save a change, for as long as a call may wait.
+    has_waited: bool,
 }
 
 impl Call {
+    /// An operator's change comes after any that was ordered before it, even if the map seems to
+    /// show already what it asks for. One that takes effect at once is answered when it is saved.
+    pub fn lock_awaited(&self, map: &Mirror) -> Option<Locked> {
+        let unsaved = |key: Key| {
+            let can_be_saved = |it: &_| map.intents.contains_key(it) && !map.groups.is_empty();
+            key.subject().filter(can_be_saved).map(Locked)
+        };
+        match &self.request {
+            Request::Revoke { serials } => {
+                unsaved(Key::Revoked).filter(|_| serials.iter().all(|it| map.revoked.contains(it)))
+            }
+            &Request::Delete { id: Some(id), .. } if !map.volumes.contains_key(&id) => {
+                unsaved(Key::Purge(id))
+            }
+            // These two cancel a change that is stuck.
+            Request::Delete { name, .. } if map.volume_named(name).is_some() => None,
+            Request::Detach { force: true, .. } if self.briefly_awaited(map).is_none() => None,
+            request => match self.briefly_awaited(map) {
+                Some(key) => unsaved(key).filter(|_| !self.has_waited),
+                None => map.lock_on_name(request.volume_changed()?),
+            },
+        }
+    }
+
+    /// The record, if the call must succeed even while no group serves. It then waits only once.
+    fn briefly_awaited(&self, map: &Mirror) -> Option<Key> {
+        match &self.request {
+            Request::Detach { name, force: true } => {
+                let volume = map.volume_named(name).filter(|it| it.attachment.is_none())?;
+                Some(Key::Volume(volume.spec.id))
+            }
+            Request::Scrub => Some(Key::ScrubRound),
+            Request::Drain { .. }
+            | Request::Undrain { .. }
+            | Request::Remove { .. }
+            | Request::StartMaintenance { .. }
+            | Request::EndMaintenance { .. }
+            | Request::PauseBalancer { .. } => Some(Key::Notices),
+            _ => None,
+        }
+    }
+
     fn reports_since(&self) -> Option<Time> {
         let judges = matches!(
             self.request,
@@ -67,8 +110,14 @@ impl Manager {
                 .responses
                 .push_back((id, Err(ErrorKind::Conflict.because(why.to_string()))));
         }
-        let call =
-            Call { id, request, arrived: now, first_number: None, first_configs: BTreeMap::new() };
+        let call = Call {
+            id,
+            request,
+            arrived: now,
+            first_number: None,
+            first_configs: BTreeMap::new(),
+            has_waited: false,
+        };
         if matches!(call.request, Request::Create(_)) {
             return self.queue_creation(now, call);
         }
@@ -86,11 +135,11 @@ impl Manager {
         self.parked.push(call);
     }
 
-    fn answer_from_memory(&self, now: Time, request: &Request) -> Option<Response> {
+    fn answer_from_memory(&mut self, now: Time, request: &Request) -> Option<Response> {
         Some(match *request {
             Request::Activity => Response::Activity(self.chronicle.activity(self.view(now))),
-            Request::Map { after } => Response::Excerpt(backup::excerpt(&self.map, after)),
-            Request::Testimony => Response::Testimony(backup::testimony(self.view(now))),
+            Request::RebuildMap(how) => Response::MapRebuild(Box::new(self.rebuild_map(now, how))),
+            Request::ShowMapRebuild => Response::MapRebuild(Box::new(self.map_rebuild())),
             _ => return None,
         })
     }
@@ -130,6 +179,16 @@ impl Manager {
         self.responses.push_back((call.id, response));
     }
 
+    pub(super) fn give_up_unsaved(&mut self, now: Time, mut call: Box<Call>) {
+        if call.briefly_awaited(&self.map).is_some() && !call.has_waited {
+            call.has_waited = true;
+            return self.begin(now, Job::Call(call));
+        }
+        let why = "a change is waiting to be saved on the drives, because too few of its groups are \
+                   serving. It will go on by itself when they are; see `holdfast status`";
+        self.responses.push_back((call.id, Err(ErrorKind::Unavailable.because(why))));
+    }
+
     pub(super) fn unavailable(&self, now: Time) -> Error {
         ErrorKind::Unavailable.because(self.why_not_current(now).to_string())
     }
@@ -165,8 +224,17 @@ impl Manager {
         let done = |()| Response::Done {};
         let (drawn, stripes) = (self.token_for(call), self.config.groups_per_volume);
         Ok(match &mut call.request {
-            Request::Create(_) => unreachable!("these are planned in batches"),
-            Request::Activity | Request::Map { .. } | Request::Testimony | Request::ConfirmMap => {
+            Request::Create(new) => {
+                let mut creation = volumes::Creation::new(view, 1, stripes, drawn);
+                match creation.add(new, new.token.unwrap_or(drawn))? {
+                    Some(made) => Step::Done(shown(made)),
+                    None => Step::Edit(creation.into_edit()),
+                }
+            }
+            Request::Activity
+            | Request::ConfirmMap
+            | Request::RebuildMap(_)
+            | Request::ShowMapRebuild => {
                 unreachable!("these are answered from memory")
             }
             Request::List { after } => {
@@ -213,7 +281,7 @@ impl Manager {
                 snapshots::unexport(map, snapshot)?.map(snapshot_shown)
             }
             Request::Clone { snapshot, clone } => clones::create(
-                map,
+                view,
                 snapshot,
                 (clone, clone.token.unwrap_or(drawn)),
                 stripes,

@@ -5,7 +5,8 @@
 
 use holdfast_block::Time;
 
-use super::{Call, Job, Manager};
+use super::tasks::TASK_LIFE;
+use super::{Call, Job, Manager, Task};
 use crate::api::{Request, Response};
 use crate::decide::volumes::{self, Creation};
 use crate::mirror::Edit;
@@ -51,9 +52,16 @@ impl Manager {
         batch: &mut Vec<Call>,
         current: bool,
     ) -> Option<Edit> {
+        // These wait for their own groups by themselves, and hold up nobody.
+        let ordered: Vec<_> =
+            batch.extract_if(.., |it| it.lock_awaited(&self.map).is_some()).collect();
+        for call in ordered {
+            let job = Job::Call(Box::new(call));
+            self.step(now, Task { job, deadline: now + TASK_LIFE, current });
+        }
         let entropy = batch.first().map_or(self.entropy, |call| self.token_for(call));
         let mut creation =
-            Creation::new(&self.map, batch.len(), self.config.groups_per_volume, entropy);
+            Creation::new(self.view(now), batch.len(), self.config.groups_per_volume, entropy);
         let mut answers = Vec::new();
         batch.retain(|call| {
             let Request::Create(new) = &call.request else { unreachable!("only these are queued") };

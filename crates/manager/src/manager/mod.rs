@@ -8,8 +8,10 @@ mod creations;
 mod doubts;
 mod failovers;
 mod layer_tasks;
+mod map_rebuilds;
 mod newcomers;
 mod reports;
+mod saves;
 mod tasks;
 mod upkeep;
 
@@ -17,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, PermitKey, ShardId};
+use holdfast_wire::catalog::Entry;
 use holdfast_wire::control::{FromManager, LayerTask, Orders, ToManager};
 use holdfast_wire::notice::{Culprit, Refusal, Refusals, Serial};
 use holdfast_wire::{Message, Node, Outgoing};
@@ -25,6 +28,8 @@ use self::calls::Call;
 use self::creations::Creations;
 use self::doubts::Confirmation;
 use self::failovers::Failovers;
+use self::map_rebuilds::MapRebuilds;
+use self::saves::Saves;
 use self::tasks::{Job, Task};
 use self::upkeep::Upkeep;
 use crate::chronicle::Chronicle;
@@ -49,6 +54,8 @@ pub struct Manager {
     confirmation: Confirmation,
     upkeep: Upkeep,
     creations: Creations,
+    saves: Saves,
+    map_rebuilds: MapRebuilds,
     failovers: Failovers,
     /// Calls that wait for fresh reports.
     parked: Vec<Call>,
@@ -71,6 +78,8 @@ struct PendingOrders {
     routes: BTreeSet<GroupId>,
     purges: BTreeSet<(GroupId, VolumeId)>,
     layer_tasks: BTreeSet<(GroupId, LayerTask)>,
+    entries: Vec<(GroupId, Entry)>,
+    entry_bytes: usize,
 }
 
 impl Manager {
@@ -86,6 +95,8 @@ impl Manager {
             confirmation: Confirmation::default(),
             upkeep: Upkeep::new(now),
             creations: Creations::default(),
+            saves: Saves::default(),
+            map_rebuilds: MapRebuilds::default(),
             failovers: Failovers::default(),
             parked: Vec::new(),
             parked_check_at: now,
@@ -102,6 +113,9 @@ impl Manager {
     }
 
     pub fn handle_etcd(&mut self, now: Time, event: etcd::Event) {
+        if self.map_rebuilds.is_writing() {
+            return self.map_rebuilds.handle_etcd(now, event);
+        }
         self.session.handle(now, &mut self.map, event);
     }
 
@@ -116,7 +130,7 @@ impl Manager {
     }
 
     pub fn poll_etcd(&mut self) -> Option<etcd::Request> {
-        self.session.poll_request()
+        self.session.poll_request().or_else(|| self.map_rebuilds.etcd_requests.pop_front())
     }
 
     pub fn poll_response(&mut self) -> Option<(api::CallId, Result<api::Response, api::Error>)> {
@@ -183,6 +197,10 @@ impl Manager {
                     self.begin(now, Job::Propose(shard, proposal));
                 }
             }
+            ToManager::Saved(saved) => saved.into_iter().for_each(|it| self.handle_saved(now, it)),
+            ToManager::Answer(inquiry, answer) => {
+                self.map_rebuilds.handle_answer(now, inquiry, answer)
+            }
             ToManager::StartLane { .. } | ToManager::LaneReport(_) => {}
         }
     }
@@ -223,6 +241,12 @@ impl Manager {
         for (group, layer_task) in news.layer_tasks {
             self.push_layer_task(group, layer_task);
         }
+        for subject in news.intents_ended {
+            self.handle_intent_ended(now, subject);
+        }
+        for group in news.losses_accepted {
+            self.saves.to_refresh.append(&mut self.map.saved_in(group));
+        }
         if news.scrub {
             for drive in self.map.drives.values() {
                 self.orders.entry(drive.shard).or_default();
@@ -245,6 +269,7 @@ impl Manager {
                     .map(|(group, volume)| (group, self.map.purge(group, volume)))
                     .collect(),
                 layer_tasks: pending.layer_tasks.into_iter().collect(),
+                entries: pending.entries,
                 scrub_round: self.map.scrub_round,
                 versions: self.map.version_vector(&self.fleet.versions_known_to(shard)),
             };
@@ -284,10 +309,16 @@ impl Node for Manager {
         self.check_parked(now);
         if self.session.has_map() {
             self.spread_news(now);
+        }
+        self.advance_saves(now);
+        if self.session.has_map() {
             self.send_orders();
         }
         self.keep_up(now);
-        self.session.flush(now, &self.map);
+        self.advance_map_rebuild(now);
+        if !self.map_rebuilds.is_writing() {
+            self.session.flush(now, &self.map);
+        }
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
         self.chronicle.observe(view, self.session.is_usable(now));
     }
@@ -299,6 +330,10 @@ impl Node for Manager {
     fn wake_at(&self) -> Option<Time> {
         // Upkeep needs no timer: reports and probes arrive more often than it runs.
         let parked = (!self.parked.is_empty()).then_some(self.parked_check_at);
-        [self.session.wake_at(), parked].into_iter().flatten().min()
+        let session = self.session.wake_at().filter(|_| !self.map_rebuilds.is_writing());
+        [session, parked, self.saves_wake_at(), self.map_rebuilds.wake_at()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

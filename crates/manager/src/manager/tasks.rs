@@ -10,6 +10,7 @@ use holdfast_block::{GroupId, LayerId, Time, VolumeId};
 use holdfast_map::{Endpoint, LaneId, MapVersion, Proposal, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::Message;
+use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo, LeaseRequest, Parents};
 
 use super::doubts::{Evidence, drive_name};
@@ -17,13 +18,13 @@ use super::newcomers::Admission;
 use super::{Call, Manager};
 use crate::decide::{Step, clones, layers, starts, visits, volumes};
 use crate::etcd::Priority;
-use crate::mirror::{Edit, Record};
+use crate::mirror::{Edit, Locked, Record};
 
 /// Several times the proposals of a rack's failure at the largest size.
 const MOST_TASKS: usize = 1 << 16;
 /// With one list of grants. The lane asks for the rest in its next report.
 const MOST_ROUTES: usize = 16_384;
-const TASK_LIFE: Duration = Duration::from_secs(2);
+pub const TASK_LIFE: Duration = Duration::from_secs(2);
 
 pub struct Task {
     pub job: Job,
@@ -54,6 +55,8 @@ pub enum Job {
     Doubt(Evidence),
     Call(Box<Call>),
     Create(Vec<Call>),
+    /// The subject's intent has been saved, and can take effect.
+    Fulfil(Subject),
     /// Planned once. If it is lost, reports will show the need again.
     Upkeep,
 }
@@ -62,8 +65,10 @@ impl Manager {
     pub(super) fn begin(&mut self, now: Time, job: Job) {
         let task = Task { job, deadline: now + TASK_LIFE, current: false };
         // No flood from gateways may leave a failover without room.
-        let is_spared = matches!(task.job, Job::Propose(..) | Job::Enrol(..) | Job::Call(_));
-        if self.session.tasks_held() < if is_spared { MOST_TASKS } else { MOST_TASKS / 2 } {
+        let is_spared =
+            matches!(task.job, Job::Propose(..) | Job::Enrol(..) | Job::Call(_) | Job::Fulfil(_));
+        let held = self.session.tasks_held() + self.saves.tasks_held;
+        if held < if is_spared { MOST_TASKS } else { MOST_TASKS / 2 } {
             self.step(now, task);
         } else {
             self.abandon(now, task.job);
@@ -75,7 +80,11 @@ impl Manager {
         if !(self.session.has_map() || is_doubt && self.session.is_following()) {
             return self.abandon(now, task.job);
         }
+        if let Some(lock) = self.lock_awaited_by(&task) {
+            return self.wait_for(now, task, lock);
+        }
         let edit = match &mut task.job {
+            &mut Job::Fulfil(subject) => self.plan_fulfilment(subject),
             Job::Upkeep => return self.abandon(now, task.job),
             Job::Propose(shard, proposal) if proposal.config <= self.map.config(proposal.group) => {
                 self.failovers.note_answer(now, (now + TASK_LIFE) - task.deadline);
@@ -87,11 +96,18 @@ impl Manager {
             _ if !task.current => Some(Edit::default()),
             job => self.plan(now, job),
         };
-        match edit {
-            Some(edit) if now < task.deadline => self.session.submit(task, edit, Priority::Urgent),
-            Some(_) => self.abandon(now, task.job),
-            None => {}
+        let Some(edit) = edit else { return };
+        let is_saved = matches!(task.job, Job::Fulfil(_));
+        match if is_saved { Ok(edit) } else { self.map.write_ahead(edit) } {
+            Err(lock) => self.wait_for(now, task, lock),
+            Ok(edit) if now < task.deadline => self.session.submit(task, edit, Priority::Urgent),
+            Ok(_) => self.abandon(now, task.job),
         }
+    }
+
+    fn lock_awaited_by(&self, task: &Task) -> Option<Locked> {
+        let Job::Call(call) = &task.job else { return None };
+        call.lock_awaited(&self.map).filter(|_| task.current)
     }
 
     fn has_reached(&self, volume: VolumeId, (_, serial, _): visits::Proposal) -> bool {
@@ -106,6 +122,13 @@ impl Manager {
             Job::LayerTasksDone(volume) => drop(self.layer_tasks_done.remove(&volume)),
             Job::Upkeep => self.upkeep.edit_ended(),
             _ => {}
+        }
+    }
+
+    pub(super) fn abandon_unsaved(&mut self, now: Time, job: Job) {
+        match job {
+            Job::Call(call) => self.give_up_unsaved(now, call),
+            job => self.abandon(now, job),
         }
     }
 
@@ -154,7 +177,7 @@ impl Manager {
             Job::LayerTasksDone(volume) => self.record_layer_tasks(*volume),
             Job::Purged(volume, group) => volumes::purged(&self.map, *volume, *group),
             Job::Call(call) => self.plan_call(now, call),
-            Job::Create(_) | Job::Upkeep => None,
+            Job::Create(_) | Job::Fulfil(_) | Job::Upkeep => None,
         }
     }
 

@@ -91,6 +91,8 @@ impl Manager {
         if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
             batch = self.plan_standbys(now);
         }
+        let mut batch: Vec<_> = batch.into_iter().flat_map(|it| self.map.write_ahead(it)).collect();
+        batch.extend(self.plan_refreshes());
         self.upkeep.under_way = batch.len();
         for edit in batch {
             let task = Task { job: Job::Upkeep, deadline: now, current: false };

@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GroupRecord, LaneId, MapVersion};
+use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::LayerTask;
 
 use super::layout::{PageNames, Parts, locate};
-use super::records::FORMAT;
+use super::records::{FORMAT, UNFINISHED};
 use super::{DriveRecord, GatewayRecord, Key, Mirror, Provision, Record, VolumeRecord};
-use crate::backup::UNFINISHED;
 use crate::etcd::{Change, Entry, Revision};
 
 /// Who must be told of what has changed.
@@ -25,11 +25,14 @@ pub struct News {
     pub drive_added: bool,
     pub notices: bool,
     pub groups_changed: usize,
+    /// Those that have taken effect, or have been replaced.
+    pub intents_ended: Vec<Subject>,
+    pub losses_accepted: Vec<GroupId>,
 }
 
 /// A record as etcd has it.
-struct Stored {
-    record: Record,
+pub(super) struct Stored {
+    pub record: Record,
     pages: PageNames,
     modified: Revision,
 }
@@ -47,8 +50,8 @@ pub enum Refusal {
     Unreadable(Key),
     #[error("etcd's record {0} has format {1}, so an older version of Holdfast wrote it")]
     OlderFormat(Key, u8),
-    #[error("a restore of the map has begun and not finished")]
-    Restoring,
+    #[error("a rebuild of the map has begun and not finished")]
+    Rebuilding,
     #[error("etcd has been replaced or refilled, so the map is being read again")]
     Replaced,
 }
@@ -64,8 +67,11 @@ impl Refusal {
                 "Run the release that wrote it, export the volumes, and import them into a new \
                  cluster. This manager changes nothing meanwhile."
             }
-            Self::Restoring => "Wait, or run `holdfast map restore` again if it was cut off.",
-            Self::Unreadable(_) => "Upgrade this manager. It changes nothing meanwhile.",
+            Self::Rebuilding => "Wait, or run `holdfast map rebuild` again if it was cut off.",
+            Self::Unreadable(_) => {
+                "Upgrade this manager. If it is up to date, run `holdfast map rebuild`. It changes \
+                 nothing meanwhile."
+            }
             Self::Replaced => "Wait.",
             Self::OldMap { .. } | Self::Config { .. } => {
                 "Run `holdfast map rebuild`, which makes a current map from the drives. Or, if \
@@ -114,7 +120,7 @@ impl Mirror {
     }
 
     /// `None` if the record has been deleted.
-    fn read(
+    pub(super) fn read(
         &self,
         key: Key,
         parts: &Parts,
@@ -167,12 +173,13 @@ impl Mirror {
         Ok(())
     }
 
-    /// Only volumes, purges and writers are ever deleted. Other records are replaced in `insert`.
+    /// Only volumes, purges, intents and writers are ever deleted. `insert` replaces the others.
     fn remove(&mut self, key: Key) {
         self.modified.remove(&key);
         match key {
             Key::Writer(id) => self.versions.remove(id),
             Key::Volume(id) => self.remove_volume(id),
+            Key::Intent(subject) => self.remove_intent(subject),
             Key::Purge(id) => {
                 let purge = self.purges.remove(&id).unwrap_or_default();
                 for group in purge.groups {
@@ -208,6 +215,7 @@ impl Mirror {
             Record::Notices(notices) => (self.notices, self.news.notices) = (notices, true),
             Record::BalanceRound(round) => self.balance_round = round,
             Record::Revoked(serials) => self.revoked = serials,
+            Record::Intent(intent) => self.insert_intent(*intent),
         }
     }
 
@@ -231,6 +239,9 @@ impl Mirror {
         let id = group.id;
         let old = self.groups.get(&id);
         let is_new = old.is_none();
+        if old.is_some_and(|old| old.history_from != group.history_from) {
+            self.news.losses_accepted.push(id);
+        }
         let members = old.iter().flat_map(|old| &old.members);
         for member in members.filter(|member| group.member(member.drive).is_none()) {
             self.groups_by_drive.entry(member.drive).or_default().remove(&id);
@@ -316,7 +327,8 @@ impl Mirror {
 
     /// The volume is about to become `new`. Most changes leave its share of its groups as it was.
     fn restripe(&mut self, id: VolumeId, new: Option<&VolumeRecord>) {
-        let stripes = |volume: &VolumeRecord| (volume.spec.groups.clone(), share(volume));
+        let stripes =
+            |volume: &VolumeRecord| (volume.spec.groups.clone(), volume.spec.share_bytes());
         let [old, new] = [self.volumes.get(&id), new].map(|it| it.map(stripes).unwrap_or_default());
         if old == new {
             return;
@@ -331,7 +343,7 @@ impl Mirror {
         }
     }
 
-    fn provision(&mut self, group: GroupId, change: impl FnOnce(u64) -> u64) {
+    pub(super) fn provision(&mut self, group: GroupId, change: impl FnOnce(u64) -> u64) {
         let rank = |bytes| Provision::new(group, bytes);
         let bytes = self.provisioned.entry(group).or_default();
         self.groups_by_provisioned.remove(&rank(*bytes));
@@ -340,14 +352,10 @@ impl Mirror {
     }
 }
 
-fn share(volume: &VolumeRecord) -> u64 {
-    volume.spec.size_bytes / volume.spec.groups.len().max(1) as u64
-}
-
 fn why_unreadable(key: Key, value: &[u8]) -> Refusal {
     match value.first() {
+        Some(&UNFINISHED) => Refusal::Rebuilding,
         Some(&format) if format < FORMAT => Refusal::OlderFormat(key, format),
-        _ if value == UNFINISHED => Refusal::Restoring,
         _ => Refusal::Unreadable(key),
     }
 }

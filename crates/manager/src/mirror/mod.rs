@@ -6,6 +6,7 @@
 mod follow;
 mod grants;
 mod history;
+mod intents;
 mod layout;
 mod notices;
 mod permits;
@@ -21,16 +22,18 @@ use std::ops::Bound;
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, RackId, Route, Site};
 use holdfast_plant::planted;
+use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{LayerTask, Purge};
 use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::Gap;
 
 pub use follow::{News, Refusal};
 pub use history::{History, PendingLayerTask, Snapshot, SnapshotId};
+pub use intents::{Intent, Locked, Parcel, SAVED_IN, quorum, read_entry};
 pub use notices::{Notices, Scope, Window};
 pub use records::{
-    Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record,
-    VolumeRecord,
+    Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
+    UNFINISHED, VolumeRecord,
 };
 pub use soundness::find_unsound;
 pub use versions::successor_of;
@@ -53,6 +56,7 @@ pub struct Mirror {
     pub notices: Notices,
     pub balance_round: u64,
     pub revoked: BTreeSet<Serial>,
+    pub intents: BTreeMap<Subject, Intent>,
 
     modified: BTreeMap<Key, Revision>,
     page_names: BTreeMap<VolumeId, layout::PageNames>,
@@ -66,6 +70,9 @@ pub struct Mirror {
     /// Clones, and deleted ones that are still being purged.
     readers_by_snapshot: BTreeSet<(SnapshotId, VolumeId)>,
     volumes_by_group: BTreeSet<(GroupId, VolumeId)>,
+    /// Of volumes whose creation is still an intent.
+    promised_names: BTreeMap<String, VolumeId>,
+    promised_by_group: BTreeSet<(GroupId, VolumeId)>,
     layer_tasks_by_group: BTreeSet<(GroupId, VolumeId)>,
     purges_by_group: BTreeSet<(GroupId, VolumeId)>,
     /// The bytes of volumes that each group would hold if they were written in full.
@@ -84,13 +91,21 @@ pub struct Edit(pub Vec<Write>);
 pub struct Write {
     pub key: Key,
     pub expected: Revision,
-    /// To the record's key, and to any of its pages.
+    /// To the record's key, and to any of its pages. Without any, the write is only a guard.
     pub changes: Vec<Change>,
+    /// As for the key, unless the edit says otherwise.
+    pub saving: Saving,
 }
 
 impl Edit {
     pub fn and(mut self, other: Self) -> Self {
         self.0.extend(other.0);
+        self
+    }
+
+    /// Makes an exception to how its kinds of record are saved on the drives.
+    pub fn saved(mut self, saving: Saving) -> Self {
+        self.0.iter_mut().for_each(|write| write.saving = saving);
         self
     }
 
@@ -109,18 +124,26 @@ impl Mirror {
         self.edit(key, None)
     }
 
+    /// Changes nothing, but fails the swap if the record is no longer as the mirror has it.
+    pub fn guard(&self, key: Key) -> Edit {
+        Edit(vec![self.write(key, Vec::new())])
+    }
+
     fn edit(&self, key: Key, record: Option<Record>) -> Edit {
+        Edit(vec![self.write(key, self.changes(key, record.as_ref()))])
+    }
+
+    fn write(&self, key: Key, changes: Vec<Change>) -> Write {
         let expected = self.modified.get(&key).copied().unwrap_or(0);
-        Edit(vec![Write { key, expected, changes: self.changes(key, record.as_ref()) }])
+        Write { key, expected, changes, saving: key.saving() }
     }
 
-    pub fn record_count(&self) -> usize {
-        self.modified.len()
+    pub fn has(&self, key: Key) -> bool {
+        self.modified.contains_key(&key)
     }
 
-    pub fn modified_after(&self, revision: Revision) -> impl Iterator<Item = Record> {
-        let keys = self.modified.iter().filter(move |&(_, &at)| at > revision);
-        keys.map(|(&key, _)| match key {
+    pub fn record(&self, key: Key) -> Option<Record> {
+        self.has(key).then(|| match key {
             Key::RevisionBase => Record::RevisionBase(self.revision_base),
             Key::Horizon => Record::Horizon(self.versions.horizon()),
             Key::Writer(id) => Record::Writer(id),
@@ -134,6 +157,7 @@ impl Mirror {
             Key::Notices => Record::Notices(self.notices.clone()),
             Key::BalanceRound => Record::BalanceRound(self.balance_round),
             Key::Revoked => Record::Revoked(self.revoked.clone()),
+            Key::Intent(subject) => Record::Intent(Box::new(self.intents[&subject].clone())),
         })
     }
 
@@ -237,25 +261,34 @@ impl Mirror {
         self.grants_changed.get(&lane).copied().unwrap_or(1)
     }
 
+    fn volumes_in(&self, group: GroupId) -> impl Iterator<Item = VolumeId> {
+        self.volumes_by_group
+            .range((group, VolumeId(0))..=(group, VolumeId::MAX))
+            .map(|&(_, id)| id)
+    }
+
     pub fn purges_in(&self, group: GroupId) -> impl Iterator<Item = (GroupId, VolumeId)> + '_ {
         self.purges_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX)).copied()
     }
 
     /// Ids are given out in rising order, and a volume's groups never change. So an id that has
-    /// been given out, and is no live volume's in this group, never will be.
+    /// been given out, and is no live or promised volume's in this group, never will be.
     pub fn purge(&self, group: GroupId, volume: VolumeId) -> Purge {
         if planted("fences-never-collected") {
             return Purge { volume, gap: Gap::of(volume) };
         }
-        let live = |ids: std::ops::RangeInclusive<u64>| {
-            let keys = (group, VolumeId(*ids.start()))..=(group, VolumeId(*ids.end()));
-            self.volumes_by_group.range(keys).map(|(_, id)| id.0)
-        };
+        let mut indexes = vec![&self.volumes_by_group, &self.promised_by_group];
+        if planted("gap-takes-promised-ids") {
+            indexes.pop();
+        }
+        let (below, above) =
+            ((group, VolumeId(0))..=(group, volume), (group, volume)..=(group, VolumeId::MAX));
+        let below = indexes.iter().filter_map(|it| it.range(below.clone()).next_back()).max();
+        let above = indexes.iter().filter_map(|it| it.range(above.clone()).next()).min();
         let newest =
             if planted("gap-takes-future-ids") { VolumeId::MAX.0 } else { self.last_volume.0 };
-        let first = live(0..=volume.0).next_back().map_or(0, |below| below.saturating_add(1));
-        let last =
-            live(volume.0..=VolumeId::MAX.0).next().map_or(newest, |above| above.saturating_sub(1));
+        let first = below.map_or(0, |(_, below)| below.0.saturating_add(1));
+        let last = above.map_or(newest, |(_, above)| above.0.saturating_sub(1));
         Purge { volume, gap: Gap { first: VolumeId(first), last: VolumeId(last) } }
     }
 

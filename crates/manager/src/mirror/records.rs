@@ -7,19 +7,23 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Visits, VolumeSpec, WriterId};
-use holdfast_wire::control::GatewayInfo;
+use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Site, Visits, VolumeSpec, WriterId};
+use holdfast_wire::catalog::Subject;
+use holdfast_wire::control::{Enrolment, GatewayInfo};
 use holdfast_wire::notice::Serial;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
-use super::{History, Notices, SnapshotId};
+use super::{History, Intent, Notices, SnapshotId};
 
 const PREFIX: &str = "holdfast/";
 pub const FORMAT: u8 = 3;
+/// In the place of the format, it marks a map that is being rebuilt.
+pub const UNFINISHED: u8 = 0;
 
 /// In this order, a record refers only to earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Key {
     RevisionBase,
     Horizon,
@@ -34,6 +38,19 @@ pub enum Key {
     Notices,
     BalanceRound,
     Revoked,
+    Intent(Subject),
+}
+
+/// When a change is saved in the groups' catalogs, from which a lost map is rebuilt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Saving {
+    /// Before it takes effect. Choose this unless there is a reason not to.
+    First,
+    /// Just after it takes effect, because it may be needed while no group serves. It cancels a
+    /// change to the same record that is still waiting to be saved.
+    Afterwards,
+    /// The drives know it in some other way, or losing it only has some work done again.
+    Never,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +73,7 @@ pub enum Record {
     Horizon(u64),
     /// Rewritten by each of the writer's transactions. Only its revision matters.
     Writer(WriterId),
+    Intent(Box<Intent>),
 }
 
 /// Never deleted: `starts` must outlive any old image of the drive.
@@ -111,6 +129,39 @@ pub struct Attachment {
     pub releasing: bool,
 }
 
+impl DriveRecord {
+    /// As the drive describes itself. `known` is the record that it has had.
+    pub fn enrolling(shard: ShardId, enrolment: &Enrolment, known: Option<&Self>) -> Self {
+        let moved = |known: &Self| (known.shard, known.address) != (shard, enrolment.address);
+        Self {
+            rack: enrolment.rack.clone(),
+            server: enrolment.server.clone(),
+            slot: enrolment.slot.clone(),
+            shard,
+            address: enrolment.address,
+            moves: known.map_or(0, |known| known.moves + u64::from(moved(known))),
+            capacity_blocks: enrolment.capacity_blocks,
+            starts: enrolment.starts,
+        }
+    }
+
+    /// For a member that a rebuild of the map knows only from its group's route.
+    pub fn stand_in(&Site { drive, shard, address }: &Site) -> Self {
+        let [rack, server, slot] = [(); 3].map(|()| format!("unknown-{drive}"));
+        Self { rack, server, slot, shard, address, moves: 0, capacity_blocks: 0, starts: 0 }
+    }
+
+    pub fn is_stand_in(&self) -> bool {
+        self.capacity_blocks == 0
+    }
+}
+
+impl PurgeRecord {
+    pub fn of(volume: &VolumeRecord) -> Self {
+        Self { groups: volume.spec.groups.clone(), parents: volume.history.parent_ids().collect() }
+    }
+}
+
 impl GatewayRecord {
     pub fn id(&self) -> GatewayId {
         GatewayId::named(&self.info.name)
@@ -122,6 +173,29 @@ impl GatewayRecord {
 }
 
 impl Key {
+    pub fn saving(self) -> Saving {
+        match self {
+            Self::Volume(_) | Self::Purge(_) | Self::Gateway(_) => Saving::First,
+            Self::Drive(_) | Self::Notices | Self::Revoked | Self::ScrubRound => Saving::Afterwards,
+            Self::Group(_) | Self::Intent(_) => Saving::Never,
+            Self::RevisionBase | Self::Horizon | Self::Writer(_) => Saving::Never,
+            Self::LastVolume | Self::BalanceRound => Saving::Never,
+        }
+    }
+
+    /// Whose catalog entry holds the record, if any does.
+    pub fn subject(self) -> Option<Subject> {
+        match self {
+            Self::Volume(id) | Self::Purge(id) => Some(Subject::Volume(id)),
+            _ if self.saving() == Saving::Never => None,
+            _ => Some(Subject::Record(XxHash3_64::oneshot(self.to_string().as_bytes()))),
+        }
+    }
+
+    pub fn is_ours(text: &str) -> bool {
+        text.starts_with(PREFIX)
+    }
+
     /// `None` for a key that is not one of ours.
     pub fn parse(text: &str) -> Option<Self> {
         let text = text.strip_prefix(PREFIX)?;
@@ -139,6 +213,8 @@ impl Key {
             ("notices", "") => Self::Notices,
             ("balance-round", "") => Self::BalanceRound,
             ("revoked", "") => Self::Revoked,
+            ("volume-intents", id) => Self::Intent(Subject::Volume(id.parse().ok()?)),
+            ("intents", hash) => Self::Intent(Subject::Record(u64::from_str_radix(hash, 16).ok()?)),
             _ => return None,
         })
     }
@@ -160,6 +236,8 @@ impl fmt::Display for Key {
             Self::Notices => write!(f, "{PREFIX}notices"),
             Self::BalanceRound => write!(f, "{PREFIX}balance-round"),
             Self::Revoked => write!(f, "{PREFIX}revoked"),
+            Self::Intent(Subject::Volume(id)) => write!(f, "{PREFIX}volume-intents/{id}"),
+            Self::Intent(Subject::Record(hash)) => write!(f, "{PREFIX}intents/{hash:x}"),
         }
     }
 }
@@ -180,6 +258,7 @@ impl Record {
             Self::Notices(_) => Key::Notices,
             Self::BalanceRound(_) => Key::BalanceRound,
             Self::Revoked(_) => Key::Revoked,
+            Self::Intent(intent) => Key::Intent(intent.subject),
         }
     }
 

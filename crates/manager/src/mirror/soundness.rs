@@ -1,9 +1,9 @@
-//! Whether records from outside etcd, as a backup's are, can be worked with.
+//! Whether records from outside etcd, as the catalogs' are, can be worked with.
 //!
 //! Invariant: all that managers can ever write passes. So the bounds are absurd ones, and a record
 //! need refer only to those kinds that are never deleted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{GroupId, LayerId, Layers};
 use holdfast_map::GroupRecord;
@@ -17,9 +17,9 @@ const MOST_LAYERS: usize = 1 << 16;
 const MOST_BYTES: u64 = 1 << 50;
 
 /// The first record that cannot be right.
-pub fn find_unsound(records: &[Record]) -> Option<Key> {
-    let keys: BTreeSet<_> = records.iter().map(Record::key).collect();
-    records.iter().find(|record| !is_sound(record, &keys)).map(Record::key)
+pub fn find_unsound(records: &BTreeMap<Key, Record>) -> Option<Key> {
+    let keys = records.keys().copied().collect();
+    records.values().find(|record| !is_sound(record, &keys)).map(Record::key)
 }
 
 fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
@@ -34,6 +34,7 @@ fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
         Record::ScrubRound(round) | Record::BalanceRound(round) => *round < MOST_COUNTED,
         Record::RevisionBase(revision) | Record::Horizon(revision) => *revision < MOST_COUNTED,
         Record::Writer(_) | Record::LastVolume(_) | Record::Notices(_) | Record::Revoked(_) => true,
+        Record::Intent(_) => true,
     }
 }
 

@@ -63,8 +63,8 @@ fn a_large_fleet_is_filled_evenly() {
     println!("and has {partners:?} partners");
     assert!(loads.0 >= 32 && loads.1 <= 33 && leads.0 >= 8 && leads.1 <= 13 && partners.0 >= 56);
 
-    // Nobody needs to hear from the servers to place volumes.
-    world.servers.iter_mut().for_each(|server| server.up = false);
+    // Nobody needs the servers' reports to place volumes.
+    world.script.nobody_reports = true;
     world.managers.truncate(1);
     let mut shares = BTreeMap::<DriveId, usize>::new();
     for number in 0..40_000 {

@@ -2,10 +2,13 @@
 //! simulator runs them against the real ones; these tests pin down each rule by itself.
 
 mod balance;
+mod catalogs;
 mod etcd;
 mod founding;
+mod intents;
 mod loss;
 mod map;
+mod map_rebuild;
 mod old_maps;
 mod rebuild;
 mod room;

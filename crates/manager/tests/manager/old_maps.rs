@@ -17,8 +17,12 @@ const REBUILD: &str = "holdfast map rebuild";
 /// Makes a change that touches no group, and gives etcd as it was before. Another program has then
 /// written to that copy, until its revision is far ahead.
 fn change_and_copy(world: &mut World) -> Etcd {
+    copy_before(world, create("db", 1 << 30, 1))
+}
+
+fn copy_before(world: &mut World, change: Request) -> Etcd {
     let mut old = world.etcd.clone();
-    world.volume(0, create("db", 1 << 30, 1));
+    world.call(0, change).unwrap();
     world.run(2);
     for value in 0..100 {
         let writes = vec![Change { key: "other/key".into(), value: Some(vec![value]) }];
@@ -127,7 +131,8 @@ fn an_operator_can_confirm_the_map_in_the_place_of_silent_drives() {
 fn a_running_manager_writes_nothing_to_an_etcd_that_is_swapped_beneath_it() {
     let mut world = World::healthy(3, 3, 1);
     set_up(&mut world, |_| false);
-    let old = change_and_copy(&mut world);
+    // No volume can be created while no drive could save it.
+    let old = copy_before(&mut world, Request::PauseBalancer { paused: true });
     let version = old.version();
     world.etcd = old;
     world.managers.iter_mut().for_each(|seat| seat.watch_stalled = true);

@@ -45,6 +45,8 @@ pub struct Script {
     pub slow_catch_up: bool,
     /// Primaries say this instead of `Serving`.
     pub primaries_say: Option<CopyState>,
+    /// Servers only save catalog entries.
+    pub nobody_reports: bool,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
 }
@@ -97,7 +99,7 @@ impl Server {
         self.bays.iter().filter(works).map(|bay| bay.drive)
     }
 
-    fn groups_on(&self, drive: DriveId) -> impl Iterator<Item = &Route> {
+    pub fn groups_on(&self, drive: DriveId) -> impl Iterator<Item = &Route> {
         self.routes.values().filter(move |route| route.record.member(drive).is_some())
     }
 
@@ -133,6 +135,7 @@ impl Server {
                 self.scrub_round = self.scrub_round.max(orders.scrub_round);
                 orders.routes
             }
+            FromManager::Inquiry(_) => return,
             other => panic!("{other:?} is for a lane"),
         };
         for route in routes {
@@ -147,6 +150,22 @@ impl Server {
         }
     }
 
+    pub fn enrolment(&self, index: usize) -> Enrolment {
+        let bay = &self.bays[index];
+        Enrolment {
+            map_version: bay.map_version,
+            nonce: bay.starts,
+            server: self.name.clone(),
+            rack: self.rack.clone(),
+            address: ([127, 0, 0, 1], self.port).into(),
+            drive: bay.drive,
+            slot: format!("slot{index}"),
+            capacity_blocks: bay.blocks,
+            starts: bay.starts,
+            groups: self.groups_on(bay.drive).map(|route| route.record.id).collect(),
+        }
+    }
+
     /// What it would send to one manager.
     pub fn requests(&mut self, working: &BTreeSet<DriveId>, script: &Script) -> Vec<ToManager> {
         let purges = std::mem::take(&mut self.purges).into_iter();
@@ -156,20 +175,8 @@ impl Server {
         requests.extend(
             layer_tasks.map(|(group, layer_task)| ToManager::LayerTaskDone { group, layer_task }),
         );
-        for (index, bay) in self.bays.iter().enumerate().filter(|(_, b)| b.known_starts.is_none()) {
-            requests.push(ToManager::Enrol(Enrolment {
-                map_version: bay.map_version,
-                nonce: bay.starts,
-                server: self.name.clone(),
-                rack: self.rack.clone(),
-                address: ([127, 0, 0, 1], self.port).into(),
-                drive: bay.drive,
-                slot: format!("slot{index}"),
-                capacity_blocks: bay.blocks,
-                starts: bay.starts,
-                groups: self.groups_on(bay.drive).map(|route| route.record.id).collect(),
-            }));
-        }
+        let unenrolled = (0..self.bays.len()).filter(|&it| self.bays[it].known_starts.is_none());
+        requests.extend(unenrolled.map(|index| ToManager::Enrol(self.enrolment(index))));
         let proposals = self.routes.values().filter_map(|r| proposal(&r.record, working, script));
         let ours = |proposal: &Proposal| self.working().any(|drive| drive == proposal.primary);
         requests.push(ToManager::Propose(proposals.filter(ours).collect()));

@@ -124,12 +124,14 @@ fn creating_and_deleting_can_be_repeated_and_no_id_returns() {
 #[test]
 fn a_purge_waits_for_groups_that_are_away() {
     let mut world = World::healthy(3, 3, 2);
-    world.volume(0, create("db", SIZE, 1));
+    let id = Some(world.volume(0, create("db", SIZE, 1)).id);
     world.servers.iter_mut().for_each(|server| server.up = false);
-    world.call(0, Request::Delete { name: "db".into(), id: None }).unwrap();
+    let unsaved = world.call(0, Request::Delete { name: "db".into(), id }).unwrap_err();
+    assert!(unsaved.message.contains("waiting to be saved"), "{unsaved}");
     world.run(10);
     assert_eq!(world.status(0).purging_volumes, 1);
     world.servers.iter_mut().for_each(|server| server.up = true);
+    world.call(1, Request::Delete { name: "db".into(), id }).unwrap();
     world.run(5);
     assert_eq!(world.status(0).purging_volumes, 0);
 }
@@ -198,7 +200,8 @@ fn creations_share_transactions_and_still_get_distinct_names_and_ids() {
     let calls: Vec<_> = (0..900).map(ask).collect();
     world.run(1);
     let answers: Vec<_> = calls.into_iter().map(|call| world.answer(call)).collect();
-    assert!(world.etcd.revision() - before < 20);
+    // Twenty to order them, and as many to make them take effect once they are saved.
+    assert!(world.etcd.revision() - before < 40);
     assert!(answers.chunks(2).all(|pair| pair[0].is_ok() != pair[1].is_ok()));
 
     let Ok(Response::Volumes(volumes)) = world.call(0, Request::List { after: None }) else {

@@ -11,6 +11,7 @@ use holdfast_map::{Endpoint, GroupRecord, LaneId, PermitKey};
 use holdfast_wire::control::{FromManager, ToManager};
 use holdfast_wire::{Message, Node};
 
+use crate::catalogs::Catalogs;
 use crate::etcd::Etcd;
 use crate::server::{Script, Server};
 
@@ -43,6 +44,7 @@ pub struct World {
     pub managers: Vec<Seat>,
     pub servers: Vec<Server>,
     pub script: Script,
+    pub catalogs: Catalogs,
     pub to_lanes: Vec<(LaneId, FromManager)>,
     /// The managers that have answered a ping.
     pub pongs: BTreeSet<usize>,
@@ -108,6 +110,7 @@ impl World {
             managers: (0..3).map(|_| Seat::new(Time(0))).collect(),
             servers: (0..servers).map(|n| Server::new(n, n % racks, drives_per_server)).collect(),
             script: Script::default(),
+            catalogs: Catalogs::default(),
             to_lanes: Vec::new(),
             pongs: BTreeSet::new(),
             responses: BTreeMap::new(),
@@ -139,7 +142,7 @@ impl World {
         let working: BTreeSet<_> = self.servers.iter().flat_map(Server::working).collect();
         for index in 0..self.servers.len() {
             let (server, phase) = (&mut self.servers[index], self.ticks + index);
-            if !server.up || !phase.is_multiple_of(50) {
+            if !server.up || self.script.nobody_reports || !phase.is_multiple_of(50) {
                 continue;
             }
             let from = Endpoint::Shard(server.id);
@@ -171,7 +174,12 @@ impl World {
             match (outgoing.to, server.filter(|server| server.up), outgoing.message) {
                 (_, _, Message::Pong { .. }) => drop(self.pongs.insert(number)),
                 (Endpoint::Lane(lane), _, Message::FromManager(m)) => self.to_lanes.push((lane, m)),
-                (_, Some(server), Message::FromManager(message)) => server.hear(message),
+                (from, Some(server), Message::FromManager(message)) => {
+                    if let Some(answer) = self.catalogs.hear(server, &message) {
+                        core.handle_message(self.now, from, Message::ToManager(answer));
+                    }
+                    server.hear(message);
+                }
                 (from, Some(_), Message::Ping { sent }) => {
                     core.handle_message(self.now, from, Message::Pong { sent });
                 }

@@ -6,7 +6,9 @@
 use holdfast_block::{
     Block, BlockSet, Content, DriveId, Epoch, GroupId, LayerId, ObjectKey, Version, VolumeId,
 };
+use holdfast_map::ManagerId;
 use holdfast_store::{List, Read};
+use holdfast_wire::catalog::Inquiry;
 use holdfast_wire::stream;
 use rustc_hash::FxHashMap;
 
@@ -28,6 +30,10 @@ pub enum Purpose {
     LayerMerger {
         id: u64,
     },
+    Cataloguer {
+        id: u64,
+    },
+    Inquiry(ManagerId, Inquiry),
     /// This copy's side of a comparison that it started.
     OwnSide {
         id: u64,

@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use holdfast_block::{Time, VolumeId};
-use holdfast_map::{Endpoint, LaneId, Proposal, ShardId};
+use holdfast_map::{Endpoint, LaneId, ManagerId, Proposal, ShardId};
+use holdfast_wire::catalog::{Answer, Inquiry, Saved};
 use holdfast_wire::control::ToManager;
 use holdfast_wire::notice::{Culprit, Refusal, Refusals};
 use holdfast_wire::peer::Envelope;
@@ -21,6 +22,8 @@ pub struct Post {
     pub proposals: Vec<(usize, Proposal)>,
     /// For whichever manager answers best.
     pub for_manager: Vec<ToManager>,
+    /// For every manager, since any of them may be waiting.
+    pub saved: Vec<Saved>,
     /// The next report to the managers should not wait its usual turn.
     pub has_news: bool,
     /// For every manager's audit log.
@@ -37,6 +40,7 @@ impl Post {
             local,
             proposals: Vec::new(),
             for_manager: Vec::new(),
+            saved: Vec::new(),
             has_news: false,
             refused: Vec::new(),
             refusals: Refusals::default(),
@@ -57,6 +61,11 @@ impl Post {
 
     pub fn tell_lane(&mut self, lane: LaneId, stream: StreamId, reply: Reply) {
         self.send(Endpoint::Lane(lane), None, Message::ToLane(ToLane { stream, reply }));
+    }
+
+    pub fn answer(&mut self, manager: ManagerId, inquiry: Inquiry, answer: Answer) {
+        let answer = Message::ToManager(ToManager::Answer(inquiry, answer));
+        self.send(Endpoint::Manager(manager), None, answer);
     }
 
     pub fn note_refusal(&mut self, now: Time, lane: LaneId, volume: VolumeId, why: &str) {

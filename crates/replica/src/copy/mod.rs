@@ -10,6 +10,7 @@ mod member;
 pub mod notes;
 mod prepare_round;
 mod primary;
+pub mod route_notes;
 mod second;
 mod standby;
 mod votes;
@@ -19,6 +20,7 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{BlockSet, DriveId, ObjectKey, Time, VolumeId};
 use holdfast_map::{LaneId, Route, ShardId};
+use holdfast_wire::catalog::Entry;
 use holdfast_wire::control::{CopyState, LayerTask, Loss, Purge};
 use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToPrimary};
@@ -172,7 +174,9 @@ impl Roles {
     pub fn handle_found(&mut self, cx: &mut Context, purpose: Purpose, found: Found) {
         match (purpose, found, &mut self.role) {
             (
-                Purpose::GuestRead { id } | Purpose::LayerMerger { id },
+                Purpose::GuestRead { id }
+                | Purpose::LayerMerger { id }
+                | Purpose::Cataloguer { id },
                 found,
                 Role::Primary(primary),
             ) => {
@@ -217,6 +221,12 @@ impl Roles {
     pub fn handle_lease(&mut self, nonce: u64) {
         if let Role::Primary(primary) = &mut self.role {
             primary.handle_lease(nonce);
+        }
+    }
+
+    pub fn handle_entry(&mut self, entry: &Entry) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.handle_entry(entry);
         }
     }
 

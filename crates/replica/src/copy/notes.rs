@@ -17,6 +17,8 @@ const HARD_STATE: u64 = 0;
 const LINEAGE: u64 = 1;
 /// Never set.
 const NOTHING: u64 = 2;
+/// Plus a number made from a config and a part of its route.
+pub const ROUTE: u64 = 1 << 48;
 /// Plus a volume's id.
 pub const FENCE: u64 = 1 << 62;
 
@@ -71,7 +73,7 @@ pub fn set(name: u64, value: &impl Serialize) -> Change {
     Change::Note { name, value: Some(encode(value)) }
 }
 
-fn encode(value: &impl Serialize) -> Bytes {
+pub fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, vec![FORMAT]).expect("notes are plain values").into()
 }
 

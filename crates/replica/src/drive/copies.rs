@@ -13,8 +13,8 @@ use holdfast_store::{Change, Entry};
 
 use super::stability::Stability;
 use crate::context::{Context, Local, Rare, Shared};
-use crate::copy::Roles;
 use crate::copy::notes::HardState;
+use crate::copy::{Roles, route_notes};
 
 pub struct Copies {
     pub local: Local,
@@ -139,6 +139,8 @@ impl Copies {
         if old.as_ref().is_some_and(|(old, _)| is_dropped(me, &old.record, &route.record)) {
             self.local.resting_until = self.stability.handle_drop(shared.now, &shared.timing);
         }
+        // After a refusal the copy describes itself as newer than its route, which a rebuild notices.
+        let _ = route_notes::save(&mut self.local.store, route);
         let cx = &mut Context { shared, local: &mut self.local, route };
         let is_new_config =
             old.as_ref().is_none_or(|(old, _)| old.record.config != route.record.config);

@@ -114,20 +114,23 @@ impl Enrolment {
         {
             (self.step, self.asking) = (Step::Confirming, Some((shared.nonce(), shared.now)));
         }
-        if let Some((nonce, again_at)) = &mut self.asking
-            && shared.now >= *again_at
+        if let Some((nonce, again_at)) = self.asking
+            && shared.now >= again_at
         {
-            *again_at = shared.now + shared.timing.heartbeat * 2;
-            let mut groups = store.groups();
-            groups.retain(|&group| group != OF_THE_DRIVE);
-            let request = control::Enrolment {
-                nonce: *nonce,
-                starts: store.starts(),
-                groups,
-                map_version: stored_map_version(store),
-                ..self.form.clone()
-            };
-            shared.post.for_manager.push(ToManager::Enrol(request));
+            self.asking = Some((nonce, shared.now + shared.timing.heartbeat * 2));
+            shared.post.for_manager.push(ToManager::Enrol(self.request(store, nonce)));
+        }
+    }
+
+    pub fn request(&self, store: &Store, nonce: u64) -> control::Enrolment {
+        let mut groups = store.groups();
+        groups.retain(|&group| group != OF_THE_DRIVE);
+        control::Enrolment {
+            nonce,
+            starts: store.starts(),
+            groups,
+            map_version: stored_map_version(store),
+            ..self.form.clone()
         }
     }
 }

@@ -4,6 +4,7 @@
 
 mod activity;
 mod copies;
+mod description;
 mod enrolment;
 mod open;
 mod scrub;

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use holdfast_block::{BlockSet, DriveId, Time};
 use holdfast_drive::{Completion, Request};
-use holdfast_map::{Endpoint, LaneId, Route, ShardId, VersionVector};
+use holdfast_map::{Endpoint, LaneId, ManagerId, Route, ShardId, VersionVector};
 use holdfast_store::{Event, Failure, Store};
+use holdfast_wire::catalog::{Answer, Inquiry, Question};
 use holdfast_wire::control::{
     self, CopyReport, CopyState, DriveCounters, DriveReport, DriveState, LeaseRequest, Orders,
     Stall,
@@ -18,8 +19,10 @@ use holdfast_wire::peer::{Body, Envelope, Room};
 use holdfast_wire::stream::{Closure, MAX_WRITE_BLOCKS, Reply, ToPrimary};
 
 use super::copies::{Copies, Learned};
+use super::description;
 use super::enrolment::Enrolment;
 use super::scrub::Scrub;
+use crate::catalog;
 use crate::config::Config;
 use crate::context::{Found, Local, Peer, Purpose, Rare, Shared};
 
@@ -141,6 +144,9 @@ impl OpenDrive {
             self.copies
                 .with(shared, *group, |roles, _| roles.handle_layer_task(layer_task.clone()));
         }
+        for (group, entry) in &orders.entries {
+            self.copies.with(shared, *group, |roles, _| roles.handle_entry(entry));
+        }
         self.scrub.handle_round(orders.scrub_round);
     }
 
@@ -152,6 +158,21 @@ impl OpenDrive {
     ) {
         if self.copies.local.admit_map(versions) {
             self.copies.with(shared, lease.group, |roles, _| roles.handle_lease(lease.nonce));
+        }
+    }
+
+    pub fn handle_inquiry(&mut self, shared: &mut Shared, manager: ManagerId, inquiry: Inquiry) {
+        match inquiry.question {
+            Question::Copies => {
+                let store = self.store();
+                let description = description::of_drive(store, self.enrolment.request(store, 0));
+                shared.post.answer(manager, inquiry, Answer::Copies(Box::new(description)));
+            }
+            Question::Catalog { group, object } => {
+                let (object, purpose) =
+                    (catalog::object(object), Purpose::Inquiry(manager, inquiry));
+                self.copies.local.read(group, object, BlockSet::ALL, true, purpose);
+            }
         }
     }
 
@@ -240,6 +261,12 @@ impl OpenDrive {
         };
         match self.copies.local.lookups.finish(token) {
             Some((_, Purpose::Scrub)) => self.scrub.handle_found(shared, &mut self.copies, found),
+            Some((group, Purpose::Inquiry(manager, inquiry))) => {
+                if let Found::Blocks(blocks) = found {
+                    let part = description::of_catalog(self.store(), group, &blocks);
+                    shared.post.answer(manager, inquiry, Answer::Catalog(part));
+                }
+            }
             Some((group, purpose)) => {
                 self.copies.with(shared, group, |roles, cx| roles.handle_found(cx, purpose, found));
             }

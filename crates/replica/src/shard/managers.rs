@@ -77,6 +77,10 @@ impl Managers {
         for refusal in std::mem::take(&mut shared.post.refused) {
             self.to_all(shared, &Message::Notice(Notice::Refusal(refusal)));
         }
+        if !shared.post.saved.is_empty() {
+            let saved = ToManager::Saved(take(&mut shared.post.saved));
+            self.to_all(shared, &Message::ToManager(saved));
+        }
         let post = &mut shared.post;
         if post.proposals.is_empty() && post.for_manager.is_empty() {
             return;

@@ -244,6 +244,12 @@ impl Node for Shard {
             (Endpoint::Manager(id), Message::Pong { sent }) => {
                 self.managers.handle_pong(id, Time(sent))
             }
+            (Endpoint::Manager(id), Message::FromManager(FromManager::Inquiry(inquiry))) => {
+                let mut open = self.drives.iter_mut().filter_map(Drive::open);
+                if let Some(drive) = open.find(|drive| drive.id() == inquiry.drive) {
+                    drive.handle_inquiry(&mut self.shared, id, inquiry);
+                }
+            }
             (Endpoint::Manager(_), Message::FromManager(message)) => self.handle_manager(message),
             (Endpoint::Shard(shard), Message::Peer(envelope)) => {
                 links.note_received(now, shard, &envelope.body);

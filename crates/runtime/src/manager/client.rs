@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_manager::api::{
-    AcceptLoss, Activity, Affected, Attach, Error, ErrorKind, Excerpt, NewVolume, ScrubRound,
-    Status, Testimony, TrustSurvivors, VolumeInfo,
+    AcceptLoss, Activity, Affected, Attach, Error, ErrorKind, NewVolume, ScrubRound, Status,
+    TrustSurvivors, VolumeInfo,
 };
 use holdfast_map::{CacheMode, RateLimits};
 use holdfast_trust::{Keyring, distrust_in};
@@ -170,14 +170,6 @@ impl Client {
         self.managers.iter().map(only).collect()
     }
 
-    pub(super) fn map_after(&self, revision: u64) -> Result<Excerpt, Error> {
-        self.call_once(&Call::get(format!("map?after={revision}")))
-    }
-
-    pub(super) fn testimony(&self) -> Result<Testimony, Error> {
-        self.call_once(&Call::get("map/testimony"))
-    }
-
     /// Asks the first manager, once. The outer error is for no answer, the inner for its hindrance.
     pub fn readiness(&self, timeout: Duration) -> Result<Result<(), Error>, Error> {
         Ok(self.send(self.managers[0], &Call::get("ready"), timeout)?.map(|IgnoredAny| ()))
@@ -261,7 +253,7 @@ impl Client {
         self.call_once(&Call::get("status?fresh=true"))
     }
 
-    fn call_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+    pub(super) fn call_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         let chosen = *self.chosen.lock().expect("no panic under this lock");
         let manager = chosen.map_or_else(|| self.choose(), Ok)?;
         let outcome = self.send(manager, call, CALL_TIMEOUT).and_then(|answer| answer);

@@ -5,7 +5,6 @@
 
 mod access;
 mod audit;
-mod backup;
 mod bodies;
 mod client;
 mod connector;
@@ -14,11 +13,11 @@ mod dashboard;
 mod etcd;
 mod http;
 mod inbox;
+mod map_rebuild;
 mod openapi;
 mod oversight;
 mod places;
 mod probes;
-mod refill;
 mod routes;
 mod snapshots;
 mod workflows;
@@ -30,7 +29,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 pub use audit::{AuditEntry, AuditKind};
-pub use backup::{Backup, BackupError};
 pub use client::Client;
 pub use credentials::{Credentials, Gathered};
 pub use etcd::connect_options;

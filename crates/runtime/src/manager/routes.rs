@@ -10,9 +10,9 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use holdfast_block::VolumeId;
 use holdfast_manager::api::{
-    self, AcceptLoss, Activity, Affected, Attach, ErrorKind, Excerpt, Maintenance, NewClone,
-    NewVolume, Place, PlaceKind, Request as Call, ScrubRound, SnapshotInfo, SnapshotName, Status,
-    Testimony, TrustSurvivors, VolumeInfo,
+    self, AcceptLoss, Activity, Affected, Attach, ErrorKind, Maintenance, MapRebuild, NewClone,
+    NewVolume, Place, PlaceKind, RebuildMap, Request as Call, ScrubRound, SnapshotInfo,
+    SnapshotName, Status, TrustSurvivors, VolumeInfo,
 };
 use holdfast_map::RateLimits;
 use holdfast_trust::Token;
@@ -53,12 +53,6 @@ struct PageQuery {
 struct StatusQuery {
     #[serde(default)]
     fresh: bool,
-}
-
-#[derive(Deserialize)]
-struct MapQuery {
-    #[serde(default)]
-    after: u64,
 }
 
 #[derive(Deserialize)]
@@ -113,13 +107,13 @@ fn cluster(api: &mut Routes) {
     let summary = "Stop listing it as damaged by the losses accepted so far";
     api.add("POST /v1/volumes/{volume}/dismiss-loss", "dismissLoss", summary, dismiss)
         .gives::<VolumeInfo>();
-    let map = |core, Query(MapQuery { after })| call(core, Call::Map { after });
-    api.add("GET /v1/map", "map", "This manager's map, for a backup", map)
-        .query::<u64>("after", "Only records that have changed since this revision")
-        .gives::<Excerpt>();
-    let testimony = |core| call(core, Call::Testimony);
-    api.add("GET /v1/map/testimony", "testimony", "The newest map that anyone has seen", testimony)
-        .gives::<Testimony>();
+    let rebuild = |core, Json(how)| call(core, Call::RebuildMap(how));
+    let summary = "Begin to rebuild the map from the drives. Then watch it at the same manager";
+    api.add("POST /v1/map/rebuild", "rebuildMap", summary, rebuild)
+        .takes::<RebuildMap>().gives::<MapRebuild>();
+    let show = |core| call(core, Call::ShowMapRebuild);
+    api.add("GET /v1/map/rebuild", "showMapRebuild", "How this manager's rebuild is going", show)
+        .gives::<MapRebuild>();
     let confirm = |core| call(core, Call::ConfirmMap);
     let summary = "Have this manager use the map although too few drives have confirmed it";
     api.add("POST /v1/map/confirm", "confirmMap", summary, confirm)

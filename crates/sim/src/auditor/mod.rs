@@ -84,6 +84,10 @@ impl Auditor {
         }
     }
 
+    pub fn has_seen_a_move_under_way(&self) -> bool {
+        self.records.values().any(|record| record.moving.is_some())
+    }
+
     pub fn overhear(&mut self, message: &Message) {
         self.breaches.extend(self.fencing.overhear(message));
         match message {

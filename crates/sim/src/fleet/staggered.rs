@@ -35,12 +35,13 @@ pub struct StaggeredCut {
 
 impl Story<'_> {
     pub(super) fn staggered_cut(&mut self) -> Result<StaggeredCut, String> {
-        let (lost_pids, lost) = self.draw_lost_drives();
+        let drives = self.drives();
         let mut records = Vec::new();
         self.stretch("going dark rack by rack", |story| {
             records = story.go_dark();
             Ok(())
         })?;
+        let (lost_pids, lost) = self.draw_lost_drives(drives, &records);
         let counts_a_lost = |it: &&GroupRecord| it.counted().any(|drive| lost.contains(&drive));
         let degraded = || records.iter().filter(|it| it.counted().count() < it.members.len());
         let may_wait: BTreeSet<_> =
@@ -77,15 +78,26 @@ impl Story<'_> {
         Ok(outcome)
     }
 
-    fn draw_lost_drives(&mut self) -> (BTreeSet<Pid>, BTreeSet<DriveId>) {
+    fn drives(&self) -> Vec<(Pid, DriveId)> {
         let drive_of = |(pid, process): (Pid, &Process)| match &process.core {
             Some(Core::Shard(shard)) => Some((pid, shard.store(Bay(0))?.identity().drive)),
             _ => None,
         };
-        let mut drives: Vec<_> =
-            self.world.processes.iter().enumerate().filter_map(drive_of).collect();
+        self.world.processes.iter().enumerate().filter_map(drive_of).collect()
+    }
+
+    /// One is always a drive that a degraded group counts, which in a small fleet chance may not give.
+    fn draw_lost_drives(
+        &mut self,
+        mut drives: Vec<(Pid, DriveId)>,
+        records: &[GroupRecord],
+    ) -> (BTreeSet<Pid>, BTreeSet<DriveId>) {
         let count = drives.len().div_ceil(DRIVES_FOR_EACH_LOST);
-        (0..count).map(|_| drives.swap_remove(self.world.dice.below(drives.len()))).unzip()
+        let degraded = records.iter().filter(|it| it.counted().count() < it.members.len());
+        let needed = self.world.dice.pick(&Vec::from_iter(degraded.flat_map(GroupRecord::counted)));
+        let mut lost: Vec<_> = drives.extract_if(.., |&mut (_, drive)| drive == needed).collect();
+        lost.extend((1..count).map(|_| drives.swap_remove(self.world.dice.below(drives.len()))));
+        lost.into_iter().unzip()
     }
 
     /// The managers' racks go last, so that as many copies as possible are dropped. Returns the map

@@ -38,7 +38,7 @@ impl World<'_> {
         Some(shard.store(bay)?.identity().drive)
     }
 
-    pub(super) fn bay_of(&self, slot: usize) -> Option<(&Shard, Bay)> {
+    pub fn bay_of(&self, slot: usize) -> Option<(&Shard, Bay)> {
         let process = &self.processes[self.slots[slot].pid];
         let Some(Core::Shard(shard)) = &process.core else { return None };
         Some((shard, Bay(slot - process.slots.start)))

@@ -75,6 +75,8 @@ pub enum Undo {
     Network,
     Recording,
     Etcd,
+    /// The next step of a rebuild.
+    LostMap,
     SharedMemory(MachineId),
     Drive(usize),
 }
@@ -262,6 +264,7 @@ impl World<'_> {
                 let recording = self.stop_recording();
                 self.replay(recording);
             }
+            Undo::LostMap => self.go_on_rebuilding_map(),
             Undo::Etcd => self.etcd.mischief = 0.0,
             Undo::SharedMemory(id) => {
                 self.machines[id].memory.set_full(false);

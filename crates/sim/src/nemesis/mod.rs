@@ -7,6 +7,7 @@
 
 mod drives;
 mod faults;
+mod lost_map;
 mod tripwire;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,6 +60,7 @@ pub struct Nemesis {
     /// When a rush that outlasts its fault ends.
     rush_until_event: Option<u64>,
     next: Next,
+    lost_map: lost_map::LostMap,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -164,6 +166,7 @@ impl World<'_> {
 
     pub(crate) fn step_nemesis(&mut self) {
         self.check_tripwire();
+        self.step_loss_of_map();
         if self.nemesis.rush_until_event.take_if(|end| self.events >= *end).is_some() {
             self.nemesis.guests_rush = false;
         }
@@ -191,6 +194,7 @@ impl World<'_> {
         self.nemesis.rush_until_event = Some(self.events + more);
         self.nemesis.faults_left -= 1;
         self.strike(fault);
+        self.tempt_loss_of_map(0.05);
         self.read_back(false);
         let (overlap, in_recovery) =
             if self.scenario.profile == Profile::Cuts { (0.02, 0.12) } else { (0.4, 0.4) };

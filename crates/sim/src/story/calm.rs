@@ -5,6 +5,7 @@
 
 use std::fmt::Write;
 
+use holdfast_block::Time;
 use holdfast_drive::Drive;
 use holdfast_drive::sim::Image;
 use holdfast_manager::api::{AcceptLoss, Request, Response, Severity, Status, TrustSurvivors};
@@ -73,19 +74,28 @@ impl World<'_> {
     pub(super) fn await_health(&mut self) -> Result<(), Failure> {
         let began = self.now;
         self.insist("the cluster does not become healthy", |world| {
-            let status = world.status()?;
-            if !status.healthy && status.problems.is_empty() {
-                return Err(world.failure("status gives no reason", format!("{status:?}")));
-            }
-            if world.replace_failed_drives()? {
-                return Ok(None);
-            }
-            // A careful operator first gives every copy time to return.
-            if world.now - began > millis(15_000) {
-                world.accept_losses(&status)?;
-            }
-            Ok((status.healthy && status.purging_volumes == 0).then_some(()))
+            let status = world.do_as_status_says(began)?;
+            Ok(status.filter(|status| status.healthy && status.purging_volumes == 0).map(drop))
         })
+    }
+
+    /// Gives the status, unless a drive has just been replaced.
+    pub(super) fn do_as_status_says(
+        &mut self,
+        calm_since: Time,
+    ) -> Result<Option<Status>, Failure> {
+        let status = self.status()?;
+        if !status.healthy && status.problems.is_empty() {
+            return Err(self.failure("status gives no reason", format!("{status:?}")));
+        }
+        if self.replace_failed_drives()? {
+            return Ok(None);
+        }
+        // A careful operator first gives every copy time to return.
+        if self.now - calm_since > millis(15_000) {
+            self.accept_losses(&status)?;
+        }
+        Ok(Some(status))
     }
 
     pub(super) fn await_balance(&mut self) -> Result<(), Failure> {

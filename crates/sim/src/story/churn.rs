@@ -6,6 +6,8 @@
 use holdfast_block::OBJECT_BYTES;
 use holdfast_drive::sim::Image;
 use holdfast_manager::api::{Attach, NewVolume, Request, VolumeInfo, VolumeState};
+use holdfast_replica::route_notes;
+use holdfast_store::Store;
 
 use crate::Failure;
 use crate::dice::{micros, millis};
@@ -63,7 +65,9 @@ impl World<'_> {
         for group in self.groups().into_iter().map(|record| record.id) {
             let is_here = |&disk: &usize| self.disks[disk].info.groups.contains(&group);
             let live = self.live_disks().into_iter().filter(is_here).count();
-            let notes = self.stores().map(|store| store.notes(group).count()).max().unwrap_or(0);
+            let beside_route =
+                |store: &Store| store.notes(group).count() - route_notes(store, group);
+            let notes = self.stores().map(beside_route).max().unwrap_or(0);
             if notes > FIXED_NOTES + 2 * live {
                 let details = format!("{group} has {notes} notes for {live} volumes");
                 return Err(self.failure("deleted volumes' fences remain", details));

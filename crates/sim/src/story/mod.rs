@@ -49,6 +49,7 @@ impl World<'_> {
                 }
                 Ok(())
             }
+            Profile::LostMap => unreachable!("it borrows the story of another profile"),
             Profile::Full => self.overfill(),
             Profile::Ambush => self.ambush(),
             Profile::Witness => self.plot_against_witnesses(),

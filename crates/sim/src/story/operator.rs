@@ -27,6 +27,10 @@ pub(super) fn waits_for_purge(error: &Error) -> bool {
     error.message.contains("is still being deleted")
 }
 
+fn waits_for_groups(error: &Error) -> bool {
+    error.message.contains("waiting to be saved on the drives")
+}
+
 impl World<'_> {
     /// Tries until `attempt` gives something. Only time without faults counts against it.
     pub(super) fn insist<T>(
@@ -56,7 +60,9 @@ impl World<'_> {
 
     /// A call that may be refused.
     pub(super) fn ask(&mut self, request: Request) -> Result<Result<Response, Error>, Failure> {
+        let mut stormy_at = self.now;
         self.insist("managers do not answer", |world| {
+            stormy_at = if world.nemesis.is_over() { stormy_at } else { world.now };
             // Until then, a cluster that lost a drive before it was founded has no groups.
             if world.disks.is_empty() && world.nemesis.is_over() {
                 world.replace_failed_drives()?;
@@ -68,6 +74,9 @@ impl World<'_> {
                 return Ok(None);
             }
             trace!(world, "operator", "asks {}: {request:?}", world.processes[pid].name);
+            if !matches!(request, Request::Status { .. } | Request::List { .. }) {
+                world.tempt_loss_of_map(0.03);
+            }
             world.give(pid, Input::Call(id, request.clone()));
             let over = |world: &Self| world.response.is_some() || world.processes[pid].life != life;
             if !world.run_until(Duration::from_secs(600), over)? {
@@ -80,6 +89,10 @@ impl World<'_> {
                 // It may be waiting for an accepted loss, which only the calm brings.
                 Err(error) if waits_for_purge(&error) && world.excuses.has_exposed_groups() => {
                     Ok(Some(Err(error)))
+                }
+                // So may a change that the groups must save, and the operator cannot go on without it.
+                Err(error) if waits_for_groups(&error) && world.nemesis.is_over() => {
+                    world.do_as_status_says(stormy_at).map(|_| None)
                 }
                 Err(error) if error.kind == ErrorKind::Unavailable => Ok(None),
                 // The gateway has yet to introduce itself.

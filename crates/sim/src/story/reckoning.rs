@@ -2,16 +2,18 @@
 //!
 //! Invariant: space is judged by what the stores hold, not by what the managers believe.
 
-use holdfast_block::{LayerId, OBJECT_BYTES, ObjectKey};
+use holdfast_block::{LayerId, OBJECT_BYTES, ObjectKey, VolumeId};
 use holdfast_manager::api::{Request, Response, VolumeInfo};
-use holdfast_store::Store;
 
 use crate::Failure;
 use crate::guest::Backup;
+use crate::opened::Opened;
 use crate::world::{Role, World};
 
 /// All that was sealed, merged into one, and the layer that takes writes.
 const LAYERS_WITHOUT_SNAPSHOTS: usize = 2;
+/// Room for the records of every volume that a run makes.
+const MOST_CATALOG_BLOCKS: usize = 4;
 
 impl World<'_> {
     /// A calm in which every snapshot is read in full too.
@@ -79,11 +81,28 @@ impl World<'_> {
         disks.into_iter().try_for_each(|disk| self.delete_with_snapshots(disk).map(drop))?;
         self.settle_archive()?;
         self.insist("space does not come back", |world| {
-            let is_empty = |store: &Store| store.space().used == 0 && store.activity().objects == 0;
-            Ok(world.stores().all(is_empty).then_some(()))
+            Ok((0..world.slots.len()).all(|slot| world.holds_only_catalogs(slot)).then_some(()))
         })?;
         self.tally.add("judged", "all-space-came-back", 1);
         Ok(())
+    }
+
+    /// The groups' catalogs stay, for they still have the gateways' records.
+    fn holds_only_catalogs(&self, slot: usize) -> bool {
+        let Some(store) = self.bay_of(slot).and_then(|(shard, bay)| shard.store(bay)) else {
+            return true;
+        };
+        let Ok(mut opened) = Opened::new(&self.slots[slot].drive) else { return false };
+        let (mut blocks, mut objects) = (0, 0);
+        for group in opened.store.groups() {
+            let contents = opened.contents(group).into_keys();
+            let kept = contents.filter(|(object, _)| object.volume == VolumeId::CATALOG).count();
+            if kept > MOST_CATALOG_BLOCKS {
+                return false;
+            }
+            (blocks, objects) = (blocks + kept as u64, objects + u64::from(kept > 0));
+        }
+        (store.space().used, store.activity().objects) == (blocks, objects)
     }
 
     fn check_layers(&self, disk: usize) -> Result<(), Failure> {

@@ -3,6 +3,7 @@
 //! Invariant: all that is known of an epoch is dropped when it ends, and it ends whenever a counted
 //! copy may have restarted or missed a message.
 
+mod cataloguer;
 mod fences;
 mod layer_merge;
 mod layer_tasks;
@@ -19,10 +20,12 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{Block, BlockSet, DriveId, Epoch, ObjectKey, VolumeId};
 use holdfast_map::LaneId;
+use holdfast_wire::catalog::Entry;
 use holdfast_wire::control::{CopyState, LayerTask, Purge, Stall};
 use holdfast_wire::peer::Ack;
 use holdfast_wire::stream::{Closure, Reply, Request, ToPrimary};
 
+use self::cataloguer::Cataloguer;
 use self::fences::Fences;
 use self::layer_tasks::LayerTasks;
 use self::peering::{Outcome, Peering};
@@ -54,6 +57,7 @@ struct Serving {
     fences: Fences,
     reads: Reads,
     layer_tasks: LayerTasks,
+    cataloguer: Cataloguer,
     roster: Roster,
 }
 
@@ -186,10 +190,13 @@ impl Primary {
 
     pub fn handle_found(&mut self, cx: &mut Context, id: u64, found: Found, damage: &mut Damage) {
         let Some(serving) = self.serving_guests() else { return };
-        let Serving { sequencer, streams, fences, reads, layer_tasks, .. } = serving;
+        let Serving { sequencer, streams, fences, reads, layer_tasks, cataloguer, .. } = serving;
         match (found, &mut layer_tasks.layer_merge) {
             (found, Some(layer_merge)) if layer_merge.awaits(id) => {
                 layer_merge.handle_found(cx, found, damage)
+            }
+            (Found::Blocks(blocks), _) if cataloguer.awaits(id) => {
+                cataloguer.handle_blocks(&blocks, damage)
             }
             (Found::Blocks(blocks), _) => {
                 reads.handle_blocks(
@@ -235,6 +242,12 @@ impl Primary {
     pub fn handle_layer_task(&mut self, layer_task: LayerTask) {
         if let Phase::Serving(serving) = &mut self.phase {
             serving.layer_tasks.add(layer_task);
+        }
+    }
+
+    pub fn handle_entry(&mut self, entry: &Entry) {
+        if let Phase::Serving(serving) = &mut self.phase {
+            serving.cataloguer.add(entry);
         }
     }
 
@@ -292,7 +305,15 @@ impl Primary {
             streams.open(cx, &sequencer, &fences, opening);
         }
         let roster = Roster::new(cx);
-        Box::new(Serving { sequencer, streams, fences, reads, layer_tasks, roster })
+        Box::new(Serving {
+            sequencer,
+            streams,
+            fences,
+            reads,
+            layer_tasks,
+            cataloguer: Cataloguer::default(),
+            roster,
+        })
     }
 
     /// Runs timers, and says whether any of them is close.
@@ -341,8 +362,9 @@ impl Serving {
     }
 
     fn advance(&mut self, cx: &mut Context, damage: &Damage) {
-        let Self { sequencer, streams, fences, reads, layer_tasks, .. } = self;
+        let Self { sequencer, streams, fences, reads, layer_tasks, cataloguer, .. } = self;
         streams.advance(cx, sequencer, fences);
+        cataloguer.advance(cx, sequencer, damage);
         if layer_tasks.is_waiting() {
             for volume in layer_tasks.advance(cx, sequencer, fences, damage) {
                 streams.forget_deleted(cx, volume);
@@ -366,6 +388,7 @@ impl Serving {
         let is_waiting =
             self.streams.is_waiting() || self.reads.is_waiting() || self.layer_tasks.is_waiting();
         is_waiting
+            || self.cataloguer.is_waiting()
             || reading_since.is_some()
             || !self.sequencer.is_idle()
             || self.roster.is_busy(&self.sequencer)

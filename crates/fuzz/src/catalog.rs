@@ -1,0 +1,92 @@
+//! What drives say of the map, edited, to a rebuild and then to the cluster that runs on it.
+//!
+//! Invariant: the rebuild ends, one way or another, and every call is answered afterwards.
+
+use std::time::Duration;
+
+use holdfast_manager::api::{MapRebuildState as State, RebuildMap, Request, SnapshotName};
+use holdfast_wire::Message;
+use holdfast_wire::catalog::{Answer, CatalogPart, DriveDescription};
+use holdfast_wire::control::ToManager;
+use serde::Deserialize;
+
+use crate::cluster::{Cluster, Etcd, HONEST};
+use crate::edit::Edit;
+use crate::input::Input;
+
+#[derive(Deserialize)]
+enum Damage {
+    Entry(Edit),
+    Route(Edit),
+    Loss,
+}
+
+pub fn run(bytes: &[u8]) {
+    let mut cluster = Cluster::healthy();
+    cluster.create("volume", HONEST);
+    cluster.call(take_snapshot("first")).expect("a snapshot can be taken");
+    cluster.run_until(Duration::from_millis(500), |_| false);
+
+    let damage: Vec<_> = Input::new(bytes).steps::<(u8, Damage)>().take(8).collect();
+    cluster.tamper = Box::new(move |_, mut outgoing| {
+        if let Message::ToManager(ToManager::Answer(_, answer)) = &mut outgoing.message {
+            damage.iter().for_each(|(nth, damage)| match answer {
+                Answer::Copies(drive) => damage_drive(drive, usize::from(*nth), damage),
+                Answer::Catalog(part) => damage_catalog(part, usize::from(*nth), damage),
+            });
+        }
+        Some(outgoing)
+    });
+    cluster.etcd = Etcd { revision: 1, ..Etcd::default() };
+    cluster.run_until(Duration::from_millis(600), |_| false);
+    cluster.manager.rebuild_map(cluster.now, RebuildMap { apply: true, accept_missing: true });
+    let has_ended = |it: &mut Cluster| {
+        !matches!(it.manager.map_rebuild().state, State::Surveying | State::Writing)
+    };
+    cluster.run_until(Duration::from_secs(120), has_ended);
+    let state = cluster.manager.map_rebuild().state;
+    assert!(state == State::Done || (state == State::Refused && !bytes.is_empty()), "{state:?}");
+
+    let name = || "volume".to_owned();
+    for request in [
+        Request::List { after: None },
+        Request::Status { fresh: false },
+        Request::ListAllSnapshots { after: None },
+        take_snapshot("second"),
+        Request::Detach { name: name(), force: true },
+        Request::Delete { name: name(), id: None },
+    ] {
+        let outcome = cluster.call(request);
+        assert!(outcome.is_ok() || !bytes.is_empty(), "{outcome:?}");
+    }
+}
+
+fn damage_drive(drive: &mut DriveDescription, nth: usize, damage: &Damage) {
+    let nth = nth % drive.copies.len().max(1);
+    if let (Damage::Route(edit), Some(copy)) = (damage, drive.copies.get_mut(nth)) {
+        let mut bytes = postcard::to_stdvec(&copy.route).expect("it is plain data");
+        edit.apply(&mut bytes);
+        copy.route = postcard::from_bytes(&bytes).unwrap_or(None);
+    }
+}
+
+/// The entries are small, so each is one fragment.
+fn damage_catalog(part: &mut CatalogPart, nth: usize, damage: &Damage) {
+    part.fragments.sort_by_key(|it| (it.subject, it.version));
+    let Some(nth) = nth.checked_rem(part.fragments.len()) else { return };
+    match damage {
+        Damage::Entry(edit) => {
+            let (fragment, mut bytes) = (&mut part.fragments[nth], Vec::new());
+            bytes.extend_from_slice(&fragment.bytes);
+            edit.apply(&mut bytes);
+            (fragment.length, fragment.bytes) = (bytes.len() as u32, bytes.into());
+        }
+        Damage::Loss => drop(part.fragments.remove(nth)),
+        Damage::Route(_) => {}
+    }
+}
+
+fn take_snapshot(name: &str) -> Request {
+    let snapshot = SnapshotName { volume: "volume".into(), name: name.into() };
+    Request::CreateSnapshot { snapshot, token: None, unix_time: 0 }
+}

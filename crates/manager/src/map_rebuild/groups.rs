@@ -1,0 +1,252 @@
+//! Each group's record, from the routes that its copies last acted on.
+//!
+//! Every route was once in etcd, so the one with the highest config is the best. The danger is a
+//! still later config that only absent drives know of, in which they took writes that the others
+//! lack. A config serves only if a voter of the one before has noted it, which is what rules that out.
+//!
+//! Invariant: a group is called certain only if no later config can have served, and one of the
+//! copies that were heard has every write that was reported durable.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{DriveId, Epoch, GroupId};
+use holdfast_map::{GroupRecord, RackId, Route};
+use holdfast_plant::planted;
+use holdfast_wire::catalog::{CopyDescription, DriveDescription};
+
+pub struct FoundGroup {
+    /// The newest that any copy has.
+    pub route: Route,
+    /// The copies whose catalogs are worth reading, best first.
+    pub sources: Vec<DriveId>,
+    pub is_certain: bool,
+}
+
+#[derive(Default)]
+pub struct FoundGroups {
+    pub groups: BTreeMap<GroupId, FoundGroup>,
+    /// Members of those groups that have not been heard.
+    pub absent: BTreeMap<DriveId, RackId>,
+}
+
+type Copies<'a> = Vec<(DriveId, &'a CopyDescription)>;
+
+impl FoundGroups {
+    /// `old_images` are drives that have started fewer times than they are known to have.
+    pub fn new(
+        heard: &BTreeMap<DriveId, DriveDescription>,
+        old_images: &BTreeSet<DriveId>,
+    ) -> Self {
+        let mut by_group = BTreeMap::<GroupId, Copies>::new();
+        for (&drive, description) in heard {
+            for copy in &description.copies {
+                by_group.entry(copy.group).or_default().push((drive, copy));
+            }
+        }
+        let newest: Vec<_> =
+            by_group.values().filter_map(|copies| Some((newest_route(copies)?, copies))).collect();
+        let members = newest.iter().flat_map(|(route, _)| &route.record.members);
+        let absent: BTreeMap<_, _> = members
+            .filter(|it| !heard.contains_key(&it.drive))
+            .map(|it| (it.drive, it.rack))
+            .collect();
+        let judge = Judge {
+            heard,
+            old_images,
+            are_racks_absent: absent.values().collect::<BTreeSet<_>>().len() > 1,
+            were_away: newest
+                .iter()
+                .flat_map(|(route, copies)| dropped_unawares(route, copies))
+                .collect(),
+        };
+        let groups =
+            newest.iter().map(|(route, copies)| (route.record.id, judge.group(route, copies)));
+        Self { groups: groups.collect(), absent }
+    }
+
+    /// Groups are numbered from 0, so these must have been founded, though no copy was found.
+    pub fn holes(&self) -> impl Iterator<Item = GroupId> {
+        let end = self.groups.last_key_value().map_or(0, |(id, _)| id.0);
+        (0..end).map(GroupId).filter(|id| !self.groups.contains_key(id))
+    }
+
+    pub fn are_all_certain(&self) -> bool {
+        !self.groups.is_empty() && self.groups.values().all(|group| group.is_certain)
+    }
+}
+
+fn newest_route<'a>(copies: &Copies<'a>) -> Option<&'a Route> {
+    let routes = copies.iter().filter_map(|(_, copy)| {
+        copy.route.as_ref().filter(|route| route.record.id == copy.group && route.is_sound())
+    });
+    if planted("rebuild-takes-any-route") {
+        return routes.min_by_key(|route| route.freshness());
+    }
+    routes.max_by_key(|route| route.freshness())
+}
+
+/// Copies that the group has gone on without, and that have not heard of it.
+fn dropped_unawares<'a>(newest: &'a Route, copies: &'a Copies) -> impl Iterator<Item = DriveId> {
+    let thinks_it_counts = |drive, copy: &CopyDescription| {
+        let older = copy.route.as_ref().filter(|own| own.record.config < newest.record.config);
+        older.is_some_and(|own| own.record.counts(drive))
+    };
+    let unaware = copies.iter().filter(move |&&(drive, copy)| thinks_it_counts(drive, copy));
+    unaware.map(|&(drive, _)| drive).filter(|&drive| !newest.record.counts(drive))
+}
+
+struct Judge<'a> {
+    heard: &'a BTreeMap<DriveId, DriveDescription>,
+    old_images: &'a BTreeSet<DriveId>,
+    /// Drives in two racks or more are absent, so they could have made up a group by themselves.
+    are_racks_absent: bool,
+    were_away: BTreeSet<DriveId>,
+}
+
+impl Judge<'_> {
+    fn group(&self, route: &Route, copies: &Copies) -> FoundGroup {
+        let record = &route.record;
+        let mut ranked = copies.clone();
+        ranked.sort_by_key(|(_, copy)| Reverse((copy.activated, copy.head)));
+        let drives = |keep: &dyn Fn(DriveId, &CopyDescription) -> bool| -> Vec<_> {
+            ranked.iter().filter(|(drive, copy)| keep(*drive, copy)).map(|it| it.0).collect()
+        };
+        let voters = drives(&|drive, copy| self.votes(record, drive, copy));
+        let is_certain = self.is_certain(record, copies, &voters);
+        let sources = drives(&|drive, copy| {
+            copy.activated > Epoch::ZERO && (!is_certain || voters.contains(&drive))
+        });
+        FoundGroup { route: route.clone(), sources, is_certain }
+    }
+
+    /// As in peering.
+    fn votes(&self, record: &GroupRecord, drive: DriveId, copy: &CopyDescription) -> bool {
+        let is_current = !copy.outdated && !self.old_images.contains(&drive);
+        let since = record.member(drive).and_then(|member| member.counted_since);
+        since
+            .is_some_and(|since| record.open_vote || (is_current && copy.activated.config >= since))
+    }
+
+    fn is_certain(&self, record: &GroupRecord, copies: &Copies, voters: &[DriveId]) -> bool {
+        if planted("rebuild-trusts-one-copy") {
+            return true;
+        }
+        // A copy that had no room to note its route still shows that there was a later one.
+        let been_in = |copy: &CopyDescription| copy.activated.max(copy.head.epoch).config;
+        if voters.is_empty() || copies.iter().any(|(_, copy)| been_in(copy) > record.config) {
+            return false;
+        }
+        // A drive without a copy may have erased it, unless the group has only just been founded.
+        let has_spoken = |drive| {
+            copies.iter().any(|&(it, _)| it == drive)
+                || (record.config == 1 && self.heard.contains_key(&drive))
+        };
+        if record.awaited().all(has_spoken) {
+            return true;
+        }
+        // The silent one could have gone on alone with a new member, but only if that is absent
+        // too, and these voters were away long enough for their other groups to drop them.
+        let was_any_present = voters.iter().any(|voter| !self.were_away.contains(voter));
+        // As in peering, a witness can stand in for a second voter.
+        let is_seconded = record.suffices(voters) || record.witnesses().any(has_spoken);
+        is_seconded && (!self.are_racks_absent || was_any_present)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_map::{Proposal, ServerId, ShardId, Site};
+    use holdfast_wire::control::Enrolment;
+
+    use super::*;
+
+    /// Drive `n` is in rack `n`. All but `dropped` count.
+    fn copy(group: u32, config: u32, members: [u64; 3], dropped: u64) -> CopyDescription {
+        let group = GroupId(group);
+        let founded = GroupRecord::found(group, &members.map(|it| (DriveId(it), RackId(it))));
+        let counted: Vec<_> =
+            members.into_iter().filter(|&it| it != dropped).map(DriveId).collect();
+        let proposal = Proposal {
+            group,
+            config: 1,
+            primary: counted[0],
+            counted,
+            witnesses: Vec::new(),
+            close_vote: true,
+        };
+        let record = GroupRecord { config, ..founded.after(&proposal).unwrap() };
+        let sites = members.map(|it| site(DriveId(it))).into();
+        let (route, activated) =
+            (Route { record, sites, sites_revision: 0 }, Epoch { config, round: 1 });
+        CopyDescription {
+            group,
+            route: Some(route),
+            activated,
+            head: Default::default(),
+            outdated: false,
+        }
+    }
+
+    fn site(drive: DriveId) -> Site {
+        let shard = ShardId { server: ServerId(drive.0), index: 0 };
+        Site { drive, shard, address: ([127, 0, 0, 1], 1).into() }
+    }
+
+    /// What is found of group 0, from each drive's copies.
+    fn judge(drives: &[(u64, &[&CopyDescription])]) -> (u32, bool) {
+        let describe = |&(drive, copies): &(u64, &[&CopyDescription])| {
+            let Site { drive, address, .. } = site(DriveId(drive));
+            let (nonce, server, rack, slot, capacity_blocks, starts, groups, map_version) =
+                Default::default();
+            let enrolment = Enrolment {
+                nonce,
+                server,
+                rack,
+                address,
+                drive,
+                slot,
+                capacity_blocks,
+                starts,
+                groups,
+                map_version,
+            };
+            (
+                drive,
+                DriveDescription { enrolment, copies: copies.iter().copied().cloned().collect() },
+            )
+        };
+        let found = FoundGroups::new(&drives.iter().map(describe).collect(), &BTreeSet::new());
+        let group = &found.groups[&GroupId(0)];
+        (group.route.record.config, group.is_certain)
+    }
+
+    #[test]
+    fn a_copy_that_was_dropped_neither_sets_the_record_nor_votes() {
+        let (old, new) = (&copy(0, 2, [1, 2, 3], 0), &copy(0, 3, [1, 2, 3], 3));
+        assert_eq!(judge(&[(1, &[new]), (2, &[new]), (3, &[old])]), (3, true));
+        assert_eq!(judge(&[(1, &[new]), (2, &[new])]), (3, true));
+        assert_eq!(judge(&[(1, &[new]), (3, &[old])]), (3, false));
+        assert_eq!(judge(&[(3, &[old])]), (2, false));
+        assert_eq!(
+            judge(&[(1, &[]), (2, &[]), (3, &[old])]),
+            (2, false),
+            "they may have erased theirs"
+        );
+    }
+
+    /// Drive 3 is absent, and could have gone on with drive 6.
+    #[test]
+    fn two_voters_are_not_enough_if_both_were_away_and_two_racks_are_absent() {
+        let (ours, with_six) = (&copy(0, 2, [1, 2, 3], 0), &copy(3, 2, [4, 5, 6], 0));
+        let [one_before, two_before] = [1, 2].map(|it| copy(it as u32, 2, [it, 4, 5], 0));
+        let [one_after, two_after] = [1, 2].map(|it| copy(it as u32, 3, [it, 4, 5], it));
+        let (one, two) = ([ours, &one_before], [ours, &two_before]);
+        let is_certain = |others: &[&CopyDescription]| {
+            judge(&[(1, &one), (2, &two), (4, others), (5, others)]).1
+        };
+        assert!(!is_certain(&[&one_after, &two_after, with_six]));
+        assert!(is_certain(&[&one_after, &two_before, with_six]));
+        assert!(is_certain(&[&one_after, &two_after]));
+    }
+}

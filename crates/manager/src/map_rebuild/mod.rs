@@ -1,0 +1,22 @@
+//! Making a current map from what the drives hold. docs/map.md explains it.
+//!
+//! Invariant: nothing is written to etcd until every drive that is needed has been read, unless an
+//! operator has chosen to go on without them. Nothing is ever written to a drive.
+//!
+//! | | |
+//! |---|---|
+//! | `survey` | Asks the drives, and collects what they hold |
+//! | `groups` | Finds each group's record, and judges whether a later one could exist |
+//! | `recovery` | Turns the catalogs' entries into a whole map |
+//! | `findings` | Says what was found, for the operator |
+//! | `refill` | Writes the map to etcd |
+
+mod findings;
+mod groups;
+mod recovery;
+mod refill;
+mod survey;
+
+pub use recovery::Recovered;
+pub use refill::{Refill, RefillOutcome};
+pub use survey::Survey;

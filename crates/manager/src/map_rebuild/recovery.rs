@@ -1,0 +1,328 @@
+//! Turning a survey into a whole map.
+//!
+//! Most records come from the catalogs just as they were, whatever their kind. What is done here is
+//! the rest: groups and drives, counters, and deletes that had not finished.
+//!
+//! Invariant: every counter goes on from far above anything that was seen, so that no number which
+//! an absent drive or a gateway may remember is ever given a second meaning.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+
+use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_map::{GroupRecord, RackId, ServerId, ShardId, Site};
+use holdfast_plant::planted;
+use holdfast_wire::catalog::Subject;
+use holdfast_wire::peer::Holder;
+
+use super::groups::FoundGroups;
+use super::survey::Survey;
+use crate::LONGEST_NAME;
+use crate::etcd::Revision;
+use crate::fleet::View;
+use crate::mirror::{
+    DriveRecord, Intent, Key, LaneStart, PurgeRecord, Record, VolumeRecord, find_unsound,
+    read_entry,
+};
+
+/// More than can have been committed to etcd without any drive noting them.
+const CONFIGS_SKIPPED: u32 = 1 << 10;
+const IDS_SKIPPED: u32 = 1 << 16;
+/// Stand for the members of a group of which nothing was found, so that it stalls.
+const UNKNOWN_DRIVES: [DriveId; 2] = [DriveId(0), DriveId(1)];
+
+pub struct Recovered {
+    pub(super) records: BTreeMap<Key, Record>,
+    pub(super) found: FoundGroups,
+    pub(super) heard: BTreeSet<DriveId>,
+    /// Groups whose record may be out of date, or of which no copy was found.
+    pub(super) doubtful: BTreeSet<GroupId>,
+    /// Groups whose catalog could not be read in full.
+    pub(super) damaged: BTreeSet<GroupId>,
+    /// What cannot be recovered, in sentences.
+    pub(super) losses: Vec<String>,
+    /// Why the map cannot be rebuilt at all.
+    pub(super) fault: Option<String>,
+    pub(super) highest_revision: Revision,
+    last_volume: VolumeId,
+}
+
+impl Recovered {
+    /// Of the manager's own map, which may be old, only what can never be undone is used.
+    pub fn new(view: View, survey: &mut Survey) -> Self {
+        let mut it = Self {
+            records: BTreeMap::new(),
+            found: FoundGroups::default(),
+            heard: survey.drives.keys().copied().collect(),
+            doubtful: BTreeSet::new(),
+            damaged: std::mem::take(&mut survey.damaged),
+            losses: Vec::new(),
+            fault: None,
+            highest_revision: view.lane_revisions().fold(view.map.revision, Revision::max),
+            last_volume: view.map.last_volume,
+        };
+        it.take_entries(survey);
+        let old_images = it.take_drives(view, survey);
+        it.found = FoundGroups::new(&survey.drives, &old_images);
+        it.take_volumes(survey);
+        it.take_groups(view);
+        it.take_counters(view);
+        if let Some(key) = find_unsound(&it.records) {
+            it.fault = Some(format!("the record {key} that the drives hold cannot be right"));
+        }
+        it
+    }
+
+    fn put(&mut self, record: Record) {
+        self.records.insert(record.key(), record);
+    }
+
+    pub(super) fn volumes(&self) -> impl Iterator<Item = &VolumeRecord> {
+        self.records.values().filter_map(|record| match record {
+            Record::Volume(volume) => Some(&**volume),
+            _ => None,
+        })
+    }
+
+    pub(super) fn drive(&self, id: DriveId) -> Option<&DriveRecord> {
+        match self.records.get(&Key::Drive(id))? {
+            Record::Drive(_, drive) => Some(drive),
+            _ => None,
+        }
+    }
+
+    fn take_entries(&mut self, survey: &mut Survey) {
+        for (subject, entry) in std::mem::take(&mut survey.entries) {
+            self.highest_revision = self.highest_revision.max(entry.version);
+            if let Subject::Volume(id) = subject {
+                self.last_volume = self.last_volume.max(id);
+            }
+            match read_entry(&entry) {
+                Some(records) => records.into_iter().for_each(|record| self.put(record)),
+                None => {
+                    let why = "the drives hold a record that another release of Holdfast wrote";
+                    self.fault = Some(why.to_owned());
+                }
+            }
+        }
+    }
+
+    /// Returns the drives that are old images of themselves.
+    fn take_drives(&mut self, view: View, survey: &Survey) -> BTreeSet<DriveId> {
+        let mut old_images = BTreeSet::new();
+        for (&id, description) in &survey.drives {
+            let said = &description.enrolment;
+            let known = [self.drive(id), view.map.drives.get(&id)].into_iter().flatten();
+            let known =
+                known.max_by_key(|it| it.starts).filter(|_| !planted("rebuild-forgets-starts"));
+            let mut record = DriveRecord::enrolling(survey.shards[&id], said, known);
+            if let Some(known) = known.filter(|known| known.starts > said.starts) {
+                record.starts = known.starts;
+                old_images.insert(id);
+            }
+            let seen = said.map_version.map_or(0, |version| version.revision);
+            self.highest_revision = self.highest_revision.max(seen);
+            self.put(Record::Drive(id, record));
+        }
+        old_images
+    }
+
+    fn take_volumes(&mut self, survey: &Survey) {
+        let fences = Fences::new(survey);
+        self.last_volume = self.last_volume.max(fences.highest_id);
+        let is_of_a_volume =
+            |key: &Key, _: &mut Record| matches!(key, Key::Volume(_) | Key::Purge(_));
+        let found: Vec<_> = self.records.extract_if(.., is_of_a_volume).map(|it| it.1).collect();
+        let (mut orphans, mut names) = (fences.live.clone(), BTreeSet::new());
+        // Newest first, so that the newer of two volumes keeps their name.
+        for record in found.into_iter().rev() {
+            let (id, mut purge) = match record {
+                Record::Volume(volume) if !fences.is_deleted(&volume) => {
+                    orphans.remove(&volume.spec.id);
+                    self.take_volume(*volume, &fences, &mut names);
+                    continue;
+                }
+                Record::Volume(volume) => (volume.spec.id, PurgeRecord::of(&volume)),
+                Record::Purge(id, purge) => (id, purge),
+                _ => continue,
+            };
+            orphans.remove(&id);
+            purge.groups.retain(|&group| !fences.has_purged(group, id));
+            if !purge.groups.is_empty() {
+                self.put(Record::Purge(id, purge));
+            }
+        }
+        self.losses.extend(orphans.into_keys().map(|id| {
+            format!("No record of volume {id} was found, so its data is left unused on the drives.")
+        }));
+    }
+
+    fn take_volume(
+        &mut self,
+        mut volume: VolumeRecord,
+        fences: &Fences,
+        names: &mut BTreeSet<String>,
+    ) {
+        let (id, name) = (volume.spec.id, volume.spec.name.clone());
+        let exports = volume.history.exports().map(|(_, export, _)| export);
+        self.last_volume = exports.fold(self.last_volume, VolumeId::max);
+        if fences.live.get(&id).is_some_and(|reached| reached.is_beyond(&volume)) {
+            return self.losses.push(format!(
+                "Volume {name} ({id}) has changed since the newest record of it that was found. It \
+                 is left out, because it might read as it did before; its data stays on the drives."
+            ));
+        }
+        if !names.insert(name.clone()) {
+            let suffix = format!(".{id}");
+            volume.spec.name = format!("{name:.*}{suffix}", LONGEST_NAME - suffix.len());
+            self.losses.push(format!(
+                "Two volumes are named {name}, so the older was probably being deleted. It is kept \
+                 as {}.",
+                volume.spec.name
+            ));
+        }
+        self.put(Record::Volume(Box::new(volume)));
+    }
+
+    fn take_groups(&mut self, view: View) {
+        let found = std::mem::take(&mut self.found);
+        for (&id, group) in &found.groups {
+            let mut record = group.route.record.clone();
+            // A doubtful group keeps its config, so that a later one is noticed if it turns up.
+            if group.is_certain {
+                record.config = record.config.saturating_add(CONFIGS_SKIPPED);
+            } else {
+                self.doubtful.insert(id);
+            }
+            group.route.sites.iter().for_each(|site| self.note_absent_drive(view, site));
+            self.put(Record::Group(record));
+        }
+        let used = self.records.values().flat_map(|record| match record {
+            Record::Volume(volume) => &volume.spec.groups[..],
+            Record::Purge(_, purge) => &purge.groups[..],
+            _ => &[],
+        });
+        let mut unseen: BTreeSet<_> =
+            used.filter(|id| !found.groups.contains_key(id)).copied().collect();
+        // If every drive is here, a hole is only a group whose founding no drive had heard of.
+        unseen.extend(found.holes().filter(|_| !found.absent.is_empty()));
+        unseen.into_iter().for_each(|id| self.stand_in_for(id));
+        self.found = found;
+    }
+
+    /// For a drive that did not answer, and whose record may be in no catalog that was read.
+    fn note_absent_drive(&mut self, view: View, site: &Site) {
+        if self.drive(site.drive).is_none() {
+            let known = view.map.drives.get(&site.drive).filter(|it| it.shard == site.shard);
+            let record = known.cloned().unwrap_or_else(|| DriveRecord::stand_in(site));
+            self.put(Record::Drive(site.drive, record));
+        }
+    }
+
+    fn stand_in_for(&mut self, id: GroupId) {
+        let (shard, address) =
+            (ShardId { server: ServerId(0), index: 0 }, SocketAddr::from((Ipv4Addr::LOCALHOST, 1)));
+        let members = UNKNOWN_DRIVES.map(|drive| {
+            let record = DriveRecord::stand_in(&Site { drive, shard, address });
+            let rack = RackId::named(&record.rack);
+            self.put(Record::Drive(drive, record));
+            (drive, rack)
+        });
+        self.put(Record::Group(GroupRecord {
+            open_vote: false,
+            ..GroupRecord::found(id, &members)
+        }));
+        self.doubtful.insert(id);
+    }
+
+    fn take_counters(&mut self, view: View) {
+        let mut revoked = view.map.revoked.clone();
+        if let Some(Record::Revoked(saved)) = self.records.get(&Key::Revoked) {
+            revoked.extend(saved);
+        }
+        if !revoked.is_empty() {
+            self.put(Record::Revoked(revoked));
+        }
+        let bays = view.reports().flat_map(|(_, report)| &report.drives);
+        let finished = bays.map(|bay| bay.scrubbed_round).max().unwrap_or(0);
+        if !matches!(self.records.get(&Key::ScrubRound), Some(&Record::ScrubRound(it)) if it >= finished)
+        {
+            self.put(Record::ScrubRound(finished));
+        }
+        let number = self.last_volume.number().saturating_add(IDS_SKIPPED);
+        self.put(Record::LastVolume(VolumeId::new(number, 0)));
+    }
+
+    /// All that etcd is to hold. `base` is above every revision that the lost map can have had.
+    ///
+    /// Each record is saved on the drives again, so that a change which reached too few of them to
+    /// count is settled one way or the other for good.
+    pub(super) fn into_records(self, base: Revision) -> impl Iterator<Item = Record> {
+        self.records.into_values().flat_map(move |mut record| {
+            // Each start took a revision, so none can have been numbered as high as this.
+            if let Record::Gateway(gateway) = &mut record
+                && !planted("rebuild-repeats-lane-starts")
+            {
+                gateway.starts = [(0, LaneStart { nonce: base, start: base })].into();
+            }
+            let intent = Intent::unchanged(record.key());
+            [record].into_iter().chain(intent.map(|it| Record::Intent(Box::new(it))))
+        })
+    }
+}
+
+/// What the groups' fences say of volumes, by way of a second opinion.
+struct Fences<'a> {
+    survey: &'a Survey,
+    live: BTreeMap<VolumeId, Reached>,
+    highest_id: VolumeId,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Reached {
+    generation: u64,
+    sealed_below: u32,
+    shape: u64,
+}
+
+impl Reached {
+    fn is_beyond(&self, volume: &VolumeRecord) -> bool {
+        self.generation > volume.generation
+            || self.sealed_below > volume.spec.layer.0
+            || self.shape > volume.history.shape
+    }
+}
+
+impl<'a> Fences<'a> {
+    fn new(survey: &'a Survey) -> Self {
+        let (mut live, mut highest_id) = (BTreeMap::<_, Reached>::new(), VolumeId::default());
+        for &(id, fence) in survey.fences.values().flatten() {
+            highest_id = highest_id.max(fence.holder.gap().map_or(id, |gap| gap.last));
+            if !fence.holder.is_nobody() {
+                let reached = live.entry(id).or_default();
+                if let Holder::Gateway(claim) = fence.holder {
+                    reached.generation = reached.generation.max(claim.generation);
+                }
+                reached.sealed_below = reached.sealed_below.max(fence.sealed_below.0);
+                reached.shape = reached.shape.max(fence.shape);
+            }
+        }
+        Self { survey, live, highest_id }
+    }
+
+    /// The group must be one of the volume's. Its gaps cover other groups' volumes too.
+    fn has_purged(&self, group: GroupId, volume: VolumeId) -> bool {
+        let Some(fences) = self.survey.fences.get(&group) else { return false };
+        // A gap is kept under an id within it, so only the nearest fence on each side can cover this.
+        let above = fences.partition_point(|&(id, _)| id < volume);
+        let nearest = fences.iter().skip(above.saturating_sub(1)).take(2);
+        nearest.filter_map(|(_, fence)| fence.holder.gap()).any(|gap| gap.contains(volume))
+    }
+
+    fn is_deleted(&self, volume: &VolumeRecord) -> bool {
+        if planted("rebuild-overlooks-gaps") {
+            return false;
+        }
+        volume.spec.groups.iter().any(|&group| self.has_purged(group, volume.spec.id))
+    }
+}

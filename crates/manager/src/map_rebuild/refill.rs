@@ -1,0 +1,229 @@
+//! Replacing whatever etcd holds with a rebuilt map, in many transactions.
+//!
+//! Invariant: from the first transaction until the last, one record holds a marker, which makes
+//! every manager refuse the map. All the others are guarded by that marker. So no manager acts on a
+//! part of the map, a rebuild that is cut off can be run again, and of two at once only one finishes.
+//! The map that is written comes from a survey that began after the marker was set, so however long
+//! a rebuild is held up, it cannot undo a later change.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_map::WriterId;
+use holdfast_plant::planted;
+
+use super::Recovered;
+use crate::etcd::{Change, Entry, Event, Request, Revision, Swap, revision_base};
+use crate::mirror::{Key, Record, UNFINISHED, successor_of};
+
+const MARKED: Key = Key::LastVolume;
+/// Within etcd's default limits of 128 operations and 1.5 MiB.
+const BATCH_CHANGES: usize = 100;
+const BATCH_BYTES: usize = 512 << 10;
+const MOST_FLIGHTS: usize = 8;
+/// Doubles while answers come too late.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
+const LAST_TIMEOUT: Duration = Duration::from_secs(60);
+/// For the next page of a load that has begun to arrive.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
+
+pub struct Refill {
+    nonce: u64,
+    next_id: u64,
+    stage: Stage,
+    /// `None` is a load.
+    unsent: VecDeque<Option<Swap>>,
+    flights: BTreeMap<u64, Flight>,
+    timeout: Duration,
+}
+
+struct Flight {
+    swap: Option<Swap>,
+    again_at: Time,
+}
+
+enum Stage {
+    /// Reading what etcd holds, to see whether it has our marker.
+    Looking {
+        has_marked: bool,
+    },
+    Marking,
+    /// Waiting to be given the map.
+    Marked(Marked),
+    Filling {
+        last: Swap,
+    },
+    Finishing,
+    Checking,
+    Ended(RefillOutcome),
+}
+
+/// etcd, as it was once the marker had been set.
+struct Marked {
+    guards: Vec<(String, Revision)>,
+    revision: Revision,
+    keys: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RefillOutcome {
+    Written,
+    /// Another rebuild has taken this one's place, or etcd has been replaced again.
+    Overtaken,
+}
+
+impl Refill {
+    /// `nonce` is random.
+    pub fn new(nonce: u64) -> Self {
+        Self {
+            nonce,
+            // The session's ids are in the lower half.
+            next_id: nonce >> 2 | 3 << 62,
+            stage: Stage::Looking { has_marked: false },
+            unsent: [None].into(),
+            flights: BTreeMap::new(),
+            timeout: FIRST_TIMEOUT,
+        }
+    }
+
+    pub fn outcome(&self) -> Option<RefillOutcome> {
+        if let Stage::Ended(outcome) = self.stage { Some(outcome) } else { None }
+    }
+
+    pub fn progress(&self) -> String {
+        match self.stage {
+            Stage::Looking { .. } | Stage::Marking => "waiting for etcd".to_owned(),
+            _ => format!("{} transactions are left", self.unsent.len() + self.flights.len()),
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.flights.values().map(|flight| flight.again_at).min()
+    }
+
+    pub fn poll_request(&mut self, now: Time) -> Option<Request> {
+        let late = self.flights.extract_if(.., |_, flight| flight.again_at <= now).next();
+        let swap = match late {
+            Some((_, flight)) => {
+                self.timeout = (self.timeout * 3 / 2).min(LAST_TIMEOUT);
+                flight.swap
+            }
+            None if self.flights.len() < MOST_FLIGHTS => self.unsent.pop_front()?,
+            None => return None,
+        };
+        self.next_id = self.next_id.wrapping_add(1);
+        let (id, again_at) = (self.next_id, now + self.timeout);
+        self.flights.insert(id, Flight { swap: swap.clone(), again_at });
+        Some(match swap {
+            Some(swap) => Request::Transact { id, requires: Vec::new(), swaps: vec![swap] },
+            None => Request::Load { id },
+        })
+    }
+
+    pub fn handle(&mut self, now: Time, event: Event) {
+        match event {
+            Event::Snapshot { id, revision, entries } if self.flights.remove(&id).is_some() => {
+                self.handle_contents(revision, &entries);
+            }
+            Event::Done { id, .. } if self.flights.remove(&id).is_some() => {
+                self.timeout = (self.timeout * 9 / 10).max(FIRST_TIMEOUT);
+                if self.flights.is_empty() && self.unsent.is_empty() {
+                    self.end_stage();
+                }
+            }
+            Event::Loading { id, .. } => {
+                if let Some(flight) = self.flights.get_mut(&id) {
+                    flight.again_at = now + LOAD_TIMEOUT.max(self.timeout);
+                }
+            }
+            Event::Failed { id } => {
+                if let Some(flight) = self.flights.get_mut(&id) {
+                    (flight.again_at, self.timeout) =
+                        (now + PAUSE_AFTER_FAILURE, self.timeout * 2 / 3);
+                    self.timeout = self.timeout.max(FIRST_TIMEOUT);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Nobody is told whether a swap took effect, so each stage ends with a look.
+    fn end_stage(&mut self) {
+        let (stage, next) = match std::mem::replace(&mut self.stage, Stage::Checking) {
+            Stage::Marking => (Stage::Looking { has_marked: true }, None),
+            Stage::Filling { last } => (Stage::Finishing, Some(last)),
+            _ => (Stage::Checking, None),
+        };
+        self.stage = stage;
+        self.unsent.push_back(next);
+    }
+
+    fn handle_contents(&mut self, revision: Revision, entries: &[Entry]) {
+        let find = |key: Key| {
+            let key = key.to_string();
+            entries.iter().find(|entry| entry.key == key)
+        };
+        let marker = [&[UNFINISHED][..], &self.nonce.to_le_bytes()].concat();
+        let guards = vec![(MARKED.to_string(), find(MARKED).map_or(0, |entry| entry.modified))];
+        self.stage = match self.stage {
+            Stage::Looking { .. } if find(MARKED).is_some_and(|entry| entry.value == marker) => {
+                let keys = entries.iter().map(|it| it.key.clone()).filter(|it| Key::is_ours(it));
+                let (revision, keys) = (revision + revision_base(entries), keys.collect());
+                Stage::Marked(Marked { guards, revision, keys })
+            }
+            Stage::Looking { has_marked: false } => {
+                let writes = vec![Change { key: MARKED.to_string(), value: Some(marker) }];
+                self.unsent.push_back(Some(Swap { guards, writes }));
+                Stage::Marking
+            }
+            Stage::Checking if find(Key::Writer(WriterId(self.nonce))).is_some() => {
+                Stage::Ended(RefillOutcome::Written)
+            }
+            _ => Stage::Ended(RefillOutcome::Overtaken),
+        };
+    }
+
+    pub fn awaits_map(&self) -> bool {
+        matches!(self.stage, Stage::Marked(_))
+    }
+
+    pub fn fill(&mut self, mut recovered: Recovered) {
+        let stage = std::mem::replace(&mut self.stage, Stage::Checking);
+        let Stage::Marked(Marked { mut guards, revision, keys }) = stage else {
+            panic!("a map was to be written without a marker");
+        };
+        if planted("rebuild-ignores-its-marker") {
+            guards.clear();
+        }
+        let highest = recovered.highest_revision.max(revision);
+        let versions = successor_of(highest, self.nonce);
+        let [Record::RevisionBase(base), ..] = versions else { unreachable!("that comes first") };
+        let last = versions.into_iter().chain(recovered.records.remove(&MARKED));
+        let last: Vec<_> = last.flat_map(|record| record.entries()).collect();
+        let puts: Vec<_> = recovered.into_records(base).flat_map(|it| it.entries()).collect();
+        let kept: BTreeSet<_> = puts.iter().chain(&last).map(|change| &change.key).collect();
+        let stale = keys.into_iter().filter(|key| !kept.contains(key));
+        let deletes: Vec<_> = stale.map(|key| Change { key, value: None }).collect();
+        let swap = |writes| Swap { guards: guards.clone(), writes };
+        self.unsent
+            .extend(batches(deletes.into_iter().chain(puts)).into_iter().map(swap).map(Some));
+        self.stage = Stage::Filling { last: swap(last) };
+    }
+}
+
+fn batches(changes: impl Iterator<Item = Change>) -> Vec<Vec<Change>> {
+    let (mut batches, mut bytes) = (Vec::<Vec<Change>>::new(), 0);
+    for change in changes {
+        bytes += change.size_bytes();
+        match batches.last_mut().filter(|it| it.len() < BATCH_CHANGES && bytes <= BATCH_BYTES) {
+            Some(batch) => batch.push(change),
+            None => {
+                bytes = change.size_bytes();
+                batches.push(vec![change]);
+            }
+        }
+    }
+    batches
+}

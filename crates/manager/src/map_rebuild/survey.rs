@@ -1,0 +1,214 @@
+//! Asking the drives what they hold: first each for its copies, then each group's best copy for its
+//! catalog.
+//!
+//! Invariant: only the newest entry of each subject is kept, and few questions are out at a time,
+//! so a survey needs about as much memory as the map. If a drive stops answering, it begins again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use holdfast_block::{DriveId, GroupId, Time, VolumeId};
+use holdfast_map::ShardId;
+use holdfast_plant::planted;
+use holdfast_wire::catalog::{
+    self, Answer, CatalogPart, DriveDescription, Entry, Fragment, Inquiry, Question, Subject,
+};
+use holdfast_wire::control::DriveState;
+use holdfast_wire::peer::Fence;
+
+use super::groups::FoundGroups;
+use crate::fleet::View;
+
+const MOST_QUESTIONS_OUT: usize = 128;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// A drive that has left a question unanswered for this long is not asked again in this survey.
+const SILENCE: Duration = Duration::from_secs(5);
+/// Long enough for every server that runs to have reported.
+const ROLL_CALL: Duration = Duration::from_millis(2500);
+/// How long to wait for another drive to appear, when some group needs one.
+const PATIENCE: Duration = Duration::from_secs(8);
+const REVIEW_PERIOD: Duration = Duration::from_millis(250);
+
+pub struct Survey {
+    nonce: u64,
+    pub drives: BTreeMap<DriveId, DriveDescription>,
+    pub shards: BTreeMap<DriveId, ShardId>,
+    pub entries: BTreeMap<Subject, Entry>,
+    /// Of each group whose catalog has been read.
+    pub fences: BTreeMap<GroupId, Vec<(VolumeId, Fence)>>,
+    /// Groups of which no copy could give the whole catalog.
+    pub damaged: BTreeSet<GroupId>,
+    silent: BTreeSet<DriveId>,
+    /// `None` until the drives have described themselves.
+    readings: Option<BTreeMap<GroupId, Reading>>,
+    unasked: VecDeque<(DriveId, Question)>,
+    /// When each was first and last asked.
+    asked: BTreeMap<(DriveId, Question), (Time, Time)>,
+    last_news: Time,
+    review_at: Time,
+}
+
+/// One group's catalog, while it is being read.
+struct Reading {
+    /// The first is being read. The others are for if it proves to be damaged.
+    sources: VecDeque<DriveId>,
+    fragments: Vec<Fragment>,
+    is_damaged: bool,
+}
+
+impl Survey {
+    pub fn new(now: Time, nonce: u64) -> Self {
+        Self {
+            nonce,
+            drives: BTreeMap::new(),
+            shards: BTreeMap::new(),
+            entries: BTreeMap::new(),
+            fences: BTreeMap::new(),
+            damaged: BTreeSet::new(),
+            silent: BTreeSet::new(),
+            readings: None,
+            unasked: VecDeque::new(),
+            asked: BTreeMap::new(),
+            last_news: now,
+            review_at: now,
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.readings.as_ref().is_some_and(BTreeMap::is_empty)
+    }
+
+    pub fn progress(&self) -> String {
+        match &self.readings {
+            None => format!("{} drives have answered", self.drives.len()),
+            Some(left) => format!("the catalogs of {} groups are still to be read", left.len()),
+        }
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.review_at
+    }
+
+    /// Gives the questions to send.
+    pub fn advance(&mut self, view: View) -> Vec<(ShardId, Inquiry)> {
+        let (now, mut due) = (view.now, Vec::new());
+        if now >= self.review_at {
+            self.review_at = now + REVIEW_PERIOD;
+            self.give_up_on_silent_drives(now);
+            if self.readings.is_none() {
+                self.call_the_roll(view);
+            }
+            for (&question, (_, last)) in &mut self.asked {
+                if now - *last >= ASK_AGAIN_AFTER {
+                    *last = now;
+                    due.push(question);
+                }
+            }
+        }
+        while self.asked.len() < MOST_QUESTIONS_OUT
+            && let Some(question) = self.unasked.pop_front()
+        {
+            self.asked.insert(question, (now, now));
+            due.push(question);
+        }
+        let nonce = self.nonce;
+        let inquiry = |(drive, question)| (self.shards[&drive], Inquiry { nonce, drive, question });
+        due.into_iter().map(inquiry).collect()
+    }
+
+    fn give_up_on_silent_drives(&mut self, now: Time) {
+        let unanswered = self.asked.iter().filter(|(_, (first, _))| now - *first >= SILENCE);
+        let newly_silent: Vec<_> = unanswered.map(|(&(drive, _), _)| drive).collect();
+        if !newly_silent.is_empty() {
+            let mut silent = std::mem::take(&mut self.silent);
+            silent.extend(newly_silent);
+            *self = Self { silent, ..Self::new(now, self.nonce.wrapping_add(1)) };
+        }
+    }
+
+    /// Asks every drive that is reported, and goes on to the catalogs when no more are to be expected.
+    fn call_the_roll(&mut self, view: View) {
+        let mut is_any_opening = false;
+        for (shard, report) in view.reports() {
+            for bay in &report.drives {
+                is_any_opening |= bay.drive.is_none() && bay.state == DriveState::Starting;
+                let can_answer = matches!(bay.state, DriveState::Up | DriveState::Starting);
+                let drive = bay.drive.filter(|it| can_answer && !self.silent.contains(it));
+                if let Some(drive) = drive.filter(|it| !self.shards.contains_key(it)) {
+                    self.shards.insert(drive, shard);
+                    self.unasked.push_back((drive, Question::Copies));
+                }
+            }
+        }
+        if !self.unasked.is_empty() || !self.asked.is_empty() {
+            return;
+        }
+        let (found, quiet) =
+            (FoundGroups::new(&self.drives, &BTreeSet::new()), view.now - self.last_news);
+        let is_everyone_here = found.absent.is_empty() && view.listened_for() >= ROLL_CALL / 2;
+        let is_enough = found.are_all_certain() && !is_any_opening;
+        if quiet >= PATIENCE || (is_enough && (is_everyone_here || quiet >= ROLL_CALL)) {
+            self.begin_readings(found);
+        }
+    }
+
+    fn begin_readings(&mut self, found: FoundGroups) {
+        let readings = self.readings.insert(BTreeMap::new());
+        for (group, found) in found.groups {
+            let Some(&best) = found.sources.first() else { continue };
+            let reading =
+                Reading { sources: found.sources.into(), fragments: Vec::new(), is_damaged: false };
+            readings.insert(group, reading);
+            self.unasked.push_back((best, Question::Catalog { group, object: 0 }));
+        }
+    }
+
+    pub fn handle_answer(&mut self, now: Time, inquiry: Inquiry, answer: Answer) {
+        let Inquiry { nonce, drive, question } = inquiry;
+        if nonce != self.nonce || self.asked.remove(&(drive, question)).is_none() {
+            return;
+        }
+        self.last_news = now;
+        match (question, answer) {
+            (Question::Copies, Answer::Copies(description)) => {
+                self.drives.insert(drive, *description);
+            }
+            (Question::Catalog { group, object }, Answer::Catalog(part)) => {
+                self.take_part(group, object, part);
+            }
+            _ => self.unasked.push_back((drive, question)),
+        }
+    }
+
+    fn take_part(&mut self, group: GroupId, object: u32, part: CatalogPart) {
+        let Some(readings) = &mut self.readings else { return };
+        let Some(mut reading) = readings.remove(&group) else { return };
+        reading.fragments.extend(part.fragments);
+        reading.is_damaged |= part.is_damaged;
+        let mut next = Some(object.saturating_add(1));
+        if part.is_last {
+            self.fences.entry(group).or_insert(part.fences);
+            reading.sources.pop_front();
+            let is_damaged = std::mem::take(&mut reading.is_damaged);
+            next = (is_damaged && !reading.sources.is_empty()).then_some(0);
+            self.damaged.extend((is_damaged && next.is_none()).then_some(group));
+        }
+        // A reading's next question goes first, so that few readings are half done at a time.
+        if let Some(object) = next {
+            self.unasked.push_front((reading.sources[0], Question::Catalog { group, object }));
+            readings.insert(group, reading);
+            return;
+        }
+        catalog::assemble(reading.fragments.iter()).into_values().for_each(|it| self.keep(it));
+    }
+
+    fn keep(&mut self, entry: Entry) {
+        let known = self.entries.get(&entry.subject);
+        if planted("rebuild-takes-any-entry") && known.is_some() {
+            return;
+        }
+        if known.is_none_or(|known| known.version < entry.version) {
+            self.entries.insert(entry.subject, entry);
+        }
+    }
+}

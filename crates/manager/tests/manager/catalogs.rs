@@ -1,0 +1,81 @@
+//! The groups' catalogs and gaps, kept in one place for all the servers that only pretend.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{Epoch, GroupId, VolumeId};
+use holdfast_wire::catalog::*;
+use holdfast_wire::control::{FromManager, ToManager};
+use holdfast_wire::peer::{Fence, Holder};
+
+use crate::server::Server;
+
+#[derive(Default)]
+pub struct Catalogs {
+    pub entries: BTreeMap<(GroupId, Subject), Entry>,
+    pub fences: BTreeMap<GroupId, BTreeMap<VolumeId, Fence>>,
+    /// These save no entry.
+    pub deaf_groups: BTreeSet<GroupId>,
+}
+
+impl Catalogs {
+    /// What the server answers at once.
+    pub fn hear(&mut self, server: &Server, message: &FromManager) -> Option<ToManager> {
+        match message {
+            FromManager::Orders(orders) => {
+                for (group, purge) in &orders.purges {
+                    let fence = Fence { holder: Holder::Nobody(purge.gap), ..Fence::default() };
+                    self.fences.entry(*group).or_default().insert(purge.volume, fence);
+                }
+                let taken = orders.entries.iter().filter(|(it, _)| !self.deaf_groups.contains(it));
+                let saved: Vec<_> = taken.clone().map(|(group, it)| it.saved_in(*group)).collect();
+                for (group, entry) in taken {
+                    let known =
+                        self.entries.entry((*group, entry.subject)).or_insert(entry.clone());
+                    assert!(
+                        known.version != entry.version || known == entry,
+                        "one version, two entries"
+                    );
+                    if known.version < entry.version {
+                        *known = entry.clone();
+                    }
+                }
+                (!saved.is_empty()).then_some(ToManager::Saved(saved))
+            }
+            &FromManager::Inquiry(inquiry) => {
+                Some(ToManager::Answer(inquiry, self.answer(server, inquiry)?))
+            }
+            _ => None,
+        }
+    }
+
+    fn answer(&self, server: &Server, Inquiry { drive, question, .. }: Inquiry) -> Option<Answer> {
+        let Question::Catalog { group, .. } = question else {
+            let copies = server.groups_on(drive).map(|route| CopyDescription {
+                group: route.record.id,
+                route: Some(route.clone()),
+                activated: Epoch { config: route.record.config, round: 1 },
+                head: Default::default(),
+                outdated: false,
+            });
+            let enrolment = server.enrolment(server.bays.iter().position(|it| it.drive == drive)?);
+            return Some(Answer::Copies(Box::new(DriveDescription {
+                enrolment,
+                copies: copies.collect(),
+            })));
+        };
+        let whole = |Entry { subject, version, bytes }| Fragment {
+            subject,
+            version,
+            length: bytes.len() as u32,
+            offset: 0,
+            bytes,
+        };
+        let entries = self.entries.iter().filter(|((it, _), _)| *it == group);
+        Some(Answer::Catalog(CatalogPart {
+            fragments: entries.map(|(_, entry)| whole(entry.clone())).collect(),
+            is_damaged: false,
+            is_last: true,
+            fences: self.fences.get(&group).cloned().unwrap_or_default().into_iter().collect(),
+        }))
+    }
+}

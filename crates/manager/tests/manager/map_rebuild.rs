@@ -1,0 +1,160 @@
+//! The rules of a rebuild, each by itself. The simulator runs it against real drives.
+
+use holdfast_manager::api::{MapRebuild, MapRebuildState as State, RebuildMap, Request, Response};
+use holdfast_map::Claim;
+use holdfast_wire::catalog::Subject;
+use holdfast_wire::peer::{Fence, Holder};
+
+use crate::etcd::Etcd;
+use crate::intents::snapshot;
+use crate::volumes::{attach, start};
+use crate::world::{Seat, World, assert_says, create};
+
+const SIZE: u64 = 1 << 30;
+const APPLY: RebuildMap = RebuildMap { apply: true, accept_missing: false };
+
+fn lose_etcd_and_managers(world: &mut World) {
+    world.run(1);
+    world.etcd = Etcd::default();
+    world.managers.fill_with(|| Seat::new(world.now));
+}
+
+fn step(world: &mut World, manager: usize, how: RebuildMap) -> MapRebuild {
+    world.tick();
+    world.managers[manager].core.rebuild_map(world.now, how)
+}
+
+fn rebuild(world: &mut World, manager: usize, how: RebuildMap) -> MapRebuild {
+    step(world, manager, how);
+    for _ in 0..10_000 {
+        match world.call(manager, Request::ShowMapRebuild) {
+            Ok(Response::MapRebuild(it))
+                if !matches!(it.state, State::Surveying | State::Writing) =>
+            {
+                return *it;
+            }
+            _ => {}
+        }
+    }
+    panic!("the rebuild does not end");
+}
+
+fn names(world: &mut World) -> Vec<String> {
+    let Ok(Response::Volumes(all)) = world.call(0, Request::List { after: None }) else { panic!() };
+    all.into_iter().map(|volume| volume.name).collect()
+}
+
+#[test]
+fn the_newest_entry_wins_wherever_it_is_and_counters_go_on_rising() {
+    let mut world = World::healthy(3, 6, 2);
+    let last_start = (1..4).map(|nonce| start(&mut world, 0, "a", nonce)).max().unwrap();
+    let before = world.volume(0, create("db", SIZE, 1));
+    // Each change goes to other groups, which leaves old entries on both sides of the newest.
+    for round in 0..4 {
+        world.call(0, snapshot(&format!("s{round}"))).unwrap();
+        let holders = world.catalogs.entries.keys().filter(|it| it.1 == Subject::Volume(before.id));
+        world.catalogs.deaf_groups =
+            holders.map(|it| it.0).take(if round < 3 { 12 } else { 0 }).collect();
+    }
+    let before = world.volume(0, attach("a", false));
+    let mut groups = before.groups.clone();
+    groups.sort();
+    world.catalogs.deaf_groups.extend(&groups[..13]);
+    world.volume(0, Request::Resize { name: "db".into(), size_bytes: 2 * SIZE });
+    world.catalogs.deaf_groups.clear();
+    lose_etcd_and_managers(&mut world);
+
+    let survey = rebuild(&mut world, 1, RebuildMap::default());
+    assert_eq!((survey.state, survey.findings.unwrap().snapshots), (State::Surveyed, 4));
+    assert!(world.etcd.entries.is_empty(), "a survey changes nothing");
+    assert_eq!(rebuild(&mut world, 1, APPLY).state, State::Done);
+    world.run_until_healthy(10);
+    let after = world.volume(0, Request::Show { name: "db".into() });
+    assert_eq!((after.id, after.size_bytes, after.snapshots), (before.id, 2 * SIZE, 4));
+    assert_eq!((after.gateway, after.generation), (before.gateway, before.generation));
+    assert!(start(&mut world, 0, "a", 9) > last_start);
+    assert!(world.volume(0, create("new", SIZE, 2)).id > before.id);
+    assert_eq!(rebuild(&mut world, 2, APPLY).state, State::NotNeeded);
+}
+
+#[test]
+fn one_gap_proves_a_delete_and_one_fence_exposes_an_old_record() {
+    let mut world = World::healthy(3, 6, 2);
+    let [deleted, stale, _] =
+        ["deleted", "stale", "sound"].map(|it| world.volume(0, create(it, SIZE, 1)));
+    let all: Vec<_> = world.groups().iter().map(|group| group.id).collect();
+    world.catalogs.deaf_groups.extend(all);
+    world.call(0, Request::Delete { name: deleted.name, id: Some(deleted.id) }).ok();
+    lose_etcd_and_managers(&mut world);
+    world.catalogs.deaf_groups.clear();
+    world.catalogs.fences.retain(|&group, _| group == deleted.groups[5]);
+    let claimed =
+        Fence { holder: Holder::Gateway(Claim { generation: 1, start: 1 }), ..Fence::default() };
+    world.catalogs.fences.entry(stale.groups[0]).or_default().insert(stale.id, claimed);
+
+    let found = rebuild(&mut world, 0, APPLY).findings.unwrap();
+    assert!(found.unrecoverable[0].contains("Volume stale"), "{found:?}");
+    world.run(5);
+    assert_eq!(names(&mut world), ["sound"]);
+    assert!(
+        deleted.groups.iter().all(|group| world.catalogs.fences[group].contains_key(&deleted.id))
+    );
+}
+
+#[test]
+fn two_absent_racks_are_named_and_an_old_image_does_not_stand_in_for_one() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", SIZE, 1));
+    world.servers[1].bays[0].starts = 5;
+    world.servers[1].bays[0].known_starts = None;
+    world.run(2);
+    lose_etcd_and_managers(&mut world);
+    let needed = |world: &mut World| {
+        let MapRebuild { state, findings, .. } = rebuild(world, 0, APPLY);
+        assert!(state == State::Refused && world.etcd.entries.is_empty());
+        Vec::from_iter(findings.unwrap().needed_drives.into_iter().map(|it| it.server))
+    };
+    (1..3).for_each(|server| world.servers[server].up = false);
+    assert_eq!(needed(&mut world), ["server1", "server2"]);
+    (world.servers[1].up, world.servers[1].bays[0].starts) = (true, 2);
+    assert_eq!(needed(&mut world), ["server2"]);
+    world.servers[2].up = true;
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+}
+
+#[test]
+fn an_operator_can_go_on_without_drives_that_are_dead() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", SIZE, 1));
+    lose_etcd_and_managers(&mut world);
+    (1..3).for_each(|server| world.servers[server].up = false);
+    let done = rebuild(&mut world, 0, RebuildMap { accept_missing: true, ..APPLY });
+    assert_eq!(done.state, State::Done);
+    assert!(done.findings.unwrap().doubts.iter().any(|it| it.contains("volume db")));
+    world.run(10);
+    world.call(0, Request::ConfirmMap).unwrap();
+    assert_eq!(names(&mut world), ["db"]);
+}
+
+/// For each moment at which the first could be overtaken by a second, and then go on.
+#[test]
+fn a_rebuild_that_is_cut_off_leaves_no_map_and_cannot_spoil_the_next() {
+    for ticks in 0.. {
+        let mut world = World::healthy(3, 3, 1);
+        world.volume(0, create("db", SIZE, 1));
+        lose_etcd_and_managers(&mut world);
+        while step(&mut world, 0, APPLY).state != State::Writing {}
+        (0..ticks).for_each(|_| world.tick());
+        if world.etcd.entries.contains_key("holdfast/horizon") {
+            assert!(ticks > 3, "there were too few moments");
+            break;
+        }
+        world.managers[0].cut_from_etcd = true;
+        assert_says(&world.status(1), "holdfast map rebuild");
+        assert_eq!(rebuild(&mut world, 1, APPLY).state, State::Done);
+        world.volume(1, Request::Resize { name: "db".into(), size_bytes: 2 * SIZE });
+        world.managers[0].cut_from_etcd = false;
+        world.run(30);
+        assert_eq!(world.volume(2, Request::Show { name: "db".into() }).size_bytes, 2 * SIZE);
+    }
+}

@@ -1,0 +1,140 @@
+//! etcd loses its data, or goes back to an old copy, and an operator rebuilds the map.
+//!
+//! Invariant: it counts as a fault in force until a manager says that the map is current again. So
+//! no calm begins without a map, and every check of the calm applies to the rebuilt one.
+
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_manager::api::{MapRebuildState as State, RebuildMap};
+
+use super::Undo;
+use crate::dice::{micros, millis};
+use crate::trace::trace;
+use crate::world::{Contents, Core, MachineId, Role, World};
+
+/// With no other fault in force.
+const PATIENCE: Duration = Duration::from_secs(90);
+/// Each takes seconds, so more would make a run long without making it harder.
+const MOST_LOSSES: u32 = 4;
+
+#[derive(Default)]
+pub struct LostMap {
+    /// etcd as it once was.
+    old_copy: Option<Contents>,
+    strike_at_event: Option<u64>,
+    losses: u32,
+    rebuild: Option<Rebuild>,
+}
+
+struct Rebuild {
+    manager: MachineId,
+    /// The last moment at which another fault was in force.
+    troubled_at: Time,
+    accept_missing: bool,
+    may_be_cut: bool,
+    has_asked: bool,
+}
+
+impl World<'_> {
+    /// Now and then, has the loss fall within the next few events, among whatever has just begun.
+    pub fn tempt_loss_of_map(&mut self, chance: f64) {
+        let may_strike = self.scenario.loses_map && !self.disks.is_empty();
+        if !may_strike || self.nemesis.lost_map.rebuild.is_some() {
+            return;
+        }
+        if self.dice.chance(chance) {
+            self.nemesis.lost_map.old_copy = Some(self.etcd.contents.clone());
+        } else if self.nemesis.lost_map.losses < MOST_LOSSES && self.dice.chance(chance) {
+            let at_event = self.events + self.dice.scale(1, 400);
+            if self.nemesis.lost_map.strike_at_event.replace(at_event).is_none() {
+                self.nemesis.in_force += 1;
+            }
+        }
+    }
+
+    pub(super) fn step_loss_of_map(&mut self) {
+        if self.nemesis.lost_map.strike_at_event.take_if(|at| self.events >= *at).is_none() {
+            return;
+        }
+        self.nemesis.in_force -= 1;
+        self.nemesis.lost_map.losses += 1;
+        let old = self.nemesis.lost_map.old_copy.clone().filter(|_| self.dice.chance(0.5));
+        let what = if old.is_some() { "etcd-taken-back" } else { "etcd-emptied" };
+        trace!(self, "nemesis", "{what}");
+        self.tally.add("fault", what, 1);
+        self.tally.add("map-lost-during", self.nemesis.deed.unwrap_or("other-work"), 1);
+        let is_moving = self.auditor.has_seen_a_move_under_way();
+        self.tally.add("map-lost-during", "a-move", is_moving.into());
+        self.etcd.contents = old.unwrap_or_default();
+        let everyone: Vec<_> = (0..self.machines.len()).collect();
+        match self.dice.below(4) {
+            0 => self.cut_cluster(&everyone),
+            1 => self.cut_cluster(
+                &[Role::Server, Role::Manager].map(|it| self.machines_of(it)).concat(),
+            ),
+            2 => self.cut_cluster(&self.machines_of(Role::Manager)),
+            _ => {}
+        }
+        self.begin_rebuild_of_map();
+    }
+
+    /// The operator goes on until a manager has a current map. That ends the fault.
+    pub fn begin_rebuild_of_map(&mut self) {
+        let manager = self.dice.pick(&self.machines_of(Role::Manager));
+        let (troubled_at, may_be_cut) = (self.now, self.dice.chance(0.4));
+        let rebuild =
+            Rebuild { manager, troubled_at, accept_missing: false, may_be_cut, has_asked: false };
+        if self.nemesis.lost_map.rebuild.replace(rebuild).is_none() {
+            // Until a manager has tried etcd again, it would say that its map is current.
+            let delay = self.dice.span(millis(600), millis(3000));
+            self.undo_after(delay, Undo::LostMap);
+        }
+    }
+
+    pub(super) fn go_on_rebuilding_map(&mut self) {
+        let mut rebuild = self.nemesis.lost_map.rebuild.take().expect("one has begun");
+        if self.nemesis.in_force > 0 {
+            rebuild.troubled_at = self.now;
+        }
+        let (pid, mut pause) = (self.machines[rebuild.manager].pids.start, millis(200));
+        let (now, accept_missing) = (self.clock_of(pid), rebuild.accept_missing);
+        let answer = match &mut self.processes[pid].core {
+            Some(Core::Manager(manager)) if rebuild.has_asked => Some(manager.map_rebuild()),
+            Some(Core::Manager(manager)) => {
+                Some(manager.rebuild_map(now, RebuildMap { apply: true, accept_missing }))
+            }
+            _ => None,
+        };
+        trace!(self, "operator", "rebuilds the map: {answer:?}");
+        self.prod(pid);
+        let state = answer.as_ref().map(|answer| answer.state);
+        rebuild.has_asked = matches!(state, Some(State::Surveying | State::Writing));
+        match state {
+            Some(State::NotNeeded) => return,
+            Some(State::Writing) if rebuild.may_be_cut && self.dice.chance(0.03) => {
+                self.tally.add("fault", "map-rebuild-cut", 1);
+                (rebuild.may_be_cut, rebuild.has_asked) = (self.dice.chance(0.3), false);
+                self.cut_cluster(&[rebuild.manager]);
+                rebuild.manager = self.dice.pick(&self.machines_of(Role::Manager));
+            }
+            Some(State::Writing) => {
+                pause = self.dice.span(micros(100), self.scenario.physics.etcd * 2)
+            }
+            Some(State::Done) => self.tally.add("operator", "map-rebuild", 1),
+            Some(State::Refused) => {
+                self.tally.add("operator", "map-rebuild-refused", 1);
+                // Only harm to a drive can leave a group without enough votes for good.
+                rebuild.accept_missing = self.now - rebuild.troubled_at > millis(20_000)
+                    && self.excuses.rebuild_without_drives();
+            }
+            None => rebuild.manager = self.dice.pick(&self.machines_of(Role::Manager)),
+            _ => {}
+        }
+        if self.now - rebuild.troubled_at > PATIENCE {
+            return self.fail("the map is not rebuilt", format!("{answer:#?}"));
+        }
+        self.nemesis.lost_map.rebuild = Some(rebuild);
+        self.undo_after(pause, Undo::LostMap);
+    }
+}

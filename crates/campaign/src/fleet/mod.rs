@@ -50,6 +50,10 @@ pub struct Report {
     /// What the gateways' resident memory has grown by, once the volumes were used and left idle.
     pub gateway_bytes_per_volume: u64,
     pub rack_failures: Vec<Failover>,
+    /// From when etcd is started empty until `holdfast map rebuild` returns.
+    pub map_rebuilt_in_s: f64,
+    /// From the same moment.
+    pub healthy_after_rebuild_s: f64,
 }
 
 pub fn run(plan: &Plan) -> Result<Report> {
@@ -93,6 +97,8 @@ pub fn run(plan: &Plan) -> Result<Report> {
         say(&format!("rack{rack} was killed: {failover:?}"));
         report.rack_failures.push(failover);
     }
+    say("destroying etcd, and rebuilding the map");
+    rebuild_map(&mut cluster, &client, &mut report)?;
     say("reading the samples back");
     fleet.check_samples()?;
     cluster.finish()?;
@@ -126,6 +132,29 @@ fn fail_rack(
     cluster.start(&victims)?;
     cluster.wait_healthy()?;
     Ok(failover)
+}
+
+/// The managers lose their memory too.
+fn rebuild_map(cluster: &mut Cluster, client: &Client, report: &mut Report) -> Result<()> {
+    let identities = || -> Result<Vec<_>> {
+        Ok(client
+            .list()?
+            .into_iter()
+            .map(|it| (it.name, it.id, it.size_bytes, it.gateway))
+            .collect())
+    };
+    let (before, members) = (identities()?, cluster.having(Role::Etcd)?);
+    let victims = [members.clone(), cluster.having(Role::Manager)?].concat();
+    cluster.kill(&victims)?;
+    members.iter().try_for_each(|member| cluster.wipe_etcd(member))?;
+    let began = Instant::now();
+    cluster.start(&victims)?;
+    cluster.run("map rebuild --yes")?;
+    report.map_rebuilt_in_s = began.elapsed().as_secs_f64();
+    client.wait_healthy(PATIENCE, |_| {})?;
+    report.healthy_after_rebuild_s = began.elapsed().as_secs_f64();
+    ensure!(identities()? == before, "the volumes are not as they were");
+    Ok(())
 }
 
 fn timed(act: impl FnOnce() -> Result<()>) -> Result<Duration> {

@@ -356,8 +356,19 @@ impl<'a> World<'a> {
         self.quiesce()
     }
 
-    /// The only possible second copy is too small to catch up, until a delete that needs it.
-    fn recruit_has_no_room(&mut self, [_, b, c]: Cast) -> Result<(), Failure> {
+    /// It restarts, and the operator takes it for an old image.
+    fn give_up_on_survivor(&mut self, slot: usize) -> Result<(), Failure> {
+        self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
+        self.cut_for(slot, millis(1));
+        self.nemesis.operator_knows_of_old_image = true;
+        self.run_for(self.silence() * 10 + millis(4000))?;
+        let status = self.status()?;
+        self.accept_losses(&status)
+    }
+
+    /// The only possible second copy is too small to catch up, until a delete that needs it. Usually
+    /// the group serves meanwhile with that copy as its witness. After an accepted loss it cannot.
+    fn recruit_has_no_room(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
         let hog = self.fill_drives()?;
         self.list_as_harmed(c, self.drive_in(c).expect("its server runs"));
         self.swap_image(
@@ -367,6 +378,9 @@ impl<'a> World<'a> {
         );
         self.run_for(self.silence() * 2 + millis(3000))?;
         self.kill(b);
+        if self.dice.chance(0.3) {
+            self.give_up_on_survivor(a)?;
+        }
         self.run_for(self.silence() * 2)?;
         self.delete_volume(hog)?;
         self.insist("a delete does not finish", |world| {

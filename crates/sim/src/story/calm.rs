@@ -122,7 +122,7 @@ impl World<'_> {
         Ok(!failed.is_empty())
     }
 
-    fn accept_losses(&mut self, status: &Status) -> Result<(), Failure> {
+    pub(super) fn accept_losses(&mut self, status: &Status) -> Result<(), Failure> {
         for &group in &status.stalled_groups {
             if !self.excuses.need_of_operator(group) {
                 return Err(self.explain("a sound group needs an operator", String::new()));

@@ -62,6 +62,10 @@ fn lost_maps_are_rebuilt() {
     let wanted = during.map(|it| ("map-lost-during", it)).into_iter().chain([
         ("fault", "etcd-emptied"),
         ("fault", "etcd-taken-back"),
+        ("fault", "etcd-copied"),
+        ("fault", "etcd-forked"),
+        ("fault", "etcd-overtakes"),
+        ("fault", "starts-in-any-order"),
         ("fault", "map-rebuild-cut"),
         ("operator", "map-rebuild"),
     ]);

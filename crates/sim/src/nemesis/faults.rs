@@ -77,6 +77,7 @@ pub enum Undo {
     Etcd,
     /// The next step of a rebuild.
     LostMap,
+    Fork,
     SharedMemory(MachineId),
     Drive(usize),
 }
@@ -264,6 +265,7 @@ impl World<'_> {
                 let recording = self.stop_recording();
                 self.replay(recording);
             }
+            Undo::Fork => self.end_fork(),
             Undo::LostMap => self.go_on_rebuilding_map(),
             Undo::Etcd => self.etcd.mischief = 0.0,
             Undo::SharedMemory(id) => {

@@ -40,7 +40,7 @@ impl World<'_> {
     /// Now and then, has the loss fall within the next few events, among whatever has just begun.
     pub fn tempt_loss_of_map(&mut self, chance: f64) {
         let may_strike = self.scenario.loses_map && !self.disks.is_empty();
-        if !may_strike || self.nemesis.lost_map.rebuild.is_some() {
+        if !may_strike || self.nemesis.lost_map.rebuild.is_some() || self.etcd.fork.is_some() {
             return;
         }
         if self.dice.chance(chance) {
@@ -59,23 +59,34 @@ impl World<'_> {
         }
         self.nemesis.in_force -= 1;
         self.nemesis.lost_map.losses += 1;
-        let old = self.nemesis.lost_map.old_copy.clone().filter(|_| self.dice.chance(0.5));
-        let what = if old.is_some() { "etcd-taken-back" } else { "etcd-emptied" };
+        let (what, mut contents) = match (self.dice.below(5), &self.nemesis.lost_map.old_copy) {
+            (0, _) => ("etcd-copied", self.etcd.contents.clone()),
+            (1..4, Some(old)) => ("etcd-taken-back", old.clone()),
+            _ => ("etcd-emptied", Contents::default()),
+        };
+        if self.dice.chance(0.4) {
+            self.tally.add("fault", "etcd-overtakes", 1);
+            contents.write_foreign_keys(self.dice.scale(1, 10_000));
+        }
         trace!(self, "nemesis", "{what}");
         self.tally.add("fault", what, 1);
         self.tally.add("map-lost-during", self.nemesis.deed.unwrap_or("other-work"), 1);
         let is_moving = self.auditor.has_seen_a_move_under_way();
         self.tally.add("map-lost-during", "a-move", is_moving.into());
-        self.etcd.contents = old.unwrap_or_default();
         let everyone: Vec<_> = (0..self.machines.len()).collect();
-        match self.dice.below(4) {
+        match self.dice.below(7) {
             0 => self.cut_cluster(&everyone),
             1 => self.cut_cluster(
                 &[Role::Server, Role::Manager].map(|it| self.machines_of(it)).concat(),
             ),
             2 => self.cut_cluster(&self.machines_of(Role::Manager)),
+            3 | 4 => self.restart_in_any_order(),
             _ => {}
         }
+        if what == "etcd-copied" || self.dice.chance(0.4) {
+            return self.fork_etcd(contents);
+        }
+        self.etcd.contents = contents;
         self.begin_rebuild_of_map();
     }
 

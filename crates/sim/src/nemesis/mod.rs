@@ -7,6 +7,7 @@
 
 mod drives;
 mod faults;
+mod forks;
 mod lost_map;
 mod tripwire;
 

@@ -1,6 +1,6 @@
 //! etcd, as far as managers can tell: one linearizable map behind an unreliable connection.
 //!
-//! Invariant: it never loses a committed transaction. A request or an answer may be lost, late or
+//! Invariant: only the nemesis makes it lose a committed transaction, or fork. A request or an answer may be lost, late or
 //! repeated, so a manager cannot know what became of a transaction.
 
 use std::collections::BTreeMap;
@@ -22,8 +22,17 @@ pub struct Etcd {
     /// The chance for each request and answer to be lost, and to be late, and to be repeated.
     pub mischief: f64,
     pub contents: Contents,
+    pub fork: Option<Fork>,
     watchers: BTreeMap<Pid, u32>,
     last_answer: BTreeMap<Pid, Time>,
+}
+
+/// A second etcd, which answers some managers in the place of the first.
+pub struct Fork {
+    pub contents: Contents,
+    /// For each manager that can reach it, the share of its requests that do. One that reaches both
+    /// etcds watches both, as it would if they were two sides of its list of members.
+    pub shares: BTreeMap<Pid, f64>,
 }
 
 #[derive(Clone, Default)]
@@ -78,6 +87,12 @@ impl Contents {
         changes
     }
 
+    /// As another program that shares the etcd would.
+    pub fn write_foreign_keys(&mut self, count: u64) {
+        self.changes += count;
+        self.keys.insert("other/key".to_owned(), (Vec::new(), self.revision()));
+    }
+
     pub fn entries(&self) -> Vec<Entry> {
         let entry = |(key, (value, modified)): (&String, &(Vec<u8>, Revision))| Entry {
             key: key.clone(),
@@ -85,6 +100,22 @@ impl Contents {
             modified: *modified,
         };
         self.keys.iter().map(entry).collect()
+    }
+}
+
+impl Etcd {
+    fn share_of_fork(&self, manager: Pid) -> f64 {
+        self.fork.as_ref().and_then(|fork| fork.shares.get(&manager)).copied().unwrap_or(0.0)
+    }
+
+    fn side(&mut self, is_fork: bool) -> &mut Contents {
+        self.fork.as_mut().filter(|_| is_fork).map_or(&mut self.contents, |fork| &mut fork.contents)
+    }
+
+    fn watchers_of(&self, is_fork: bool) -> Vec<Client> {
+        let unreachable = if is_fork { 0.0 } else { 1.0 };
+        let all = self.watchers.iter().map(|(&pid, &life)| (pid, life));
+        all.filter(|&(pid, _)| self.share_of_fork(pid) != unreachable).collect()
     }
 }
 
@@ -142,21 +173,25 @@ impl World<'_> {
             }
             return;
         }
+        let share = self.etcd.share_of_fork(client.0);
+        let is_fork = share > 0.0 && self.dice.chance(share);
         let Request::Transact { requires, swaps, .. } = request else {
             let life = self.etcd.watchers.entry(client.0).or_default();
             *life = client.1.max(*life);
-            let (revision, entries) = (self.etcd.contents.revision(), self.etcd.contents.entries());
+            let contents = self.etcd.side(is_fork);
+            let (revision, entries) = (contents.revision(), contents.entries());
             return self.answer(client, etcd::Event::Snapshot { id, revision, entries });
         };
-        if !self.etcd.contents.has(&requires) {
+        let contents = self.etcd.side(is_fork);
+        if !contents.has(&requires) {
             return self.answer(client, etcd::Event::Diverged { id });
         }
-        let changes = self.etcd.contents.transact(swaps);
-        let revision = self.etcd.contents.revision();
+        let changes = contents.transact(swaps);
+        let revision = contents.revision();
         if !changes.is_empty() {
             let keys = changes.iter().map(|change| &change.key);
             trace!(self, "etcd", "revision {revision}: {:?}", keys.collect::<Vec<_>>());
-            for watcher in self.etcd.watchers.clone() {
+            for watcher in self.etcd.watchers_of(is_fork) {
                 self.answer(watcher, etcd::Event::Changed { revision, changes: changes.clone() });
             }
         }

@@ -26,7 +26,7 @@ use crate::scenario::Scenario;
 use crate::trace::trace;
 use crate::{Failure, Tally, Trace};
 pub use agenda::Agenda;
-pub use etcd::Contents;
+pub use etcd::{Contents, Fork};
 pub use machine::{Machine, MachineId, Role, Slot};
 pub use network::Wall;
 pub use process::{Core, Input, Pid, Process};

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use holdfast_campaign::{Cluster, Role, eventually, shell};
 
-use crate::support::{MIB, connect, expect_at, noise, open, save, spec_with};
+use crate::support::{MIB, connect, expect_at, loaded, noise, open, save, spec, spec_with};
 
 /// Each lane's start is a write to etcd, which once raised an old map's revision past the drives'.
 const MANY_LANES: &str = "--gateways 2 --set gateway.lanes=8";
@@ -59,32 +59,40 @@ fn await_status(cluster: &Cluster, words: &str) -> Result<()> {
     })
 }
 
+/// What starts a member that is running now again, so that it goes on alone.
+fn as_a_new_cluster(cluster: &Cluster, member: &str) -> Result<Command> {
+    let pid = cluster.process(member)?.pid.context("it runs")?;
+    let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline"))?;
+    let mut etcd = Command::new("etcd");
+    etcd.current_dir(cluster.dir()).args(arguments.split_terminator('\0').skip(1));
+    etcd.arg("--force-new-cluster");
+    Ok(etcd)
+}
+
 /// Starts everything but etcd after a cut, twice over and in two orders.
 fn refuse_in_any_order(cluster: &mut Cluster) -> Result<()> {
-    start(cluster, Role::Manager)?;
-    start(cluster, Role::Gateway)?;
-    await_status(cluster, UNCONFIRMED)?;
-    start(cluster, Role::Server)?;
+    for role in [Role::Manager, Role::Gateway, Role::Server] {
+        start(cluster, role)?;
+    }
     await_status(cluster, REFUSED)?;
 
-    let all = cluster.names(|process| process.role != Role::Etcd)?;
-    cluster.kill(&all)?;
-    cluster.start(&all)?;
+    cluster.kill(&cluster.names(|process| process.role != Role::Etcd)?)?;
+    start(cluster, Role::Gateway)?;
+    start(cluster, Role::Manager)?;
+    await_status(cluster, UNCONFIRMED)?;
+    start(cluster, Role::Server)?;
     await_status(cluster, REFUSED)
 }
 
 #[test]
 fn a_member_that_was_behind_is_refused_as_a_new_cluster() -> Result<()> {
     let mut cluster = cluster_with_a_volume()?;
-    let pid = cluster.process("etcd3")?.pid.context("it runs")?;
-    let arguments = fs::read_to_string(format!("/proc/{pid}/cmdline"))?;
+    let mut forced = as_a_new_cluster(&cluster, "etcd3")?;
     cluster.stop(&["etcd3"])?;
     let later = Later::save(&cluster)?;
     cluster.cut_everything(1)?;
 
-    let mut forced = Command::new("etcd");
-    forced.current_dir(cluster.dir()).args(arguments.split_terminator('\0').skip(1));
-    let forced = shell::Running::start(forced.arg("--force-new-cluster"))?;
+    let forced = shell::Running::start(&mut forced)?;
     refuse_in_any_order(&mut cluster)?;
 
     // The two members that have the current map turn up after all.
@@ -126,6 +134,55 @@ fn an_old_copy_is_refused_whether_or_not_the_servers_restart() -> Result<()> {
     cluster.kill(&members)?;
     exchange()?;
     later.check(cluster)
+}
+
+/// The managers and the guests run throughout.
+#[test]
+fn an_old_member_that_forms_a_quorum_with_an_empty_one_is_refused() -> Result<()> {
+    let (mut cluster, mut load) = loaded(spec())?;
+    cluster.stop(&["etcd3"])?;
+    cluster.volume("precious", "--size 1M")?;
+    cluster.kill(&["etcd1", "etcd2"])?;
+    for member in ["etcd1", "etcd2"] {
+        let data = cluster.process(member)?.data_dir.context("it has one")?;
+        // `holdfast local` would otherwise see what has happened, and prevent it.
+        fs::remove_file(data.with_extension("stamp"))?;
+        fs::remove_dir_all(data)?;
+    }
+    // In this order, since etcd will not let an empty member join those that are running. It cannot
+    // win the old one's vote, so the old one leads.
+    cluster.start(&["etcd1"])?;
+    cluster.start(&["etcd3"])?;
+    await_status(&cluster, "which this manager has seen")?;
+    load.wait_for_service()?;
+
+    cluster.run("map rebuild --yes")?;
+    cluster.wait_healthy()?;
+    ensure!(cluster.run("volume list")?.contains("precious"));
+    load.conclude(cluster).map(drop)
+}
+
+/// Every manager can reach both etcds, and either may answer it.
+#[test]
+fn a_member_that_goes_on_alone_beside_the_others_does_no_harm() -> Result<()> {
+    let (mut cluster, mut load) = loaded(spec())?;
+    let mut forced = as_a_new_cluster(&cluster, "etcd3")?;
+    // Out of the others' reach. It would tell them that they have been removed, and they would end.
+    forced.arg("--listen-peer-urls=https://127.0.0.1:0");
+    cluster.stop(&["etcd3"])?;
+    let forced = shell::Running::start(&mut forced)?;
+    cluster.volume("precious", "--size 1M")?;
+
+    // A failover needs the map just when only the fork answers.
+    cluster.freeze(&["etcd1", "etcd2"])?;
+    await_status(&cluster, "has forked")?;
+    cluster.kill(&["server1"])?;
+    cluster.start(&["server1", "etcd1", "etcd2"])?;
+    cluster.wait_healthy()?;
+    load.wait_for_service()?;
+    ensure!(cluster.run("volume list")?.contains("precious"));
+    drop(forced);
+    load.conclude(cluster).map(drop)
 }
 
 #[test]

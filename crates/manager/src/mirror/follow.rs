@@ -75,8 +75,9 @@ impl Refusal {
             Self::Replaced => "Wait.",
             Self::OldMap { .. } | Self::Config { .. } => {
                 "Run `holdfast map rebuild`, which makes a current map from the drives. Or, if \
-                 etcd's newest data still exists, start etcd on that. An older map would undo \
-                 saved writes, so this manager changes nothing meanwhile."
+                 etcd's newest data still exists, start etcd on that. If two etcds are running, \
+                 stop one first. An older map would undo saved writes, so this manager changes \
+                 nothing meanwhile."
             }
         }
     }

@@ -32,7 +32,7 @@ fn is_guests_write(message: &Message) -> bool {
 
 impl<'a> World<'a> {
     pub(super) fn ambush(&mut self) -> Result<(), Failure> {
-        let plots: [(_, Plot<'a>); 15] = [
+        let plots: [(_, Plot<'a>); 16] = [
             ("old-image-leads", Self::old_image_leads),
             ("old-image-returns-first", Self::old_image_returns_first),
             ("two-old-images", Self::two_old_images),
@@ -48,6 +48,7 @@ impl<'a> World<'a> {
             ("old-map-restored", Self::old_map_restored),
             ("old-image-beside-damage", Self::old_image_beside_damage),
             ("damage-in-an-unsaved-tail", Self::damage_in_an_unsaved_tail),
+            ("only-the-primary-is-told", Self::only_the_primary_is_told),
         ];
         let (name, plot) = plots[self.scenario.seed as usize % plots.len()];
         self.work()?;
@@ -417,6 +418,26 @@ impl<'a> World<'a> {
             return Err(self.explain("a group serves by an old map", String::new()));
         }
         self.restart_on_another_map(|contents| std::mem::swap(contents, &mut whole))
+    }
+
+    /// If the primary stayed dark after a cut, its followers alone would have to expose an old map.
+    fn only_the_primary_is_told(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        let version_at = |world: &mut Self, slot| {
+            world.drive_reports().into_iter().find(|(it, _)| *it == slot)?.1.map_version
+        };
+        let wall = self.build_wall(&[b, c], &self.machines_of(Role::Manager), (false, true));
+        let before = version_at(self, a);
+        self.call(holdfast_manager::api::Request::Scrub)?;
+        let told = self.insist("a drive does not hear of a change", |world| {
+            Ok(version_at(world, a).filter(|&it| Some(it) > before))
+        })?;
+        self.run_for(self.scenario.timers.shard.silence * 4)?;
+        self.work()?;
+        if version_at(self, b).max(version_at(self, c)) < Some(told) {
+            return Err(self.explain("followers do not hear of the map", String::new()));
+        }
+        self.undo_after(millis(1), wall);
+        Ok(())
     }
 
     fn restart_on_another_map(&mut self, swap: impl FnOnce(&mut Contents)) -> Result<(), Failure> {

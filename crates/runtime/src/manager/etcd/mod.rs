@@ -170,6 +170,8 @@ impl Cluster {
     }
 
     async fn snapshot(&self, id: u64) -> Option<(Revision, Vec<Entry>)> {
+        // If the members have forked and this side's map is refused, the next load tries another.
+        self.favourite.fetch_add(1, Relaxed);
         let Answer { member, revision, .. } =
             self.transact(transaction(Vec::new(), Vec::new())).await?;
         let (mut pages, mut entries, mut bytes) =

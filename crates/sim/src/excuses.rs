@@ -8,11 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{GroupId, OBJECT_BYTES, VolumeId};
 use holdfast_checker::{BLOCK, Extent, Request};
+use holdfast_manager::api;
 use holdfast_volume::Error;
 
 use crate::Profile;
 use crate::guest::Circumstances;
-use crate::world::World;
+use crate::world::{Pid, World};
 
 /// What even the smallest drive keeps back: one resend, each block of it with a new map.
 const RESERVE_BLOCKS: u64 = 3 * holdfast_wire::stream::MAX_WRITE_BLOCKS as u64;
@@ -47,6 +48,9 @@ pub enum Excuse {
     Deposed,
     /// A guest was refused in favour of another process of the same virtual machine.
     Rivalled,
+    /// While etcd was forked, a manager gave a refusal or a listing that may be behind another's
+    /// answer, so the operator asked again. It takes the losing side about a second to find out.
+    AnswerFromAFork,
 }
 
 impl Excuse {
@@ -66,6 +70,7 @@ impl Excuse {
             Self::SurplusTrim => "surplus-trim",
             Self::Deposed => "deposed",
             Self::Rivalled => "rivalled",
+            Self::AnswerFromAFork => "answer-from-a-fork",
         }
     }
 
@@ -89,6 +94,7 @@ impl Excuse {
             (DriveNotAudited, Disaster | Loss | Rebuild) => 100,
             (DriveNotAudited, _) => 85,
             (DrivesFilled, Full) | (SurplusTrim, Discards) | (Rivalled, Migrations) => 100,
+            (AnswerFromAFork, LostMap) => 30,
             (Rivalled, LostMap) => 15,
             (DrivesFilled, Ambush) => 12,
             (Deposed, Snapshots | LostMap | Loss | Rebuild | Churn | Discards | Full) => 100,
@@ -114,6 +120,8 @@ pub struct Excuses {
     pub has_filled_drives: bool,
     /// The disk whose trims may be refused.
     pub trims_too_much: Option<usize>,
+    /// The manager that last told the operator that a change was made.
+    last_changed_by: Option<Pid>,
     pub used: BTreeMap<Excuse, u64>,
 }
 
@@ -179,6 +187,29 @@ impl Excuses {
 }
 
 impl World<'_> {
+    /// A change that is reported as made is never excused.
+    pub fn excuses_answer(
+        &mut self,
+        manager: Pid,
+        request: &api::Request,
+        answer: &Result<api::Response, api::Error>,
+    ) -> bool {
+        use api::Request::{List, ListSnapshots, Show, ShowSnapshot, Status};
+        match (request, answer) {
+            (Status { .. }, _) => false,
+            (_, Err(error)) if error.kind == api::ErrorKind::Unavailable => false,
+            (Show { .. } | ShowSnapshot { .. } | List { .. } | ListSnapshots { .. }, _)
+            | (_, Err(_)) => {
+                let is_another = self.excuses.last_changed_by != Some(manager);
+                self.excuses.grant(Excuse::AnswerFromAFork, self.etcd.fork.is_some() && is_another)
+            }
+            (_, Ok(_)) => {
+                self.excuses.last_changed_by = Some(manager);
+                false
+            }
+        }
+    }
+
     /// Whether anything that has happened explains why a guest's request got this error.
     pub fn excuses_guest_error(
         &mut self,

@@ -157,6 +157,7 @@ fn an_empty_etcd_starts_no_gateway_that_asks_before_the_servers_report() {
     );
     world.run(3);
     assert_eq!(world.to_lanes, []);
+    assert!(world.etcd.entries.is_empty(), "it began to start the gateway");
     let shown = world.call(0, Request::Show { name: "db".into() });
     assert_eq!(shown.unwrap_err().kind, ErrorKind::Unavailable);
 }

@@ -85,6 +85,9 @@ impl World<'_> {
             let Some((answered, response)) = world.response.take() else { return Ok(None) };
             assert_eq!(answered, id, "a call is answered only once");
             trace!(world, "operator", "is told {response:?}");
+            if world.excuses_answer(pid, &request, &response) {
+                return Ok(None);
+            }
             match response {
                 // It may be waiting for an accepted loss, which only the calm brings.
                 Err(error) if waits_for_purge(&error) && world.excuses.has_exposed_groups() => {

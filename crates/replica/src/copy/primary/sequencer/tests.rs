@@ -1,7 +1,10 @@
+use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::peer::Body;
 
 use super::*;
 use crate::context::fixture::{A, B, C, Fixture, INSTANT, record};
+use crate::copy::member::Damage;
+use crate::copy::primary::cataloguer::Cataloguer;
 
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
 const EARLIER: Epoch = Epoch { config: 1, round: 1 };
@@ -204,4 +207,20 @@ fn an_object_may_be_held_from_when_its_write_is_numbered_until_the_store_says_ot
     let nothing = holdfast_store::Change::Note { name: 0, value: None };
     rig.it.cx().submit(nothing, Some(EPOCH.at(1))).unwrap();
     assert!(!may_hold(&mut rig, 1));
+}
+
+#[test]
+fn a_catalog_entry_is_reported_saved_only_once_its_block_is_durable_everywhere() {
+    let (mut rig, mut cataloguer) = (Rig::new(&[A, B]), Cataloguer::default());
+    let entry = Entry { subject: Subject::Record(1), version: 1, bytes: vec![7].into() };
+    let mut damage = Damage::default();
+    cataloguer.add(&entry);
+    cataloguer.advance(&mut rig.it.cx(), &mut rig.sequencer, &damage);
+    cataloguer.handle_blocks(&[], &mut damage);
+    for (drive, durable, is_saved) in [(A, 0, false), (A, 1, false), (B, 0, false), (B, 1, true)] {
+        cataloguer.advance(&mut rig.it.cx(), &mut rig.sequencer, &damage);
+        rig.ack(drive, 1, durable);
+        cataloguer.advance(&mut rig.it.cx(), &mut rig.sequencer, &damage);
+        assert_eq!(rig.it.shared.post.saved.len(), usize::from(is_saved));
+    }
 }

@@ -37,7 +37,7 @@ pub struct Link {
     asked: Option<Time>,
     /// When the first ping since the last echo was sent.
     owed_since: Option<Time>,
-    /// When it last sent a reply of any kind. In an overload, echoes queue behind the data.
+    /// When it last answered a request. In an overload, echoes queue behind the data.
     pub heard: Time,
     /// Volumes with a flush that waits for the next echo.
     listeners: BTreeSet<VolumeId>,

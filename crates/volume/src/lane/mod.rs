@@ -230,7 +230,10 @@ impl Node for Lane {
         self.cx.now = now;
         match (from, message) {
             (Endpoint::Shard(shard), Message::ToLane(reply)) => {
-                self.cx.routes.hear(now, shard);
+                // A shard closes streams unasked, so that does not show that it hears this lane.
+                if !matches!(reply.reply, Reply::Closed(_)) {
+                    self.cx.routes.hear(now, shard);
+                }
                 self.handle_reply(reply);
             }
             (Endpoint::Shard(shard), Message::Pong { sent }) => {

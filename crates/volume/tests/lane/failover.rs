@@ -1,10 +1,11 @@
 //! Streams that end, and primaries that change.
 
-use holdfast_map::Endpoint;
-use holdfast_map::SavedReceipt;
+use std::time::Duration;
+
+use holdfast_map::{Endpoint, SavedReceipt};
 use holdfast_volume::Request;
-use holdfast_wire::Node;
 use holdfast_wire::stream::{self, Progress, Reply, ToLane};
+use holdfast_wire::{Message, Node};
 
 use crate::rig::*;
 
@@ -48,6 +49,21 @@ fn an_idle_stream_leaves_a_silent_primary_before_any_flush_stalls() {
         rig.pass(10);
         assert_eq!(rig.ask(Request::Flush), DONE);
     }
+}
+
+/// Only the way to the server is cut. It closes streams as its other groups move away, one by one.
+#[test]
+fn a_closed_stream_does_not_show_that_its_server_hears_the_lane() {
+    let mut rig = Rig::new();
+    let (shard, mut stream) = (rig.groups[0].shard(), rig.groups[0].stream.unwrap());
+    rig.groups[0].frozen = true;
+    rig.begin(write(0, 1));
+    rig.pass(400);
+    stream.number += 1;
+    let closed = ToLane { stream, reply: Reply::Closed(stream::Closure::NotPrimary(None)) };
+    rig.lane.handle_message(rig.now, Endpoint::Shard(shard), Message::ToLane(closed));
+    rig.pass(200);
+    assert!(rig.complaint > Duration::from_millis(400), "{:?}", rig.complaint);
 }
 
 #[test]

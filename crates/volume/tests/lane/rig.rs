@@ -39,6 +39,8 @@ pub struct Rig {
     /// While this is set, answers get no further than the gateway's own buffers.
     pub undelivered: Option<Vec<Receipt>>,
     pub relayed: Vec<Relay>,
+    /// How long the lane last said that a primary had been silent.
+    pub complaint: Duration,
     limits: Limits,
     starts: u64,
     last_tag: u64,
@@ -123,6 +125,7 @@ impl Rig {
             reports: 0,
             answers: BTreeMap::new(),
             undelivered: None,
+            complaint: Duration::ZERO,
             relayed: Vec::new(),
             limits,
             starts: 0,
@@ -283,7 +286,8 @@ impl Rig {
             Message::ToPrimary(message) => {
                 self.messages += 1;
                 let group = &mut self.groups[message.stream.group.0 as usize];
-                if let stream::Request::Locate { .. } = message.request {
+                if let stream::Request::Locate { unheard_for, .. } = message.request {
+                    self.complaint = unheard_for;
                     let reply = Reply::Located(Box::new(group.route.clone()));
                     let located = Message::ToLane(ToLane { stream: message.stream, reply });
                     self.lane.handle_message(self.now, to, located);

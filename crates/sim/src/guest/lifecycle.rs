@@ -93,7 +93,11 @@ impl World<'_> {
             let unanswered = std::mem::take(&mut guest.unanswered).into_values();
             unanswered.rev().for_each(|sent| guest.resends.push_front((sent.op, sent.request)));
         }
-        guests.retain(|guest| !guest.deposed && !guest.is_forced_out);
+        let memory = &mut self.machines[self.processes[pid].machine].memory;
+        let guests = &mut self.processes[pid].guests;
+        for guest in guests.extract_if(.., |guest| guest.deposed || guest.is_forced_out) {
+            memory.end_guest(guest.id);
+        }
     }
 
     /// The hypervisor lost power. Its guests boot again with it, and remember nothing.

@@ -46,6 +46,8 @@ prefer to raise `--urgent-grace`.
 - A witness that ran out of room left the epoch, which freed its credits, so it had room and was taken back. The simulator counted 800,000 such
   rounds in 30 seeds. It now stays away for a minute.
 - Managers at first replaced any standby that they had not heard from, so a manager that was itself cut off changed healthy groups.
+- In one simulated fleet a group that had lost one drive still waited for an operator. Two racks can go dark within a tenth of a second, after a
+  copy has answered and before the standby beside it is asked. So the copies are now asked again before they are counted without a witness.
 - A gateway must not remember the epoch of a stream that was opened for reading. No copy has activated it, so a restarted survivor may use a lower one.
 
 ## The model

@@ -26,6 +26,8 @@ pub struct PrepareRound {
     ask_at: Time,
     answers: Vec<Answer>,
     unavailable: Vec<DriveId>,
+    /// The copies that have been asked a second time, and have yet to answer again.
+    unconfirmed: Option<Vec<DriveId>>,
 }
 
 pub struct Answer {
@@ -46,6 +48,7 @@ impl PrepareRound {
             ask_at: now,
             answers,
             unavailable,
+            unconfirmed: None,
         };
         prepare_round.tick(cx);
         prepare_round
@@ -63,6 +66,7 @@ impl PrepareRound {
     pub fn record(&mut self, answer: Answer) {
         self.forget(answer.drive);
         self.unavailable.retain(|&drive| drive != answer.drive);
+        self.unconfirmed.iter_mut().for_each(|it| it.retain(|&drive| drive != answer.drive));
         self.answers.push(answer);
     }
 
@@ -99,6 +103,7 @@ impl PrepareRound {
             let is_asked = |&drive: &DriveId| self.asked_since(cx, drive).is_some();
             let drives: Vec<_> = record.drives().filter(is_asked).collect();
             self.ask_each(cx, drives);
+            self.ask_unconfirmed(cx);
         }
     }
 
@@ -169,7 +174,29 @@ impl PrepareRound {
             return Some(chosen);
         }
         self.ask_standbys(cx);
-        record.pure_standbys().all(|drive| self.is_decided(cx, drive)).then_some(chosen)
+        let is_decided = record.pure_standbys().all(|drive| self.is_decided(cx, drive));
+        (is_decided && self.are_still_there(cx, counted)).then_some(chosen)
+    }
+
+    /// A standby that is silent may have lost power together with a copy that had already answered.
+    /// Counting on that copy with no witness would leave nobody to second the other.
+    fn are_still_there(&mut self, cx: &mut Context, counted: &[DriveId]) -> bool {
+        if cx.route.record.pure_standbys().all(|drive| self.answer(drive).is_some()) {
+            return true;
+        }
+        if self.unconfirmed.is_none() {
+            self.unconfirmed = Some(counted.to_vec());
+            self.ask_unconfirmed(cx);
+        }
+        self.unconfirmed.iter().flatten().all(|drive| !counted.contains(drive))
+    }
+
+    fn ask_unconfirmed(&self, cx: &mut Context) {
+        for &drive in self.unconfirmed.iter().flatten() {
+            if !cx.suspects(drive) {
+                ask(cx, drive, self.question, self.nonce);
+            }
+        }
     }
 
     fn is_decided(&self, cx: &Context, drive: DriveId) -> bool {

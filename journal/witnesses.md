@@ -48,6 +48,7 @@ prefer to raise `--urgent-grace`.
 - Managers at first replaced any standby that they had not heard from, so a manager that was itself cut off changed healthy groups.
 - In one simulated fleet a group that had lost one drive still waited for an operator. Two racks can go dark within a tenth of a second, after a
   copy has answered and before the standby beside it is asked. So the copies are now asked again before they are counted without a witness.
+  That cause was found by reading, not by a trace. The seed passes now, but the change also alters its course, so that proves little.
 - A gateway must not remember the epoch of a stream that was opened for reading. No copy has activated it, so a restarted survivor may use a lower one.
 
 ## The model

@@ -67,11 +67,8 @@ undrain brought back, and four were [a fault in the plot](damaged-authority.md).
 At 0f1c4de the same machines then ran `holdfast campaign --duration 150s --no-partitions --no-snapshots`, four of them with
 encryption forced on: 531 rounds of faults, with every promise kept and no failed request.
 
-**Found and not yet fixed**
-
-| Replay with `holdfast simulate --profile` | At | What happens |
-|---|---|---|
-| `discards --seed 111601235` | 5eb394b | A neighbour's small zeroing gets ENOSPC from a directory that one volume's trims have overcrowded. |
+`discards --seed 111601235`, at 5eb394b, got ENOSPC for a small zeroing from a directory that a neighbour's trims had filled. That went
+with the directory itself: see [an index that pages](store-index.md).
 
 **The two seeds of `migrations`, both at 0f1c4de, are mended**
 

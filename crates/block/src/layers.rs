@@ -16,6 +16,11 @@ type Runs = SmallVec<[(u32, u32); 2]>;
 pub struct Layers(Runs);
 
 impl Layers {
+    /// Every layer from the first to `highest`.
+    pub fn up_to(LayerId(highest): LayerId) -> Self {
+        Self(smallvec::smallvec![(0, highest)])
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

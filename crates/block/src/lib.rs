@@ -22,7 +22,7 @@ pub use volume_id::VolumeId;
 
 /// The unit of atomicity, checksumming and allocation.
 pub const BLOCK_BYTES: usize = 4096;
-/// Blocks in an object, the unit of striping and of block maps.
+/// Blocks in an object, the unit of striping.
 pub const OBJECT_BLOCKS: u16 = 256;
 /// 1 MiB.
 pub const OBJECT_BYTES: usize = BLOCK_BYTES * OBJECT_BLOCKS as usize;

@@ -45,7 +45,7 @@ impl Extent {
     }
 
     pub fn blocks(self) -> BlockSet {
-        self.indices().collect()
+        BlockSet::range(self.indices())
     }
 }
 
@@ -56,6 +56,22 @@ pub struct BlockSet([u64; OBJECT_BLOCKS as usize / 64]);
 impl BlockSet {
     pub const EMPTY: Self = Self([0; _]);
     pub const ALL: Self = Self([u64::MAX; _]);
+
+    pub fn range(indices: Range<u16>) -> Self {
+        let below = |end: u16, word: usize| {
+            let bits = usize::from(end).saturating_sub(64 * word).min(64);
+            ((1u128 << bits) - 1) as u64
+        };
+        Self(std::array::from_fn(|word| below(indices.end, word) & !below(indices.start, word)))
+    }
+
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(std::array::from_fn(|word| u64::from_le_bytes(bytes.as_chunks().0[word])))
+    }
+
+    pub fn to_bytes(self) -> [u8; 32] {
+        std::array::from_fn(|at| self.0[at / 8].to_le_bytes()[at % 8])
+    }
 
     pub fn insert(&mut self, index: u16) {
         self.0[usize::from(index / 64)] |= 1 << (index % 64);
@@ -83,6 +99,21 @@ impl BlockSet {
 
     pub fn without(self, other: Self) -> Self {
         Self(std::array::from_fn(|word| self.0[word] & !other.0[word]))
+    }
+
+    pub fn intersection(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & other.0[word]))
+    }
+
+    /// The runs of consecutive indices, ascending.
+    pub fn runs(mut self) -> impl Iterator<Item = Range<u16>> {
+        std::iter::from_fn(move || {
+            let start = self.iter().next()?;
+            let beyond = Self::range(start..OBJECT_BLOCKS).without(self);
+            let run = start..beyond.iter().next().unwrap_or(OBJECT_BLOCKS);
+            self = self.without(Self::range(run.clone()));
+            Some(run)
+        })
     }
 
     /// The indices, ascending.
@@ -115,6 +146,8 @@ mod tests {
         let set: BlockSet = indices.into_iter().collect();
         assert_eq!(set.iter().collect::<Vec<_>>(), indices);
         assert_eq!(BlockSet::ALL.without(set).len(), 251);
+        assert_eq!(set.runs().collect::<Vec<_>>(), [0..1, 63..65, 200..201, 255..256]);
+        assert_eq!(set.runs().map(BlockSet::range).reduce(BlockSet::union), Some(set));
     }
 
     #[test]

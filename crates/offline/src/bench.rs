@@ -68,7 +68,7 @@ pub struct Measured {
     pub device_bytes_per_guest_byte: f64,
     /// Three parts of that figure. The rest is the data itself and checkpoints' pages.
     pub of_which_journal: f64,
-    pub of_which_maps: f64,
+    pub of_which_index: f64,
     pub of_which_compaction: f64,
     pub requests_per_write: f64,
     pub writes_per_barrier: f64,
@@ -179,7 +179,7 @@ impl<'a> Guest<'a> {
             timings,
             device_bytes_per_guest_byte: per_write(|stats| stats.device_blocks()),
             of_which_journal: per_write(|stats| stats.journal_blocks),
-            of_which_maps: per_write(|stats| stats.map_blocks),
+            of_which_index: per_write(|stats| stats.index_blocks),
             of_which_compaction: per_write(|stats| stats.compaction_blocks),
             requests_per_write: per_write(|stats| stats.write_requests),
             writes_per_barrier: 1.0 / per_write(|stats| stats.barriers),

@@ -66,7 +66,7 @@ pub fn inspect(drive: &mut dyn Drive) -> Result<Summary, Error> {
     Ok(summarise(&Running::open(&mut Untouched::new(drive))?.store, started))
 }
 
-/// Reads every map, and `with_data` every block. `progress` gets objects done and in all.
+/// Reads the whole index, and `with_data` every block. `progress` gets index nodes done and in all.
 pub fn check(
     drive: &mut dyn Drive,
     with_data: bool,
@@ -81,7 +81,7 @@ pub fn check(
         if let Some(audit) = running.store.poll_audit() {
             return Ok((summary, audit));
         }
-        progress(running.store.audited_objects(), running.store.activity().objects);
+        progress(running.store.audited_nodes(), running.store.activity().index_nodes);
     }
 }
 

@@ -42,8 +42,6 @@ pub enum Excuse {
     DrivesTooSmall,
     /// The same, and so deleting the volume that filled the drives did not bring space back.
     NoSpaceAfterDelete,
-    /// The volume that was made to trim more than a drive can list had a trim refused.
-    SurplusTrim,
     /// A guest got errors once its volume had been taken from it.
     Deposed,
     /// A guest was refused in favour of another process of the same virtual machine.
@@ -67,7 +65,6 @@ impl Excuse {
             Self::DrivesFilled => "drives-filled",
             Self::DrivesTooSmall => "drives-too-small",
             Self::NoSpaceAfterDelete => "no-space-after-a-delete",
-            Self::SurplusTrim => "surplus-trim",
             Self::Deposed => "deposed",
             Self::Rivalled => "rivalled",
             Self::AnswerFromAFork => "answer-from-a-fork",
@@ -93,7 +90,7 @@ impl Excuse {
             (OperatorNeeded | DriveFailed, _) => 4,
             (DriveNotAudited, Disaster | Loss | Rebuild) => 100,
             (DriveNotAudited, _) => 85,
-            (DrivesFilled, Full) | (SurplusTrim, Discards) | (Rivalled, Migrations) => 100,
+            (DrivesFilled, Full) | (Rivalled, Migrations) => 100,
             (AnswerFromAFork, LostMap) => 30,
             (Rivalled, LostMap) => 15,
             (DrivesFilled, Ambush) => 12,
@@ -118,8 +115,6 @@ pub struct Excuses {
     pub given_up: BTreeSet<(GroupId, VolumeId)>,
     /// A guest has filled the drives on purpose, and its volume is still there.
     pub has_filled_drives: bool,
-    /// The disk whose trims may be refused.
-    pub trims_too_much: Option<usize>,
     /// The manager that last told the operator that a change was made.
     last_changed_by: Option<Pid>,
     pub used: BTreeMap<Excuse, u64>,
@@ -219,7 +214,7 @@ impl World<'_> {
     ) -> bool {
         let Circumstances { disk, deposed, is_forced_out, is_rivalled } = guest;
         match error {
-            Error::NoSpace => self.excuses_no_space(disk, request),
+            Error::NoSpace => self.excuses_no_space(),
             Error::Damaged => {
                 // A clone that was taken from its gateway no longer keeps its parents from being deleted.
                 let has_lost_parents = deposed && !self.disks[disk].info.parents.is_empty();
@@ -255,11 +250,8 @@ impl World<'_> {
         self.excuses.grant(Excuse::FlattenBlocked, self.may_be_damaged(disk))
     }
 
-    fn excuses_no_space(&mut self, disk: usize, request: Request) -> bool {
-        let is_surplus_trim =
-            self.excuses.trims_too_much == Some(disk) && matches!(request, Request::Zero { .. });
+    fn excuses_no_space(&mut self) -> bool {
         self.excuses.grant(Excuse::DrivesFilled, self.excuses.has_filled_drives)
-            || self.excuses.grant(Excuse::SurplusTrim, is_surplus_trim)
             || self.excuses_small_drives(Excuse::DrivesTooSmall)
     }
 
@@ -271,13 +263,10 @@ impl World<'_> {
         let survivors = self.disks.iter().filter(|disk| !disk.deleted);
         let regions: Vec<_> = survivors.flat_map(|disk| disk.workload.regions()).collect();
         let data: u64 = regions.iter().map(|region| region.length / BLOCK).sum();
-        // A region touches two maps, and a store keeps room for two copies of each.
-        let maps = 4 * regions.len() as u64;
         let fill_a_drive = self.drive_reports().iter().any(|(_, drive)| {
             // The groups' standing credits take a sixteenth.
             let kept_back = RESERVE_BLOCKS + drive.capacity_blocks / 16;
-            drive.used_blocks <= data
-                && drive.used_blocks + maps + kept_back > drive.capacity_blocks
+            drive.used_blocks <= data && drive.used_blocks + kept_back > drive.capacity_blocks
         });
         self.excuses.grant(excuse, fill_a_drive)
     }

@@ -41,7 +41,8 @@ impl Opened {
         let mut image = original.image().clone();
         image.set_block(block, &[0xEE; BLOCK_BYTES]);
         Self::of(image, Vec::new())
-            .is_ok_and(|mut it| it.contents(group).values().any(|held| *held == Held::Lost))
+            .and_then(|mut it| it.contents(group))
+            .is_ok_and(|contents| contents.values().any(|held| *held == Held::Lost))
     }
 
     fn of(image: Image, unreadable: Vec<u64>) -> Result<Self, String> {
@@ -54,14 +55,15 @@ impl Opened {
         Ok(Self { drive, store, now })
     }
 
-    fn answer(&mut self) -> Event {
+    /// An error if the store has failed, as it does on finding both copies of an index node bad.
+    fn answer(&mut self) -> Result<Event, String> {
         loop {
             while let Some(request) = self.store.poll_io(self.now) {
                 self.drive.submit(self.now, request);
             }
             match self.store.poll_event() {
-                Some(Event::Damaged { .. }) => continue,
-                Some(event) => return event,
+                Some(Event::Failed(failure)) => return Err(failure.to_string()),
+                Some(event) => return Ok(event),
                 None => {}
             }
             let done = blocking::wait(&mut self.drive, &mut self.now).expect("the store answers");
@@ -73,37 +75,43 @@ impl Opened {
         self.drive.counters().blocks_read
     }
 
-    fn read(&mut self, group: GroupId, object: ObjectKey, blocks: BlockSet) -> Vec<Block> {
+    fn read(
+        &mut self,
+        group: GroupId,
+        object: ObjectKey,
+        blocks: BlockSet,
+    ) -> Result<Vec<Block>, String> {
         self.store.read(Read { token: 0, group, object, blocks, with_data: true });
-        let Event::Read { blocks, .. } = self.answer() else { panic!("no blocks") };
-        blocks
+        let Event::Read { blocks, .. } = self.answer()? else { panic!("no blocks") };
+        Ok(blocks)
     }
 
-    pub fn has_lost(&mut self, group: GroupId, extent: Extent) -> bool {
-        let blocks = self.read(group, extent.object, extent.blocks());
-        blocks.iter().any(|block| matches!(block.content, Content::Lost))
+    pub fn has_lost(&mut self, group: GroupId, extent: Extent) -> Result<bool, String> {
+        let blocks = self.read(group, extent.object, extent.blocks())?;
+        Ok(blocks.iter().any(|block| matches!(block.content, Content::Lost)))
     }
 
-    pub fn contents(&mut self, group: GroupId) -> Contents {
-        let (mut contents, mut after) = (Contents::new(), None);
-        loop {
-            self.store.list(List { token: 0, group, after, newer_than: Version::ZERO, limit: 256 });
-            let Event::Listed { objects, more, .. } = self.answer() else { panic!("no listing") };
-            after = objects.last().copied();
-            for object in objects {
-                for (index, block) in (0..).zip(self.read(group, object, BlockSet::ALL)) {
-                    let held = match block.content {
-                        Content::Absent => continue,
-                        Content::Zero => Held::Zero(block.version),
-                        Content::Data { checksum, .. } => Held::Data(block.version, checksum),
-                        Content::Lost => Held::Lost,
-                    };
-                    contents.insert((object, index), held);
-                }
-            }
-            if !more {
-                return contents;
+    /// Ascending.
+    pub fn objects(&mut self, group: GroupId) -> Result<Vec<ObjectKey>, String> {
+        let (newer_than, limit) = (Version::ZERO, usize::MAX);
+        self.store.list(List { token: 0, group, after: None, newer_than, limit });
+        let Event::Listed { objects, .. } = self.answer()? else { panic!("no listing") };
+        Ok(objects)
+    }
+
+    pub fn contents(&mut self, group: GroupId) -> Result<Contents, String> {
+        let mut contents = Contents::new();
+        for object in self.objects(group)? {
+            for (index, block) in (0..).zip(self.read(group, object, BlockSet::ALL)?) {
+                let held = match block.content {
+                    Content::Absent => continue,
+                    Content::Zero => Held::Zero(block.version),
+                    Content::Data { checksum, .. } => Held::Data(block.version, checksum),
+                    Content::Lost => Held::Lost,
+                };
+                contents.insert((object, index), held);
             }
         }
+        Ok(contents)
     }
 }

@@ -192,16 +192,8 @@ fn garbled_data_is_noticed_on_every_hop() {
 
 #[test]
 fn vast_discards() {
-    // Only about a third of the seeds get that far, so twenty are not always enough for five.
-    let mut refusals = 0;
-    for first in [0, 20, 40] {
-        let tally = run(Some(Profile::Discards), first..first + 20);
-        refusals += count(&tally, "judged", "others-wrote-beside-refused-trims");
-        if refusals >= 5 {
-            return;
-        }
-    }
-    panic!("trims were refused in only {refusals} of 60 seeds");
+    let tally = run(Some(Profile::Discards), 0..20);
+    assert!(count(&tally, "judged", "trims-over-many-snapshots") >= 5);
 }
 
 #[test]

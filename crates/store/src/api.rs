@@ -4,8 +4,8 @@
 
 use bytes::Bytes;
 use holdfast_block::{
-    Block, BlockSet, ChecksumKey, ClusterId, DriveId, Extent, GroupId, ObjectKey, Payload, Version,
-    VolumeId,
+    Block, BlockSet, ChecksumKey, ClusterId, DriveId, Extent, GroupId, LayerId, Layers, ObjectKey,
+    Payload, Version, VolumeId,
 };
 use holdfast_drive::DriveError;
 
@@ -97,12 +97,8 @@ pub struct Space {
     /// Data that the store holds, counting overwritten blocks until it has noticed them.
     pub used: u64,
     /// This many more data blocks will be accepted, however they are scattered. The store's own
-    /// reserve for maps, checkpoints and compaction is already taken off.
+    /// reserve for its index, checkpoints and compaction is already taken off.
     pub writable: u64,
-    /// Whether so little of the directory is left that it is best kept for objects with data.
-    pub is_crowded: bool,
-    /// A quarter of what was to be kept has gone too.
-    pub is_overcrowded: bool,
     /// Whether background work that may raise `writable` is still to finish. The store hurries
     /// that work when `writable` is low, so "low and not reclaiming" means really full.
     pub reclaiming: bool,
@@ -115,15 +111,15 @@ pub struct Read {
     pub group: GroupId,
     pub object: ObjectKey,
     pub blocks: BlockSet,
-    /// If false, only the map is read and every `Content::Data` comes back with empty bytes.
+    /// If false, only the index is read and every `Content::Data` comes back with empty bytes.
     pub with_data: bool,
 }
 
 /// Lists, in key order, a group's objects that hold a block newer than `newer_than`.
 ///
-/// It may list more than that, never fewer, and never an object that has no block at all.
-/// With a recent version it must be cheap even for a huge
-/// group, because failover waits for it.
+/// It may list more than that, never fewer, and never an object that has no block at all. It may
+/// have to read the index, and then judges each object as it is at some moment before the answer.
+/// With a recent version it must be cheap even for a huge group, because failover waits for it.
 #[derive(Clone, Copy, Debug)]
 pub struct List {
     pub token: u64,
@@ -133,15 +129,23 @@ pub struct List {
     pub limit: usize,
 }
 
+/// What memory alone can tell of the layers at one place of a volume.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Peek {
+    Nothing,
+    Layer(LayerId),
+    /// That part of the index would have to be read.
+    Unknown,
+}
+
 #[derive(Debug)]
 pub enum Event {
-    /// One block for each index asked for, ascending. Data has been verified; a block that fails,
-    /// or whose map does, is `Content::Lost`. Writing or restoring it repairs it.
-    Read { token: u64, blocks: Vec<Block> },
+    /// One block for each index asked for, ascending. Data has been verified; a block that fails
+    /// is `Content::Lost`, and `lost_in` has the layers of such blocks. Writing or restoring one
+    /// repairs it.
+    Read { token: u64, blocks: Vec<Block>, lost_in: Layers },
     /// `more` says that the listing stopped early, after the last of `objects`.
     Listed { token: u64, objects: Vec<ObjectKey>, more: bool },
-    /// Background work met damage in this object. Another copy can restore it.
-    Damaged { group: GroupId, object: ObjectKey },
     /// The store does nothing more. Reads in flight are never answered.
     Failed(Failure),
 }
@@ -159,15 +163,20 @@ pub enum Failure {
     )]
     Write { block: u64, source: DriveError },
     #[error(
-        "{maps} block maps could not be read, so the drive is offline. Check the kernel log, then \
-         restart its server or replace it"
+        "neither copy of the index node in blocks {blocks:?} could be read, so the drive is \
+         offline. Check the kernel log, then restart its server or replace it"
     )]
-    Unreadable { maps: u64 },
+    Unreadable { blocks: [u64; 2] },
     #[error(
         "reads fail even at blocks that are sound, so the journal cannot be replayed and the drive \
          is offline. Check the kernel log, then restart its server or replace it"
     )]
     ErraticReads,
+    #[error(
+        "both copies of the index node in blocks {blocks:?} are damaged, so the drive is offline. \
+         Format or replace it"
+    )]
+    LostNode { blocks: [u64; 2] },
     #[error("every copy of {what} is damaged, so the drive is offline. Format or replace it")]
     Metadata { what: String },
 }

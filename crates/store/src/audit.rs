@@ -1,86 +1,96 @@
-//! Checks both copies of each page, the free-space bitmap against the maps, and optionally all
-//! data against its checksums.
+//! Checks both copies of each page and node, the bitmap and the saved sums against the tree, and
+//! optionally all data against its checksums.
 //!
-//! Invariant: an audit runs only while everything is folded and no checkpoint can start. It reads
-//! maps from the drive, never from the cache, and changes nothing.
+//! Invariant: an audit runs only while the overlays are empty and no checkpoint can start. It reads
+//! nodes from the drive, never from the cache, and changes nothing.
 
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use holdfast_block::{GroupId, ObjectKey};
+
 use crate::Audit;
-use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Marker, as_map};
-use crate::disk::rows::{MapRef, Name, ObjectRow, Row};
+use crate::disk::entry::{ALL_KEYS, Entry, Key, ObjectId, Prefix};
+use crate::disk::node::{Child, Node, Totals, keys_of_child};
+use crate::disk::rows::{Row, Usage};
+use crate::disk::slot::{Marker, Value};
 use crate::io::{Expect, Fetched, Fetcher, Finished, Purpose, Want};
-use crate::reader::want_data;
 use crate::space::Blocks;
 use crate::store::State;
+use crate::tree::entries;
 
-const OBJECTS_IN_FLIGHT: usize = 32;
-/// Objects without stored maps need no I/O, so this bounds a step instead.
-const OBJECTS_PER_STEP: usize = 1024;
+const JOBS_IN_FLIGHT: usize = 32;
 const PAGES_PER_JOB: usize = 128;
 
 enum Job {
-    Maps(ObjectRow),
-    Data(Name),
+    Node { number: u64, child: Child },
+    Data(GroupId, ObjectKey),
     Pages,
+}
+
+/// A part of the tree that has yet to be checked.
+struct Subtree {
+    child: Child,
+    keys: Range<Key>,
+    /// What the buffers above it hold for it.
+    newer: Vec<Entry>,
+    /// Once its node has been asked for.
+    number: Option<u64>,
 }
 
 pub struct Auditor {
     with_data: bool,
     fetcher: Fetcher<Job>,
     unchecked_pages: Range<u32>,
-    after: Option<Name>,
-    /// The blocks that maps name, as a bitmap.
+    /// In key order, which is also the order of checking.
+    subtrees: VecDeque<Subtree>,
+    nodes_asked_for: u64,
+    /// By their numbers, and `None` if both copies are bad.
+    arrived: BTreeMap<u64, Option<Node>>,
+    last_object: Option<ObjectId>,
+    /// The blocks that the tree names, as a bitmap.
     named: Vec<u64>,
-    unreadable_maps: u64,
+    totals: Totals,
+    usage: BTreeMap<Prefix, Usage>,
     report: Audit,
 }
 
 impl Auditor {
     pub fn new(state: &State, with_data: bool) -> Self {
+        let whole = |child| Subtree { child, keys: ALL_KEYS, newer: Vec::new(), number: None };
         Self {
             with_data,
             fetcher: Fetcher::new(Purpose::ReadForAudit),
             unchecked_pages: 0..state.superblock.layout.pages(),
-            after: None,
+            subtrees: state.index.tree.root.map(whole).into_iter().collect(),
+            nodes_asked_for: 0,
+            arrived: BTreeMap::new(),
+            last_object: None,
             named: vec![0; state.space.segments().end],
-            unreadable_maps: 0,
+            totals: Totals::default(),
+            usage: BTreeMap::new(),
             report: Audit::default(),
         }
     }
 
-    pub fn objects_seen(&self) -> u64 {
-        self.report.objects
+    pub fn nodes_seen(&self) -> u64 {
+        self.totals.nodes
     }
 
-    pub fn is_waiting(&self) -> bool {
-        self.fetcher.jobs() > 0
-    }
-
-    /// Returns the report once there is nothing left to look at.
+    /// Does what it can without waiting. Returns the report once there is nothing left to look at.
     pub fn step(&mut self, state: &mut State) -> Option<Audit> {
-        for _ in 0..OBJECTS_PER_STEP {
-            if self.fetcher.jobs() >= OBJECTS_IN_FLIGHT {
-                break;
-            }
+        while self.fetcher.jobs() < JOBS_IN_FLIGHT {
+            let first = self.subtrees.front().and_then(|first| first.number);
             if !self.unchecked_pages.is_empty() {
                 self.check_some_pages(state);
-                continue;
+            } else if let Some(node) = first.and_then(|number| self.arrived.remove(&number)) {
+                let subtree = self.subtrees.pop_front().expect("it was just seen");
+                self.check_subtree(state, subtree, node);
+            } else if !self.ask_for_a_node(state) {
+                break;
             }
-            let from = self.after.map_or(Unbounded, Excluded);
-            let Some(&row) = state.index.directory.iter_from(from).next() else {
-                return (!self.is_waiting()).then(|| self.conclude(state));
-            };
-            self.after = Some(row.key());
-            self.report.objects += 1;
-            let wants = (0..MAPS_PER_OBJECT).filter_map(|half| match row.map(half) {
-                MapRef::Stored(map) => Some(Want::map(map)),
-                MapRef::Uniform(_) => None,
-            });
-            self.fetch(state, Job::Maps(row), wants.collect());
         }
-        None
+        (self.fetcher.jobs() == 0).then(|| self.conclude(state))
     }
 
     pub fn finish(&mut self, state: &mut State, finished: Finished) {
@@ -90,26 +100,24 @@ impl Auditor {
         }
     }
 
-    fn fetch(&mut self, state: &mut State, job: Job, wants: Vec<Want>) {
-        if let Some((job, fetched)) = self.fetcher.start(&mut state.io, job, wants) {
-            self.resume(state, job, fetched);
-        }
+    fn fetch(&mut self, state: &mut State, job: Job, wants: impl IntoIterator<Item = Want>) {
+        // A job that wants nothing has nothing to report either.
+        let _ = self.fetcher.start(&mut state.io, job, wants);
     }
 
-    fn resume(&mut self, state: &mut State, job: Job, fetched: Fetched) {
+    fn resume(&mut self, state: &State, job: Job, fetched: Fetched) {
+        let bad = fetched.iter().filter(|outcome| outcome.is_err()).count() as u64;
         match job {
-            Job::Maps(row) => {
-                let wants = self.check_maps(&row, fetched);
-                if self.with_data {
-                    self.fetch(state, Job::Data(row.key()), wants);
-                }
+            Job::Node { number, child } => {
+                let size = state.superblock.layout.node_size;
+                let block = fetched.iter().flatten().next();
+                let node = block.and_then(|block| Node::decode(size, block, &child.summary));
+                self.report.damaged_copies += if node.is_some() { bad } else { 0 };
+                self.arrived.insert(number, node);
             }
-            Job::Data(name) if fetched.iter().any(Result::is_err) => self.note_damage(name),
-            Job::Data(_) => {}
-            Job::Pages => {
-                let damaged = fetched.iter().filter(|outcome| outcome.is_err());
-                self.report.damaged_page_copies += damaged.count() as u64;
-            }
+            Job::Data(group, object) if bad > 0 => self.report.damaged.push((group, object)),
+            Job::Data(..) => {}
+            Job::Pages => self.report.damaged_copies += bad,
         }
     }
 
@@ -127,40 +135,56 @@ impl Auditor {
         self.fetch(state, Job::Pages, wants);
     }
 
-    /// Returns the object's data blocks.
-    fn check_maps(&mut self, row: &ObjectRow, fetched: Fetched) -> Vec<Want> {
-        let name = row.key();
-        let mut fetched = fetched.into_iter();
-        let mut data = Vec::new();
-        let mut is_damaged = false;
-        for half in 0..MAPS_PER_OBJECT {
-            let address = match row.map(half) {
-                MapRef::Stored(map) => map.address,
-                MapRef::Uniform(slot) => {
-                    is_damaged |= slot.marker() == Some(Marker::Lost);
-                    continue;
-                }
-            };
-            self.report.map_blocks += 1;
-            self.note_use(address);
-            let Some(Ok(map)) = fetched.next() else {
-                self.unreadable_maps += 1;
-                is_damaged = true;
-                continue;
-            };
-            for (index, slot) in ((half * MAP_SLOTS) as u16..).zip(as_map(&map)) {
-                is_damaged |= slot.marker() == Some(Marker::Lost);
-                if let Some(address) = slot.address() {
-                    self.report.data_blocks += 1;
-                    self.note_use(address);
-                    data.push(want_data(name.object, index, address, *slot));
-                }
-            }
+    /// False if all that will be checked soon has been asked for.
+    fn ask_for_a_node(&mut self, state: &mut State) -> bool {
+        let mut soon = self.subtrees.iter_mut().take(JOBS_IN_FLIGHT);
+        let Some(subtree) = soon.find(|subtree| subtree.number.is_none()) else { return false };
+        self.nodes_asked_for += 1;
+        let (number, child) = (*subtree.number.insert(self.nodes_asked_for), subtree.child);
+        self.fetch(state, Job::Node { number, child }, [0, 1].map(|n| Want::node(child.node, n)));
+        true
+    }
+
+    fn check_subtree(&mut self, state: &mut State, subtree: Subtree, node: Option<Node>) {
+        let Subtree { child, keys, newer, .. } = subtree;
+        self.report.index_blocks += 2;
+        child.node.copies.iter().for_each(|copy| self.note_use(copy.get()));
+        let Some(node) = node.filter(|node| node.ends_before(keys.end)) else {
+            return self.report.lost_nodes += 1;
+        };
+        self.totals.add(node.totals(state.superblock.layout.node_size));
+        node.add_usage_to(&mut self.usage);
+        node.entries.iter().filter_map(|it| it.slot.address()).for_each(|at| self.note_use(at));
+
+        let merged = entries::merge(&node.entries, &newer, |_| self.report.replaced_blocks += 1);
+        if node.is_leaf() {
+            let present: Vec<Entry> =
+                merged.into_iter().filter(|it| !it.slot.is_absent()).collect();
+            let objects = present.chunk_by(|left, right| left.object == right.object);
+            return objects.for_each(|entries| self.check_object(state, entries));
         }
-        if is_damaged {
-            self.note_damage(name);
+        let lists = entries::cut(&merged, node.children[1..].iter().map(|it| it.summary.first));
+        for (position, newer) in lists.into_iter().enumerate().rev() {
+            let keys = keys_of_child(&node.children, position, &keys);
+            let child = node.children[position];
+            self.subtrees.push_front(Subtree { child, keys, newer, number: None });
         }
-        data
+    }
+
+    /// Checks what one leaf has of an object.
+    fn check_object(&mut self, state: &mut State, entries: &[Entry]) {
+        let id @ ObjectId { prefix, index, layer } = entries[0].object;
+        let Some(row) = state.index.volumes.saved.get(prefix) else { return };
+        let (group, object) = (row.group(), ObjectKey { volume: row.volume(), index, layer });
+        self.report.objects += u64::from(self.last_object.replace(id) != Some(id));
+        if entries.iter().any(|entry| entry.slot.value == Value::Marker(Marker::Lost)) {
+            self.report.damaged.push((group, object));
+        }
+        let data = || entries.iter().filter_map(|it| Want::data(object, it.first.into(), it.slot));
+        self.report.data_blocks += data().count() as u64;
+        if self.with_data {
+            self.fetch(state, Job::Data(group, object), data());
+        }
     }
 
     fn note_use(&mut self, address: u64) {
@@ -172,11 +196,8 @@ impl Auditor {
         }
     }
 
-    fn note_damage(&mut self, name: Name) {
-        self.report.damaged.push((name.group, name.object));
-    }
-
     fn conclude(&mut self, state: &State) -> Audit {
+        assert!(self.subtrees.is_empty(), "the audit ended before the tree did");
         let mut report = std::mem::take(&mut self.report);
         report.damaged.sort_unstable();
         report.damaged.dedup();
@@ -189,9 +210,20 @@ impl Auditor {
                 unnamed += u64::from((state.space.busy(segment) & !named).count_ones());
             }
         }
-        let lost_maps = state.superblock.maps_lost + self.unreadable_maps;
-        report.stranded = unnamed.min(lost_maps.saturating_mul(MAP_SLOTS as u64));
-        report.leaked = unnamed - report.stranded;
+        // What lies beneath a lost node is unknown, so nothing can be expected to add up.
+        if report.lost_nodes == 0 {
+            report.leaked = unnamed;
+            report.wrong_sums = self.wrong_sums(state);
+        }
         report
+    }
+
+    fn wrong_sums(&mut self, state: &State) -> u64 {
+        let rows = state.index.volumes.saved.iter();
+        let wrong =
+            rows.filter(|row| self.usage.remove(&row.key()).unwrap_or_default() != row.usage());
+        wrong.count() as u64
+            + self.usage.len() as u64
+            + u64::from(self.totals != state.index.tree.totals)
     }
 }

@@ -1,12 +1,12 @@
 //! Turns scattered free blocks into empty segments, so that a batch stays one write.
 //!
 //! A round copies the referenced blocks out of the emptiest segments into the smallest holes,
-//! without knowing whose they are. Checkpoints then sweep the maps and forward each address that
+//! without knowing whose they are. Checkpoints then sweep the index and forward each address that
 //! they find in those segments, and when the sweep ends the segments are free.
 //!
-//! Invariant: compaction changes an address in a map and never a version, and it leaves the
+//! Invariant: compaction changes an address in the index and never a version, and it leaves the
 //! overlays alone, so it cannot replace newer data. It journals nothing: a crash forgets the round,
-//! and each block is then wherever the last checkpoint's map says.
+//! and each block is then wherever the last checkpoint's index says.
 
 use holdfast_block::BLOCK_BYTES;
 use holdfast_drive::Buffer;
@@ -14,8 +14,8 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::Stats;
+use crate::disk::entry::{ALL_KEYS, Key};
 use crate::disk::layout::{SEGMENT_BLOCKS, Tuning};
-use crate::disk::rows::Name;
 use crate::io::{Finished, Io, Purpose};
 use crate::space::{Allocator, Blocks, Stream};
 
@@ -23,8 +23,8 @@ use crate::space::{Allocator, Blocks, Stream};
 const LEAST_FREE: u32 = 12;
 /// Segments looked at in one step.
 const SCAN_SEGMENTS: usize = 16 << 10;
-/// A sweep visits every map, so a round must take on a segment for every so many of them.
-const MAPS_PER_VICTIM: u64 = 64;
+/// A sweep visits every node, so a round must take on a segment for every so many of them.
+const NODES_PER_VICTIM: u64 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -37,11 +37,11 @@ enum Phase {
     },
     /// No more segments are taken on, but copies may be in flight.
     Copied,
-    /// No object up to and including `after` refers to a victim.
+    /// No part of the index below the key `from` refers to a victim.
     Sweeping {
-        after: Option<Name>,
+        from: Key,
     },
-    /// No map refers to a victim.
+    /// Nothing in the index refers to a victim.
     Swept,
     Resting,
 }
@@ -113,11 +113,11 @@ impl Compactor {
     }
 
     /// Whether there are segments to copy, and an allowance to do it with.
-    pub fn has_work(&mut self, stats: &Stats, space: &Allocator, maps: u64) -> bool {
+    pub fn has_work(&mut self, stats: &Stats, space: &Allocator, nodes: u64) -> bool {
         self.count_allowance(stats);
         self.allowance > 0
             && match self.phase {
-                Phase::Ready => self.victims_wanted(space, maps).is_some(),
+                Phase::Ready => self.victims_wanted(space, nodes).is_some(),
                 phase => matches!(phase, Phase::Copying { .. }),
             }
     }
@@ -128,14 +128,14 @@ impl Compactor {
         &mut self,
         io: &mut Io,
         space: &mut Allocator,
-        maps: u64,
+        nodes: u64,
         most: usize,
     ) -> Option<usize> {
         if self.victims_in_flight >= most {
             return None;
         }
         if self.phase == Phase::Ready
-            && let Some(wanted) = self.victims_wanted(space, maps)
+            && let Some(wanted) = self.victims_wanted(space, nodes)
         {
             self.by_segment.reserve(wanted as usize);
             self.phase = Phase::Copying {
@@ -186,20 +186,15 @@ impl Compactor {
     }
 
     /// Tells of a new checkpoint, which sweeps if the round has enough to show or must end anyway.
-    pub fn begin_checkpoint(&mut self, maps: u64, must_end: bool) {
-        let is_worth_it = self.victims.len() as u64 * MAPS_PER_VICTIM >= maps;
+    pub fn begin_checkpoint(&mut self, nodes: u64, must_end: bool) {
+        let is_worth_it = self.victims.len() as u64 * NODES_PER_VICTIM >= nodes;
         let sweeps = match self.phase {
             Phase::Copying { .. } => self.is_active() && (is_worth_it || must_end),
             phase => phase == Phase::Copied,
         };
         if sweeps {
-            self.start_sweep();
+            self.phase = Phase::Sweeping { from: ALL_KEYS.start };
         }
-    }
-
-    /// Takes on no more segments. A census has use for a sweep even if there are none.
-    pub fn start_sweep(&mut self) {
-        self.phase = Phase::Sweeping { after: None };
     }
 
     pub fn has_swept(&self) -> bool {
@@ -213,19 +208,15 @@ impl Compactor {
     }
 
     /// How far the sweep has come, if there is one. It may go on only once nothing is copying.
-    pub fn sweep(&self) -> Option<Option<Name>> {
+    pub fn sweep(&self) -> Option<Key> {
         match self.phase {
-            Phase::Sweeping { after } => Some(after),
+            Phase::Sweeping { from } => Some(from),
             _ => None,
         }
     }
 
-    pub fn swept_through(&mut self, name: Name) {
-        self.phase = Phase::Sweeping { after: Some(name) };
-    }
-
-    pub fn end_sweep(&mut self) {
-        self.phase = Phase::Swept;
+    pub fn swept_to(&mut self, from: Key) {
+        self.phase = if from < ALL_KEYS.end { Phase::Sweeping { from } } else { Phase::Swept };
     }
 
     /// Whether the sweep has to move the block at `address`.
@@ -243,7 +234,8 @@ impl Compactor {
             return None;
         }
         let block = Blocks::one(address);
-        let copy = self.victims[self.by_segment[&block.segment]].take_copy(block)?;
+        let victim = &mut self.victims[self.by_segment[&block.segment]];
+        let copy = space.is_referenced(block).then(|| victim.take_copy(block))??;
         space.unclaim(block);
         space.claim(copy);
         Some(copy)
@@ -252,7 +244,7 @@ impl Compactor {
     /// Gives up a referenced block, and its copy if it has one.
     pub fn give_up(&mut self, space: &mut Allocator, address: u64) {
         let block = Blocks::one(address);
-        if space.referenced(block.segment) & block.mask == 0 {
+        if !space.is_referenced(block) {
             space.contradictions += 1;
         } else if let Some(victim) = self.by_segment.get(&block.segment) {
             space.unclaim(block);
@@ -271,10 +263,9 @@ impl Compactor {
         }
         for mut victim in self.victims.drain(self.victims.len().saturating_sub(most)..) {
             let segment = victim.segment;
-            // The sweep met every map, so only a lost one can have named what is still referenced.
-            let stranded = space.referenced(segment);
-            if !victim.failed && stranded != 0 {
-                space.unclaim(Blocks { segment, mask: stranded });
+            // The sweep met every node, so nothing names what is still referenced here.
+            if !victim.failed {
+                space.contradictions += u64::from(space.referenced(segment).count_ones());
             }
             space.retire_held(Blocks { segment, mask: u64::MAX });
             for address in (Blocks { segment, mask: victim.unclaimed }).addresses() {
@@ -298,7 +289,7 @@ impl Compactor {
     }
 
     /// How many segments a new round should take on, if one is called for.
-    fn victims_wanted(&self, space: &Allocator, maps: u64) -> Option<u64> {
+    fn victims_wanted(&self, space: &Allocator, nodes: u64) -> Option<u64> {
         let in_empty_segments = space.empty_segments() * SEGMENT_BLOCKS;
         if in_empty_segments >= self.tuning.free_run_blocks {
             return None;
@@ -307,7 +298,7 @@ impl Compactor {
         // Each takes a segment's worth of holes: its own, and those that its blocks go to.
         let in_holes = (space.free() - in_empty_segments).div_ceil(SEGMENT_BLOCKS);
         let wanted = reserve.min(space.partial_segments(LEAST_FREE)).min(in_holes);
-        (wanted > 0 && wanted * MAPS_PER_VICTIM >= maps).then_some(wanted)
+        (wanted > 0 && wanted * NODES_PER_VICTIM >= nodes).then_some(wanted)
     }
 
     fn start_copy(&mut self, io: &mut Io, space: &mut Allocator, segment: usize) {

@@ -37,7 +37,7 @@ impl Format {
             root: 0,
             journal_start: 0,
             starts: 0,
-            maps_lost: 0,
+            index: Default::default(),
             sessions: Vec::new(),
         };
         // Every slot, so that no superblock of an earlier store survives.

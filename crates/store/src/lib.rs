@@ -5,7 +5,7 @@
 //! a prefix of them, and that prefix includes every change that [`Store::durable`] ever covered.
 //!
 //! A write goes to free blocks, and a record of it to the `journal`; one barrier covers both. Until
-//! a `checkpoint` folds it into its object's maps, readers find it in an overlay in the `index`.
+//! a `checkpoint` folds it into the `tree`, a `reader` finds it in an overlay in the `index`.
 //! `compaction` keeps free `space` in long runs. docs/on-disk-format.md argues each crash case.
 
 mod api;
@@ -14,14 +14,18 @@ mod checkpoint;
 mod compaction;
 mod disk;
 mod format;
+#[cfg(test)]
+mod full_size;
 mod index;
 mod io;
 mod journal;
+mod pages;
 mod reader;
 mod recovery;
 mod report;
 mod space;
 mod store;
+mod tree;
 
 pub use api::*;
 pub use disk::layout::{Layout, Tuning};

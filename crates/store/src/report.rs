@@ -15,17 +15,20 @@ pub struct Stats {
     /// Those of them that have been sent to the drive.
     pub data_blocks: u64,
     pub journal_blocks: u64,
-    pub map_blocks: u64,
+    pub index_blocks: u64,
     /// Pages and superblocks.
     pub checkpoint_blocks: u64,
     pub compaction_blocks: u64,
     /// Reads accepted from the caller.
     pub reads: u64,
     pub read_blocks: u64,
+    pub read_requests: u64,
     pub write_requests: u64,
     pub barriers: u64,
     pub checkpoints: u64,
     pub journal_wraps: u64,
+    pub node_splits: u64,
+    pub node_merges: u64,
 }
 
 impl Stats {
@@ -35,7 +38,7 @@ impl Stats {
     }
 
     pub(crate) fn background_blocks(&self) -> u64 {
-        self.map_blocks + self.checkpoint_blocks + self.compaction_blocks
+        self.index_blocks + self.checkpoint_blocks + self.compaction_blocks
     }
 }
 
@@ -47,40 +50,47 @@ pub struct Activity {
     pub compaction: bool,
     /// Objects whose data compaction has moved, in a checkpoint that is not yet durable.
     pub objects_rewriting: u64,
-    /// May count an object twice while changes to it are being folded.
+    /// An estimate. It counts an object twice while changes to it wait for a checkpoint.
     pub objects: u64,
+    pub reading_index: bool,
+    pub writing_index: bool,
+    pub index_nodes: u64,
+    pub index_levels: u8,
     /// Whether journal blocks that are not yet durable reach across the end of the ring.
     pub journal_wrapping: bool,
 }
 
-/// The result of comparing every map with the free-space bitmap.
+/// The result of comparing the whole index with the free-space bitmap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Audit {
     pub objects: u64,
     pub data_blocks: u64,
-    pub map_blocks: u64,
-    /// Allocated blocks that nothing refers to, beyond what lost maps explain.
+    /// Data that has been overwritten, by entries that have yet to meet it in the index.
+    pub replaced_blocks: u64,
+    pub index_blocks: u64,
+    /// Allocated blocks that nothing refers to.
     pub leaked: u64,
-    /// Allocated blocks that only a lost map can have referred to. A running store frees them
-    /// once they could come to a thousandth of its data.
-    pub stranded: u64,
+    /// Saved sums, of the index or of one volume, that differ from what the index holds.
+    pub wrong_sums: u64,
     /// Blocks referred to more than once.
     pub doubly_used: u64,
     /// Blocks that are referred to, yet free.
     pub unallocated: u64,
-    /// Copies of the checkpoint's pages that are wrong or unreadable. The other copy still serves.
-    pub damaged_page_copies: u64,
-    /// Objects with a lost block or map.
+    /// Copies of pages and index nodes that are wrong or unreadable. The other copy still serves.
+    pub damaged_copies: u64,
+    /// Index nodes of which both copies are bad. The store fails when it needs one.
+    pub lost_nodes: u64,
+    /// Objects with a lost block.
     pub damaged: Vec<(GroupId, ObjectKey)>,
 }
 
 impl Audit {
     /// Whether the store's own bookkeeping is right. Damage is the drive's doing and does not count.
     pub fn is_sound(&self) -> bool {
-        self.leaked == 0 && self.doubly_used == 0 && self.unallocated == 0
+        self.leaked == 0 && self.doubly_used == 0 && self.unallocated == 0 && self.wrong_sums == 0
     }
 
     pub fn is_intact(&self) -> bool {
-        self.damaged.is_empty() && self.damaged_page_copies == 0
+        self.damaged.is_empty() && self.damaged_copies == 0 && self.lost_nodes == 0
     }
 }

@@ -195,8 +195,6 @@ pub struct DriveReport {
     /// New writes are being refused.
     pub full: bool,
     pub headroom: Headroom,
-    /// Trims that would add objects are being refused.
-    pub crowded: bool,
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,

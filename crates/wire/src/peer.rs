@@ -190,8 +190,6 @@ pub enum Operation {
     },
     Zero {
         extent: Extent,
-        /// What its markers take of each copy's credits.
-        room: u8,
     },
     Fence {
         volume: VolumeId,
@@ -211,8 +209,10 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// In blocks. Markers alone may still need both.
-    pub const MAPS_OF_AN_OBJECT: u64 = 2;
+    /// The credits that so many separate markers take. Each is a few bytes of a store's index.
+    pub fn credits_for_markers(markers: u64) -> u64 {
+        markers.div_ceil(8)
+    }
 
     /// How much of a copy's credits it uses.
     pub fn data_blocks(&self) -> u64 {
@@ -220,9 +220,10 @@ impl Operation {
             Self::Write { extent, .. } => extent.count.into(),
             Self::Set { blocks, .. } => {
                 let data = blocks.iter().filter(|(_, it)| matches!(it, Content::Data { .. }));
-                (data.count() as u64).max(Self::MAPS_OF_AN_OBJECT)
+                let data = data.count() as u64;
+                data.max(Self::credits_for_markers(blocks.len() as u64 - data))
             }
-            Self::Zero { room, .. } => (*room).into(),
+            Self::Zero { .. } => Self::credits_for_markers(1),
             Self::Fence { .. } | Self::Prune { .. } | Self::Nothing => 0,
         }
     }
@@ -306,10 +307,6 @@ pub struct Ack {
     /// While room is short, how many blocks of the drive's reserve one volume may have used in this
     /// group. It falls as the reserve is used, so that some is always left for other volumes.
     pub reserve_share: Option<u64>,
-    /// What is left of the drive's directory is kept for writes, so only modest trims may add objects.
-    pub is_crowded: bool,
-    /// Not even those may.
-    pub is_overcrowded: bool,
     pub room_for_fences: FenceRoom,
     /// The latest [`AppendHeader::sent`].
     pub echo: Option<u64>,

@@ -47,7 +47,7 @@ enum Action {
     /// Verify every block and the free-space accounting. Changes nothing; fails if anything is wrong.
     Check {
         path: PathBuf,
-        /// Read only the maps, not the data.
+        /// Read only the index, not the data.
         #[arg(long)]
         quick: bool,
     },
@@ -192,7 +192,7 @@ fn print_summary(summary: &Summary) {
         format_size(summary.used_bytes),
         format_size(summary.capacity_bytes)
     );
-    println!("objects   {} of at most {}", summary.objects, summary.layout.max_objects);
+    println!("objects   about {}", summary.objects);
     println!("starts    {}", summary.starts);
     let memory = summary.peak_memory_bytes.map_or("?".into(), format_size);
     println!("opened    in {:.2}s, with {memory} of memory", summary.open_seconds);
@@ -203,14 +203,15 @@ fn print_summary(summary: &Summary) {
 
 fn print_audit(audit: &Audit) {
     let size = |blocks: u64| format_size(blocks * BLOCK_BYTES as u64);
-    let (data, maps) = (size(audit.data_blocks), size(audit.map_blocks));
-    println!("{} objects, with {data} of data and {maps} of maps", audit.objects);
+    let (data, index) = (size(audit.data_blocks), size(audit.index_blocks));
+    println!("{} objects, with {data} of data and {index} of index", audit.objects);
     let findings = [
         (audit.leaked, "blocks are allocated, yet unused"),
-        (audit.stranded, "blocks belonged to maps that were lost"),
+        (audit.wrong_sums, "saved sums disagree with the index"),
+        (audit.lost_nodes, "index nodes have lost both copies"),
         (audit.doubly_used, "blocks are used twice"),
         (audit.unallocated, "blocks are used, yet free"),
-        (audit.damaged_page_copies, "copies of directory or bitmap pages are damaged"),
+        (audit.damaged_copies, "copies of index nodes or pages are damaged"),
         (audit.damaged.len() as u64, "objects are damaged"),
     ];
     for (count, finding) in findings.into_iter().filter(|(count, _)| *count > 0) {
@@ -240,7 +241,7 @@ fn print_report(report: &Report) {
         )
     };
     println!(
-        "load          writes/s  p50 µs  p99 µs p99.9 µs  max µs  CPU µs  written  (journal  maps  \
+        "load          writes/s  p50 µs  p99 µs p99.9 µs  max µs  CPU µs  written  (journal index  \
          moved)  requests"
     );
     println!("{}", timings("bare drive".into(), &report.bare_drive));
@@ -254,7 +255,7 @@ fn print_report(report: &Report) {
             timings(name, &load.timings),
             load.device_bytes_per_guest_byte,
             load.of_which_journal,
-            load.of_which_maps,
+            load.of_which_index,
             load.of_which_compaction,
             load.requests_per_write
         );

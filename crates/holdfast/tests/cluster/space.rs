@@ -7,7 +7,7 @@ use holdfast_campaign::{Cluster, PATIENCE, Spec, eventually};
 use holdfast_nbd::client::Client;
 use holdfast_nbd::{Command, Errno};
 
-use crate::support::{MIB, connect, expect_at, json, noise, save, spec};
+use crate::support::{MIB, connect, expect_at, noise, save, spec};
 
 pub const DRIVE: usize = 256 * MIB;
 
@@ -86,7 +86,7 @@ fn trim(disk: &mut Client, gibibytes: u64) -> Option<Errno> {
     })
 }
 
-/// As `mkfs` does. These drives list 3.5 GiB of objects.
+/// As `mkfs` does.
 #[test]
 fn vast_trims_over_a_snapshot_or_a_parent_leave_next_to_nothing() -> Result<()> {
     let spec = Spec { drives_per_server: 1, drive_bytes: DRIVE as u64, ..spec() };
@@ -112,9 +112,9 @@ fn vast_trims_over_a_snapshot_or_a_parent_leave_next_to_nothing() -> Result<()> 
     cluster.finish()
 }
 
-/// Over each snapshot every mebibyte with data leaves a marker, and a drive can list only so many.
+/// Over each snapshot every mebibyte with data leaves a marker, which takes only a few bytes.
 #[test]
-fn trims_that_fill_a_drive_stop_no_other_volume() -> Result<()> {
+fn trims_over_many_snapshots_stop_no_volume() -> Result<()> {
     let spec = Spec { drives_per_server: 1, drive_bytes: DRIVE as u64, ..spec() };
     let cluster = Cluster::up(spec)?;
     let mut neighbour = connect(&cluster.volume("neighbour", "--size 1G")?)?;
@@ -127,32 +127,46 @@ fn trims_that_fill_a_drive_stop_no_other_volume() -> Result<()> {
         assert!(disk.wait(PATIENCE)?.expect("a write is answered").result.is_ok());
     }
 
-    let mut refusals = Vec::new();
     for round in 0..10 {
         cluster.run(&format!("snapshot create vast@{round}"))?;
-        refusals.push(trim(&mut disk, 1));
+        assert_eq!(trim(&mut disk, 1), None);
     }
-    assert_eq!((refusals[0], refusals[9]), (None, Some(Errno::NoSpace)));
     disk.flush()?;
     expect_at(&mut neighbour, 0, &data)?;
-    eventually("status to say why", || {
-        Ok(cluster.status()?.problems.iter().any(|it| it.what.contains("Trims over")).then_some(()))
-    })?;
     assert!(!is_full(&cluster)?);
     let more = noise(3, DRIVE / 2);
     save(&mut neighbour, &more)?;
     expect_at(&mut neighbour, 0, &more)?;
+    cluster.finish()
+}
 
-    disk.disconnect();
-    cluster.run("volume detach vast")?;
-    cluster.run("volume delete vast --with-snapshots --force")?;
-    eventually("the delete to finish", || {
-        let is_purged = json(&cluster, "status")?["purging_volumes"] == 0;
-        Ok((is_purged && !is_full(&cluster)?).then_some(()))
-    })?;
-    cluster.run("snapshot create neighbour@full")?;
-    eventually("trims to be taken again", || Ok(trim(&mut neighbour, 1).is_none().then_some(())))?;
-    save(&mut neighbour, &data)?;
+/// Each block is alone in its object and layer. A directory of fixed size once ran out at 6%.
+#[test]
+fn scattered_writes_and_snapshots_fill_most_of_a_drive() -> Result<()> {
+    const ROUNDS: usize = 12;
+    const WRITES: usize = DRIVE * 7 / 10 / 4096 / ROUNDS;
+    let spec = Spec { drives_per_server: 1, drive_bytes: DRIVE as u64, ..spec() };
+    let cluster = Cluster::up(spec)?;
+    let mut neighbour = connect(&cluster.volume("neighbour", "--size 1G")?)?;
+    save(&mut neighbour, &noise(1, MIB))?;
+    let mut disk = connect(&cluster.volume("thin", "--size 500G")?)?;
+    for round in 0..ROUNDS {
+        for index in 0..WRITES {
+            let offset = (index * 131 * MIB + round * 4096) as u64;
+            disk.submit(
+                index as u64,
+                Command::Write { offset, data: noise(2, 4096).into(), fua: false },
+            );
+        }
+        for _ in 0..WRITES {
+            let answer = disk.wait(PATIENCE)?.expect("a write is answered");
+            assert!(answer.result.is_ok(), "in round {round}: {:?}", answer.result);
+        }
+        cluster.run(&format!("snapshot create thin@{round}"))?;
+    }
+    save(&mut neighbour, &noise(3, MIB))?;
+    expect_at(&mut neighbour, 0, &noise(3, MIB))?;
+    expect_at(&mut disk, 131 * MIB, &noise(2, 4096))?;
     cluster.finish()
 }
 

@@ -228,7 +228,6 @@ impl StandIn {
             used_blocks: 0,
             full: false,
             headroom: Default::default(),
-            crowded: false,
             copies: (self.routes.values())
                 .filter(|route| route.record.member(drive).is_some())
                 .map(|route| copy(drive, route))

@@ -31,12 +31,8 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
             ..row(Some(id), &record.server, &record.slot, view.condition(id), bay)
         });
     }
-    let mut crowded = Vec::new();
     for (_, report) in view.reports() {
         for bay in &report.drives {
-            if bay.crowded && !bay.full {
-                crowded.push(format!("{}:{}", report.server, bay.slot));
-            }
             let mut condition = DriveCondition::Starting;
             if let DriveState::Failed(why) = &bay.state {
                 condition = DriveCondition::Failed;
@@ -46,16 +42,6 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
                 status.drives.push(row(bay.drive, &report.server, &bay.slot, condition, Some(bay)));
             }
         }
-    }
-    if !crowded.is_empty() {
-        status.warn(
-            format!(
-                "Few more objects can be listed on {}. Trims over snapshots and parents fail there \
-                 with ENOSPC, so that writes go on.",
-                some("drive", &crowded)
-            ),
-            "Delete snapshots or volumes, or add drives.",
-        );
     }
     status.drives.sort_by_cached_key(|d| (d.rack.clone(), d.server.clone(), d.slot.clone()));
     explain(config, status);

@@ -192,7 +192,6 @@ impl Server {
             used_blocks: self.groups_on(bay.drive).map(|it| script.size(it.record.id)).sum(),
             full: bay.full,
             headroom: bay.headroom,
-            crowded: false,
             copies: (self.groups_on(bay.drive))
                 .map(|route| CopyReport {
                     group: route.record.id,

@@ -4,7 +4,8 @@
 //! never reused, so an answer that outlives its epoch finds nobody.
 
 use holdfast_block::{
-    Block, BlockSet, Content, DriveId, Epoch, GroupId, LayerId, ObjectKey, Version, VolumeId,
+    Block, BlockSet, Content, DriveId, Epoch, GroupId, LayerId, Layers, ObjectKey, Version,
+    VolumeId,
 };
 use holdfast_map::ManagerId;
 use holdfast_store::{List, Read};
@@ -34,6 +35,10 @@ pub enum Purpose {
         id: u64,
     },
     Inquiry(ManagerId, Inquiry),
+    /// Nothing but to bring a part of the index into memory, for a trim that waits.
+    Trim {
+        id: u64,
+    },
     /// This copy's side of a comparison that it started.
     OwnSide {
         id: u64,
@@ -66,8 +71,15 @@ pub struct Asker {
 }
 
 pub enum Found {
-    Blocks(Vec<Block>),
-    Objects { objects: Vec<ObjectKey>, more: bool },
+    /// `lost_in` has the layers of the blocks that are lost.
+    Blocks {
+        blocks: Vec<Block>,
+        lost_in: Layers,
+    },
+    Objects {
+        objects: Vec<ObjectKey>,
+        more: bool,
+    },
 }
 
 /// Which of the blocks `asked` for were `found` to be damaged.
@@ -112,6 +124,13 @@ impl Local {
             (self.lookups.start(group, purpose), read);
         let (object, blocks, with_data) = (extent.object, extent.blocks(), read.with_data);
         self.store.read_through(Read { token, group, object, blocks, with_data }, below);
+    }
+
+    /// Has the store read what it needs to know of the layers at and beneath `object`.
+    pub fn load_layers(&mut self, group: GroupId, object: ObjectKey, purpose: Purpose) {
+        let token = self.lookups.start(group, purpose);
+        let read = Read { token, group, object, blocks: BlockSet::ALL, with_data: false };
+        self.store.read_through(read, &Layers::up_to(object.layer));
     }
 
     pub fn list(

@@ -60,7 +60,7 @@ rare_paths! {
     LossCopiedUp "lost blocks copied into a clone",
     CatchUpPaused "catch-up paused to leave room for guests",
     MarkerSpared "trim over nothing in a higher layer",
-    MarkerRefused "trim refused to keep room for writes",
+    TrimWaitedForIndex "trim waited for the index to be read",
     WriteRefusedFull "write refused for space",
 }
 

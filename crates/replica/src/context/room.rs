@@ -15,8 +15,6 @@ use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 /// The most that one group may have on its way to this drive: 4 MiB.
 const MAX_WINDOW_BLOCKS: u64 = 1024;
-/// The store promises as if each block needed a map, kept twice, so one promised block ties up three.
-const WORST_CASE: u64 = 3;
 /// Kept for the notes that peering needs.
 const SPARE_NOTES: u64 = 32;
 /// Deleting a volume that a group has never heard of can take a note.
@@ -53,7 +51,7 @@ impl Reservations {
         }
     }
 
-    /// Sparse data and a full directory use up a drive's room before its blocks, so both count.
+    /// Sparse data and markers use up a drive's room before its blocks, so both count.
     pub fn headroom(&self, space: Space) -> Headroom {
         let above_reserve = self.spare(space).saturating_sub(reserve(space));
         let is_within = |percent_used: u64, least_room: u64| {
@@ -82,7 +80,6 @@ impl Reservations {
         }
         self.room_for(space, reserve(space)) == Room::Plenty
             && space.used < space.capacity * FULLEST_WITNESS_PERCENT / 100
-            && !space.is_crowded
     }
 
     /// Each group may add a few more after it has been told of the last room.
@@ -98,7 +95,7 @@ impl Reservations {
     /// What a group is granted unasked. Idle groups sit on theirs, so it is a small share.
     pub fn window(&self, space: Space) -> u64 {
         let above_reserve = self.spare(space).saturating_sub(reserve(space));
-        let pool = (above_reserve / 2).min(space.capacity / 16 / WORST_CASE);
+        let pool = (above_reserve / 2).min(space.capacity / 48);
         (pool / self.groups.max(1) as u64).min(MAX_WINDOW_BLOCKS)
     }
 
@@ -118,11 +115,11 @@ impl Reservations {
     }
 }
 
-/// About 2% of the drive, and always enough for one resend.
+/// Nearly 1% of the drive, and always enough for one resend.
 fn reserve(space: Space) -> u64 {
     share_for_reserve(space).max(MAX_WRITE_BLOCKS.into())
 }
 
 fn share_for_reserve(space: Space) -> u64 {
-    (space.capacity / 50 / WORST_CASE).min(1 << 16)
+    (space.capacity / 150).min(1 << 16)
 }

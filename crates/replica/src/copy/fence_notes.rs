@@ -11,7 +11,7 @@ use holdfast_store::{Change, Entry, Refusal, Store, Ticket};
 use holdfast_wire::peer::{Fence, FenceRoom, Gap, Holder};
 
 use super::notes::{self, FENCE};
-use crate::context::{Context, Rare, before_volume};
+use crate::context::{Context, Rare};
 
 const EVERY_ID: Gap = Gap { first: VolumeId(0), last: VolumeId::MAX };
 
@@ -112,7 +112,7 @@ pub fn finish_purges(store: &mut Store, group: GroupId) -> Result<(), Refusal> {
 /// What removes all that is left in a gap. Objects are sought by themselves, because a copy that
 /// was interrupted while it caught up may hold some without their fence.
 fn remains(store: &Store, group: GroupId, kept_under: VolumeId, gap: Gap) -> Vec<Change> {
-    let first_from = |id: u64| Some(store.next_object(group, before_volume(VolumeId(id)))?.volume);
+    let first_from = |id: u64| store.next_volume(group, VolumeId(id));
     let with_data =
         std::iter::successors(first_from(gap.first.0), |it| first_from(it.0.checked_add(1)?));
     let deletes = with_data

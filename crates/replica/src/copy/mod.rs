@@ -176,7 +176,8 @@ impl Roles {
             (
                 Purpose::GuestRead { id }
                 | Purpose::LayerMerger { id }
-                | Purpose::Cataloguer { id },
+                | Purpose::Cataloguer { id }
+                | Purpose::Trim { id },
                 found,
                 Role::Primary(primary),
             ) => {

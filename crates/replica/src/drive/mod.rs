@@ -229,7 +229,6 @@ impl Drive {
             used_blocks: 0,
             full: false,
             headroom: Default::default(),
-            crowded: false,
             copies: Vec::new(),
             scrubbed_round: 0,
             map_version: None,

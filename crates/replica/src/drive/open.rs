@@ -247,13 +247,8 @@ impl OpenDrive {
 
     fn handle_event(&mut self, shared: &mut Shared, event: Event) -> Result<(), Failure> {
         let (token, found) = match event {
-            Event::Read { token, blocks } => (token, Found::Blocks(blocks)),
+            Event::Read { token, blocks, lost_in } => (token, Found::Blocks { blocks, lost_in }),
             Event::Listed { token, objects, more } => (token, Found::Objects { objects, more }),
-            Event::Damaged { group, object } => {
-                self.copies
-                    .with(shared, group, |roles, _| roles.suspect_damage(object, BlockSet::ALL));
-                return Ok(());
-            }
             Event::Failed(failure) => {
                 self.withdraw(shared);
                 return Err(failure);
@@ -262,7 +257,7 @@ impl OpenDrive {
         match self.copies.local.lookups.finish(token) {
             Some((_, Purpose::Scrub)) => self.scrub.handle_found(shared, &mut self.copies, found),
             Some((group, Purpose::Inquiry(manager, inquiry))) => {
-                if let Found::Blocks(blocks) = found {
+                if let Found::Blocks { blocks, .. } = found {
                     let part = description::of_catalog(self.store(), group, &blocks);
                     shared.post.answer(manager, inquiry, Answer::Catalog(part));
                 }
@@ -331,7 +326,6 @@ impl OpenDrive {
             // The room that a large write asks for is handed back once it has been refused.
             full: local.reservations.room_for(space, MAX_WRITE_BLOCKS.into()) == Room::Full,
             headroom: local.headroom(),
-            crowded: space.is_crowded,
             copies,
             scrubbed_round: self.scrub.finished_round,
             map_version: local.map_version,

@@ -77,7 +77,7 @@ impl Scrub {
                     (objects.last().copied(), !more);
                 self.place.objects = objects.into();
             }
-            Found::Blocks(blocks) => self.handle_blocks(shared, copies, &blocks),
+            Found::Blocks { blocks, .. } => self.handle_blocks(shared, copies, &blocks),
         }
     }
 
@@ -137,7 +137,7 @@ impl Scrub {
         match self.place.extent() {
             Some(extent) => {
                 if extent.first == 0 {
-                    copies.local.store.distrust_cache(group, extent.object);
+                    copies.local.store.verify_index(group, extent.object);
                 }
                 copies.local.read(group, extent.object, extent.blocks(), true, Purpose::Scrub)
             }

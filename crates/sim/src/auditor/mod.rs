@@ -255,7 +255,8 @@ impl World<'_> {
             }
             Fact::Holds(version, _) if head < version => Err(format!("its head is {head:?}")),
             Fact::Holds(_, Some(extent))
-                if opened.has_lost(group, extent) && !self.excuses.lost_write(group) =>
+                if opened.has_lost(group, extent) != Ok(false)
+                    && !self.excuses.lost_write(group) =>
             {
                 Err("the data is lost".to_owned())
             }

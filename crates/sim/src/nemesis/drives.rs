@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use holdfast_block::DriveId;
+use holdfast_block::{DriveId, ObjectKey};
 use holdfast_drive::Drive;
 use holdfast_drive::sim::{Faults, Image};
 use holdfast_replica::{Bay, Shard};
@@ -12,6 +12,7 @@ use holdfast_store::Store;
 
 use super::{Fault, Undo};
 use crate::dice::millis;
+use crate::opened::Opened;
 use crate::trace::trace;
 use crate::world::{Core, World};
 
@@ -48,6 +49,19 @@ impl World<'_> {
     pub fn stores(&self) -> impl Iterator<Item = &Store> {
         let bays = (0..self.slots.len()).filter_map(|slot| self.bay_of(slot));
         bays.filter_map(|(shard, bay)| shard.store(bay))
+    }
+
+    /// The objects on each drive that is serving, by group and then ascending. A running store
+    /// cannot be asked, since its index is not all in memory.
+    pub fn objects_on_drives(&self) -> Vec<Vec<ObjectKey>> {
+        let is_serving =
+            |slot: &usize| self.bay_of(*slot).is_some_and(|(it, bay)| it.store(bay).is_some());
+        let objects_on = |slot: usize| {
+            let mut opened = Opened::new(&self.slots[slot].drive).ok()?;
+            let groups = opened.store.groups().into_iter();
+            Some(groups.flat_map(|group| opened.objects(group).unwrap_or_default()).collect())
+        };
+        (0..self.slots.len()).filter(is_serving).filter_map(objects_on).collect()
     }
 
     pub fn list_as_harmed(&mut self, slot: usize, drive: DriveId) {

@@ -32,16 +32,16 @@ impl World<'_> {
             if self.shelved.contains(&self.machine_of_slot(number)) {
                 continue;
             }
-            let mut opened = match Opened::new(&slot.drive) {
-                Ok(opened) => opened,
-                Err(error) => {
-                    return Err(
-                        self.failure("a drive cannot be opened", format!("slot{number}: {error}"))
-                    );
+            let read = Opened::new(&slot.drive).and_then(|mut opened| {
+                for group in opened.store.groups() {
+                    copies.insert((group, opened.store.identity().drive), opened.contents(group)?);
                 }
-            };
-            for group in opened.store.groups() {
-                copies.insert((group, opened.store.identity().drive), opened.contents(group));
+                Ok(())
+            });
+            if let Err(error) = read {
+                return Err(
+                    self.failure("a drive cannot be opened", format!("slot{number}: {error}"))
+                );
             }
         }
         let (records, mut compared, mut lost) = (self.groups(), 0, LostBlocks::new());

@@ -1,6 +1,7 @@
-//! Guests trim in more places than a drive can list, as `mkfs` does on a large volume.
+//! Guests trim in far more places than they have written, as `mkfs` does on a large volume.
 //!
-//! Invariant: a trim is refused only if it has something to hide, and then nothing else is.
+//! Invariant: a trim leaves markers only if it has something to hide, and is never refused on a
+//! drive that has room.
 
 use holdfast_checker::Request;
 
@@ -8,9 +9,10 @@ use crate::Failure;
 use crate::guest::Workload;
 use crate::world::{Role, World};
 
-/// These drives list 896 objects, so a few rounds of trims would be too many.
 const REGIONS: u64 = 300;
-const MOST_SNAPSHOTS: usize = 12;
+const SNAPSHOTS: usize = 12;
+/// On one drive, after the first rounds of trims. Markers over nothing would make many more.
+const MOST_OBJECTS: usize = 600;
 
 impl World<'_> {
     pub(super) fn discard_vastly(&mut self) -> Result<(), Failure> {
@@ -30,30 +32,36 @@ impl World<'_> {
             self.take_snapshot_of(vast)?;
         }
         self.settle_archive()?;
+        if !self.may_be_damaged(vast) {
+            self.expect_few_objects()?;
+        }
         if !self.may_be_damaged(vast) && self.dice.chance(0.5) {
-            self.trim_too_much(vast)?;
+            self.trim_over_many_snapshots(vast)?;
         }
         self.give_everything_back()
     }
 
     /// Over each new snapshot, every object that was ever written needs another marker.
-    fn trim_too_much(&mut self, vast: usize) -> Result<(), Failure> {
+    fn trim_over_many_snapshots(&mut self, vast: usize) -> Result<(), Failure> {
         self.write_here_and_there(vast, 100)?;
-        self.excuses.trims_too_much = Some(vast);
-        let mut refused_rounds = 0;
-        for _ in 0..MOST_SNAPSHOTS {
+        for _ in 0..SNAPSHOTS {
             self.take_snapshot_of(vast)?;
             self.trim_everything(vast);
             self.rush(1000)?;
             self.quiesce()?;
             self.nemesis.guests_rest = false;
-            refused_rounds += u32::from(self.tally.count("guest-error", "no-space") > 0);
-            if refused_rounds == 2 {
-                self.tally.add("judged", "others-wrote-beside-refused-trims", 1);
-                return self.settle_archive();
-            }
         }
-        Err(self.explain("no trim is ever refused", String::new()))
+        self.tally.add("judged", "trims-over-many-snapshots", 1);
+        self.settle_archive()
+    }
+
+    fn expect_few_objects(&mut self) -> Result<(), Failure> {
+        match self.objects_on_drives().iter().map(Vec::len).max() {
+            Some(objects) if objects > MOST_OBJECTS => {
+                Err(self.failure("trims leave markers over nothing", format!("{objects} objects")))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn write_here_and_there(&mut self, disk: usize, count: u64) -> Result<(), Failure> {

@@ -2,12 +2,12 @@
 //!
 //! Invariant: space is judged by what the stores hold, not by what the managers believe.
 
-use holdfast_block::{LayerId, OBJECT_BYTES, ObjectKey, VolumeId};
+use holdfast_block::VolumeId;
 use holdfast_manager::api::{Request, Response, VolumeInfo};
 
 use crate::Failure;
 use crate::guest::Backup;
-use crate::opened::Opened;
+use crate::opened::{Contents, Opened};
 use crate::world::{Role, World};
 
 /// All that was sealed, merged into one, and the layer that takes writes.
@@ -73,7 +73,7 @@ impl World<'_> {
                 self.delete_snapshot(snapshot)?;
             }
             self.settle_archive()?;
-            disks.iter().try_for_each(|&disk| self.check_layers(disk))?;
+            self.check_layers(&disks)?;
         }
         // A clone's name is later than its parent's, though a rollback may have reordered them.
         let mut disks = disks;
@@ -95,7 +95,9 @@ impl World<'_> {
         let Ok(mut opened) = Opened::new(&self.slots[slot].drive) else { return false };
         let (mut blocks, mut objects) = (0, 0);
         for group in opened.store.groups() {
-            let contents = opened.contents(group).into_keys();
+            let Ok(contents) = opened.contents(group).map(Contents::into_keys) else {
+                return false;
+            };
             let kept = contents.filter(|(object, _)| object.volume == VolumeId::CATALOG).count();
             if kept > MOST_CATALOG_BLOCKS {
                 return false;
@@ -105,17 +107,15 @@ impl World<'_> {
         (store.space().used, store.activity().objects) == (blocks, objects)
     }
 
-    fn check_layers(&self, disk: usize) -> Result<(), Failure> {
-        let info = &self.disks[disk].info;
-        for index in 0..info.size_bytes.div_ceil(OBJECT_BYTES as u64) as u32 {
-            let group = info.groups[index as usize % info.groups.len()];
-            let top = ObjectKey { volume: info.id, index, layer: LayerId(u32::MAX) };
-            for store in self.stores() {
-                let layers: Vec<_> = store.layers_at(group, top).collect();
-                if layers.len() > LAYERS_WITHOUT_SNAPSHOTS {
-                    let details = format!("object {index} of {} is in {layers:?}", info.id);
-                    return Err(self.failure("a deleted snapshot's layer remains", details));
-                }
+    fn check_layers(&self, disks: &[usize]) -> Result<(), Failure> {
+        let is_live = |volume| disks.iter().any(|&disk| self.disks[disk].info.id == volume);
+        for objects in self.objects_on_drives() {
+            let places = objects.chunk_by(|a, b| (a.volume, a.index) == (b.volume, b.index));
+            let mut places = places.filter(|layers| is_live(layers[0].volume));
+            if let Some(layers) = places.find(|layers| layers.len() > LAYERS_WITHOUT_SNAPSHOTS) {
+                return Err(
+                    self.failure("a deleted snapshot's layer remains", format!("{layers:?}"))
+                );
             }
         }
         Ok(())

@@ -1,261 +1,189 @@
-//! Brings a few objects' maps up to date: read them, apply the frozen overlay and compaction's new
-//! addresses, and write them to free blocks.
+//! A checkpoint's work on the tree: passes that fold the frozen overlay into it, and then as many
+//! passes of upkeep as there is time and room for.
 //!
-//! Invariant: a row enters the directory, and its patch leaves the overlay, in one step and only
-//! after its maps are written. A reader at any moment sees the same blocks.
+//! Invariant: entries leave the frozen overlay in the same step in which the tree that holds them
+//! is installed. A reader at any moment sees the same blocks.
 
-use bytes::Bytes;
+use std::ops::Bound::{Excluded, Unbounded};
+
 use holdfast_plant::planted;
-use zerocopy::IntoBytes;
 
-use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Map, Marker, Slot, as_map};
-use crate::disk::rows::{GRAVEYARD, MapRef, Name, ObjectRow, Row, StoredMap};
-use crate::io::{Fetched, Fetcher, Finished, Purpose, Unavailable, Want};
-use crate::space::Stream;
-use crate::store::State;
-use crate::{Event, Failure};
+use super::Progress;
+use super::pass::{Pass, Task, Upkeep};
+use crate::disk::entry::{ALL_KEYS, Entry, Key, Prefix};
+use crate::disk::rows::Usage;
+use crate::store::{Pace, State, most_nodes};
+use crate::tree::Arrival;
 
-/// Beyond this the drive, and not a sector, is at fault. It may recover, and a checkpoint that went
-/// on would turn every map it met into a lasting loss.
-const MAX_UNREADABLE_MAPS: u64 = 16;
+/// In one pass. Each rewrites the way down from the root, so fewer would waste writes, and more
+/// would make the root's visit a long turn.
+const MAX_BATCH_OBJECTS: u64 = 512;
+const MAX_BATCH_ENTRIES: usize = 4096;
+/// Gathering so many entries takes about as long as rewriting a node.
+const ENTRIES_PER_UNIT: u64 = 32;
+/// About what a pass of upkeep takes.
+const UNITS_PER_UPKEEP: u64 = 64;
 
-struct Job {
-    row: ObjectRow,
-    maps: [Source; MAPS_PER_OBJECT],
+/// Where upkeep goes on, from one checkpoint to the next. A start forgets it.
+pub struct UpkeepCursors {
+    drain: Key,
+    reap: Option<(Prefix, Key)>,
 }
 
-enum Source {
-    /// The map stays as it is.
-    Skipped,
-    /// The row says all there is to know.
-    Uniform(Slot),
-    Reading(StoredMap),
-    Read(Bytes),
-    Damaged(StoredMap),
+impl Default for UpkeepCursors {
+    fn default() -> Self {
+        Self { drain: ALL_KEYS.start, reap: None }
+    }
 }
 
-/// Works on one set of objects at a time.
 pub struct Folder {
-    fetcher: Fetcher<Vec<Job>>,
-    /// Rows whose maps are being written.
-    rows: Vec<ObjectRow>,
-    /// Those maps. They stay held until written, which keeps compaction from copying them.
-    new_maps: Vec<u64>,
-    writes_in_flight: usize,
-    /// Objects whose data compaction has moved.
-    pub objects_moved: u64,
-    pub maps_lost: u64,
-    maps_unreadable: u64,
+    /// The entries of the frozen overlay's first objects, which go into the next pass.
+    batch: Vec<Entry>,
+    batch_objects: u64,
+    pass: Option<Pass>,
+    objects_folded: u64,
+    upkeep_passes: u64,
+    max_upkeep_passes: u64,
+    /// These three leave out the running pass.
+    nodes_made: u64,
+    work_done: u64,
+    objects_moved: u64,
 }
 
 impl Folder {
-    pub fn new() -> Self {
+    pub fn new(state: &State) -> Self {
+        // A pass frees a few thousand blocks, so this bounds the memory for retired ones.
+        let checkpoint_blocks = state.superblock.layout.tuning.checkpoint_blocks;
         Self {
-            fetcher: Fetcher::new(Purpose::ReadMaps),
-            rows: Vec::new(),
-            new_maps: Vec::new(),
-            writes_in_flight: 0,
+            batch: Vec::new(),
+            batch_objects: 0,
+            pass: None,
+            objects_folded: 0,
+            upkeep_passes: 0,
+            max_upkeep_passes: (checkpoint_blocks / 256).clamp(8, 1024),
+            nodes_made: 0,
+            work_done: 0,
             objects_moved: 0,
-            maps_lost: 0,
-            maps_unreadable: 0,
         }
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.fetcher.jobs() > 0 || self.writes_in_flight > 0
+    pub fn work_done(&self) -> u64 {
+        self.work_done + self.pass.as_ref().map_or(0, |pass| pass.work_done)
     }
 
-    /// With `every_map`, also looks into the maps that the overlay does not touch.
-    pub fn start(&mut self, state: &mut State, names: &[Name], every_map: bool) {
-        let mut wants = Vec::new();
-        let index = &mut state.index;
-        let jobs = names.iter().map(|name| {
-            let row =
-                index.directory.get(*name).copied().unwrap_or_else(|| ObjectRow::empty(*name));
-            let patch = index.frozen.patches.get(name);
-            let maps = std::array::from_fn(|half| {
-                let is_patched = patch.is_some_and(|patch| patch.touches(half));
-                match row.map(half) {
-                    MapRef::Uniform(slot) if is_patched => Source::Uniform(slot),
-                    MapRef::Stored(map) if is_patched || every_map => match index.cache.get(map) {
-                        Some(cached) => Source::Read(cached.clone()),
-                        None => {
-                            wants.push(Want::map(map));
-                            Source::Reading(map)
-                        }
-                    },
-                    _ => Source::Skipped,
-                }
-            });
-            Job { row, maps }
-        });
-        let jobs = jobs.collect();
-        if let Some((jobs, fetched)) = self.fetcher.start(&mut state.io, jobs, wants) {
-            self.rewrite(state, jobs, fetched);
-        }
+    /// An estimate, from what the objects so far have taken.
+    pub fn work_left(&self, state: &State, drains: bool) -> u64 {
+        let objects = state.index.frozen.objects.len() as u64;
+        let folding = objects * (self.work_done + 1) / (self.objects_folded + 1);
+        let passes =
+            next_upkeep(state, drains).map_or(0, |_| self.max_upkeep_passes - self.upkeep_passes);
+        folding + (passes * UNITS_PER_UPKEEP).min(2 * state.index.tree.totals.nodes)
     }
 
-    pub fn finish_read(&mut self, state: &mut State, finished: Finished) {
-        let done = self.fetcher.finish(&mut state.io, &state.identity.key, finished);
-        if let Some((jobs, fetched)) = done {
-            self.rewrite(state, jobs, fetched);
-        }
+    pub fn objects_moved(&self) -> u64 {
+        self.objects_moved + self.pass.as_ref().map_or(0, |pass| pass.objects_moved.len() as u64)
     }
 
-    pub fn finish_write(&mut self, state: &mut State) {
-        self.writes_in_flight -= 1;
-        self.install_if_written(state);
+    pub fn receive(&mut self, visit: usize, arrival: &Arrival) {
+        self.pass.as_mut().expect("a pass asked for the node").receive(visit, arrival);
     }
 
-    fn rewrite(&mut self, state: &mut State, jobs: Vec<Job>, fetched: Fetched) {
-        let mut fetched = fetched.into_iter();
-        let mut writes = Vec::new();
-        for Job { mut row, maps } in jobs {
-            let name = row.key();
-            let (mut moved, mut damaged) = (false, false);
-            for (half, mut source) in maps.into_iter().enumerate() {
-                if let Source::Reading(map) = source {
-                    let read = fetched.next().expect("one outcome for each map that was read");
-                    self.maps_unreadable += u64::from(read == Err(Unavailable::Unreadable));
-                    source = read.map_or(Source::Damaged(map), Source::Read);
-                }
-                let mut map: Map = match &source {
-                    Source::Skipped | Source::Reading(_) => continue,
-                    Source::Uniform(slot) => [*slot; MAP_SLOTS],
-                    Source::Read(bytes) => *as_map(bytes),
-                    Source::Damaged(map) => std::array::from_fn(|at| match map.has(at as u16) {
-                        true => row.lost_slot(),
-                        false => Slot::absent(),
-                    }),
-                };
-                let is_lost = matches!(source, Source::Damaged(_));
-                let is_patched = apply_patch(state, name, half, &mut map);
-                let is_forwarded = forward(state, name, &mut map);
-                let is_in_the_way =
-                    row.map(half).address().is_some_and(|at| state.compactor.is_vacating(at));
-                if is_lost || is_patched || is_forwarded || is_in_the_way {
-                    // Room for every map is kept back, so only a bitmap that lies can lack it.
-                    if state.space.free() == 0 && !is_uniform(&map) {
-                        let what = "the free-space bitmap".into();
-                        return state.fail(Failure::Metadata { what });
+    pub fn step(&mut self, state: &mut State, pace: Pace) -> Progress {
+        match self.pass.as_mut().map(|pass| pass.step(state, pace.units)) {
+            Some(Progress::Done) => self.end_pass(state),
+            Some(progress) => return progress,
+            None if !state.index.frozen.objects.is_empty() => self.gather(state, pace.units),
+            None => {
+                match next_upkeep(state, pace.drains).filter(|_| self.may_do_upkeep(state, pace)) {
+                    Some(upkeep) => {
+                        self.upkeep_passes += 1;
+                        self.pass = Some(Pass::new(state, Vec::new(), Some(upkeep)));
                     }
-                    writes.extend(replace_map(state, &mut row, half, &map));
+                    None => return Progress::Done,
                 }
-                if let Some(census) = &mut state.census {
-                    census.see(&map, row.map(half).address());
-                }
-                self.maps_lost += u64::from(is_lost);
-                damaged |= is_lost;
-                moved |= is_forwarded;
             }
-            if let Some(patch) = state.index.frozen.patches.get(&name) {
-                row.raise_newest(patch.newest);
-            }
-            if damaged && name.group != GRAVEYARD {
-                state.events.push_back(Event::Damaged { group: name.group, object: name.object });
-            }
-            self.objects_moved += u64::from(moved);
-            self.rows.push(row);
         }
-        if self.maps_unreadable > MAX_UNREADABLE_MAPS {
-            state.fail(Failure::Unreadable { maps: self.maps_unreadable });
-        }
-        self.new_maps.extend(writes.iter().map(|(address, _)| *address));
-        self.writes_in_flight = state.io.write_blocks(Purpose::WriteMaps, 0, &writes);
-        self.install_if_written(state);
+        Progress::Worked
     }
 
-    fn install_if_written(&mut self, state: &mut State) {
-        if self.writes_in_flight > 0 {
-            return;
+    /// Adds objects to the batch, and starts a pass once it is full.
+    fn gather(&mut self, state: &mut State, units: u64) {
+        let State { index, space, superblock, .. } = state;
+        let after = self.batch.last().map_or(Unbounded, |entry| Excluded(entry.object));
+        let enough = self.batch.len() + (units * ENTRIES_PER_UNIT) as usize;
+        let most_objects = MAX_BATCH_OBJECTS.min(superblock.layout.tuning.checkpoint_blocks);
+        for (_, entries) in index.frozen.objects.range((after, Unbounded)) {
+            if self.batch_objects == most_objects || self.batch.len() >= MAX_BATCH_ENTRIES {
+                break;
+            } else if self.batch.len() >= enough {
+                return;
+            }
+            entries.iter().filter_map(|entry| entry.slot.address()).for_each(|at| space.claim(at));
+            self.batch.extend_from_slice(entries);
+            self.batch_objects += 1;
         }
-        self.new_maps.drain(..).for_each(|address| state.space.claim(address));
-        for row in self.rows.drain(..) {
-            let index = &mut state.index;
-            if let Some(patch) = index.frozen.patches.remove(&row.key()) {
-                index.frozen.tally.added_objects -= u64::from(patch.adds_object);
-            }
-            if row.is_empty() || row.key().group == GRAVEYARD {
-                index.directory.remove(row.key());
-            } else {
-                index.directory.put(row);
-            }
+        self.work_done += self.batch.len() as u64 / ENTRIES_PER_UNIT;
+        self.pass = Some(Pass::new(state, std::mem::take(&mut self.batch), None));
+    }
+
+    fn end_pass(&mut self, state: &mut State) {
+        (self.work_done, self.objects_moved) = (self.work_done(), self.objects_moved());
+        let pass = self.pass.take().expect("a pass is running");
+        self.nodes_made += pass.nodes_made();
+        if let Some((upkeep, reached)) = pass.install(state) {
+            note_progress(state, upkeep, reached);
+        }
+        self.objects_folded += self.batch_objects;
+        for _ in 0..std::mem::take(&mut self.batch_objects) {
+            state.index.frozen.objects.pop_first();
         }
         if planted("block-reused-early") {
             state.space.release_some(usize::MAX);
         }
     }
+
+    /// No node that this checkpoint replaces is free before it ends, and the room that is kept for
+    /// it is that of one whole tree and one more pass. A late checkpoint still does one pass, so
+    /// that no load can put upkeep off for ever.
+    fn may_do_upkeep(&self, state: &State, pace: Pace) -> bool {
+        let most = if pace.is_late { 1 } else { self.max_upkeep_passes };
+        self.upkeep_passes < most && self.nodes_made <= most_nodes(state)
+    }
 }
 
-/// True if there was anything to apply. A deleted object's patch, in effect, is to be absent.
-fn apply_patch(state: &mut State, name: Name, half: usize, map: &mut Map) -> bool {
-    let State { index, space, compactor, .. } = state;
-    let patch = index.frozen.patches.get(&name);
-    let fill = match patch {
-        Some(patch) => patch.fill(half),
-        None => (name.group == GRAVEYARD).then(Slot::absent),
-    };
-    let filled = fill.into_iter().flat_map(|slot| (0..MAP_SLOTS).map(move |at| (at, slot)));
-    let slots = patch.map_or(&[][..], |patch| patch.slots_in(half));
-    let set = slots.iter().map(|(index, slot)| (usize::from(*index) % MAP_SLOTS, *slot));
-    for (at, slot) in filled.chain(set) {
-        if let Some(old) = std::mem::replace(&mut map[at], slot).address() {
-            compactor.give_up(space, old);
+fn next_upkeep(state: &State, drains: bool) -> Option<Upkeep> {
+    let repair = state
+        .pager
+        .first_damaged()
+        .map(|(address, from)| Upkeep { task: Task::Repair { address }, from });
+    let reap = state.index.volumes.first_grave().map(|prefix| {
+        let begun = state.cursors.reap.filter(|(reaping, _)| *reaping == prefix);
+        Upkeep {
+            task: Task::Reap(prefix),
+            from: begun.map_or(prefix.keys().start, |(_, from)| from),
         }
-        if let Some(new) = slot.address() {
-            space.claim(new);
+    });
+    let drain = Upkeep { task: Task::Drain, from: state.cursors.drain };
+    let drain = (drains && !state.index.tree.is_drained()).then_some(drain);
+    let sweep = state.compactor.sweep().map(|from| Upkeep { task: Task::Sweep, from });
+    repair.or(reap).or(drain).or(sweep)
+}
+
+fn note_progress(state: &mut State, upkeep: Upkeep, reached: Key) {
+    assert!(reached > upkeep.from, "{upkeep:?} made no progress");
+    match upkeep.task {
+        Task::Repair { address } => state.pager.forget_damage(address),
+        Task::Reap(prefix) if reached < prefix.keys().end => {
+            state.cursors.reap = Some((prefix, reached));
         }
-    }
-    fill.is_some() || !slots.is_empty()
-}
-
-/// Points slots at the copies that compaction has made. True if there were any.
-fn forward(state: &mut State, name: Name, map: &mut Map) -> bool {
-    if state.compactor.sweep().is_none() {
-        return false;
-    }
-    let mut any = false;
-    for slot in map {
-        let copy = slot.address().and_then(|at| state.compactor.forward(&mut state.space, at));
-        if let Some(copy) = copy {
-            slot.move_to(copy);
-            any = true;
-            if planted("compaction-overwrites-newer") {
-                state.index.active.patches.remove(&name);
-            }
+        Task::Reap(prefix) => {
+            state.index.volumes.change_usage(prefix, |left| {
+                state.space.contradictions += left.entries;
+                Usage::default()
+            });
         }
+        Task::Drain if reached < ALL_KEYS.end => state.cursors.drain = reached,
+        Task::Drain => state.cursors.drain = ALL_KEYS.start,
+        Task::Sweep => state.compactor.swept_to(reached),
     }
-    any
-}
-
-fn is_uniform(map: &Map) -> bool {
-    map[0].marker().is_some() && map.iter().all(|slot| *slot == map[0])
-}
-
-/// Gives up a row's old map for `map`. Returns the block to write, if it needs one.
-fn replace_map(
-    state: &mut State,
-    row: &mut ObjectRow,
-    half: usize,
-    map: &Map,
-) -> Option<(u64, Bytes)> {
-    if let Some(address) = row.map(half).address() {
-        state.compactor.give_up(&mut state.space, address);
-        state.index.cache.forget(address);
-        state.stored_maps -= 1;
-    }
-    if is_uniform(map) {
-        row.set_map(half, MapRef::Uniform(map[0]));
-        return None;
-    }
-    let bytes = Bytes::copy_from_slice(map.as_bytes());
-    let checksum = state.identity.key.of_bytes(&bytes);
-    let address = state.space.allocate_one(Stream::Maps);
-    let is_present = |slot: &Slot| u128::from(slot.marker() != Some(Marker::Absent));
-    let present = map.iter().rev().fold(0, |bits, slot| bits << 1 | is_present(slot));
-    let stored = StoredMap { address, checksum, present };
-    state.index.cache.insert(stored, bytes.clone());
-    state.stored_maps += 1;
-    row.set_map(half, MapRef::Stored(stored));
-    Some((address, bytes))
 }

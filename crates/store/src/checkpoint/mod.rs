@@ -3,48 +3,37 @@
 //! Invariant: nothing that the last durable checkpoint or its journal refers to is overwritten
 //! until both copies of the new superblock are durable. The phases below are that order.
 
-mod census;
 mod fold;
 mod pages;
+mod pass;
 
-use std::ops::Bound::{Excluded, Included, Unbounded};
-
-pub use census::Census;
 use fold::Folder;
+pub use fold::UpkeepCursors;
 use holdfast_plant::planted;
 pub use pages::rewrite_page;
 
-use crate::disk::rows::{GRAVEYARD, Name, NoteKey, NoteRow, Row};
+use crate::disk::entry::Prefix;
+use crate::disk::rows::{MetadataKey, MetadataRow, VolumeRow};
 use crate::disk::superblock::{End, Superblock};
-use crate::io::{Finished, Purpose};
 use crate::journal::{BarrierNumber, Mark};
 use crate::space::Blocks;
 use crate::store::{Pace, State};
+use crate::tree::Arrival;
 
-/// Work in memory alone is this many times cheaper, for each item, than folding an object.
-const MEMORY_FACTOR: usize = 16;
-/// Deleted objects freed by one checkpoint at most, which bounds the memory for retired blocks.
-const MAX_REAPED: u64 = 16 << 10;
+/// So many rows or segments, in memory alone, take about as long as a unit of work on the tree.
+const ITEMS_PER_UNIT: u64 = 32;
+/// A page is two requests, where a node shares its requests with its neighbours.
+const UNITS_PER_PAGE: u64 = 2;
 
 #[derive(Clone, Copy, Debug)]
 enum Phase {
     /// Waits for the data before the cut to be written.
     Settle,
-    SaveNotes,
-    /// Moves deleted objects to the graveyard.
-    Bury {
-        after: Option<Name>,
-    },
-    /// Frees the blocks of some of the graveyard's objects.
-    Reap {
-        quota: u64,
-    },
-    /// Visits some more objects on behalf of compaction.
-    Sweep {
-        quota: u64,
-    },
+    SaveRows,
     Fold,
-    /// Retires the held blocks that no map will name.
+    /// Removes the rows of volumes that have nothing left in the tree.
+    RemoveVolumes,
+    /// Retires the held blocks that the tree will never name.
     Retire,
     WritePages,
     FlushPages(BarrierNumber),
@@ -71,11 +60,14 @@ enum Step {
 pub struct Checkpoint {
     phase: Phase,
     cut: Mark,
-    objects: u64,
-    notes: Vec<(NoteKey, Option<NoteRow>)>,
+    metadata: Vec<(MetadataKey, Option<MetadataRow>)>,
+    volumes: Vec<VolumeRow>,
+    empty_volumes: Vec<Prefix>,
     superblock: Superblock,
     folder: Folder,
     writes_in_flight: usize,
+    /// The units of all phases but folding, which counts its own.
+    work_done: u64,
 }
 
 impl Checkpoint {
@@ -83,40 +75,53 @@ impl Checkpoint {
     ///
     /// With `must_finish`, compaction's round ends too, however little it has to show.
     pub fn begin(state: &mut State, must_finish: bool) -> Self {
-        if Census::is_due(state) && state.compactor.sweep().is_none() {
-            Census::begin(state);
-            state.compactor.start_sweep();
-        }
-        state.compactor.begin_checkpoint(state.stored_maps, must_finish);
+        state.compactor.begin_checkpoint(state.index.tree.totals.nodes, must_finish);
         let cut = state.journal.cut(&mut state.io);
         pages::refresh_some(state);
+        let folder = Folder::new(state);
         let index = &mut state.index;
+        assert!(index.frozen.objects.is_empty(), "the last checkpoint left changes unfolded");
         index.frozen = std::mem::take(&mut index.active);
-        let notes = index.notes.cut(std::mem::take(&mut index.frozen.notes).into_iter());
         let mut superblock = state.superblock.clone();
         superblock.generation += 1;
         superblock.starts = index.starts;
         superblock.trim_journal(cut.sequence);
-        let folder = Folder::new();
-        let objects = match state.compactor.sweep() {
-            Some(_) => index.objects().min(superblock.layout.tuning.checkpoint_blocks),
-            None => index.frozen.patches.len() as u64,
-        };
-        Self { phase: Phase::Settle, cut, objects, notes, superblock, folder, writes_in_flight: 0 }
+        Self {
+            phase: Phase::Settle,
+            cut,
+            metadata: index.metadata.cut(),
+            volumes: index.volumes.cut(),
+            empty_volumes: Vec::new(),
+            superblock,
+            folder,
+            writes_in_flight: 0,
+            work_done: 0,
+        }
     }
 
     pub fn cut(&self) -> Mark {
         self.cut
     }
 
-    /// About how many objects it has to visit in all.
-    pub fn objects(&self) -> u64 {
-        self.objects
+    pub fn work_done(&self) -> u64 {
+        self.work_done + self.folder.work_done()
+    }
+
+    /// An estimate, in the units of [`Pace`].
+    pub fn work_left(&self, state: &State, drains: bool) -> u64 {
+        let rows = self.metadata.len() + self.volumes.len() + self.empty_volumes.len();
+        let items =
+            (rows + state.index.frozen.superseded.len()) as u64 + state.space.retired_segments();
+        let folding = match self.phase {
+            Phase::Settle | Phase::SaveRows | Phase::Fold => self.folder.work_left(state, drains),
+            _ => 0,
+        };
+        folding + items / ITEMS_PER_UNIT + pages::unsaved(state) * UNITS_PER_PAGE
     }
 
     /// Objects whose data has been moved, for as long as that is not durable.
     pub fn objects_rewriting(&self) -> u64 {
-        if self.will_trim() { self.folder.objects_moved } else { 0 }
+        if self.will_trim() { self.folder.objects_moved() } else { 0 }
     }
 
     /// True until it is durable and has trimmed the journal.
@@ -124,18 +129,19 @@ impl Checkpoint {
         !matches!(self.phase, Phase::AwaitReaders | Phase::Release)
     }
 
-    pub fn finish(&mut self, state: &mut State, finished: Finished) {
-        match finished.purpose {
-            Purpose::ReadMaps => self.folder.finish_read(state, finished),
-            Purpose::WriteMaps => self.folder.finish_write(state),
-            _ => self.writes_in_flight -= 1,
-        }
+    pub fn receive(&mut self, visit: usize, arrival: &Arrival) {
+        self.folder.receive(visit, arrival);
+    }
+
+    /// For a page or a superblock.
+    pub fn finish_write(&mut self) {
+        self.writes_in_flight -= 1;
     }
 
     /// Does one bounded piece of work.
     pub fn step(&mut self, state: &mut State, pace: Pace) -> Progress {
         loop {
-            if self.folder.is_busy() || self.writes_in_flight > 0 {
+            if self.writes_in_flight > 0 {
                 return Progress::Waiting;
             }
             match self.try_phase(state, pace) {
@@ -150,58 +156,51 @@ impl Checkpoint {
             true => Step::Next(phase),
             false => Step::Stop(Progress::Waiting),
         };
-        let next_unless = |worked: bool, phase| match worked {
-            true => Step::Stop(Progress::Worked),
-            false => Step::Next(phase),
-        };
-        let items = pace.objects * MEMORY_FACTOR;
-        let checkpoint_blocks = state.superblock.layout.tuning.checkpoint_blocks;
+        let items = (pace.units * ITEMS_PER_UNIT) as usize;
         match self.phase {
             Phase::Settle => {
                 let awaits_copies =
                     state.compactor.sweep().is_some() && state.compactor.is_copying();
-                next_if(state.journal.has_settled(self.cut) && !awaits_copies, Phase::SaveNotes)
+                next_if(state.journal.has_settled(self.cut) && !awaits_copies, Phase::SaveRows)
             }
-            Phase::SaveNotes => {
-                next_unless(self.save_notes(state, items), Phase::Bury { after: None })
+            Phase::SaveRows => {
+                let has_more = self.save_rows(state, items);
+                self.next_unless(has_more, pace, Phase::Fold)
             }
-            Phase::Bury { after } => {
-                let quota = (checkpoint_blocks / 8).clamp(16, MAX_REAPED);
-                next_unless(self.bury(state, after, items / 4), Phase::Reap { quota })
-            }
-            Phase::Reap { quota } => {
-                let next = Phase::Sweep { quota: checkpoint_blocks.max(64) };
-                next_unless(self.reap(state, quota, pace), next)
-            }
-            Phase::Sweep { quota } => next_unless(self.sweep(state, quota, pace), Phase::Fold),
-            Phase::Fold => next_unless(self.fold(state, pace), Phase::Retire),
-            Phase::Retire => {
-                if state.compactor.has_swept() && state.census.is_some() {
-                    self.superblock.maps_lost -= Census::judge_some(state, items * 16).unwrap_or(0);
-                    return Step::Stop(Progress::Worked);
+            Phase::Fold => match self.folder.step(state, pace) {
+                Progress::Done => {
+                    self.empty_volumes = state.index.volumes.empty_rows();
+                    Step::Next(Phase::RemoveVolumes)
                 }
-                if retire(state, items) {
-                    return Step::Stop(Progress::Worked);
-                }
-                state.reader.begin_era();
-                Step::Next(Phase::WritePages)
-            }
-            Phase::WritePages => match pages::write_some(state, pace.objects) {
-                Some(writes) => {
-                    self.writes_in_flight = writes;
-                    Step::Stop(Progress::Worked)
-                }
-                None => Step::Next(Phase::FlushPages(state.journal.barriers.request())),
+                progress => Step::Stop(progress),
             },
+            Phase::RemoveVolumes => {
+                let has_more = self.remove_volumes(state, items);
+                self.next_unless(has_more, pace, Phase::Retire)
+            }
+            Phase::Retire => {
+                let has_more = retire(state, items);
+                if !has_more {
+                    state.reader.eras.begin_next();
+                }
+                self.next_unless(has_more, pace, Phase::WritePages)
+            }
+            Phase::WritePages => {
+                match pages::write_some(state, pace.units.div_ceil(UNITS_PER_PAGE)) {
+                    Some(writes) => {
+                        self.writes_in_flight = writes;
+                        self.work_done += pace.units;
+                        Step::Stop(Progress::Worked)
+                    }
+                    None => Step::Next(Phase::FlushPages(state.journal.barriers.request())),
+                }
+            }
             Phase::FlushPages(barrier) => {
                 if !state.journal.barriers.has_completed(barrier) {
                     return Step::Stop(Progress::Waiting);
                 }
                 self.superblock.root = state.pages.root().0;
-                self.superblock.maps_lost += self.folder.maps_lost;
-                if self.superblock.maps_lost == 0 {
-                    state.censuses_in_vain = 0;
-                }
+                self.superblock.index = state.index.tree;
                 self.write_superblock(state, End::Front)
             }
             Phase::WriteSuperblock(end) => {
@@ -222,9 +221,9 @@ impl Checkpoint {
                 }
                 next_if(is_durable, Phase::AwaitReaders)
             }
-            Phase::AwaitReaders => next_if(state.reader.earlier_era_has_ended(), Phase::Release),
-            Phase::Release => match state.space.release_some(items * 4) {
-                true => Step::Stop(Progress::Worked),
+            Phase::AwaitReaders => next_if(state.reader.eras.earlier_has_ended(), Phase::Release),
+            Phase::Release => match state.space.release_some(items) {
+                true => self.next_unless(true, pace, Phase::Release),
                 false => Step::Stop(Progress::Done),
             },
         }
@@ -239,78 +238,46 @@ impl Checkpoint {
         Step::Next(Phase::WriteSuperblock(end))
     }
 
-    // Each of the following returns whether it found work, and leaves its place in `self.phase`.
+    /// Ends the step if the phase has more to do, since it has then used up the step's units.
+    fn next_unless(&mut self, has_more: bool, pace: Pace, next: Phase) -> Step {
+        if !has_more {
+            return Step::Next(next);
+        }
+        self.work_done += pace.units;
+        Step::Stop(Progress::Worked)
+    }
 
-    fn save_notes(&mut self, state: &mut State, most: usize) -> bool {
-        let rest = self.notes.len().saturating_sub(most);
-        for (key, row) in self.notes.drain(rest..).rev() {
+    /// True if there are more.
+    fn save_rows(&mut self, state: &mut State, most: usize) -> bool {
+        for (key, row) in take_last(&mut self.metadata, most) {
             match row {
-                Some(row) => state.index.notes.saved.put(row),
-                None => state.index.notes.saved.remove(key),
+                Some(row) => state.index.metadata.saved.put(row),
+                None => state.index.metadata.saved.remove(key),
             }
         }
-        rest > 0
+        take_last(&mut self.volumes, most).for_each(|row| state.index.volumes.save(row));
+        !(self.metadata.is_empty() && self.volumes.is_empty())
     }
 
-    fn bury(&mut self, state: &mut State, after: Option<Name>, most: usize) -> bool {
-        let index = &mut state.index;
-        let Some(&scope) = index.frozen.deletions.first() else { return false };
-        let from = index.directory.iter_from(after.map_or(Included(scope.first()), Excluded));
-        let rows: Vec<_> =
-            from.take_while(|row| scope.covers(row.key())).take(most).copied().collect();
-        let last_grave = index.directory.last().and_then(|row| row.key().grave_number());
-        for (grave, row) in (last_grave.map_or(0, |last| last + 1)..).zip(&rows) {
-            index.directory.remove(row.key());
-            index.directory.put(row.renamed(Name::grave(grave)));
-        }
-        let after = rows.last().map(Row::key).filter(|_| rows.len() == most);
-        if after.is_none() {
-            index.frozen.deletions.pop_first();
-        }
-        self.phase = Phase::Bury { after };
-        true
-    }
-
-    fn reap(&mut self, state: &mut State, quota: u64, pace: Pace) -> bool {
-        let graves = state.index.directory.iter_from(Included(Name::first_in(GRAVEYARD)));
-        let most = (pace.objects / 4).min(quota as usize);
-        let names: Vec<Name> = graves.map(Row::key).take(most).collect();
-        self.phase =
-            Phase::Reap { quota: if pace.is_late { 0 } else { quota - names.len() as u64 } };
-        self.folder.start(state, &names, true);
-        !names.is_empty()
-    }
-
-    fn sweep(&mut self, state: &mut State, quota: u64, pace: Pace) -> bool {
-        let Some(after) = state.compactor.sweep().filter(|_| quota > 0) else { return false };
-        let rows = state.index.directory.iter_from(after.map_or(Unbounded, Excluded));
-        let living = rows.map(Row::key).take_while(|name| name.group != GRAVEYARD);
-        let names: Vec<Name> = living.take(pace.objects).collect();
-        let Some(&last) = names.last() else {
-            if !state.index.has_graves() {
-                state.compactor.end_sweep();
+    /// True if there are more.
+    fn remove_volumes(&mut self, state: &mut State, most: usize) -> bool {
+        for prefix in take_last(&mut self.empty_volumes, most) {
+            if !state.index.has_changes_under(prefix) {
+                state.index.volumes.remove_empty(prefix);
             }
-            return false;
-        };
-        let left = quota.saturating_sub(names.len() as u64);
-        self.phase = Phase::Sweep { quota: if pace.is_late { 0 } else { left } };
-        self.folder.start(state, &names, true);
-        state.compactor.swept_through(last);
-        true
-    }
-
-    fn fold(&mut self, state: &mut State, pace: Pace) -> bool {
-        let patched = state.index.frozen.patches.keys();
-        let names: Vec<Name> = patched.take(pace.objects).copied().collect();
-        self.folder.start(state, &names, false);
-        !names.is_empty()
+        }
+        !self.empty_volumes.is_empty()
     }
 }
 
+/// True if there are more.
 fn retire(state: &mut State, most: usize) -> bool {
-    let superseded = &mut state.index.frozen.tally.superseded;
-    for address in superseded.drain(superseded.len().saturating_sub(most)..) {
-        state.space.retire_held(Blocks::one(address));
-    }
-    !superseded.is_empty() || state.compactor.retire_victims(&mut state.space, most / 4)
+    let superseded = &mut state.index.frozen.superseded;
+    take_last(superseded, most).for_each(|address| state.space.retire_held(Blocks::one(address)));
+    !superseded.is_empty() || state.compactor.retire_victims(&mut state.space, most / 8)
+}
+
+/// The last comes first.
+fn take_last<T>(items: &mut Vec<T>, most: usize) -> impl Iterator<Item = T> {
+    items.drain(items.len().saturating_sub(most)..).rev()
 }

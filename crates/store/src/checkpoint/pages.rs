@@ -1,8 +1,9 @@
 //! Writes the pages that have changed since the last checkpoint, twice each.
 //!
-//! Invariant: an index page is written after all of its children, so it has their new checksums.
+//! Invariant: a page of checksums is written after all of its children, so it has their new checksums.
 
 use crate::io::Purpose;
+use crate::space::Unsaved;
 use crate::store::State;
 
 /// Checkpoints that it takes to refresh every page once, on a drive with at least so many pages.
@@ -12,11 +13,13 @@ const REFRESH_CHECKPOINTS: u32 = 1024;
 pub fn rewrite_page(state: &mut State, page: u32) {
     let layout = &state.superblock.layout;
     if layout.bitmap_pages.contains(&page) {
-        state.space.dirty.insert(page - layout.bitmap_pages.start);
-    } else if layout.object_pages.contains(&page) {
-        state.index.directory.dirty.insert(page - layout.object_pages.start);
-    } else if layout.note_pages.contains(&page) {
-        state.index.notes.saved.dirty.insert(page - layout.note_pages.start);
+        state.space.changes.rewrite_bitmap_page(page - layout.bitmap_pages.start);
+    } else if layout.flip_pages.contains(&page) {
+        state.space.changes.rewrite_flip_page(page - layout.flip_pages.start);
+    } else if layout.volume_pages.contains(&page) {
+        state.index.volumes.saved.dirty.insert(page - layout.volume_pages.start);
+    } else if layout.metadata_pages.contains(&page) {
+        state.index.metadata.saved.dirty.insert(page - layout.metadata_pages.start);
     } else {
         state.pages.dirty.insert(page);
     }
@@ -35,8 +38,14 @@ pub fn refresh_some(state: &mut State) {
     }
 }
 
+/// About how many pages have yet to be written.
+pub fn unsaved(state: &State) -> u64 {
+    let tables = state.index.volumes.saved.dirty.len() + state.index.metadata.saved.dirty.len();
+    state.space.changes.unsaved_pages() + tables + state.pages.dirty.len()
+}
+
 /// Starts writing up to `most` pages. Returns the number of requests, or `None` if all are saved.
-pub fn write_some(state: &mut State, most: usize) -> Option<usize> {
+pub fn write_some(state: &mut State, most: u64) -> Option<usize> {
     let mut any = false;
     let mut pages = Vec::new();
     for _ in 0..most {
@@ -59,13 +68,16 @@ pub fn write_some(state: &mut State, most: usize) -> Option<usize> {
 fn next_dirty(state: &mut State) -> Option<(u32, Vec<u8>)> {
     let State { superblock, space, index, pages, .. } = state;
     let layout = &superblock.layout;
-    if let Some(page) = space.dirty.pop_first() {
-        Some((layout.bitmap_pages.start + page, space.encode_page(page)))
-    } else if let Some(page) = index.directory.dirty.pop_first() {
-        Some((layout.object_pages.start + page, index.directory.encode_page(page)))
-    } else if let Some(page) = index.notes.saved.dirty.pop_first() {
-        Some((layout.note_pages.start + page, index.notes.saved.encode_page(page)))
+    if let Some(unsaved) = space.changes.pop_unsaved() {
+        Some(match unsaved {
+            Unsaved::Bitmap(page) => (layout.bitmap_pages.start + page, space.encode_page(page)),
+            Unsaved::Flips(page, bytes) => (layout.flip_pages.start + page, bytes),
+        })
+    } else if let Some(page) = index.volumes.saved.dirty.pop_first() {
+        Some((layout.volume_pages.start + page, index.volumes.saved.encode_page(page)))
+    } else if let Some(page) = index.metadata.saved.dirty.pop_first() {
+        Some((layout.metadata_pages.start + page, index.metadata.saved.encode_page(page)))
     } else {
-        pages.dirty.pop_first().map(|page| (page, pages.encode_index(layout, page)))
+        pages.dirty.pop_first().map(|page| (page, pages.encode_checksums(layout, page)))
     }
 }

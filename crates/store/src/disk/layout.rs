@@ -9,11 +9,13 @@
 
 use std::ops::Range;
 
-use holdfast_block::BLOCK_BYTES;
+use holdfast_block::{BLOCK_BYTES, OBJECT_BLOCKS};
 use serde::Serialize;
 
-use super::map::MAP_SLOTS;
-use super::rows::{NoteRow, ObjectRow, Row};
+use super::entry::{MAX_MARKER_BYTES, MIN_DATA_BYTES};
+use super::flips::PAGES_PER_FLIP_PAGE;
+use super::node::NodeSize;
+use super::rows::{MetadataRow, Row, VolumeRow};
 use crate::OpenError;
 
 /// The unit of compaction: the blocks that one word of the bitmap describes.
@@ -27,6 +29,10 @@ pub const MIN_BLOCKS: u64 = 1024;
 const MAX_BLOCKS: u64 = 1 << 36;
 /// Below 64 MiB a drive serves tests, which want to see all background work all the time.
 const TEST_DRIVE_BLOCKS: u64 = 16 << 10;
+/// Every node has two copies, and a checkpoint writes a node's successor before the node is free.
+const BLOCKS_PER_NODE: f64 = 4.0;
+/// About the most nodes that one pass of background work rewrites.
+const PASS_NODES: u64 = 48;
 
 /// Sizes that the format chooses and records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -40,12 +46,18 @@ pub struct Tuning {
     pub free_run_blocks: u64,
     /// Compaction runs only while all background writes stay within this share of guests' writes.
     pub compaction_allowance_percent: u64,
+    /// How much of its block an index node uses. Only tests want less than all of it.
+    pub node_bytes: u64,
+    /// Memory for index nodes.
+    pub cache_bytes: u64,
 }
 
 impl Tuning {
     pub fn for_drive(blocks: u64) -> Self {
-        let checkpoint_blocks = (blocks / 50).clamp(32, (512 << 10) + blocks / 16384);
-        let compaction_segments = (blocks / 20 / SEGMENT_BLOCKS).clamp(2, 1 << 20);
+        let checkpoint_blocks = (blocks / 50).clamp(32, 256 << 10);
+        // 4% of the drive, and up to 5% of a small one, where a sweep costs the most for each round.
+        let for_compaction = (blocks / 25).max((blocks / 20).min(16 << 10));
+        let compaction_segments = (for_compaction / SEGMENT_BLOCKS).clamp(2, 1 << 20);
         let compaction_blocks = compaction_segments * SEGMENT_BLOCKS;
         Self {
             // The upper bound keeps replay within the start budget.
@@ -54,6 +66,9 @@ impl Tuning {
             compaction_blocks,
             free_run_blocks: 3 * compaction_blocks + checkpoint_blocks,
             compaction_allowance_percent: if blocks < TEST_DRIVE_BLOCKS { 1000 } else { 220 },
+            node_bytes: BLOCK_BYTES as u64,
+            // 64 MiB and 37 MB for each TB, which holds all nodes but the two lowest levels.
+            cache_bytes: (64 << 20) + blocks * 3 / 20,
         }
     }
 }
@@ -66,14 +81,15 @@ pub struct Layout {
     pub journal: Range<u64>,
     /// Whole segments.
     pub data: Range<u64>,
-    /// The directory is held in memory, and this keeps it within the RAM budget.
-    pub max_objects: u64,
-    /// Notes and heads together.
-    pub max_notes: u64,
+    /// Values and heads together. Also the most volumes with objects, counted once in each group.
+    pub max_metadata: u64,
+    #[serde(skip)]
+    pub(crate) node_size: NodeSize,
     pub(crate) bitmap_pages: Range<u32>,
-    pub(crate) object_pages: Range<u32>,
-    pub(crate) note_pages: Range<u32>,
-    /// The page tree from the bottom up: the three kinds above, then index pages, then the root.
+    pub(crate) flip_pages: Range<u32>,
+    pub(crate) volume_pages: Range<u32>,
+    pub(crate) metadata_pages: Range<u32>,
+    /// The page tree from the bottom up: the four kinds above, then pages of checksums up to one root.
     pub(crate) levels: Vec<Range<u32>>,
 }
 
@@ -89,18 +105,20 @@ impl Layout {
             && tuning.journal_blocks >= 4
             && (1..=blocks).contains(&tuning.checkpoint_blocks)
             && tuning.compaction_allowance_percent <= 1 << 20;
-        if !sensible {
-            return Err(OpenError::Unsupported { blocks });
-        }
+        let node_size = NodeSize::new(tuning.node_bytes)
+            .filter(|_| sensible)
+            .ok_or(OpenError::Unsupported { blocks })?;
 
         let fewest_rows = (blocks / 4).min(2560);
-        let max_objects = (blocks / 16).clamp(fewest_rows, (512 << 10) + blocks / 256);
-        let max_notes = (blocks / 8).clamp(fewest_rows, (blocks / 32).clamp(72 << 10, 256 << 10));
+        let max_metadata =
+            (blocks / 8).clamp(fewest_rows, (blocks / 32).clamp(72 << 10, 256 << 10));
         let after = |previous: &Range<u32>, count: u64| previous.end..previous.end + count as u32;
         let bitmap_pages = 0..blocks.div_ceil(BLOCK_BYTES as u64 * 8) as u32;
-        let object_pages = after(&bitmap_pages, ObjectRow::pages_for(max_objects));
-        let note_pages = after(&object_pages, NoteRow::pages_for(max_notes));
-        let mut level = 0..note_pages.end;
+        let flip_pages =
+            after(&bitmap_pages, bitmap_pages.len().div_ceil(PAGES_PER_FLIP_PAGE) as u64);
+        let volume_pages = after(&flip_pages, VolumeRow::pages_for(max_metadata));
+        let metadata_pages = after(&volume_pages, MetadataRow::pages_for(max_metadata));
+        let mut level = 0..metadata_pages.end;
         let mut levels = vec![level.clone()];
         while level.len() > 1 {
             level = after(&level, level.len().div_ceil(WORDS_PER_PAGE) as u64);
@@ -116,11 +134,12 @@ impl Layout {
             tuning,
             journal,
             data,
-            max_objects,
-            max_notes,
+            max_metadata,
+            node_size,
             bitmap_pages,
-            object_pages,
-            note_pages,
+            flip_pages,
+            volume_pages,
+            metadata_pages,
             levels,
         };
         let least_end = layout.data.start + layout.reserved_blocks() + SEGMENT_BLOCKS;
@@ -130,20 +149,32 @@ impl Layout {
         Ok(layout)
     }
 
-    /// The data that an empty store can take. Each map is counted twice: a checkpoint writes its
-    /// new copy before the old one is free.
+    /// The data that an empty store can take, if it is dense.
     pub fn capacity(&self) -> u64 {
         let room = self.data.end - self.data.start - self.reserved_blocks();
-        room * MAP_SLOTS as u64 / (MAP_SLOTS as u64 + 2)
+        (room as f64 / (1.0 + self.index_blocks(MIN_DATA_BYTES as u64))) as u64
+    }
+
+    /// The room to keep for so many bytes of leaves.
+    pub(crate) fn index_blocks(&self, leaf_bytes: u64) -> f64 {
+        BLOCKS_PER_NODE * self.node_size.most_nodes(leaf_bytes)
     }
 
     pub(crate) fn reserved_blocks(&self) -> u64 {
-        self.tuning.compaction_blocks + self.spare_blocks()
+        self.tuning.compaction_blocks + self.spare_blocks() + self.pass_blocks()
     }
 
-    /// Blocks that only changes without data may use, for their maps.
+    /// Room that only changes without data may use. It takes any markers of one object.
     pub(crate) fn spare_blocks(&self) -> u64 {
-        (self.blocks / 256).clamp(32, 64 << 10)
+        let one_object = u64::from(OBJECT_BLOCKS + 2) * (MAX_MARKER_BYTES as u64 + 1);
+        (self.blocks / 256).min(64 << 10).max(self.index_blocks(one_object).ceil() as u64)
+    }
+
+    /// Room for one more pass over the index, after a checkpoint has rewritten all of it. A tiny
+    /// drive's whole index is smaller than a pass.
+    fn pass_blocks(&self) -> u64 {
+        let nodes = self.node_size.most_nodes(self.blocks * MIN_DATA_BYTES as u64);
+        2 * (nodes as u64).min(PASS_NODES)
     }
 
     /// What large writes need in order to live on the segments that they free: those that one
@@ -154,16 +185,6 @@ impl Layout {
 
     pub(crate) fn serves_tests(&self) -> bool {
         self.blocks < TEST_DRIVE_BLOCKS
-    }
-
-    /// Directory rows that only changes without data may use.
-    pub(crate) fn spare_objects(&self) -> u64 {
-        (self.max_objects / 8).min(64 << 10)
-    }
-
-    /// Enough for every map of a dense drive, up to 64 MiB.
-    pub(crate) fn cached_maps(&self) -> usize {
-        (self.blocks / 100).min(16 << 10) as usize
     }
 
     pub(crate) fn pages(&self) -> u32 {

@@ -2,16 +2,28 @@
 //!
 //! Invariant: integers are little-endian, and decoding any bytes gives a value or `None`.
 
+pub mod entry;
+pub mod flips;
 pub mod journal_block;
 pub mod layout;
-pub mod map;
+pub mod node;
 pub mod record;
 pub mod rows;
+pub mod slot;
 pub mod superblock;
 
 use holdfast_block::{Epoch, Version};
+use serde::Serialize;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("writing to memory cannot fail");
+}
+
+fn encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("counting cannot fail")
+}
 
 #[derive(
     Clone,

@@ -8,8 +8,8 @@ use holdfast_block::{Checksum, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Versio
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::map::{Marker, Slot};
-use super::rows::GRAVEYARD;
+use super::entry::growth_bytes;
+use super::slot::{Marker, Slot};
 use crate::MAX_NOTE_BYTES;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -69,7 +69,7 @@ pub fn addresses(runs: &[Run]) -> impl Iterator<Item = u64> {
 
 impl Record {
     pub fn append_to(&self, frame: &mut Vec<u8>) {
-        postcard::to_io(self, frame).expect("writing to memory cannot fail");
+        super::append(self, frame);
     }
 
     /// The records of a frame, if all are well-formed.
@@ -77,8 +77,8 @@ impl Record {
         let mut records = Vec::new();
         while !frame.is_empty() {
             let (record, rest) = postcard::take_from_bytes::<Self>(frame).ok()?;
-            if let Self::Entry { group, action, .. } = &record
-                && (*group == GRAVEYARD || !action.is_well_formed())
+            if let Self::Entry { action, .. } = &record
+                && !action.is_well_formed()
             {
                 return None;
             }
@@ -99,9 +99,25 @@ impl Action {
                     && addresses(runs).take(count + 1).count() == count
             }
             Self::Zero { extent, .. } => extent.is_valid(),
-            Self::Restore { blocks, .. } => blocks.iter().all(|block| block.0 < OBJECT_BLOCKS),
+            Self::Restore { blocks, .. } => {
+                blocks.is_sorted_by(|before, after| before.0 < after.0)
+                    && blocks.iter().all(|block| block.0 < OBJECT_BLOCKS)
+            }
             Self::Note { value, .. } => value.as_ref().is_none_or(|v| v.len() <= MAX_NOTE_BYTES),
             Self::Delete { .. } | Self::DropGroup | Self::Erase { .. } => true,
+        }
+    }
+
+    /// The most that it can add to the tree's leaves. An erasure only ever takes entries away.
+    pub fn growth_bytes(&self) -> u64 {
+        match self {
+            Self::Write { extent, .. } => growth_bytes(extent.blocks(), extent.count.into(), 0),
+            Self::Zero { extent, .. } => growth_bytes(extent.blocks(), 0, 1),
+            Self::Restore { blocks, .. } => {
+                let data = blocks.iter().filter(|it| matches!(it.2, Restored::Data { .. })).count();
+                growth_bytes(blocks.iter().map(|it| it.0).collect(), data, blocks.len() - data)
+            }
+            _ => 0,
         }
     }
 

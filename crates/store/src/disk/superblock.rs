@@ -8,9 +8,10 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::layout::{Layout, SUPERBLOCK_SLOTS, Tuning};
+use super::node::{Totals, Tree};
 use crate::Identity;
 
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// Just beyond what must be zeros on a blank drive, so that a torn [`mark`] leaves it blank.
 pub const MARK_ADDRESS: u64 = 256;
 pub const MAX_SESSIONS: usize = 64;
@@ -30,12 +31,11 @@ struct Fields {
     drive: U64,
     key: [u8; 32],
     blocks: U64,
-    tuning: [U64; 5],
+    tuning: [U64; 7],
     generation: U64,
     root: U64,
     journal_start: U64,
     starts: U64,
-    maps_lost: U64,
     session_count: U32,
     sessions: [[U64; 2]; MAX_SESSIONS],
 }
@@ -57,8 +57,7 @@ pub struct Superblock {
     /// The pages hold the effect of every journal block below this, and of no other.
     pub journal_start: u64,
     pub starts: u64,
-    /// Maps that were found damaged since the last census. Each may have left its data blocks allocated.
-    pub maps_lost: u64,
+    pub index: Tree,
     /// Oldest first.
     pub sessions: Vec<Session>,
 }
@@ -121,13 +120,14 @@ impl Superblock {
                 tuning.compaction_blocks,
                 tuning.free_run_blocks,
                 tuning.compaction_allowance_percent,
+                tuning.node_bytes,
+                tuning.cache_bytes,
             ]
             .map(U64::new),
             generation: self.generation.into(),
             root: self.root.into(),
             journal_start: self.journal_start.into(),
             starts: self.starts.into(),
-            maps_lost: self.maps_lost.into(),
             session_count: (self.sessions.len() as u32).into(),
             ..Fields::new_zeroed()
         };
@@ -136,13 +136,15 @@ impl Superblock {
         }
         let mut block = [0; BLOCK_BYTES];
         fields.write_to_prefix(&mut block).expect("the fields fit a block");
+        postcard::to_slice(&self.index, &mut block[size_of::<Fields>()..]).expect("so does a root");
         let checksum = checksum_of(&block);
         block[CHECKSUM_AT].copy_from_slice(&checksum.to_le_bytes());
         block
     }
 
     pub fn decode(block: &[u8]) -> Found {
-        let Ok((fields @ Fields { magic: MAGIC, .. }, _)) = Fields::ref_from_prefix(block) else {
+        let Ok((fields @ Fields { magic: MAGIC, .. }, rest)) = Fields::ref_from_prefix(block)
+        else {
             return Found::Unrecognised;
         };
         let intact = checksum_of(block) == fields.checksum.get();
@@ -150,20 +152,21 @@ impl Superblock {
             format if format > FORMAT_VERSION || (format < FORMAT_VERSION && intact) => {
                 Found::OtherFormat { format, intact }
             }
-            FORMAT_VERSION if intact => {
-                Self::from_fields(fields).map_or(Found::Damaged, |valid| Found::Valid(valid.into()))
-            }
+            FORMAT_VERSION if intact => Self::from_fields(fields, rest)
+                .map_or(Found::Damaged, |valid| Found::Valid(valid.into())),
             _ => Found::Damaged,
         }
     }
 
-    fn from_fields(fields: &Fields) -> Option<Self> {
+    fn from_fields(fields: &Fields, rest: &[u8]) -> Option<Self> {
         let tuning = Tuning {
             journal_blocks: fields.tuning[0].get(),
             checkpoint_blocks: fields.tuning[1].get(),
             compaction_blocks: fields.tuning[2].get(),
             free_run_blocks: fields.tuning[3].get(),
             compaction_allowance_percent: fields.tuning[4].get(),
+            node_bytes: fields.tuning[5].get(),
+            cache_bytes: fields.tuning[6].get(),
         };
         let sessions = fields.sessions.get(..fields.session_count.get() as usize)?.iter();
         let superblock = Self {
@@ -177,11 +180,14 @@ impl Superblock {
             root: fields.root.get(),
             journal_start: fields.journal_start.get(),
             starts: fields.starts.get(),
-            maps_lost: fields.maps_lost.get(),
+            index: postcard::from_bytes(rest).ok()?,
             sessions: sessions.map(|[id, at]| Session { id: id.get(), first: at.get() }).collect(),
         };
-        let counters = [superblock.generation, superblock.journal_start, superblock.maps_lost];
-        counters.iter().all(|counter| *counter < MAX_COUNTER).then_some(superblock)
+        let Totals { nodes, leaf_bytes, buffered, objects } = superblock.index.totals;
+        let is_plausible = superblock.generation.max(superblock.journal_start) < MAX_COUNTER
+            && nodes <= superblock.layout.blocks
+            && leaf_bytes.max(buffered).max(objects) <= nodes * BLOCK_BYTES as u64;
+        is_plausible.then_some(superblock)
     }
 }
 

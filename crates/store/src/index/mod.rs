@@ -1,52 +1,37 @@
-//! What the store holds, as far as memory knows.
+//! What the store holds.
 //!
-//! Invariant: the present state is the directory and its maps, under the frozen overlay, under the
-//! active one. Only the running checkpoint changes the directory, and only by moving the frozen
-//! overlay into it, so when that is empty the directory is an exact cut of the journal.
+//! Invariant: the present state is the tree, under the frozen overlay, under the active one. Only
+//! the running checkpoint changes the tree, and only by moving the frozen overlay into it, so when
+//! that is empty the tree is an exact cut of the journal. Applying a change never reads the tree.
 
-mod layers;
-mod map_cache;
-mod notes;
+mod metadata;
 mod overlay;
-mod page_tree;
-mod search;
-mod table;
+mod volumes;
 
-use holdfast_block::{Extent, GroupId, Version};
-use layers::Layer;
-pub use layers::Whereabouts;
-pub use map_cache::MapCache;
-pub use notes::Notes;
-pub use overlay::{Overlay, Patch, Scope};
-pub use page_tree::{PageRef, PageSet, PageTree};
-pub use table::Table;
+use std::collections::BTreeSet;
 
-use crate::disk::map::{MAP_SLOTS, MAPS_PER_OBJECT, Marker, Slot, map_of};
+use holdfast_block::{BlockSet, Extent, GroupId, Layers, ObjectKey, Version};
+pub use metadata::Metadata;
+pub use overlay::Overlay;
+use smallvec::SmallVec;
+pub use volumes::Volumes;
+
+use crate::disk::entry::{Entry, ObjectId, Prefix};
+use crate::disk::node::Tree;
 use crate::disk::record::{Action, Record};
-use crate::disk::rows::{GRAVEYARD, Name, ObjectRow, Row};
-use overlay::Tally;
+use crate::disk::slot::{Marker, Slot};
+use crate::tree::{Lookup, entries};
 
 pub struct Index {
-    pub directory: Table<ObjectRow>,
-    /// What the running checkpoint has still to fold.
+    /// Its nodes are all on the drive, though not durable until the running checkpoint is.
+    pub tree: Tree,
+    /// What the running checkpoint has still to fold into the tree.
     pub frozen: Overlay,
     /// Everything since the newest checkpoint's cut.
     pub active: Overlay,
-    pub notes: Notes,
+    pub volumes: Volumes,
+    pub metadata: Metadata,
     pub starts: u64,
-    pub cache: MapCache,
-    /// Replay sets no room aside until its end, when it can search the directory in order.
-    pub is_replaying: bool,
-}
-
-/// Which of an object's maps a change needs a block for.
-pub type MapsNeeded = [bool; MAPS_PER_OBJECT];
-
-/// What a change would add to the store besides its data.
-#[derive(Clone, Copy, Default)]
-pub struct Growth {
-    pub objects: u64,
-    pub maps: u64,
 }
 
 impl Index {
@@ -55,160 +40,102 @@ impl Index {
             Record::Entry { group, head, action } => (*group, *head, action),
             Record::Starts(starts) => return self.starts = *starts,
         };
+        self.active.growth_bytes += action.growth_bytes();
         match action {
+            Action::Restore { blocks, .. } if blocks.is_empty() => {}
             Action::Write { extent: Extent { object, .. }, .. }
-            | Action::Restore { object, .. } => {
-                let mut needed = MapsNeeded::default();
-                action.for_each_slot(|_, index, _| needed[map_of(index)] = true);
-                if needed.contains(&true) {
-                    let (patch, tally) = self.patch(Name { group, object: *object }, needed);
-                    action.for_each_slot(|_, index, slot| tally.set(patch, index, slot));
-                }
+            | Action::Restore { object, .. } => self.set_slots(group, *object, action),
+            Action::Zero { extent, version } => {
+                let object = self.id_or_new(group, extent.object);
+                let (first, last) = (extent.first as u8, (extent.indices().end - 1) as u8);
+                let slot = Slot::marked(Marker::Zero, *version);
+                self.active.insert(&[Entry { object, first, last, slot }]);
             }
-            Action::Zero { extent, version } => self.zero(group, *extent, *version),
-            Action::Erase { object } => self.erase(Name { group, object: *object }),
-            Action::Delete { volume } => {
-                self.active.delete(Scope { group, volume: Some(*volume) });
+            Action::Erase { object } => {
+                let whole = |object| Entry { object, first: 0, last: u8::MAX, slot: Slot::ABSENT };
+                self.active.insert(self.id(group, *object).map(whole).as_slice());
             }
+            Action::Delete { volume } => self.volumes.delete(group, *volume),
             Action::Note { name, value } => {
-                self.notes.set_note(group, *name, value.as_deref());
-                self.active.notes.insert((group, Some(*name)));
-                self.active.tally.weight += 1;
+                self.metadata.set(group, *name, value.as_deref());
+                self.active.weight += 1;
             }
             Action::DropGroup => {
-                self.active.delete(Scope::whole(group));
-                let names = self.notes.among(group, 0..=u64::MAX).map(|(name, _)| Some(name));
-                self.active.notes.extend(names.chain([None]).map(|name| (group, name)));
-                self.notes.drop_group(group);
+                self.volumes.drop_group(group);
+                self.metadata.drop_group(group);
             }
         }
         if let Some(head) = head {
-            self.notes.set_head(group, head);
-            self.active.notes.insert((group, None));
+            self.metadata.set_head(group, head);
         }
     }
 
-    pub fn end_replay(&mut self) {
-        self.is_replaying = false;
-        let mut patches = std::mem::take(&mut self.active.patches);
-        for (name, patch) in &mut patches {
-            let row = self.row(*name);
-            patch.adds_object = row.is_none();
-            patch.adds_map = std::array::from_fn(|half| {
-                !patch.slots_in(half).is_empty() && !row.is_some_and(|row| row.has_stored(half))
-            });
-            self.active.tally.added_objects += u64::from(patch.adds_object);
-            self.active.tally.added_maps += patch.added_maps();
+    /// `None` if the group holds nothing of the object's volume.
+    pub fn id(&self, group: GroupId, object: ObjectKey) -> Option<ObjectId> {
+        self.volumes.prefix(group, object.volume).map(|prefix| id_under(prefix, object))
+    }
+
+    /// Starts a lookup of the blocks as they are now, in the object's layer and in `others`.
+    pub fn look_up(&self, object: ObjectId, others: &Layers, blocks: BlockSet) -> Lookup {
+        let mut lookup = Lookup::new(object, others, blocks, self.tree.root);
+        for overlay in [&self.active, &self.frozen] {
+            overlay
+                .objects
+                .range(lookup.objects())
+                .for_each(|(_, entries)| lookup.take_in(entries));
         }
-        self.active.patches = patches;
+        lookup
     }
 
-    /// The object's row, unless a pending deletion hides it.
-    pub fn row(&self, name: Name) -> Option<&ObjectRow> {
-        if self.is_deleted(name) { None } else { self.directory.get(name) }
-    }
-
-    /// The object's pending changes, newest first.
-    fn patches(&self, name: Name) -> [Option<&Patch>; 2] {
-        let frozen = self.frozen.patches.get(&name).filter(|_| !self.active.deletes(name));
-        [self.active.patches.get(&name), frozen]
-    }
-
-    /// False exactly if every block of the object is absent. Copies compare lists of their objects
-    /// to find those that were pruned, so one that was emptied block by block must not be listed.
-    pub fn may_hold(&self, name: Name) -> bool {
-        let patches = self.patches(name);
-        let is_plain = patches.iter().flatten().next().is_some_and(|newest| !newest.has_markers);
-        is_plain || !Layer::new(name.object.layer, patches, self.row(name)).is_erased()
-    }
-
-    /// What neither exists nor is already on its way to existing.
-    pub fn growth(&self, name: Name, needed: MapsNeeded) -> Growth {
-        let (row, patches) = (self.row(name), self.patches(name));
-        let has_map = |half: usize| {
-            row.is_some_and(|row| row.has_stored(half))
-                || patches.iter().flatten().any(|patch| patch.adds_map[half])
-        };
-        Growth {
-            objects: (row.is_none() && patches.iter().all(Option::is_none)).into(),
-            maps: (0..MAPS_PER_OBJECT).filter(|half| needed[*half] && !has_map(*half)).count()
-                as u64,
+    /// The first of `objects` with an entry newer than `version` in either overlay.
+    pub fn first_newer_in_overlays(
+        &self,
+        mut objects: std::ops::Range<ObjectId>,
+        version: Version,
+    ) -> Option<ObjectId> {
+        let end = objects.end;
+        let is_newer =
+            |entries: &SmallVec<[Entry; 1]>| entries.iter().any(|it| it.slot.version > version);
+        for overlay in [&self.active, &self.frozen] {
+            let first = overlay.objects.range(objects.clone()).find(|(_, it)| is_newer(it));
+            objects.end = first.map_or(objects.end, |(object, _)| *object);
         }
+        (objects.end < end).then_some(objects.end)
     }
 
-    /// Whether deleted objects still hold blocks.
-    pub fn has_graves(&self) -> bool {
-        self.directory.last().is_some_and(|row| row.key().group == GRAVEYARD)
+    /// Every group with a head, a value or a volume, ascending.
+    pub fn groups(&self) -> Vec<GroupId> {
+        let groups: BTreeSet<_> = self.metadata.groups().chain(self.volumes.groups()).collect();
+        groups.into_iter().collect()
     }
 
-    /// Directory rows in use, or set aside for the overlays.
+    /// An estimate.
     pub fn objects(&self) -> u64 {
-        self.directory.len() + self.frozen.tally.added_objects + self.active.tally.added_objects
+        self.tree.totals.objects + (self.frozen.objects.len() + self.active.objects.len()) as u64
     }
 
-    fn is_deleted(&self, name: Name) -> bool {
-        name.group == GRAVEYARD || self.active.deletes(name) || self.frozen.deletes(name)
+    /// Whether changes under `prefix` wait for the next checkpoint.
+    pub fn has_changes_under(&self, prefix: Prefix) -> bool {
+        let keys = prefix.keys();
+        self.active.objects.range(keys.start.object..keys.end.object).next().is_some()
     }
 
-    fn erase(&mut self, name: Name) {
-        if self.may_hold(name) {
-            let (patch, tally) = self.patch(name, MapsNeeded::default());
-            (0..MAPS_PER_OBJECT).for_each(|half| tally.fill(patch, half, Slot::absent()));
-        }
+    fn id_or_new(&mut self, group: GroupId, object: ObjectKey) -> ObjectId {
+        id_under(self.volumes.prefix_or_new(group, object.volume), object)
     }
 
-    fn zero(&mut self, group: GroupId, extent: Extent, version: Version) {
-        let name = Name { group, object: extent.object };
-        let (patch, tally) = self.patch(name, maps_to_zero(extent));
-        for half in 0..MAPS_PER_OBJECT {
-            let (indices, slot) = (indices_in(extent, half), Slot::marked(Marker::Zero, version));
-            if indices.len() == MAP_SLOTS {
-                tally.fill(patch, half, slot);
-            } else {
-                indices.for_each(|index| tally.set(patch, index, slot));
-            }
-        }
-    }
-
-    /// The object's active patch, with room set aside for whatever will not surely exist by the
-    /// time it is folded.
-    fn patch(&mut self, name: Name, needed: MapsNeeded) -> (&mut Patch, &mut Tally) {
-        let hidden = self.is_deleted(name);
-        let Overlay { patches, tally, .. } = &mut self.active;
-        let mut is_new = false;
-        let patch = patches.entry(name).or_insert_with(|| {
-            is_new = true;
-            Patch::default()
+    fn set_slots(&mut self, group: GroupId, object: ObjectKey, action: &Action) {
+        let (object, mut newer) = (self.id_or_new(group, object), Vec::new());
+        action.for_each_slot(|_, index, slot| {
+            entries::push(
+                &mut newer,
+                Entry { object, first: index as u8, last: index as u8, slot },
+            );
         });
-        let unsettled: MapsNeeded = std::array::from_fn(|half| {
-            needed[half] && !patch.adds_map[half] && patch.slots_in(half).is_empty()
-        });
-        if !self.is_replaying && (is_new || unsettled.contains(&true)) {
-            let may_shrink = self.frozen.patches.get(&name).is_some_and(|patch| patch.has_markers);
-            let lasting = self.directory.get(name).filter(|_| !hidden && !may_shrink);
-            if is_new && lasting.is_none() {
-                patch.adds_object = true;
-                tally.added_objects += 1;
-            }
-            for half in (0..MAPS_PER_OBJECT).filter(|half| unsettled[*half]) {
-                patch.adds_map[half] = !lasting.is_some_and(|row| row.has_stored(half));
-                tally.added_maps += u64::from(patch.adds_map[half]);
-            }
-        }
-        (patch, tally)
+        self.active.insert(&newer);
     }
 }
 
-pub fn maps_to_write(extent: Extent) -> MapsNeeded {
-    std::array::from_fn(|half| !indices_in(extent, half).is_empty())
-}
-
-/// A map that is zeroed whole needs no block.
-pub fn maps_to_zero(extent: Extent) -> MapsNeeded {
-    std::array::from_fn(|half| (1..MAP_SLOTS).contains(&indices_in(extent, half).len()))
-}
-
-fn indices_in(extent: Extent, half: usize) -> std::ops::Range<u16> {
-    let start = (half * MAP_SLOTS) as u16;
-    extent.first.max(start)..extent.indices().end.min(start + MAP_SLOTS as u16)
+pub fn id_under(prefix: Prefix, object: ObjectKey) -> ObjectId {
+    ObjectId { prefix, index: object.index, layer: object.layer }
 }

@@ -13,8 +13,9 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::{Finished, Io, MAX_REQUEST_BLOCKS, Purpose};
-use crate::disk::rows::StoredMap;
-use crate::index::PageRef;
+use crate::disk::node::NodeRef;
+use crate::disk::slot::{Slot, Value};
+use crate::pages::PageRef;
 
 /// A verdict of damage can be final, so a passing fault must not bring it about.
 const ATTEMPTS: u8 = 3;
@@ -29,8 +30,14 @@ pub struct Want {
 }
 
 impl Want {
-    pub fn map(map: StoredMap) -> Self {
-        Self { address: map.address, expect: Expect::Map(map.checksum) }
+    pub fn node(node: NodeRef, copy: usize) -> Self {
+        Self { address: node.copies[copy].get(), expect: Expect::Node(node.checksum) }
+    }
+
+    /// The data of block `index` of `object`, if its slot has any.
+    pub fn data(object: ObjectKey, index: u16, slot: Slot) -> Option<Self> {
+        let Value::Data { address, checksum } = slot.value else { return None };
+        Some(Self { address: address.get(), expect: Expect::Data { object, index, checksum } })
     }
 }
 
@@ -38,7 +45,7 @@ impl Want {
 pub enum Expect {
     /// The block is checked by whoever uses it.
     Anything,
-    Map(Checksum),
+    Node(Checksum),
     Page(PageRef),
     Data {
         object: ObjectKey,
@@ -51,7 +58,7 @@ impl Expect {
     fn is_met(self, key: &ChecksumKey, block: &[u8]) -> bool {
         match self {
             Self::Anything => true,
-            Self::Map(checksum) => key.of_bytes(block) == checksum,
+            Self::Node(checksum) => key.of_bytes(block) == checksum,
             Self::Page(page) => page.matches(key, block),
             Self::Data { object, index, checksum } => {
                 key.of_block(object, index, block) == checksum

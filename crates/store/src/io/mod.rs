@@ -23,11 +23,11 @@ pub enum Purpose {
     Barrier,
     WriteData,
     WriteJournal,
-    WriteMaps,
+    WriteNodes,
     WritePages,
     WriteMoved,
     ReadForCaller,
-    ReadMaps,
+    ReadNodes,
     ReadToMove,
     ReadForAudit,
     ReadForRecovery,
@@ -53,6 +53,7 @@ struct Pending {
 pub struct Io {
     queue: VecDeque<Request>,
     pending: slab::Slab<Pending>,
+    node_writes: usize,
     pub stats: Stats,
 }
 
@@ -66,9 +67,15 @@ impl Io {
         self.pending.is_empty()
     }
 
+    /// Requests to write nodes that have not completed.
+    pub fn node_writes(&self) -> usize {
+        self.node_writes
+    }
+
     /// A failed read is for its owner to deal with. Any other failure fails the drive.
     pub fn finish(&mut self, completion: Completion) -> Result<Finished, Failure> {
         let Pending { purpose, id, writes } = self.pending.remove(completion.tag as usize);
+        self.node_writes -= usize::from(purpose == Purpose::WriteNodes);
         match (completion.result, writes) {
             (Ok(()), _) => Ok(Finished { purpose, id, buffer: completion.buffer }),
             (Err(source), Some(block)) => Err(Failure::Write { block, source }),
@@ -83,6 +90,7 @@ impl Io {
     }
 
     pub fn read(&mut self, purpose: Purpose, id: u64, block: u64, buffer: Buffer) {
+        self.stats.read_requests += 1;
         self.stats.read_blocks += buffer.blocks() as u64;
         let operation = Operation::Read { block, buffer };
         self.push(Pending { purpose, id, writes: None }, operation);
@@ -92,11 +100,12 @@ impl Io {
         *match purpose {
             Purpose::WriteData => &mut self.stats.data_blocks,
             Purpose::WriteJournal => &mut self.stats.journal_blocks,
-            Purpose::WriteMaps => &mut self.stats.map_blocks,
+            Purpose::WriteNodes => &mut self.stats.index_blocks,
             Purpose::WriteMoved => &mut self.stats.compaction_blocks,
             _ => &mut self.stats.checkpoint_blocks,
         } += buffer.blocks() as u64;
         self.stats.write_requests += 1;
+        self.node_writes += usize::from(purpose == Purpose::WriteNodes);
         let operation = Operation::Write { block, buffer, fua: false };
         self.push(Pending { purpose, id, writes: Some(block) }, operation);
     }

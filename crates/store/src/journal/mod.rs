@@ -71,8 +71,8 @@ pub struct Journal {
     unwritten: FxHashMap<u64, Bytes>,
     /// The last block's piece, for the next block to repeat.
     previous_piece: Vec<u8>,
-    /// Whether no change is newer than the last seal or durable checkpoint.
-    is_sealed: bool,
+    /// Whether no change is newer than the last trailer or durable checkpoint.
+    has_trailer: bool,
 
     batches: VecDeque<Batch>,
     first_batch: u64,
@@ -101,7 +101,7 @@ impl Journal {
             last_batch_blocks: 0,
             unwritten: FxHashMap::default(),
             previous_piece,
-            is_sealed: end.sequence == superblock.journal_start,
+            has_trailer: end.sequence == superblock.journal_start,
             batches: VecDeque::new(),
             first_batch: 0,
             batches_writing: 0,
@@ -126,7 +126,7 @@ impl Journal {
     pub fn append(&mut self, record: &Record) -> Ticket {
         record.append_to(&mut self.records);
         self.submitted += 1;
-        self.is_sealed = false;
+        self.has_trailer = false;
         Ticket(self.submitted)
     }
 
@@ -185,12 +185,12 @@ impl Journal {
 
     /// Whether all is durable, but no journal block says so yet. Until one does, recovery would
     /// take damage to the last batch for a torn write.
-    pub fn needs_seal(&self) -> bool {
-        !self.is_sealed && self.records.is_empty() && self.barriers.durable() == self.closed
+    pub fn needs_trailer(&self) -> bool {
+        !self.has_trailer && self.records.is_empty() && self.barriers.durable() == self.closed
     }
 
-    pub fn seal(&mut self, io: &mut Io) {
-        self.is_sealed = true;
+    pub fn write_trailer(&mut self, io: &mut Io) {
+        self.has_trailer = true;
         self.close_batch(io, false);
     }
 
@@ -218,11 +218,11 @@ impl Journal {
         self.start = cut.sequence;
         self.generation = generation;
         self.sessions_full = false;
-        self.is_sealed |= cut.ticket == self.submitted;
+        self.has_trailer |= cut.ticket == self.submitted;
         while let Some(frame) = self.unsent.pop_front_if(|frame| frame.first < cut.sequence) {
             self.batch(frame.batch).records_sent = true;
-            // Only the superblock now knows of these changes. A seal will bear witness to it.
-            self.is_sealed = false;
+            // Only the superblock now knows of these changes. A trailer will bear witness to it.
+            self.has_trailer = false;
         }
         self.unsent.iter_mut().for_each(|frame| frame.throttled = false);
         self.advance_written();

@@ -18,13 +18,14 @@ use pages::{Loaded, PageLoader};
 use replay::Replay;
 use superblocks::{Newest, Search};
 
-use crate::checkpoint::rewrite_page;
+use crate::checkpoint::{UpkeepCursors, rewrite_page};
 use crate::compaction::Compactor;
 use crate::disk::superblock::{End, Superblock};
 use crate::io::{Fetched, Fetcher, Io, Purpose, Want};
 use crate::journal::Journal;
 use crate::reader::Reader;
 use crate::store::State;
+use crate::tree::Pager;
 use crate::{OpenError, OpenOptions, Store};
 
 /// Reading a few unwanted blocks is cheaper than another request.
@@ -243,7 +244,7 @@ impl Recovery {
 impl Recovered {
     fn into_store(self) -> Store {
         let Self { loaded, superblock, last_piece } = self;
-        let Loaded { index, space, pages, stored_maps, needs_checkpoint, damaged_pages } = loaded;
+        let Loaded { index, space, pages, needs_checkpoint, damaged_pages } = loaded;
         let mut state = State {
             identity: superblock.identity.clone(),
             io: Io::default(),
@@ -252,11 +253,10 @@ impl Recovered {
             space,
             pages,
             compactor: Compactor::new(superblock.layout.tuning),
-            census: None,
-            censuses_in_vain: 0,
+            cursors: UpkeepCursors::default(),
+            pager: Pager::new(&superblock.layout),
             has_failed: false,
             reader: Reader::new(),
-            stored_maps,
             events: VecDeque::new(),
             superblock,
         };

@@ -8,22 +8,25 @@ use std::ops::Range;
 
 use super::Need;
 use crate::disk::layout::WORDS_PER_PAGE;
-use crate::disk::rows::{NoteRow, ObjectRow, Row};
+use crate::disk::rows::{MetadataRow, VolumeRow};
 use crate::disk::superblock::Superblock;
-use crate::index::{Index, MapCache, Notes, Overlay, PageRef, PageTree, Table};
+use crate::index::{Index, Metadata, Overlay, Volumes};
 use crate::io::{Expect, Fetched, Want};
-use crate::space::Allocator;
+use crate::pages::{PageRef, PageTree, Table};
+use crate::space::{Allocator, BitmapChanges};
 use crate::{Failure, OpenError};
 
 /// Read at a time.
 const WINDOW_PAGES: usize = 2048;
+const BITMAP: &str = "the free-space bitmap";
+const VOLUMES: &str = "the table of volumes";
+const METADATA: &str = "the groups' metadata";
 
 /// A store's state as of a checkpoint, and then as replay advances it.
 pub struct Loaded {
     pub index: Index,
     pub space: Allocator,
     pub pages: PageTree,
-    pub stored_maps: u64,
     pub needs_checkpoint: bool,
     /// Pages whose first copy was bad.
     pub damaged_pages: Vec<u32>,
@@ -38,9 +41,9 @@ pub struct PageLoader {
     reading: VecDeque<(Vec<u32>, u64)>,
     damaged: Vec<u32>,
     bitmap: Vec<u64>,
-    directory: Table<ObjectRow>,
-    notes: Table<NoteRow>,
-    stored_maps: u64,
+    changes: BitmapChanges,
+    volumes: Table<VolumeRow>,
+    metadata: Table<MetadataRow>,
 }
 
 impl PageLoader {
@@ -52,9 +55,9 @@ impl PageLoader {
             reading: VecDeque::new(),
             damaged: Vec::new(),
             bitmap: vec![0; layout.bitmap_pages.len() * WORDS_PER_PAGE],
-            directory: Table::new(layout.object_pages.len()),
-            notes: Table::new(layout.note_pages.len()),
-            stored_maps: 0,
+            changes: BitmapChanges::new(layout),
+            volumes: Table::new(layout.volume_pages.len()),
+            metadata: Table::new(layout.metadata_pages.len()),
             superblock,
         }
     }
@@ -91,28 +94,27 @@ impl PageLoader {
 
     pub fn finish(self) -> Result<(Superblock, Loaded), OpenError> {
         let layout = &self.superblock.layout;
-        let last_grave = self.directory.last().and_then(|row| row.key().grave_number());
-        let fits = self.directory.len() <= layout.max_objects
-            && self.notes.len() <= layout.max_notes
-            && last_grave < Some(u64::MAX / 2);
-        if !(fits && self.directory.is_well_formed() && self.notes.is_well_formed()) {
-            return Err(Failure::Metadata { what: "the directory".into() }.into());
+        let malformed = |what: &str| OpenError::from(Failure::Metadata { what: what.into() });
+        let volumes = Some(self.volumes)
+            .filter(|table| table.len() <= layout.max_metadata && table.is_well_formed())
+            .and_then(|table| Volumes::new(table, layout.blocks))
+            .ok_or_else(|| malformed(VOLUMES))?;
+        if self.metadata.len() > layout.max_metadata || !self.metadata.is_well_formed() {
+            return Err(malformed(METADATA));
         }
-        let space = Allocator::new(layout, self.bitmap);
+        let space = Allocator::new(layout, self.bitmap, self.changes);
         let index = Index {
-            directory: self.directory,
+            tree: self.superblock.index,
             frozen: Overlay::default(),
             active: Overlay::default(),
-            notes: Notes::new(self.notes),
-            is_replaying: true,
+            volumes,
+            metadata: Metadata::new(self.metadata),
             starts: self.superblock.starts,
-            cache: MapCache::new(layout.cached_maps()),
         };
         let loaded = Loaded {
             index,
             space,
             pages: self.tree,
-            stored_maps: self.stored_maps,
             needs_checkpoint: !self.damaged.is_empty(),
             damaged_pages: self.damaged,
         };
@@ -138,13 +140,14 @@ impl PageLoader {
             for (word, bytes) in words.iter_mut().zip(bytes.as_chunks().0) {
                 *word = u64::from_le_bytes(*bytes);
             }
-        } else if layout.object_pages.contains(&page) {
-            let rows = self.directory.load_page(page - layout.object_pages.start, bytes)?;
-            self.stored_maps += rows.iter().map(ObjectRow::stored_maps).sum::<u64>();
-        } else if layout.note_pages.contains(&page) {
-            self.notes.load_page(page - layout.note_pages.start, bytes)?;
+        } else if layout.flip_pages.contains(&page) {
+            self.changes.load(page - layout.flip_pages.start, bytes)?;
+        } else if layout.volume_pages.contains(&page) {
+            self.volumes.load_page(page - layout.volume_pages.start, bytes)?;
+        } else if layout.metadata_pages.contains(&page) {
+            self.metadata.load_page(page - layout.metadata_pages.start, bytes)?;
         } else {
-            self.tree.load_index(layout, page, bytes);
+            self.tree.load_checksums(layout, page, bytes);
         }
         Some(())
     }
@@ -152,12 +155,14 @@ impl PageLoader {
     fn lost(&self, page: u32) -> OpenError {
         let layout = &self.superblock.layout;
         let kinds = [
-            (&layout.bitmap_pages, "the free-space bitmap"),
-            (&layout.object_pages, "the directory"),
-            (&layout.note_pages, "the notes"),
+            (&layout.bitmap_pages, BITMAP),
+            (&layout.flip_pages, BITMAP),
+            (&layout.volume_pages, VOLUMES),
+            (&layout.metadata_pages, METADATA),
         ];
         let kind = kinds.into_iter().find(|(pages, _)| pages.contains(&page));
-        let what = format!("page {page}, of {}", kind.map_or("the page index", |(_, name)| name));
+        let what =
+            format!("page {page}, of {}", kind.map_or("the pages' checksums", |(_, name)| name));
         Failure::Metadata { what }.into()
     }
 }

@@ -17,7 +17,6 @@ use crate::disk::journal_block::{JournalBlock, Piece};
 use crate::disk::record::Record;
 use crate::disk::superblock::{End, MAX_SESSIONS, Session, Superblock};
 use crate::io::{Expect, Fetched, Io, Purpose, Unavailable, Want};
-use crate::reader::want_data;
 use crate::{Failure, OpenError, OpenOptions};
 
 /// Read at a time. The scan ends after this many blocks that are not the journal's, so a damaged
@@ -144,7 +143,6 @@ impl Replay {
         for (sequence, block) in self.rebuilt.into_iter().filter(|(sequence, _)| *sequence < end) {
             io.write(Purpose::WriteJournal, 0, superblock.layout.journal_address(sequence), block);
         }
-        loaded.index.end_replay();
         if self.history_lost {
             loaded.index.starts = 0;
         }
@@ -247,7 +245,7 @@ impl Replay {
             index.apply(record);
             *needs_checkpoint = true;
         }
-        if !is_sound {
+        if !is_sound || index.volumes.count() > self.superblock.layout.max_metadata {
             return Err(self.nonsense(frame.first));
         }
         (self.end, self.last_piece) = (frame.end, frame.last_piece);
@@ -273,7 +271,7 @@ fn data_of(frame: &Frame) -> Vec<Want> {
     for record in &frame.records {
         if let Record::Entry { action, .. } = record {
             action.for_each_slot(|object, index, slot| {
-                wants.extend(slot.address().map(|at| want_data(object, index, at, slot)));
+                wants.extend(Want::data(object, index, slot));
             });
         }
     }

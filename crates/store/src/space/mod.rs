@@ -7,23 +7,28 @@
 //! free ─allocate─▶ held ─claim─▶ referenced ─retire─▶ retired ─release─▶ free
 //! ```
 //!
-//! A checkpoint saves only the referenced blocks: those that its maps name. Replay holds the rest
+//! A checkpoint saves only the referenced blocks: those that its index names. Replay holds the rest
 //! again, so no crash can leak a block.
 
+mod changes;
 mod holes;
 mod placement;
 mod sparse_bits;
 
+use std::ops::RangeInclusive;
+
+pub use changes::{BitmapChanges, Unsaved};
 use holdfast_block::BLOCK_BYTES;
-use holes::{Holes, runs_of};
+use holes::{EMPTY, Holes, runs_of};
 pub use placement::{LARGE_WRITE_BLOCKS, Stream};
 use placement::{Placement, STREAMS};
 use sparse_bits::SparseBits;
 
 use crate::disk::layout::{Layout, SEGMENT_BLOCKS, WORDS_PER_PAGE};
-use crate::index::PageSet;
 
 const ALL_FREE: u32 = SEGMENT_BLOCKS as u32;
+/// Damage comes in clusters, so a node's copies are kept an eighth of the drive apart if they can be.
+const LEAST_SHARE_APART: usize = 8;
 
 /// Some blocks of one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,15 +74,15 @@ pub struct Allocator {
     holes: Holes,
     placement: Placement,
     cursors: [Cursor; STREAMS],
-    /// Bitmap pages whose referenced blocks have changed.
-    pub dirty: PageSet,
-    /// Blocks that a map named although they were not allocated.
+    pub changes: BitmapChanges,
+    /// Blocks on which the index and the bitmap were found to disagree.
     pub contradictions: u64,
 }
 
 impl Allocator {
-    /// `referenced` has a word for every segment that the bitmap pages describe.
-    pub fn new(layout: &Layout, mut referenced: Vec<u64>) -> Self {
+    /// `referenced` has a word for every segment that the bitmap pages describe, as they have it.
+    pub fn new(layout: &Layout, mut referenced: Vec<u64>, changes: BitmapChanges) -> Self {
+        changes.apply_to(&mut referenced);
         let segment_at = |address| (address / SEGMENT_BLOCKS) as usize;
         let segments = segment_at(layout.data.start)..segment_at(layout.data.end);
         referenced[..segments.start].fill(u64::MAX);
@@ -98,7 +103,7 @@ impl Allocator {
             by_free,
             holes,
             cursors: Default::default(),
-            dirty: PageSet::default(),
+            changes,
             contradictions: 0,
         }
     }
@@ -163,23 +168,25 @@ impl Allocator {
         is_free
     }
 
-    /// Notes that a map now names a held block.
+    /// Notes that the index now names a held block.
     pub fn claim(&mut self, address: u64) {
         let block = Blocks::one(address);
         assert!(self.held.remove(block) != 0, "block {address} was claimed without being held");
-        self.dirty.insert((block.segment / WORDS_PER_PAGE) as u32);
+        self.changes.flip(block);
     }
 
-    /// Notes that no map names these blocks any longer, and holds them.
-    pub fn unclaim(&mut self, blocks: Blocks) {
-        self.held.insert(blocks);
-        self.dirty.insert((blocks.segment / WORDS_PER_PAGE) as u32);
+    /// Notes that the index no longer names a referenced block, and holds it.
+    pub fn unclaim(&mut self, block: Blocks) {
+        assert!(self.is_referenced(block), "{block:?} was given up without being referenced");
+        self.held.insert(block);
+        self.changes.flip(block);
     }
 
     /// Gives up a referenced block.
     pub fn retire(&mut self, block: Blocks) {
+        assert!(self.is_referenced(block), "{block:?} was retired without being referenced");
         self.retired.insert(block);
-        self.dirty.insert((block.segment / WORDS_PER_PAGE) as u32);
+        self.changes.flip(block);
     }
 
     /// Gives up those of `blocks` that are held.
@@ -188,7 +195,11 @@ impl Allocator {
         self.retired.insert(Blocks { mask, ..blocks });
     }
 
-    /// The blocks of a segment that maps name.
+    pub fn is_referenced(&self, blocks: Blocks) -> bool {
+        self.referenced(blocks.segment) & blocks.mask == blocks.mask
+    }
+
+    /// The blocks of a segment that the index names.
     pub fn referenced(&self, segment: usize) -> u64 {
         if !self.segments.contains(&segment) {
             return 0;
@@ -205,6 +216,10 @@ impl Allocator {
         let retired = self.retired.remove(Blocks { segment, mask: u64::MAX });
         self.hold(Blocks { segment, mask: !self.busy[segment] | retired });
         true
+    }
+
+    pub fn retired_segments(&self) -> u64 {
+        self.retired.segments()
     }
 
     /// Frees the retired blocks of about `segments` segments. True if there may be more.
@@ -271,6 +286,27 @@ impl Allocator {
         }
     }
 
+    fn listed_free(&self, segment: usize) -> u64 {
+        if self.is_being_filled(segment) { 0 } else { !self.busy[segment] }
+    }
+
+    /// Another segment and its classes, if `segment` is too near to where the stream's twin writes.
+    fn away_from_twin(
+        &self,
+        stream: Stream,
+        segment: usize,
+        classes: &RangeInclusive<usize>,
+    ) -> Option<(usize, RangeInclusive<usize>)> {
+        let twin = self.cursors[stream.twin()? as usize].search_from;
+        let is_near = |at: usize| at.abs_diff(twin) < self.segments.len() / LEAST_SHARE_APART;
+        let opposite = (twin + self.segments.len() / 2) % self.segments.end;
+        let choices = [classes.clone(), EMPTY..=EMPTY].into_iter().filter(|_| is_near(segment));
+        choices
+            .filter(|classes| self.holes.count(classes.clone()) > 0)
+            .map(|it| (self.holes.next(opposite, it.clone(), |at| self.listed_free(at)), it))
+            .find(|(segment, _)| !is_near(*segment))
+    }
+
     /// Gives a stream new holes to fill.
     fn move_on(&mut self, stream: Stream) -> Blocks {
         self.leave_segment(stream as usize);
@@ -278,12 +314,11 @@ impl Allocator {
             (0..STREAMS).for_each(|other| self.leave_segment(other));
             self.placement.classes(stream, &self.holes).expect("some block is free")
         });
-        let listed_free = |at| if self.is_being_filled(at) { 0 } else { !self.busy[at] };
         let from = self.cursors[stream as usize].search_from;
-        let segment = self.holes.next(from, classes.clone(), listed_free);
-        // Shorter holes are left to grow, as their neighbours die. Maps leave none, or lasting data
-        // would settle among them, in segments that otherwise empty at every checkpoint.
-        let least = if stream == Stream::Maps { 0 } else { *classes.start() };
+        let segment = self.holes.next(from, classes.clone(), |at| self.listed_free(at));
+        let (segment, classes) =
+            self.away_from_twin(stream, segment, &classes).unwrap_or((segment, classes));
+        let least = stream.least_class(*classes.start());
         let chosen = Blocks { segment, mask: runs_of(!self.busy[segment], least) };
         self.holes.unlist(segment, !self.busy[segment]);
         self.cursors[stream as usize] = Cursor { filling: Some(chosen), search_from: segment + 1 };

@@ -20,7 +20,9 @@ pub const LARGE_WRITE_BLOCKS: u64 = 16;
 pub enum Stream {
     /// They are likely to be read, and overwritten, in one piece too.
     Large,
-    Maps,
+    /// The index's nodes, and their second copies.
+    Nodes,
+    NodeCopies,
     /// Small writes that share their batch, and so would gain by sharing a request.
     Crowd,
     /// A block that is a batch by itself, so that the smallest hole serves it as well as any.
@@ -29,11 +31,29 @@ pub enum Stream {
     Moved,
 }
 
-pub const STREAMS: usize = 5;
+pub const STREAMS: usize = 6;
+
+impl Stream {
+    /// The stream that writes the same bytes as this one, and so should write them elsewhere.
+    pub fn twin(self) -> Option<Self> {
+        match self {
+            Self::Nodes => Some(Self::NodeCopies),
+            Self::NodeCopies => Some(Self::Nodes),
+            _ => None,
+        }
+    }
+
+    /// The shortest holes to fill in a segment that was chosen for those of `class`. Shorter ones
+    /// are left to grow as their neighbours die. Beside a long run nodes leave none, or lasting
+    /// data would settle among them, in segments that otherwise empty by themselves.
+    pub fn least_class(self, class: usize) -> usize {
+        if self.twin().is_some() && class >= LONG { 0 } else { class }
+    }
+}
 
 pub struct Placement {
     segments: u64,
-    /// Segments with long runs that small writes leave to large ones and to maps.
+    /// Segments with long runs that small writes and the index leave to large writes.
     kept: u64,
 }
 
@@ -54,8 +74,12 @@ impl Placement {
         let (empty, long) = (|| at_least(1, EMPTY..=EMPTY), || at_least(1, LONG..=EMPTY - 1));
         let preferred = match stream {
             Stream::Large => empty().or_else(long).or_else(|| longest_runs_to(LONG - 1)),
-            Stream::Crowd if holes.count(LONG..=EMPTY) <= self.kept => longest_runs_to(LONG - 1),
-            Stream::Maps | Stream::Crowd => {
+            Stream::Nodes | Stream::NodeCopies | Stream::Crowd
+                if holes.count(LONG..=EMPTY) <= self.kept =>
+            {
+                longest_runs_to(LONG - 1)
+            }
+            Stream::Nodes | Stream::NodeCopies | Stream::Crowd => {
                 long().or_else(empty).or_else(|| longest_runs_to(LONG - 1))
             }
             Stream::Lone | Stream::Moved => None,

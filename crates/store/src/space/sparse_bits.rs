@@ -5,17 +5,23 @@
 
 use super::Blocks;
 use crate::disk::layout::WORDS_PER_PAGE;
-use crate::index::PageSet;
+use crate::pages::PageSet;
 
 pub struct SparseBits {
     pages: Vec<Vec<Blocks>>,
     /// Includes every page that is not empty.
     touched: PageSet,
+    segments: u64,
 }
 
 impl SparseBits {
     pub fn new(pages: usize) -> Self {
-        Self { pages: vec![Vec::new(); pages], touched: PageSet::default() }
+        Self { pages: vec![Vec::new(); pages], touched: PageSet::default(), segments: 0 }
+    }
+
+    /// How many have a block in the set.
+    pub fn segments(&self) -> u64 {
+        self.segments
     }
 
     pub fn get(&self, segment: usize) -> u64 {
@@ -31,6 +37,7 @@ impl SparseBits {
             Err(_) if blocks.mask == 0 => {}
             Err(at) => {
                 page.insert(at, blocks);
+                self.segments += 1;
                 self.touched.insert(number as u32);
             }
         }
@@ -44,6 +51,7 @@ impl SparseBits {
         page[at].mask &= !removed;
         if page[at].mask == 0 {
             page.remove(at);
+            self.segments -= 1;
             if page.is_empty() {
                 *page = Vec::new();
             }
@@ -60,6 +68,7 @@ impl SparseBits {
         std::iter::from_fn(|| self.touched.pop_first())
             .map(|page| std::mem::take(&mut self.pages[page as usize]))
             .find(|page| !page.is_empty())
+            .inspect(|page| self.segments -= page.len() as u64)
     }
 }
 

@@ -1,4 +1,4 @@
-//! When to checkpoint, compact and seal, and how fast.
+//! When to checkpoint, compact and write a trailer, and how fast.
 //!
 //! Invariant: one poll does at most one bounded step of each job. Every job is set off by a change
 //! and ends, so a store that is left alone goes quiet.
@@ -9,17 +9,21 @@ use holdfast_block::Time;
 
 use super::checkpoint_pace::{CheckpointPace, is_late};
 use super::compaction_pace::CompactionPace;
-use super::{Room, State};
+use super::{Pace, Room, State};
 use crate::Audit;
 use crate::audit::Auditor;
-use crate::checkpoint::{Census, Checkpoint, Progress};
+use crate::checkpoint::{Checkpoint, Progress};
 use crate::io::{Finished, Purpose};
+use crate::tree::Arrival;
 
 /// Without a change for this long, background work has the drive to itself.
 const LULL: Duration = Duration::from_millis(20);
-/// Long enough that a busy database's next commit does the sealing for nothing.
-const SEAL_AFTER: Duration = Duration::from_millis(100);
+/// Long enough that a busy database's next commit makes a trailer needless.
+const TRAILER_AFTER: Duration = Duration::from_millis(100);
 const CHECKPOINT_AFTER: Duration = Duration::from_millis(500);
+/// An idle store drains its tree if the buffers hold at most this many entries. A larger tree would
+/// be rewritten nearly whole, again and again, for space that nobody is waiting for.
+const MAX_DRAINED_AT_REST: u64 = 1 << 20;
 
 /// Whether a job may go on, and with how much.
 pub enum Turn<T> {
@@ -83,9 +87,9 @@ impl Background {
         }
     }
 
-    pub fn audited_objects(&self) -> u64 {
+    pub fn audited_nodes(&self) -> u64 {
         match &self.audit {
-            Auditing::Running(auditor) => auditor.objects_seen(),
+            Auditing::Running(auditor) => auditor.nodes_seen(),
             _ => 0,
         }
     }
@@ -106,7 +110,7 @@ impl Background {
     pub fn must_throttle(&self, state: &State) -> bool {
         let due = state.superblock.layout.tuning.checkpoint_blocks;
         self.checkpoint.as_ref().is_some_and(Checkpoint::will_trim)
-            && state.index.active.tally.weight > due + (due / 2).max(due.min(128 << 10)).max(4096)
+            && state.index.active.weight > due + (due / 2).max(due.min(128 << 10)).max(4096)
     }
 
     pub fn finish(&mut self, state: &mut State, finished: Finished) {
@@ -117,31 +121,39 @@ impl Background {
             (Purpose::ReadForAudit, Auditing::Running(auditor), _) => {
                 auditor.finish(state, finished)
             }
-            (_, _, Some(checkpoint)) => checkpoint.finish(state, finished),
+            (Purpose::WriteNodes, ..) => {}
+            (Purpose::WritePages, _, Some(checkpoint)) => checkpoint.finish_write(),
             (purpose, ..) => unreachable!("nothing waits for a request to {purpose:?}"),
         }
     }
 
-    pub fn poll(&mut self, now: Time, state: &mut State, room: &mut Room) {
+    pub fn receive(&mut self, visit: usize, arrival: &Arrival) {
+        self.checkpoint.as_mut().expect("a checkpoint asked for the node").receive(visit, arrival);
+    }
+
+    /// True if a checkpoint took a step. It has then asked to be polled again at once.
+    pub fn poll(&mut self, now: Time, state: &mut State, room: &mut Room) -> bool {
         self.wake_at = None;
         let submitted = state.journal.submitted();
         let changed_at = match self.last_change {
             Some((seen, at)) if seen == submitted => at,
             _ => self.last_change.insert((submitted, now)).1,
         };
-        if state.journal.needs_seal() && self.is_due(now, changed_at + SEAL_AFTER) {
-            state.journal.seal(&mut state.io);
+        if state.journal.needs_trailer() && self.is_due(now, changed_at + TRAILER_AFTER) {
+            state.journal.write_trailer(&mut state.io);
         }
         if self.poll_audit(now, state) {
-            return;
+            return false;
         }
         let is_short = room.is_short(state);
+        let drains_at_rest = state.index.tree.totals.buffered <= MAX_DRAINED_AT_REST;
         if self.checkpoint.is_none() {
             // A sweep costs the same however few segments it frees, so a round fills up first.
             let wants_to_copy = has_copying_to_do(state);
             let has_work = submitted > self.cut_ticket
                 || state.journal.end() > self.cut_sequence
-                || state.compactor.is_active() && !wants_to_copy;
+                || state.compactor.is_active() && !wants_to_copy
+                || drains_at_rest && !state.index.tree.is_drained();
             let must_finish = matches!(self.audit, Auditing::Requested { .. })
                 || is_short && could_reclaim(state)
                 || has_work && self.is_due(now, changed_at + CHECKPOINT_AFTER);
@@ -149,46 +161,59 @@ impl Background {
                 let checkpoint = self.checkpoint.insert(Checkpoint::begin(state, must_finish));
                 (self.cut_sequence, self.cut_ticket) = (checkpoint.cut().sequence, submitted);
                 self.checkpoint_requested = false;
-                self.checkpoint_pace.took_turn(now, state);
+                self.checkpoint_pace = CheckpointPace::begin(now, state);
             }
         }
         let hurries = now - changed_at >= LULL || is_short;
-        self.step_checkpoint(now, state, room, hurries);
+        let drains = is_short || drains_at_rest && now - changed_at >= CHECKPOINT_AFTER;
+        let has_stepped = self.step_checkpoint(now, state, room, hurries, drains);
         if !is_late(state) && matches!(self.audit, Auditing::No | Auditing::Done(_)) {
             self.step_compaction(now, state);
         }
+        has_stepped
     }
 
     fn checkpoint_is_due(&self, state: &State) -> bool {
         let (tuning, index) = (state.superblock.layout.tuning, &state.index);
-        index.active.tally.weight >= tuning.checkpoint_blocks
+        index.active.weight >= tuning.checkpoint_blocks
             || state.journal.end() - self.cut_sequence >= tuning.journal_blocks / 2
             || state.journal.is_blocked()
-            || !index.active.deletions.is_empty()
             || state.compactor.sweep().is_some()
-            || index.has_graves()
-            || Census::is_due(state)
+            || index.volumes.has_graves()
+            || state.pager.first_damaged().is_some()
     }
 
-    fn step_checkpoint(&mut self, now: Time, state: &mut State, room: &mut Room, hurries: bool) {
-        let Some(checkpoint) = &mut self.checkpoint else { return };
-        let pace = match self.checkpoint_pace.turn(now, state, checkpoint.objects(), hurries) {
-            Turn::Now(pace) => pace,
-            Turn::NotBefore(at) => return self.wake(at),
+    /// True if it did any work.
+    fn step_checkpoint(
+        &mut self,
+        now: Time,
+        state: &mut State,
+        room: &mut Room,
+        hurries: bool,
+        drains: bool,
+    ) -> bool {
+        let Some(checkpoint) = &mut self.checkpoint else { return false };
+        let (work_left, work_done) = (checkpoint.work_left(state, drains), checkpoint.work_done());
+        let pace = match self.checkpoint_pace.turn(now, state, work_left, hurries) {
+            Turn::Now(units) => Pace { units, is_late: is_late(state), drains },
+            Turn::NotBefore(at) => {
+                self.wake(at);
+                return false;
+            }
         };
         match checkpoint.step(state, pace) {
+            Progress::Waiting => return false,
             Progress::Worked => {
-                self.checkpoint_pace.took_turn(now, state);
-                self.wake(now);
+                self.checkpoint_pace.took_turn(now, checkpoint.work_done() - work_done)
             }
             Progress::Done => {
                 self.checkpoint = None;
                 state.compactor.end_checkpoint();
-                *room = Room::measure(state);
-                self.wake(now);
+                room.measure_again(state);
             }
-            Progress::Waiting => {}
         }
+        self.wake(now);
+        true
     }
 
     fn step_compaction(&mut self, now: Time, state: &mut State) {
@@ -196,11 +221,11 @@ impl Background {
         if !has_copying_to_do(state) {
             return;
         }
-        let State { compactor, io, space, stored_maps, .. } = state;
+        let State { compactor, io, space, index, .. } = state;
         match turn {
             Turn::NotBefore(at) => self.wake(at),
             Turn::Now(most) => {
-                if let Some(started) = compactor.step(io, space, *stored_maps, most) {
+                if let Some(started) = compactor.step(io, space, index.tree.totals.nodes, most) {
                     self.compaction_pace.took_turn(now, started);
                     self.wake(now);
                 }
@@ -211,17 +236,16 @@ impl Background {
     /// True while an audit has the store to itself.
     fn poll_audit(&mut self, now: Time, state: &mut State) -> bool {
         if let Auditing::Requested { with_data } = self.audit
-            && !self.is_reclaiming(state)
+            && self.checkpoint.is_none()
+            && !has_unfinished_changes(state)
         {
             self.audit = Auditing::Running(Box::new(Auditor::new(state, with_data)));
         }
         let Auditing::Running(auditor) = &mut self.audit else { return false };
-        match auditor.step(state) {
-            Some(audit) => self.audit = Auditing::Done(audit),
-            None if auditor.is_waiting() => return true,
-            None => {}
+        if let Some(audit) = auditor.step(state) {
+            self.audit = Auditing::Done(audit);
+            self.wake(now);
         }
-        self.wake(now);
         true
     }
 
@@ -239,13 +263,15 @@ impl Background {
 }
 
 fn has_copying_to_do(state: &mut State) -> bool {
-    state.compactor.has_work(&state.io.stats, &state.space, state.stored_maps)
+    state.compactor.has_work(&state.io.stats, &state.space, state.index.tree.totals.nodes)
 }
 
 fn could_reclaim(state: &State) -> bool {
-    state.index.active.changes_objects()
+    has_unfinished_changes(state) || !state.index.tree.is_drained()
+}
+
+fn has_unfinished_changes(state: &State) -> bool {
+    !state.index.active.objects.is_empty()
+        || state.index.volumes.has_graves()
         || state.compactor.is_active()
-        || state.index.has_graves()
-        || state.census.is_some()
-        || Census::is_due(state)
 }

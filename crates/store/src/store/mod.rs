@@ -6,35 +6,35 @@ mod admission;
 mod background;
 mod checkpoint_pace;
 mod compaction_pace;
-#[cfg(test)]
-mod full_size;
+mod room;
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 pub use checkpoint_pace::Pace;
-use holdfast_block::{Extent, GroupId, LayerId, Layers, ObjectKey, Time, Version};
+use holdfast_block::{BlockSet, GroupId, Layers, ObjectKey, Time, Version, VolumeId};
 use holdfast_drive::{Completion, Request};
 
-use crate::checkpoint::Census;
+use crate::checkpoint::UpkeepCursors;
 use crate::compaction::Compactor;
 use crate::disk::layout::Layout;
-use crate::disk::map::MAPS_PER_OBJECT;
 use crate::disk::record::Record;
-use crate::disk::rows::Name;
 use crate::disk::superblock::Superblock;
-use crate::index::{Index, PageTree, maps_to_zero};
-use crate::io::{Io, Purpose};
+use crate::index::Index;
+use crate::io::{Finished, Io, Purpose};
 use crate::journal::Journal;
-use crate::reader::{self, Reader};
+use crate::pages::PageTree;
+use crate::reader::{Reader, blocks, listing, walk};
 use crate::space::Allocator;
+use crate::tree::{Pager, Waiter};
 use crate::{
-    Activity, Audit, Durable, Entry, Event, Failure, Identity, List, Read, Refusal, Space, Stats,
-    Ticket,
+    Activity, Audit, Durable, Entry, Event, Failure, Identity, List, Peek, Read, Refusal, Space,
+    Stats, Ticket,
 };
-use admission::Room;
 use background::Background;
+use room::Room;
+pub use room::most_nodes;
 
 /// The parts that commits, reads and background work share.
 pub struct State {
@@ -47,21 +47,18 @@ pub struct State {
     pub space: Allocator,
     pub pages: PageTree,
     pub compactor: Compactor,
-    /// Rides on the compactor's sweep.
-    pub census: Option<Census>,
-    /// Those begun since no lost map was last owed one.
-    pub censuses_in_vain: u32,
+    pub cursors: UpkeepCursors,
+    pub pager: Pager,
     pub reader: Reader,
-    /// Blocks that the directory's maps take.
-    pub stored_maps: u64,
     pub events: VecDeque<Event>,
     pub has_failed: bool,
 }
 
 impl State {
     pub fn fail(&mut self, failure: Failure) {
-        self.has_failed = true;
-        self.events.push_back(Event::Failed(failure));
+        if !std::mem::replace(&mut self.has_failed, true) {
+            self.events.push_back(Event::Failed(failure));
+        }
     }
 }
 
@@ -69,15 +66,20 @@ pub struct Store {
     state: Box<State>,
     room: Room,
     background: Box<Background>,
+    /// Whether a checkpoint has had its step, in this round of calls to `poll_io`. More would make
+    /// the round long.
+    has_stepped: bool,
 }
 
 impl Store {
     /// With `needs_checkpoint`, the journal holds changes or a page needs rewriting.
-    pub(crate) fn new(state: State, needs_checkpoint: bool) -> Self {
+    pub(crate) fn new(mut state: State, needs_checkpoint: bool) -> Self {
+        walk::warm_cache(&mut state);
         Self {
             room: Room::measure(&state),
             background: Box::new(Background::new(&state, needs_checkpoint)),
             state: Box::new(state),
+            has_stepped: false,
         }
     }
 
@@ -92,8 +94,9 @@ impl Store {
     /// Accepts a change, which is visible at once and becomes durable without further asking.
     /// Never "busy": changes queue inside, and the caller bounds what is not yet durable.
     ///
-    /// Data is refused as full beyond [`Space::writable`]. Other changes are refused only if they
-    /// add an object, a map or a note, and a further reserve for those is used up too.
+    /// Data is refused as full beyond [`Space::writable`]. Markers are refused only once a
+    /// further reserve is used up too, and new volumes and metadata only beyond
+    /// [`Layout::max_metadata`]. Erasing an object and deleting are never refused.
     pub fn submit(&mut self, entry: Entry) -> Result<Ticket, Refusal> {
         if self.state.has_failed {
             return Err(Refusal::Failed);
@@ -110,86 +113,72 @@ impl Store {
     }
 
     /// Reads each block from the highest layer, of the object's own and `below`, in which it is not
-    /// absent. It costs no more I/O than reading from one layer.
+    /// absent. It needs only the leaves of the index that hold the answers, however many
+    /// layers there are.
     pub fn read_through(&mut self, read: Read, below: &Layers) {
         if !self.state.has_failed {
-            reader::start(&mut self.state, read, below);
+            blocks::start(&mut self.state, read, below);
         }
     }
 
     pub fn list(&mut self, list: List) {
-        if self.state.has_failed {
-            return;
+        if !self.state.has_failed {
+            listing::start(&mut self.state, list);
         }
-        let List { token, group, after, newer_than, limit } = list;
-        let one_more = limit.saturating_add(1);
-        let mut objects = self.state.index.newer_objects(group, after, newer_than, one_more);
-        let more = objects.len() > limit;
-        objects.truncate(limit);
-        self.state.events.push_back(Event::Listed { token, objects, more });
     }
 
-    /// The group's first object after `after`. It needs no I/O.
-    pub fn next_object(&self, group: GroupId, after: Option<ObjectKey>) -> Option<ObjectKey> {
-        self.state.index.newer_objects(group, after, Version::ZERO, 1).pop()
+    /// The group's first volume, from `first` on, that may have objects. It needs no I/O.
+    pub fn next_volume(&self, group: GroupId, first: VolumeId) -> Option<VolumeId> {
+        self.state.index.volumes.of(group, first).next().map(|(volume, _)| volume)
     }
 
-    /// False only if every block of the object is absent. It needs no I/O.
-    pub fn may_hold(&self, group: GroupId, object: ObjectKey) -> bool {
-        self.state.index.may_hold(Name { group, object })
+    /// The highest layer, from the object's own down, that has any block at its place. It looks
+    /// only at what is in memory. A read of all blocks through all of those layers brings that in.
+    pub fn top_layer(&self, group: GroupId, object: ObjectKey) -> Peek {
+        let State { index, pager, .. } = &*self.state;
+        let Some(id) = index.id(group, object) else { return Peek::Nothing };
+        let mut lookup = index.look_up(id, &Layers::up_to(object.layer), BlockSet::ALL);
+        let missing = lookup.advance(|node| pager.cached(node).map(AsRef::as_ref));
+        match lookup.slots().filter_map(|(_, found)| Some(found?.0)).max() {
+            Some(layer) if layer == object.layer || missing.is_empty() => Peek::Layer(layer),
+            None if missing.is_empty() => Peek::Nothing,
+            _ => Peek::Unknown,
+        }
     }
 
-    /// How much of [`Space::writable`] it would take to zero the extent. Markers hold no data, but
-    /// may need a new directory row or new maps.
-    pub fn room_to_zero(&self, group: GroupId, extent: Extent) -> u64 {
-        let name = Name { group, object: extent.object };
-        let growth = self.state.index.growth(name, maps_to_zero(extent));
-        growth.objects.max(growth.maps)
-    }
-
-    /// Every layer for which [`Store::may_hold`] is true at the object's volume and index, ascending.
-    pub fn layers_at(&self, group: GroupId, object: ObjectKey) -> impl Iterator<Item = LayerId> {
-        let layers =
-            self.state.index.layers(Name { group, object }, LayerId(0)..=LayerId(u32::MAX));
-        layers.into_iter().filter(|layer| !layer.is_erased()).map(|layer| layer.id)
-    }
-
-    /// Makes the next read of the object take its maps from the drive, so that damage there shows.
-    pub fn distrust_cache(&mut self, group: GroupId, object: ObjectKey) {
-        let index = &mut self.state.index;
-        let Some(row) = index.row(Name { group, object }).copied() else { return };
-        let stored = (0..MAPS_PER_OBJECT).filter_map(|half| row.map(half).address());
-        stored.for_each(|address| index.cache.forget(address));
+    /// Reads both copies of the index nodes that lead to the object, and replaces any that is bad.
+    pub fn verify_index(&mut self, group: GroupId, object: ObjectKey) {
+        if let Some(id) = self.state.index.id(group, object).filter(|_| !self.state.has_failed) {
+            walk::verify(&mut self.state, id);
+        }
     }
 
     pub fn space(&self) -> Space {
         Space {
             capacity: self.layout().capacity(),
             used: self.room.used(),
-            writable: self.room.writable(&self.state),
-            is_crowded: self.room.is_crowded(&self.state),
-            is_overcrowded: self.room.is_overcrowded(&self.state),
+            writable: self.room.writable(),
             reclaiming: self.background.is_reclaiming(&self.state),
         }
     }
 
-    /// How many of a group's blocks were present at the last checkpoint. Trimmed blocks count
-    /// unless half an object was trimmed whole.
+    /// The group's data blocks, as of the last checkpoint. Overwritten ones count until the store
+    /// has noticed them.
     pub fn blocks_of(&self, group: GroupId) -> u64 {
-        self.state.index.directory.blocks_of(group)
+        self.state.index.volumes.blocks_of(group)
     }
 
-    /// Every group with a head, a note or an object, ascending.
+    /// Every group with a head, metadata or a volume that may have objects, ascending.
     pub fn groups(&self) -> Vec<GroupId> {
         self.state.index.groups()
     }
 
     pub fn head(&self, group: GroupId) -> Version {
-        self.state.index.notes.head(group)
+        self.state.index.metadata.head(group)
     }
 
     pub fn note(&self, group: GroupId, name: u64) -> Option<&Bytes> {
-        self.state.index.notes.note(group, name)
+        self.state.index.metadata.value(group, name)
     }
 
     /// Ascending by name.
@@ -202,12 +191,12 @@ impl Store {
         group: GroupId,
         names: RangeInclusive<u64>,
     ) -> impl DoubleEndedIterator<Item = (u64, &Bytes)> {
-        self.state.index.notes.among(group, names)
+        self.state.index.metadata.among(group, names)
     }
 
     /// This many more notes will be accepted. Each group's head counts as one.
     pub fn notes_free(&self) -> u64 {
-        admission::notes_free(&self.state)
+        admission::metadata_free(&self.state)
     }
 
     /// A number the caller keeps on the drive to notice an old image of it. 0 after a format.
@@ -232,14 +221,18 @@ impl Store {
             return None;
         }
         let state = &mut *self.state;
-        state.io.pop().or_else(|| {
+        let request = state.io.pop().or_else(|| {
             let throttle = self.background.must_throttle(state);
             state.journal.poll(now, &mut state.io, throttle);
-            self.background.poll(now, state, &mut self.room);
+            if !self.has_stepped {
+                self.has_stepped = self.background.poll(now, state, &mut self.room);
+            }
             // A checkpoint may just have asked for a barrier.
             state.journal.poll(now, &mut state.io, throttle);
             state.io.pop()
-        })
+        });
+        self.has_stepped &= request.is_some();
+        request.filter(|_| !state.has_failed)
     }
 
     pub fn handle_completion(&mut self, now: Time, completion: Completion) {
@@ -254,8 +247,26 @@ impl Store {
         match finished.purpose {
             Purpose::Barrier => state.journal.finish_barrier(now),
             Purpose::WriteData | Purpose::WriteJournal => state.journal.finish_write(finished.id),
-            Purpose::ReadForCaller => reader::finish(state, finished),
+            Purpose::ReadForCaller => blocks::finish(state, finished),
+            Purpose::ReadNodes => self.finish_node_read(finished),
             _ => self.background.finish(state, finished),
+        }
+    }
+
+    fn finish_node_read(&mut self, finished: Finished) {
+        let state = &mut *self.state;
+        let arrival = match state.pager.finish(&mut state.io, &state.identity.key, finished) {
+            Ok(Some(arrival)) => arrival,
+            Ok(None) => return,
+            Err(failure) => return state.fail(failure),
+        };
+        for &waiter in &arrival.waiters {
+            match waiter {
+                Waiter::Read(id) => blocks::receive(state, id, &arrival),
+                Waiter::Listing(id) => listing::receive(state, id, &arrival),
+                Waiter::Walk(id) => walk::receive(state, id, &arrival),
+                Waiter::Pass(id) => self.background.receive(id, &arrival),
+            }
         }
     }
 
@@ -283,6 +294,10 @@ impl Store {
             compaction: state.compactor.is_active() || objects_rewriting > 0,
             objects_rewriting,
             objects: state.index.objects(),
+            reading_index: state.pager.is_loading(),
+            writing_index: state.io.node_writes() > 0,
+            index_nodes: state.index.tree.totals.nodes,
+            index_levels: state.index.tree.root.map_or(0, |root| root.summary.height + 1),
             journal_wrapping: state.journal.is_wrapping(),
         }
     }
@@ -292,18 +307,29 @@ impl Store {
         self.background.request_checkpoint();
     }
 
-    /// Folds everything, then reads every map, and `with_data` every block. Submit nothing until
+    /// Folds everything, then reads the whole index, and `with_data` every block. Submit nothing until
     /// [`Store::poll_audit`] has answered.
     pub fn start_audit(&mut self, with_data: bool) {
         self.background.request_audit(with_data);
     }
 
-    /// How many objects the running audit has reached.
-    pub fn audited_objects(&self) -> u64 {
-        self.background.audited_objects()
+    /// How many index nodes the running audit has reached.
+    pub fn audited_nodes(&self) -> u64 {
+        self.background.audited_nodes()
     }
 
     pub fn poll_audit(&mut self) -> Option<Audit> {
         self.background.take_audit()
+    }
+}
+
+#[cfg(test)]
+impl Store {
+    pub(crate) fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub(crate) fn state_mut(&mut self) -> &mut State {
+        &mut self.state
     }
 }

@@ -118,19 +118,20 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
         let actions = pick(&mut work.random, &[30, 200, 1000]);
         work.run(&mut rig, actions);
         rig.drive.set_faults(Faults::default());
-        // Once a store has sealed its journal honestly, no loss can pass for a torn tail.
-        let sealed = work.random.random();
-        if sealed {
+        // Once a store has written a trailer honestly, no loss can pass for a torn tail.
+        let has_trailer = work.random.random();
+        if has_trailer && rig.failure.is_none() {
             rig.submit(Step::Starts(u64::MAX)).unwrap();
             rig.settle();
         }
+        let has_trailer = has_trailer && rig.failure.is_none();
         rig.power_cut();
         let counters = rig.drive.counters();
         tally.add("lost writes", counters.lost_writes);
         tally.add("misdirected writes", counters.misdirected_writes);
         tally.add("ignored barriers", counters.ignored_barriers);
         tally.add("rotted blocks", counters.rotted_blocks);
-        if reopen_after_lies(&mut rig, sealed, tally) {
+        if reopen_after_lies(&mut rig, has_trailer, tally) {
             // What the lies left must stay as it was found, under new writes and a second cut.
             work.run(&mut rig, 200);
             rig.power_cut();
@@ -143,9 +144,9 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
 }
 
 /// False if the store says that it cannot be opened at all.
-fn reopen_after_lies(rig: &mut Rig, sealed: bool, tally: &mut Tally) -> bool {
+fn reopen_after_lies(rig: &mut Rig, has_trailer: bool, tally: &mut Tally) -> bool {
     let outcome = match rig.open(false) {
-        Ok(()) if sealed => Ok("opened whole"),
+        Ok(()) if has_trailer => Ok("opened whole"),
         Ok(()) => {
             rig.history.acknowledged = 0;
             Ok("opened, perhaps short")
@@ -169,6 +170,12 @@ fn reopen_after_lies(rig: &mut Rig, sealed: bool, tally: &mut Tally) -> bool {
         }
         Err(error) => panic!("{error}"),
     }
-    rig.verify();
+    // A start does not read the whole index, so this is where a node that was lost twice shows.
+    let Some(found) = rig.try_survey() else {
+        assert!(matches!(rig.failure, Some(Failure::LostNode { .. })), "{:?}", rig.failure);
+        tally.hit("beyond salvage");
+        return false;
+    };
+    rig.history.resume_from(&found, rig.damage);
     true
 }

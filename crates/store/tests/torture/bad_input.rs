@@ -129,7 +129,7 @@ fn expect_invalid(entries: impl IntoIterator<Item = (GroupId, Change)>) {
 }
 
 #[test]
-fn data_sealed_for_another_block_is_refused() {
+fn data_checksummed_for_another_block_is_refused() {
     let home = Extent { object: object(0), first: 0, count: 1 };
     let other_volume = holdfast_block::ObjectKey { volume: VolumeId(2), ..object(0) };
     let elsewhere = [
@@ -176,6 +176,5 @@ fn malformed_changes_are_refused() {
         Change::Restore { object, blocks: vec![(0, Block { version, content: no_bytes })] },
         Change::Note { name: 0, value: Some(vec![0; MAX_NOTE_BYTES + 1].into()) },
     ];
-    let reserved_group = (GroupId(u32::MAX), Change::Zero { extent, version });
-    expect_invalid(changes.map(|change| (GROUP, change)).into_iter().chain([reserved_group]));
+    expect_invalid(changes.map(|change| (GROUP, change)));
 }

@@ -1,4 +1,4 @@
-//! When the journal starts a batch, a barrier or a seal. Getting these wrong costs commits time or
+//! When the journal starts a batch, a barrier or a trailer. Getting these wrong costs commits time or
 //! the drive work, which no check of the store's contents can see.
 //!
 //! Invariant: a request completes, and time passes, only when the test says so.
@@ -134,7 +134,7 @@ fn a_checkpoint_shares_the_barrier_of_a_batch_that_is_landing() {
 }
 
 #[test]
-fn a_checkpoint_does_the_work_of_a_seal_only_for_what_it_covers() {
+fn a_checkpoint_does_the_work_of_a_trailer_only_for_what_it_covers() {
     for later_writes in [0, 1] {
         let mut it = ByHand::late_in_a_checkpoint();
         (0..later_writes).for_each(|_| _ = it.write(1));

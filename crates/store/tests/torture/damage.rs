@@ -1,8 +1,7 @@
 //! Promise 4: every block of a drive is damaged in turn, in every way that drives damage blocks.
 //!
-//! Invariant: one bad block costs at most the object it belongs to, never the drive.
+//! Invariant: one bad block costs at most that block, never the drive.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_block::{Block, Content, Extent, Payload, Time, VolumeId};
@@ -67,11 +66,11 @@ fn used_store(seed: u64) -> (Rig, Image) {
                 break;
             }
         }
-        // Long enough to seal the journal, and too short for a checkpoint to empty it.
+        // Long enough for a trailer, and too short for a checkpoint to empty it.
         let checkpoints = rig.store().stats().checkpoints;
         (1..=4).for_each(|n| rig.commit(write(object(0), n, 2, 10_000 + u64::from(n))));
-        let sealed = rig.now + Duration::from_millis(50);
-        rest(&mut rig, sealed);
+        let after_trailer = rig.now + Duration::from_millis(50);
+        rest(&mut rig, after_trailer);
         while rig.start_one() || rig.complete_one() {}
         assert_eq!(rig.store().stats().checkpoints, checkpoints);
     }
@@ -104,7 +103,7 @@ fn any_one_damaged_block_gives_right_data_or_a_named_loss() {
             survive(&mut rig, tally);
         }
     });
-    tally.require_each(&["harmless", "lost one block", "lost a map", "repaired"]);
+    tally.require_each(&["harmless", "lost one block", "repaired"]);
 }
 
 struct OnPanic(String);
@@ -121,9 +120,8 @@ fn survive(rig: &mut Rig, tally: &mut Tally) {
     rig.open(false).expect("one bad block must not cost the drive");
     let found = rig.verify_whole();
     let lost = losses(&rig.history.current, &found);
-    let objects: BTreeSet<Place> = lost.iter().map(|(place, ..)| *place).collect();
-    assert!(objects.len() <= 1, "one bad block cost {objects:?}");
-    tally.hit(["harmless", "lost one block", "lost a map"][lost.len().min(2)]);
+    assert!(lost.len() <= 1, "one bad block cost {lost:?}");
+    tally.hit(["harmless", "lost one block"][lost.len()]);
     if !lost.is_empty() {
         tally.add("repaired", repair(rig, &found));
     }
@@ -165,43 +163,70 @@ fn repair(rig: &mut Rig, found: &State) -> bool {
     true
 }
 
+/// Harms blocks of the data area between spells of work. False if that took both copies of a node
+/// that the store then needed, which is the only way in which it may fail.
+fn harm_while_running(
+    rig: &mut Rig,
+    work: &mut Workload,
+    spells: u32,
+    blocks_in_each: u32,
+) -> bool {
+    rig.damage = Damage::Possible;
+    let (data, mut harmed) = (rig.store().layout().data.clone(), Vec::new());
+    for _ in 0..spells {
+        work.run(rig, 3000 / spells);
+        for _ in 0..blocks_in_each {
+            let block = work.random.random_range(data.clone());
+            harmed.push(block);
+            match work.random.random_ratio(1, 4) {
+                true => rig.drive.make_unreadable(block),
+                false => rig.drive.rot(block),
+            }
+        }
+    }
+    rig.settle();
+    if rig.failure.is_none() {
+        rig.try_survey();
+    }
+    match &rig.failure {
+        Some(Failure::LostNode { blocks } | Failure::Unreadable { blocks }) => {
+            assert!(blocks.iter().all(|block| harmed.contains(block)), "{:?}", rig.failure);
+        }
+        other => assert_eq!(*other, None),
+    }
+    rig.failure.is_none()
+}
+
 /// Damage met by a running store: by its readers, its checkpoints and its compaction.
 #[test]
 fn rot_under_a_running_store_is_never_served() {
     let tally = campaign(1000, |seed, tally| {
         let mut rig = Rig::varied(seed);
-        rig.damage = Damage::Possible;
         let mut work = Workload::new(seed, rig.store().space().capacity);
-        let data = rig.store().layout().data.clone();
-        for _ in 0..20 {
-            work.run(&mut rig, 150);
-            match work.random.random_range(data.clone()) {
-                block if work.random.random_ratio(1, 4) => rig.drive.make_unreadable(block),
-                block => rig.drive.rot(block),
-            }
+        if !harm_while_running(&mut rig, &mut work, 20, 1) {
+            return;
         }
-        rig.settle();
         rig.expect_current();
         tally.add("damaged objects", rig.damaged.len() as u64);
-        rig.power_cut();
-        rig.open(false).expect("damaged data must not cost the drive");
-        rig.verify_whole();
-        tally.add("blocks stranded by a lost map", rig.audit().stranded);
+        if rig.audit().lost_nodes == 0 {
+            rig.power_cut();
+            rig.open(false).expect("damaged data must not cost the drive");
+            rig.verify_whole();
+            tally.hit("stores that survived");
+        }
     });
-    tally.require_each(&["damaged objects", "blocks stranded by a lost map"]);
+    tally.require_each(&["damaged objects"]);
+    tally.require("stores that survived", 990);
 }
 
 #[test]
-fn the_blocks_of_lost_maps_come_back() {
+fn all_space_comes_back_after_much_damage() {
     let tally = campaign(300, |seed, tally| {
         let mut rig = Rig::varied(seed);
-        rig.damage = Damage::Possible;
         let room = rig.store().space();
         let mut work = Workload::new(seed, room.capacity);
-        let data = rig.store().layout().data.clone();
-        for _ in 0..10 {
-            work.run(&mut rig, 300);
-            (0..20).for_each(|_| rig.drive.rot(work.random.random_range(data.clone())));
+        if !harm_while_running(&mut rig, &mut work, 10, 20) || rig.audit().lost_nodes > 0 {
+            return;
         }
         rig.expect_current();
         tally.add("damaged objects", rig.damaged.len() as u64);
@@ -210,18 +235,20 @@ fn the_blocks_of_lost_maps_come_back() {
         }
         rig.settle();
         assert_eq!(rig.store().space(), room);
+        tally.hit("stores that survived");
     });
     tally.require_each(&["damaged objects"]);
+    tally.require("stores that survived", 270);
 }
 
 #[test]
-fn a_spell_of_read_errors_takes_the_drive_offline_and_costs_no_map() {
+fn a_spell_of_read_errors_takes_the_drive_offline_and_costs_nothing() {
     let mut rig = Rig::formatted(1, 4 * SMALL, Tuning::for_drive(4 * SMALL));
     (0..100).for_each(|n| rig.commit(write(object(n), 0, 1, 1 + u64::from(n))));
     rig.settle();
     rig.power_cut();
     rig.open(false).unwrap();
-    rig.verify();
+    rig.history.resume_from(&rig.history.current.clone(), rig.damage);
     rig.damage = Damage::Possible;
     rig.drive.set_faults(Faults { read_error: 1.0, ..Faults::default() });
     (0..100).for_each(|n| rig.submit(write(object(n), 1, 1, 101 + u64::from(n))).unwrap());

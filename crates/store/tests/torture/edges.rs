@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use holdfast_block::{Extent, GroupId};
+use holdfast_block::{Extent, GroupId, ObjectKey, VolumeId};
 use holdfast_drive::sim::SimDrive;
 use holdfast_store::{Change, Entry, OpenError, Refusal, Tuning};
 
@@ -53,7 +53,7 @@ fn a_lost_superblock_is_not_taken_for_a_torn_one() {
     lose_both_copies(&rig, |drive, block| drive.make_unreadable(block));
     // Rot does look like a tear, until the idle store has written something after it.
     while rig.store().stats().journal_blocks == 0 {
-        rig.now = rig.store().wake_at().expect("a seal is due").max(rig.now);
+        rig.now = rig.store().wake_at().expect("a trailer is due").max(rig.now);
         rig.start_one();
     }
     while rig.start_one() || rig.complete_one() {}
@@ -105,10 +105,14 @@ fn a_drive_reused_for_something_else_is_left_alone() {
     assert_eq!(rig.drive.counters().writes, 0);
 }
 
-/// Heads, notes and markers take room although they carry no data.
+/// Volumes, heads, metadata and markers take room although they carry no data.
 #[test]
 fn floods_without_data_are_refused_before_anything_overflows() {
-    let floods: [fn(u32) -> (GroupId, Change); 4] = [
+    let floods: [fn(u32) -> (GroupId, Change); 5] = [
+        |n| {
+            let object = ObjectKey { volume: VolumeId(n.into()), ..object(0) };
+            (GroupId(1), zero(Extent { object, first: 0, count: 1 }))
+        },
         |n| (GroupId(n), Change::Note { name: 0, value: None }),
         |n| (GroupId(1), Change::Note { name: n.into(), value: Some(vec![1; 96].into()) }),
         |n| (GroupId(1), zero(Extent { object: object(n), first: 0, count: 256 })),
@@ -117,12 +121,12 @@ fn floods_without_data_are_refused_before_anything_overflows() {
     fn zero(extent: Extent) -> Change {
         Change::Zero { extent, version: version(1) }
     }
-    campaign(16, |seed, _| {
+    campaign(20, |seed, _| {
         let (mut rig, flood) = (Rig::small(seed), floods[seed as usize % floods.len()]);
-        let refused = (0..10_000).any(|n| {
+        let refused = (0..100_000).any(|n| {
             let (group, change) = flood(n);
             let entry = Entry { group, change, head: Some(version(1)) };
-            rig.idle(seed as u32 / 4 * 5);
+            rig.idle(seed as u32 / 5 * 5);
             match rig.store().submit(entry.clone()) {
                 Ok(ticket) => rig.history.push(ticket, Step::Entry(entry)),
                 Err(refusal) => return refusal == Refusal::Full,
@@ -156,9 +160,9 @@ fn addresses_beyond_32_bits() {
     assert!(rig.audit().data_blocks > 0);
 }
 
-/// Recovery reads both in windows, several at once, and the small drives fit in one.
+/// Recovery reads the journal in windows, several at once, and the small drives fit in one.
 #[test]
-fn a_journal_and_a_directory_of_many_windows_are_read_whole() {
+fn a_long_journal_and_a_large_index_are_read_whole() {
     const BLOCKS: u64 = 1 << 24;
     const OBJECTS: u32 = 300_000;
     const COMMITS: u32 = 10_000;
@@ -180,5 +184,27 @@ fn a_journal_and_a_directory_of_many_windows_are_read_whole() {
     rig.power_cut();
     rig.open(false).unwrap();
     assert_eq!(rig.store().head(GROUP), version(u64::from(OBJECTS + COMMITS)));
-    assert!((0..OBJECTS + COMMITS).all(|index| rig.store().may_hold(GROUP, object(index))));
+    assert!(rig.list_all(GROUP).into_iter().eq((0..OBJECTS + COMMITS).map(object)));
+}
+
+/// A deletion that finds the ring full is still not durable when the running checkpoint is.
+#[test]
+fn a_checkpoint_frees_nothing_for_a_deletion_after_its_cut() {
+    let mut rig = Rig::small(1);
+    rig.commit(write(object(0), 0, 4, 1));
+    rig.settle();
+    rig.submit(write(object(0), 4, 1, 2)).unwrap();
+    for sequence in 3..1500 {
+        let value = Some(vec![sequence as u8; 90].into());
+        rig.submit(change(Change::Note { name: 0, value }, sequence)).unwrap();
+    }
+    let checkpoints = rig.store().stats().checkpoints;
+    rig.run_until(|rig| rig.store().activity().checkpoint);
+    rig.submit(change(Change::Delete { volume: VolumeId(1) }, 1500)).unwrap();
+    while rig.store().stats().checkpoints == checkpoints {
+        let _ = rig.start_one() || rig.complete_one();
+    }
+    let mut twin = rig.twin(rig.drive.volatile().image_keeping(|_| false), 0);
+    twin.open(false).unwrap();
+    assert_eq!(twin.verify(), 1, "the deletion alone was to be lost");
 }

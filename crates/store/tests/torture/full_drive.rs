@@ -107,12 +107,18 @@ fn trimming_a_full_drive_makes_room_without_being_asked() {
     campaign(200, |seed, _| {
         let (mut rig, mut filler) = (Rig::varied(seed), Filler::new(seed));
         filler.fill(&mut rig);
-        // One block at a time and all at once is the order that needs the most new maps.
+        // One block at a time and all at once is the order that needs the most new entries.
         let cells: Vec<_> = rig.history.current.cells().collect();
         for ((_, object), first, _) in cells {
             let (extent, sequence) = (Extent { object, first, count: 1 }, filler.tick());
             let trim = Change::Zero { extent, version: version(sequence) };
-            rig.submit(change(trim, sequence)).unwrap();
+            if rig.submit(change(trim.clone(), sequence)).is_err() {
+                // Without its index a store cannot tell that these trims free anything. It takes
+                // as many as its spares allow, and more as soon as it has folded those.
+                assert!(!rig.has_whole_index_cached() && rig.store().space().reclaiming);
+                rig.settle();
+                rig.submit(change(trim, sequence)).unwrap();
+            }
         }
         rig.settle();
         assert_eq!(rig.store().space().used, 0);
@@ -143,26 +149,37 @@ fn promised_room_is_there_however_the_writes_scatter() {
     });
 }
 
-/// The marker needs a map of its own, which the promise did not count.
+/// The markers need entries of their own, which the promise did not count.
 #[test]
 fn the_last_promised_block_can_be_restored_beside_a_marker() {
-    campaign(3, |seed, _| {
-        let (mut rig, mut filler) = (Rig::small(seed), Filler::new(seed));
+    let tally = campaign(16, |seed, tally| {
+        let (mut rig, mut filler) = (Rig::small(0), Filler::new(0));
         filler.stride = 1;
         while rig.store().space().writable > 1 {
             filler.write(&mut rig, 1).unwrap();
         }
-        // The promise is rounded down, so use up what the rounding hides.
-        (0..seed).for_each(|_| drop(filler.write(&mut rig, 1)));
-        assert_eq!(rig.store().space().writable, 1);
+        // The promise is rounded down, so use up what the rounding hides, a little at a time.
+        for index in 0..seed as u32 {
+            let (extent, sequence) =
+                (Extent { object: object(500 + index), first: 0, count: 1 }, filler.tick());
+            rig.submit(change(Change::Zero { extent, version: version(sequence) }, sequence))
+                .unwrap();
+        }
+        if rig.store().space().writable == 0 {
+            return tally.hit("promises used up");
+        }
         let (object, version) = (object(999), version(filler.tick()));
         let Payload { checksums, bytes } = payload(Extent { object, first: 0, count: 1 }, |_| 1);
         let data = Block { version, content: Content::Data { checksum: checksums[0], bytes } };
-        let blocks = vec![(0, data), (255, Block { version, content: Content::Zero })];
+        let markers =
+            (2..OBJECT_BLOCKS).step_by(2).map(|n| (n, Block { version, content: Content::Zero }));
+        let blocks = [(0, data)].into_iter().chain(markers).collect();
         rig.commit(change(Change::Restore { object, blocks }, filler.tick()));
         crash_and_verify(&mut rig);
         rig.audit();
+        tally.hit("restores");
     });
+    tally.require_each(&["restores", "promises used up"]);
 }
 
 #[test]

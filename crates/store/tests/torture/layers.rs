@@ -2,8 +2,8 @@
 //!
 //! Invariant: every read is checked against the model's layers as they were at the call.
 
-use holdfast_block::{Block, Extent, LayerId, Layers, OBJECT_BLOCKS, ObjectKey, VolumeId};
-use holdfast_store::{Change, Tuning};
+use holdfast_block::{Block, Extent, LayerId, Layers, OBJECT_BLOCKS, ObjectKey, Version, VolumeId};
+use holdfast_store::{Change, Peek, Tuning};
 use rand::{Rng, SeedableRng};
 
 use crate::campaign::campaign;
@@ -27,7 +27,7 @@ fn each_block_comes_from_the_highest_layer_that_has_it() {
         let (mut rig, mut random) = (Rig::varied(seed), Random::seed_from_u64(seed));
         for sequence in 1..600 {
             let object = in_layer(random.random_range(0..2), random.random_range(0..LAYERS));
-            // Around the border between an object's two maps.
+            // Around the ends of the trims of half an object.
             let (first, count) = (random.random_range(120..134), random.random_range(1..4));
             let mut extent = Extent { object, first, count };
             let kind = random.random_range(0..40);
@@ -47,14 +47,13 @@ fn each_block_comes_from_the_highest_layer_that_has_it() {
                 _ => write(object, first, count, sequence),
             };
             let _ = rig.submit(step);
-            assert!(!(8..12).contains(&kind) || !rig.store().may_hold(GROUP, object));
-
-            let listed: Vec<LayerId> = rig.store().layers_at(GROUP, object).collect();
-            for key in (0..LAYERS).map(|layer| in_layer(object.index, layer)) {
-                let may_hold = rig.store().may_hold(GROUP, key);
-                assert_eq!(listed.contains(&key.layer), may_hold);
-                assert_eq!(may_hold, rig.history.current.objects.contains_key(&(GROUP, key)));
+            let has = |key: &ObjectKey| rig.history.current.objects.contains_key(&(GROUP, *key));
+            let top = (0..=object.layer.0).map(|layer| in_layer(object.index, layer)).rfind(has);
+            match rig.store().top_layer(GROUP, object) {
+                Peek::Unknown => assert!(!rig.has_whole_index_cached()),
+                known => assert_eq!(known, top.map_or(Peek::Nothing, |it| Peek::Layer(it.layer))),
             }
+            rig.list(GROUP, None, Version::ZERO, 1000);
             let below: Layers =
                 (0..object.layer.0).filter(|_| random.random_bool(0.7)).map(LayerId).collect();
             rig.read_through((GROUP, object), (118..138).collect(), &below);
@@ -82,12 +81,13 @@ fn a_hundred_sparse_layers_cost_a_read_no_more_requests() {
     rig.power_cut();
     rig.open(false).unwrap();
     rig.history.resume_from(&rig.history.current.clone(), rig.damage);
+    rig.settle();
     let below: Layers = (0..101).map(LayerId).collect();
     for index in [0, 50] {
         let before = rig.store().stats().read_blocks;
         rig.read_through((GROUP, in_layer(0, 101)), [index].into_iter().collect(), &below);
         rig.settle();
-        assert_eq!(rig.store().stats().read_blocks - before, 2, "one map and the data");
+        assert!(rig.store().stats().read_blocks - before <= 2, "one leaf and the data");
     }
 }
 

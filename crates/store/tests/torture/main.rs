@@ -21,4 +21,5 @@ mod every_crash;
 mod first_format;
 mod full_drive;
 mod fuzz;
+mod index;
 mod power_cuts;

@@ -23,6 +23,9 @@ fn a_hundred_thousand_cuts_lose_nothing_acknowledged() {
         "cuts during a journal wrap",
         "cuts during a recovery",
         "cuts of a full store",
+        "cuts while nodes were read",
+        "cuts while nodes were written",
+        "cuts of a tree of three levels",
         "blocks left unreadable",
         "crashes that took changes",
         "kills",
@@ -74,8 +77,14 @@ fn live_and_crash(seed: u64, tally: &mut Tally) -> Rig {
 
 /// Carries on for a while in the hope of a rare moment, and a little way into it.
 fn aim(rig: &mut Rig, work: &mut Workload) {
-    let moments: [fn(Activity) -> bool; 4] =
-        [|now| now.checkpoint, |now| now.compaction, |now| now.journal_wrapping, |_| true];
+    let moments: [fn(Activity) -> bool; 6] = [
+        |now| now.reading_index,
+        |now| now.writing_index,
+        |now| now.checkpoint,
+        |now| now.compaction,
+        |now| now.journal_wrapping,
+        |_| true,
+    ];
     let wanted = pick(&mut work.random, &moments);
     for _ in 0..300 {
         if wanted(rig.store().activity()) && work.random.random_ratio(1, 6) {
@@ -95,6 +104,9 @@ fn crash(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
     tally.add("cuts during a checkpoint", activity.checkpoint);
     tally.add("cuts during a compaction", activity.compaction);
     tally.add("cuts during a journal wrap", activity.journal_wrapping);
+    tally.add("cuts while nodes were read", activity.reading_index);
+    tally.add("cuts while nodes were written", activity.writing_index);
+    tally.add("cuts of a tree of three levels", activity.index_levels >= 3);
     tally.add("cuts of a full store", rig.store().space().writable == 0);
     rig.power_cut();
 }

@@ -100,10 +100,7 @@ impl Workload {
             let volume = VolumeId(pick(&mut random, &[0, 1, VolumeId::MAX.0]));
             let layer = LayerId(pick(&mut random, &[0, 0, 1, u32::MAX]));
             let index = random.random_range(0..objects as u32).wrapping_sub(1);
-            (
-                GroupId(pick(&mut random, &[0, 1, 1, u32::MAX - 1])),
-                ObjectKey { volume, index, layer },
-            )
+            (GroupId(pick(&mut random, &[0, 1, 1, u32::MAX])), ObjectKey { volume, index, layer })
         });
         Self {
             places: places.collect(),

@@ -294,7 +294,7 @@ impl Following {
 
     pub fn handle_own_side(&mut self, id: u64, found: Found) {
         match found {
-            Found::Blocks(blocks) => {
+            Found::Blocks { blocks, .. } => {
                 if let Some(pull) = self.pulls().find(|pull| pull.awaits(id)) {
                     pull.handle_own_blocks(blocks);
                 }
@@ -443,7 +443,7 @@ impl Following {
 fn change_for(operation: Operation, version: Version) -> Change {
     match operation {
         Operation::Write { extent, payload } => Change::Write { extent, version, payload },
-        Operation::Zero { extent, .. } => Change::Zero { extent, version },
+        Operation::Zero { extent } => Change::Zero { extent, version },
         Operation::Set { object, blocks } => {
             let block = |(index, content)| (index, Block { version, content });
             Change::Restore { object, blocks: blocks.into_iter().map(block).collect() }
@@ -475,8 +475,6 @@ fn with_room(cx: &Context, ack: Ack) -> Ack {
     Ack {
         room: reservations.room(space),
         reserve_share: reservations.reserve_share(space),
-        is_crowded: space.is_crowded,
-        is_overcrowded: space.is_overcrowded,
         room_for_fences: cx.local.room_for_fences(),
         ..ack
     }

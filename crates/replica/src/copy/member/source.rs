@@ -48,13 +48,14 @@ pub fn resume(
         }
         (
             Purpose::CompareFor { asker, object, blocks, held, most_blocks },
-            Found::Blocks(found),
+            Found::Blocks { blocks: found, .. },
         ) if asker.incarnation == incarnation => {
             fetch_differences(cx, asker, object, most_blocks, blocks.iter().zip(found).zip(held));
         }
-        (Purpose::FetchFor { asker, object, blocks, rest }, Found::Blocks(found))
-            if asker.incarnation == incarnation =>
-        {
+        (
+            Purpose::FetchFor { asker, object, blocks, rest },
+            Found::Blocks { blocks: found, .. },
+        ) if asker.incarnation == incarnation => {
             damage.suspect_unless_lost(object, lost_among(blocks, &found));
             let blocks = blocks.iter().zip(found).collect();
             send(cx, asker, Pulled::Blocks { blocks, rest });

@@ -191,7 +191,7 @@ impl LayerMerger {
                 self.pass.take_page(&self.merge, self.layer_task.volume, &objects, more);
                 self.step = Step::Next;
             }
-            (&Step::Reading { was_repaired, .. }, Found::Blocks(mut blocks)) => {
+            (&Step::Reading { was_repaired, .. }, Found::Blocks { mut blocks, .. }) => {
                 leave_out_accepted_loss(cx, self.layer_task.volume, &mut blocks);
                 let lost = lost_among(BlockSet::ALL, &blocks);
                 let object = self.pass.objects[0];

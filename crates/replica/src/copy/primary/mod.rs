@@ -195,15 +195,17 @@ impl Primary {
             (found, Some(layer_merge)) if layer_merge.awaits(id) => {
                 layer_merge.handle_found(cx, found, damage)
             }
-            (Found::Blocks(blocks), _) if cataloguer.awaits(id) => {
+            (Found::Blocks { blocks, .. }, _) if cataloguer.awaits(id) => {
                 cataloguer.handle_blocks(&blocks, damage)
             }
-            (Found::Blocks(blocks), _) => {
+            _ if streams.handle_layers_loaded(id) => {}
+            (Found::Blocks { blocks, lost_in }, _) => {
                 reads.handle_blocks(
                     cx,
                     &mut Judges { sequencer, streams, fences },
                     id,
                     blocks,
+                    &lost_in,
                     damage,
                 );
             }

@@ -5,14 +5,12 @@
 
 use holdfast_block::{LayerId, VolumeId};
 use holdfast_plant::planted;
-use holdfast_wire::peer::{Ack, Operation, Room};
+use holdfast_store::Peek;
+use holdfast_wire::peer::{Operation, Room};
 use holdfast_wire::stream::{ParentRelation, Write};
 
 use super::sequencer::Sequencer;
 use crate::context::Context;
-
-/// The objects that one stream's trims may add on the smallest drives, and still count as modest.
-const MODEST: u64 = 32;
 
 #[derive(Clone, Copy)]
 pub enum Need {
@@ -20,50 +18,55 @@ pub enum Need {
         blocks: u16,
     },
     Markers {
-        room: u8,
         is_new_object: bool,
     },
     /// A clone that is being flattened records that its parent has lost these blocks.
-    LossMarkers,
+    LossMarkers {
+        blocks: u16,
+    },
     /// Zeros over nothing, with nothing beneath to hide; or a parent's blocks that must not show.
     Nothing,
 }
 
 impl Need {
-    pub fn of(cx: &Context, sequencer: &Sequencer, write: &Write) -> Self {
+    /// `None` for a trim that has to wait until the store has read what lies beneath it.
+    pub fn of(cx: &Context, sequencer: &Sequencer, write: &Write) -> Option<Self> {
         let object = write.extent.object;
         let has_lost_data = cx.route.record.loss_of(object.volume).is_some();
         let is_copy_up = write.parent_relation == ParentRelation::CopyUp;
         // The parent's blocks would show through where the clone's own are lost.
         if is_copy_up && has_lost_data && !planted("flatten-fills-lost-blocks") {
-            return Self::Nothing;
+            return Some(Self::Nothing);
         } else if write.payload.is_some() {
-            return Self::Data { blocks: write.extent.count };
+            return Some(Self::Data { blocks: write.extent.count });
         } else if is_copy_up {
-            return Self::LossMarkers;
+            return Some(Self::LossMarkers { blocks: write.extent.count });
         }
-        let is_new_object = !sequencer.may_hold(cx, object, object.layer);
+        let top_layer = match sequencer.top_layer(cx, object) {
+            Peek::Unknown if planted("unread-index-taken-for-empty") => None,
+            Peek::Unknown => return None,
+            Peek::Nothing => None,
+            Peek::Layer(layer) => Some(layer),
+        };
+        let is_new_object = top_layer != Some(object.layer);
         let must_hide = || {
             let has_beneath = write.parent_relation == ParentRelation::Covering
                 || has_lost_data
-                || sequencer.may_hold(cx, object, LayerId(0))
+                || top_layer.is_some()
                 || (object.layer > LayerId(0) && planted("markers-over-nothing"));
             has_beneath && !planted("trim-uncovers-ancestor")
         };
         if is_new_object && !must_hide() {
-            return Self::Nothing;
-        } else if planted("markers-take-no-room") {
-            return Self::Markers { room: 0, is_new_object: false };
+            return Some(Self::Nothing);
         }
-        let room = cx.local.store.room_to_zero(cx.group(), write.extent);
-        Self::Markers { room: room.try_into().expect("an object has two maps"), is_new_object }
+        Some(Self::Markers { is_new_object })
     }
 
     pub fn blocks(self) -> u64 {
         match self {
             Self::Data { blocks } => blocks.into(),
-            Self::Markers { room, .. } => room.into(),
-            Self::LossMarkers => Operation::MAPS_OF_AN_OBJECT,
+            Self::Markers { .. } => Operation::credits_for_markers(1),
+            Self::LossMarkers { blocks } => Operation::credits_for_markers(blocks.into()),
             Self::Nothing => 0,
         }
     }
@@ -89,22 +92,13 @@ impl Need {
         }
     }
 
-    /// A trim that may free something can use the reserve. One that only adds an object is refused
-    /// before writes are, since one request can add thousands. It does not wait for the drive to
-    /// reclaim space, which never ends while others write. The volumes whose trims have added many
-    /// objects are refused first, so that their neighbours' occasional zeroing goes on.
-    pub fn room(self, cx: &Context, sequencer: &Sequencer, objects_added: u64) -> Room {
-        let is_crowded = || {
-            let is_modest = objects_added < (cx.local.store.layout().max_objects >> 12).max(MODEST);
-            let refuses = |ack: Ack| if is_modest { ack.is_overcrowded } else { ack.is_crowded };
-            sequencer.awaited().any(|progress| refuses(progress.ack))
-                && !planted("markers-fill-the-directory")
-        };
+    /// A trim that may free something can use the reserve. One that only adds markers is a write
+    /// like any other.
+    pub fn room(self, sequencer: &Sequencer) -> Room {
         match self {
-            Self::Markers { is_new_object: true, .. } if is_crowded() => Room::Full,
-            Self::Data { .. } | Self::LossMarkers | Self::Markers { is_new_object: true, .. } => {
-                sequencer.room()
-            }
+            Self::Data { .. }
+            | Self::LossMarkers { .. }
+            | Self::Markers { is_new_object: true } => sequencer.room(),
             Self::Markers { .. } | Self::Nothing => Room::Plenty,
         }
     }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{Block, BlockSet, Content, ObjectKey, Time};
+use holdfast_block::{Block, BlockSet, Content, Layers, ObjectKey, Time};
 use holdfast_map::LaneId;
 use holdfast_plant::planted;
 use holdfast_wire::stream::{Closure, Read, Reply, StreamId, WINDOW_BLOCKS};
@@ -38,7 +38,7 @@ pub enum Right {
 struct Damaged {
     read: GuestRead,
     blocks: Vec<Block>,
-    /// The damage is in one or more of these.
+    /// Each has some of the damage.
     objects: Vec<ObjectKey>,
 }
 
@@ -150,12 +150,14 @@ impl Reads {
         judges: &mut Judges,
         id: u64,
         blocks: Vec<Block>,
+        lost_in: &Layers,
         damage: &mut Damage,
     ) {
         let Some((mut read, _)) = self.in_store.remove(&id) else { return };
         let lost = lost_among(read.read.extent.blocks(), &blocks);
         if !lost.is_empty() {
-            let objects = objects_of(cx, &read.read);
+            let top = read.read.extent.object;
+            let objects: Vec<_> = lost_in.iter().map(|layer| ObjectKey { layer, ..top }).collect();
             let hopeful =
                 objects.iter().fold(lost, |rest, &it| rest.without(damage.beyond_repair(it)));
             if !hopeful.union(lost.without(read.tried)).is_empty() {
@@ -234,12 +236,4 @@ impl Reads {
             }
         }
     }
-}
-
-/// The objects that a read looks at.
-fn objects_of(cx: &Context, read: &Read) -> Vec<ObjectKey> {
-    let top = read.extent.object;
-    let layers = cx.local.store.layers_at(cx.group(), top);
-    let seen = layers.filter(|&layer| layer == top.layer || read.below.contains(layer));
-    seen.map(|layer| ObjectKey { layer, ..top }).collect()
 }

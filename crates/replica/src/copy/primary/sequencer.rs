@@ -9,6 +9,7 @@ use std::time::Duration;
 use holdfast_block::{DriveId, Epoch, LayerId, ObjectKey, Time, Version, VolumeId};
 use holdfast_map::{MIN_COUNTED, MapVersion};
 use holdfast_plant::planted;
+use holdfast_store::Peek;
 use holdfast_wire::peer::{Ack, AppendHeader, Lineage, Operation, Order, Room};
 
 use super::manager_lease::ManagerLease;
@@ -131,16 +132,19 @@ impl Sequencer {
         self.awaited().filter_map(|progress| progress.ack.reserve_share).min()
     }
 
-    /// Whether an object exists in its layer or any down to `lowest`, or will once this copy has
-    /// applied all that is numbered.
-    pub fn may_hold(&self, cx: &Context, object: ObjectKey, lowest: LayerId) -> bool {
+    /// The highest layer, from the object's own down, that has anything at its place, or will once
+    /// this copy has applied all that is numbered.
+    pub fn top_layer(&self, cx: &Context, object: ObjectKey) -> Peek {
         let head = cx.local.store.head(cx.group());
         let applied = if head.epoch == self.epoch { head.sequence } else { 0 };
-        let mut unapplied = self.in_flight.iter().rev().take((self.last - applied) as usize);
-        let keys = ObjectKey { layer: lowest, ..object }..=object;
-        let mut stored = cx.local.store.layers_at(cx.group(), object);
-        stored.any(|layer| (lowest..=object.layer).contains(&layer))
-            || unapplied.any(|it| it.writes.is_some_and(|key| keys.contains(&key)))
+        let unapplied = self.in_flight.iter().rev().take((self.last - applied) as usize);
+        let keys = ObjectKey { layer: LayerId(0), ..object }..=object;
+        let written = unapplied.filter_map(|it| it.writes).filter(|key| keys.contains(key));
+        match (cx.local.store.top_layer(cx.group(), object), written.map(|key| key.layer).max()) {
+            (Peek::Layer(stored), Some(written)) => Peek::Layer(stored.max(written)),
+            (Peek::Nothing, Some(written)) => Peek::Layer(written),
+            (stored, _) => stored,
+        }
     }
 
     /// Whether an operation with this much data can be numbered now. If not, asks for the room.

@@ -19,7 +19,7 @@ use super::fences::Fences;
 use super::need::Need;
 use super::sequencer::{Origin, Sequencer};
 use crate::config::LEASE_WAIT;
-use crate::context::{Context, Rare};
+use crate::context::{Context, Purpose, Rare};
 
 /// A gateway's request to open a stream.
 #[derive(Clone, Copy)]
@@ -54,6 +54,8 @@ impl Opening {
 
 #[derive(Default)]
 pub struct Streams {
+    /// The reads of the index that trims wait for, and their volumes.
+    loading_layers: BTreeMap<u64, VolumeId>,
     streams: BTreeMap<VolumeId, Stream>,
     /// Volumes whose stream waits for its fence.
     fencing: Vec<VolumeId>,
@@ -78,7 +80,6 @@ pub struct Stream {
     received: u64,
     /// The group's last operation before this stream, which may be a write that it sends again.
     opened_after: u64,
-    objects_added_by_trims: u64,
     progress: Progress,
     write_blocks: u32,
     pub read_blocks: u32,
@@ -232,7 +233,6 @@ impl Streams {
             state: State::Fencing,
             queue: VecDeque::new(),
             received: 0,
-            objects_added_by_trims: 0,
             opened_after: sequencer.last,
             progress: Progress {
                 epoch: sequencer.epoch,
@@ -322,6 +322,11 @@ impl Streams {
         self.take_turns(cx, sequencer, fences);
     }
 
+    /// False if no trim asked for that read.
+    pub fn handle_layers_loaded(&mut self, id: u64) -> bool {
+        self.loading_layers.remove(&id).is_some()
+    }
+
     fn take_turns(&mut self, cx: &mut Context, sequencer: &mut Sequencer, fences: &Fences) {
         // Volumes that have had to pass since the last write went out.
         let mut passed = 0;
@@ -331,12 +336,22 @@ impl Streams {
             let volume = self.turns.pop_front().expect("checked above");
             let stream = self.streams.get_mut(&volume).expect("it has a stream");
             let Some(write) = stream.queue.front() else { continue };
-            let need = Need::of(cx, sequencer, write);
+            let Some(need) = Need::of(cx, sequencer, write) else {
+                if !self.loading_layers.values().any(|waiting| *waiting == volume) {
+                    let (id, group) = (cx.shared.nonce(), cx.group());
+                    cx.count(Rare::TrimWaitedForIndex);
+                    cx.local.load_layers(group, write.extent.object, Purpose::Trim { id });
+                    self.loading_layers.insert(id, volume);
+                }
+                self.turns.push_back(volume);
+                passed += 1;
+                continue;
+            };
             let blocks = need.blocks();
             let room = if write.acknowledged {
                 need.room_in_reserve(cx, sequencer, volume)
             } else {
-                need.room(cx, sequencer, stream.objects_added_by_trims)
+                need.room(sequencer)
             };
             // The guest may read whatever a refusal leaves in place, so that must be durable.
             let may_refuse = sequencer.durable >= stream.opened_after;
@@ -344,9 +359,6 @@ impl Streams {
             if is_sealed(cx, fences, write) {
                 stream.close(cx, Closure::Sealed);
             } else if room == Room::Full && may_refuse {
-                if sequencer.room() != Room::Full {
-                    cx.count(Rare::MarkerRefused);
-                }
                 refuse(cx, stream);
                 passed = 0;
             } else if may_go && sequencer.make_room(cx, blocks) {
@@ -455,16 +467,14 @@ fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, n
     }
     let operation = match (payload, need) {
         (Some(payload), Need::Data { .. }) => Operation::Write { extent, payload },
-        (None, Need::LossMarkers) => {
+        (None, Need::LossMarkers { .. }) => {
             cx.count(Rare::LossCopiedUp);
             let blocks = extent.indices().map(|index| (index, Content::Lost)).collect();
             Operation::Set { object: extent.object, blocks }
         }
-        (None, Need::Markers { room, .. }) => Operation::Zero { extent, room },
+        (None, Need::Markers { .. }) => Operation::Zero { extent },
         _ => Operation::Nothing,
     };
-    stream.objects_added_by_trims +=
-        u64::from(matches!(need, Need::Markers { is_new_object: true, .. }));
     if matches!(need, Need::Nothing) && extent.object.layer > LayerId(0) {
         cx.count(Rare::MarkerSpared);
     }

@@ -5,7 +5,8 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{Block, BlockSet, Content, GroupId, ObjectKey, Version};
-use holdfast_store::{Audit, Event, Read};
+use holdfast_drive::{Drive, Operation};
+use holdfast_store::{Audit, Event, List, Read};
 
 use super::{KEY, Question, Rig};
 use crate::model::{Cell, Damage, State, Value};
@@ -16,16 +17,14 @@ impl Rig {
         self.history.acknowledge(|ticket| durable.covers(ticket));
         while let Some(event) = self.store().poll_event() {
             match event {
-                Event::Read { token, blocks } => self.check_read(token, &blocks),
-                Event::Listed { token, objects, more } => self.check_list(token, objects, more),
-                Event::Damaged { group, object } => {
+                Event::Read { token, blocks, lost_in } => {
                     assert_eq!(
-                        self.damage,
-                        Damage::Possible,
-                        "{group} {object:?} is called damaged"
+                        lost_in.is_empty(),
+                        blocks.iter().all(|it| it.content != Content::Lost)
                     );
-                    self.damaged.insert((group, object));
+                    self.check_read(token, &blocks);
                 }
+                Event::Listed { token, objects, more } => self.check_list(token, objects, more),
                 Event::Failed(failure) => {
                     let counters = self.drive.counters();
                     let excuses = counters.write_errors + counters.barrier_errors;
@@ -68,20 +67,29 @@ impl Rig {
     }
 
     fn check_list(&mut self, token: u64, objects: Vec<ObjectKey>, more: bool) {
-        let Some(Question::List { list, truth }) = self.questions.remove(&token) else {
-            panic!("an answer to a listing that nobody is waiting for");
+        let (list, required, allowed) = match self.questions.remove(&token) {
+            Some(Question::List { list, required, allowed }) => (list, required, allowed),
+            Some(Question::SurveyListing) => return self.listed = Some((objects, more)),
+            _ => panic!("an answer to a listing that nobody is waiting for"),
         };
         assert!(objects.is_sorted_by(|a, b| a < b) && objects.len() <= list.limit);
         assert!(objects.iter().all(|key| Some(*key) > list.after));
         assert!(!more || !objects.is_empty(), "a listing cannot be continued");
-        for key in truth.iter().filter(|key| !more || Some(*key) <= objects.last()) {
+        assert!(objects.iter().all(|key| allowed.contains(key)), "{list:?} has an empty object");
+        for key in required.iter().filter(|key| !more || Some(*key) <= objects.last()) {
             assert!(objects.contains(key), "{list:?} left out {key:?}");
         }
-        self.listed = Some((objects, more));
     }
 
     /// Everything that the store holds, whether it lists it or not.
     pub fn survey(&mut self) -> State {
+        let found = self.try_survey();
+        assert_eq!(self.failure, None);
+        found.expect("the store has not failed")
+    }
+
+    /// `None` if the store fails meanwhile.
+    pub fn try_survey(&mut self) -> Option<State> {
         let history = std::mem::take(&mut self.history);
         self.surveyed = State { starts: self.store().starts(), ..State::default() };
         let mut listed = BTreeSet::new();
@@ -106,22 +114,24 @@ impl Rig {
             });
         }
         self.run_until(|rig| rig.questions.is_empty());
-        assert_eq!(self.failure, None);
-        let found = std::mem::take(&mut self.surveyed);
-        assert!(
-            found.objects.keys().all(|place| listed.contains(place)),
-            "an object is not listed"
-        );
         self.history = history;
-        found
+        if self.failure.is_some() {
+            return None;
+        }
+        let found = std::mem::take(&mut self.surveyed);
+        assert!(found.objects.keys().eq(&listed), "the listings are not of the objects that exist");
+        Some(found)
     }
 
-    fn list_all(&mut self, group: GroupId) -> Vec<ObjectKey> {
+    pub fn list_all(&mut self, group: GroupId) -> Vec<ObjectKey> {
         let mut all = Vec::new();
         loop {
-            self.list(group, all.last().copied(), Version::ZERO, 64);
+            self.listed = None;
+            self.ask(Question::SurveyListing);
+            let (token, after) = (self.next_token - 1, all.last().copied());
+            self.store().list(List { token, group, after, newer_than: Version::ZERO, limit: 64 });
             self.run_until(|rig| rig.questions.is_empty());
-            let (objects, more) = self.listed.take().expect("the listing was answered");
+            let Some((objects, more)) = self.listed.take() else { return all };
             all.extend(objects);
             if !more {
                 return all;
@@ -135,6 +145,23 @@ impl Rig {
         let found = self.survey();
         assert_eq!(self.history.current.difference(&found, self.damage), None);
         found
+    }
+
+    /// The blocks of each node of a quiet store's index, found by making the audit read them.
+    pub fn index_nodes(&mut self) -> Vec<[u64; 2]> {
+        let (data, mut blocks) = (self.store().layout().data.clone(), Vec::new());
+        self.store().start_audit(false);
+        while self.store().poll_audit().is_none() {
+            let now = self.now;
+            while let Some(request) = self.store().poll_io(now) {
+                if let Operation::Read { block, .. } = request.operation {
+                    blocks.extend(Some(block).filter(|block| data.contains(block)));
+                }
+                self.drive.submit(now, request);
+            }
+            self.complete_one();
+        }
+        blocks.as_chunks().0.to_vec()
     }
 
     /// Checks that no block is leaked or used twice: by the store's own audit, and by its count of

@@ -33,6 +33,16 @@ pub fn identity(drive: u64) -> Identity {
     Identity { cluster: CLUSTER, drive: DriveId(drive), key: KEY.clone() }
 }
 
+/// The objects that a listing must have at this moment, and those that it may.
+fn listable(state: &State, list: &List) -> (BTreeSet<ObjectKey>, BTreeSet<ObjectKey>) {
+    let objects = state.objects.iter();
+    let objects =
+        objects.filter(|((group, key), _)| *group == list.group && Some(*key) > list.after);
+    let newer =
+        objects.clone().filter(|(_, cells)| cells.values().any(|it| it.version > list.newer_than));
+    (newer.map(|((_, key), _)| *key).collect(), objects.map(|((_, key), _)| *key).collect())
+}
+
 enum Question {
     Read {
         place: Place,
@@ -41,10 +51,14 @@ enum Question {
     },
     List {
         list: List,
-        truth: Vec<ObjectKey>,
+        /// Those that have been new enough ever since the call.
+        required: BTreeSet<ObjectKey>,
+        /// Those that have existed at some moment since.
+        allowed: BTreeSet<ObjectKey>,
     },
     /// Part of finding out what a store holds, so not checked on its own.
     Survey(Place),
+    SurveyListing,
 }
 
 pub struct Rig {
@@ -56,6 +70,8 @@ pub struct Rig {
     /// Objects that the store has reported as damaged, or lost a block of.
     pub damaged: BTreeSet<Place>,
     store: Option<Store>,
+    /// Whether the running store has itself made every node of its index.
+    has_made_whole_index: bool,
     random: Random,
     questions: BTreeMap<u64, Question>,
     next_token: u64,
@@ -82,6 +98,7 @@ impl Rig {
             failure: None,
             damaged: BTreeSet::new(),
             store: None,
+            has_made_whole_index: false,
             random,
             questions: BTreeMap::new(),
             next_token: 0,
@@ -96,6 +113,7 @@ impl Rig {
         let format = Format::with_tuning(blocks, identity(seed), tuning).unwrap();
         blocking::run(&mut rig.drive, &mut rig.now, format).unwrap();
         rig.open(false).unwrap();
+        rig.has_made_whole_index = true;
         rig
     }
 
@@ -111,6 +129,11 @@ impl Rig {
         if random.random_bool(0.4) {
             tuning.free_run_blocks = blocks;
         }
+        // Small nodes make a tree of several levels, and a small cache makes it page.
+        tuning.node_bytes =
+            pick(&mut random, &[4096, 1024, if blocks < 2 * SMALL { 4096 } else { 768 }]);
+        tuning.cache_bytes =
+            pick(&mut random, &[0, 8 << 10, tuning.cache_bytes, tuning.cache_bytes]);
         Self::formatted(seed, blocks, tuning)
     }
 
@@ -161,6 +184,7 @@ impl Rig {
     pub fn open_within(&mut self, salvage: bool, events: u32) -> Option<Result<(), OpenError>> {
         let mut recovery = self.recovery(salvage);
         self.questions.clear();
+        self.has_made_whole_index = false;
         self.failure = None;
         for _ in 0..events {
             if let Some(request) = recovery.poll_io() {
@@ -201,6 +225,7 @@ impl Rig {
             Ok(ticket) => {
                 assert!(!self.store().durable().covers(*ticket), "durable before any I/O");
                 self.history.push(*ticket, step);
+                self.update_listings();
             }
             Err(Refusal::Full) => assert!(self.may_refuse(&step, room), "refused with {room} free"),
             Err(Refusal::Failed) => assert!(self.failure.is_some(), "failed without saying so"),
@@ -209,7 +234,13 @@ impl Rig {
         answer.map(drop)
     }
 
-    /// Whatever frees space or restores service must always be accepted.
+    pub fn has_whole_index_cached(&self) -> bool {
+        let store = self.store.as_ref().expect("the store is running");
+        self.has_made_whole_index && store.layout().tuning.cache_bytes >= 64 << 20
+    }
+
+    /// Whatever frees space or restores service must always be accepted, but a store that would
+    /// have to read its index cannot know that a trim frees any.
     fn may_refuse(&self, step: &Step, room: u64) -> bool {
         let Step::Entry(entry) = step else { return false };
         let state = &self.history.current;
@@ -219,7 +250,8 @@ impl Rig {
         match &entry.change {
             Change::Write { extent, .. } => u64::from(extent.count) > room,
             Change::Zero { extent, .. } => {
-                room == 0 && !extent.indices().all(|n| has_data(extent.object, n))
+                let frees_data = extent.indices().any(|n| has_data(extent.object, n));
+                room == 0 && !(frees_data && self.has_whole_index_cached())
             }
             Change::Restore { blocks, .. } => {
                 let data = blocks.iter().filter(|(_, b)| matches!(b.content, Content::Data { .. }));
@@ -258,12 +290,20 @@ impl Rig {
         limit: usize,
     ) {
         let list = List { token: self.next_token, group, after, newer_than, limit };
-        let truth = self.history.current.objects.iter().filter(|((owner, key), cells)| {
-            *owner == group && Some(*key) > after && cells.values().any(|c| c.version > newer_than)
-        });
-        let truth = truth.map(|((_, key), _)| *key).collect();
-        self.ask(Question::List { list, truth });
+        let (required, allowed) = listable(&self.history.current, &list);
+        self.ask(Question::List { list, required, allowed });
         self.store().list(list);
+        self.observe();
+    }
+
+    fn update_listings(&mut self) {
+        for question in self.questions.values_mut() {
+            if let Question::List { list, required, allowed } = question {
+                let (newer, existing) = listable(&self.history.current, list);
+                required.retain(|key| newer.contains(key));
+                allowed.extend(existing);
+            }
+        }
     }
 
     fn ask(&mut self, question: Question) -> u64 {

@@ -201,12 +201,14 @@ fn an_object_may_be_held_from_when_its_write_is_numbered_until_the_store_says_ot
     let payload =
         holdfast_block::Payload { checksums: Default::default(), bytes: Default::default() };
     rig.sequencer.append(&mut rig.it.cx(), Operation::Write { extent, payload }, WRITE);
-    let may_hold =
-        |rig: &mut Rig, lowest| rig.sequencer.may_hold(&rig.it.cx(), at(2), LayerId(lowest));
-    assert!(may_hold(&mut rig, 1) && !may_hold(&mut rig, 2));
+    let top_layer = |rig: &mut Rig, from| rig.sequencer.top_layer(&rig.it.cx(), at(from));
+    assert_eq!(
+        [2, 0].map(|from| top_layer(&mut rig, from)),
+        [Peek::Layer(LayerId(1)), Peek::Nothing]
+    );
     let nothing = holdfast_store::Change::Note { name: 0, value: None };
     rig.it.cx().submit(nothing, Some(EPOCH.at(1))).unwrap();
-    assert!(!may_hold(&mut rig, 1));
+    assert_eq!(top_layer(&mut rig, 2), Peek::Nothing);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 use holdfast_block::{BLOCK_BYTES, ChecksumKey};
 
+use super::PageSet;
 use crate::disk::layout::{Layout, WORDS_PER_PAGE};
 
 /// A page's checksum, with its side in the lowest bit. Zero for a page that holds nothing.
@@ -26,38 +27,9 @@ impl PageRef {
     }
 }
 
-/// A set of page numbers.
-#[derive(Default)]
-pub struct PageSet {
-    words: Vec<u64>,
-    /// Every word before this one is zero.
-    first: usize,
-}
-
-impl PageSet {
-    pub fn insert(&mut self, page: u32) {
-        let word = page as usize / 64;
-        if word >= self.words.len() {
-            self.words.resize(word + 1, 0);
-        }
-        self.words[word] |= 1 << (page % 64);
-        self.first = self.first.min(word);
-    }
-
-    pub fn pop_first(&mut self) -> Option<u32> {
-        while *self.words.get(self.first)? == 0 {
-            self.first += 1;
-        }
-        let word = &mut self.words[self.first];
-        let bit = word.trailing_zeros();
-        *word &= *word - 1;
-        Some(self.first as u32 * 64 + bit)
-    }
-}
-
 pub struct PageTree {
     refs: Vec<PageRef>,
-    /// Index pages. Their numbers rise with their level, so children come out before parents.
+    /// Pages of checksums. Their numbers rise with their level, so children come out before parents.
     pub dirty: PageSet,
 }
 
@@ -95,14 +67,14 @@ impl PageTree {
         new.side()
     }
 
-    pub fn encode_index(&self, layout: &Layout, page: u32) -> Vec<u8> {
+    pub fn encode_checksums(&self, layout: &Layout, page: u32) -> Vec<u8> {
         let refs = &self.refs[children(layout, page)];
         let mut bytes: Vec<u8> = refs.iter().flat_map(|child| child.0.to_le_bytes()).collect();
         bytes.resize(BLOCK_BYTES, 0);
         bytes
     }
 
-    pub fn load_index(&mut self, layout: &Layout, page: u32, bytes: &[u8]) {
+    pub fn load_checksums(&mut self, layout: &Layout, page: u32, bytes: &[u8]) {
         for (child, word) in self.refs[children(layout, page)].iter_mut().zip(bytes.as_chunks().0) {
             *child = PageRef(u64::from_le_bytes(*word));
         }
@@ -111,7 +83,8 @@ impl PageTree {
 
 fn children(layout: &Layout, page: u32) -> std::ops::Range<usize> {
     let mut pairs = layout.levels.array_windows();
-    let [below, level] = pairs.find(|[_, level]| level.contains(&page)).expect("an index page");
+    let [below, level] =
+        pairs.find(|[_, level]| level.contains(&page)).expect("a page of checksums");
     let first = below.start as usize + (page - level.start) as usize * WORDS_PER_PAGE;
     first..(first + WORDS_PER_PAGE).min(below.end as usize)
 }

@@ -1,0 +1,105 @@
+//! How much more the drive can take.
+//!
+//! Invariant: whatever has been accepted can be folded. Room is kept for the largest tree that all
+//! accepted changes could make, twice over, so a checkpoint never runs out of space. Only accepting
+//! a change takes room away.
+
+use holdfast_plant::planted;
+
+use super::State;
+use crate::disk::entry::MAX_GROWTH_BYTES;
+
+/// Room is counted in these parts of a block, since an entry takes a fraction of one.
+const PARTS: i64 = 1 << 16;
+
+/// What a change takes.
+#[derive(Clone, Copy)]
+pub struct Cost {
+    pub data_blocks: u64,
+    /// The most that it can add to the tree's leaves.
+    pub growth_bytes: u64,
+}
+
+pub struct Room {
+    /// Left for data and its entries. Changes without data may take it below zero.
+    parts: i64,
+    parts_per_byte: i64,
+    used: u64,
+    /// Rows that were removed count until a durable checkpoint has passed, as they would in a replay.
+    pub volumes_left: u64,
+}
+
+impl Room {
+    /// Only between checkpoints, when nothing is retired.
+    pub fn measure(state: &State) -> Self {
+        let (layout, nodes) = (&state.superblock.layout, state.index.tree.totals.nodes);
+        let without_data = state.space.free() + state.compactor.borrowed() + 2 * nodes;
+        let for_index = layout.index_blocks(most_leaf_bytes(state)).max(4.0 * nodes as f64);
+        let for_others = layout.reserved_blocks() as f64 + for_index;
+        Self {
+            parts: ((without_data as f64 - for_others) * PARTS as f64) as i64,
+            parts_per_byte: (layout.index_blocks(1) * PARTS as f64).ceil() as i64,
+            used: (layout.data.end - layout.data.start).saturating_sub(without_data),
+            volumes_left: layout.max_metadata.saturating_sub(state.index.volumes.count()),
+        }
+    }
+
+    /// After a checkpoint. Both the old count and the new are safe, and the new one can be a little
+    /// lower where entries have divided each other on their way down, so the greater stands.
+    pub fn measure_again(&mut self, state: &State) {
+        let measured = Self::measure(state);
+        *self = Self { parts: self.parts.max(measured.parts), ..measured };
+    }
+
+    pub fn used(&self) -> u64 {
+        self.used
+    }
+
+    /// At worst each block is alone in its object and layer.
+    pub fn writable(&self) -> u64 {
+        (self.parts / self.parts_for_lone_blocks(1)).max(0) as u64
+    }
+
+    /// Whether writers may soon wait for the space that overwritten blocks still take.
+    pub fn is_short(&self, state: &State) -> bool {
+        // Callers promise room to their writers in advance, so they run short well above zero.
+        let low_water = (state.superblock.layout.capacity() / 32).clamp(96, 112 << 10);
+        let until_reclaimed = state.index.active.weight * 3 / 2;
+        self.parts < self.parts_for_lone_blocks(low_water + until_reclaimed)
+    }
+
+    /// Promised data is never refused: the entries for any markers beside it come from the spares.
+    pub fn fits(&self, state: &State, cost: Cost) -> bool {
+        let may_use_spares = cost.data_blocks <= self.writable();
+        let spares = if may_use_spares { state.superblock.layout.spare_blocks() as i64 } else { 0 };
+        self.parts_for(cost) <= (self.parts + spares * PARTS).max(0)
+    }
+
+    pub fn take(&mut self, cost: Cost) {
+        if planted("markers-take-no-room") && cost.data_blocks == 0 {
+            return;
+        }
+        self.parts -= self.parts_for(cost);
+        self.used += cost.data_blocks;
+    }
+
+    fn parts_for(&self, cost: Cost) -> i64 {
+        cost.data_blocks as i64 * PARTS + cost.growth_bytes as i64 * self.parts_per_byte
+    }
+
+    fn parts_for_lone_blocks(&self, blocks: u64) -> i64 {
+        self.parts_for(Cost { data_blocks: blocks, growth_bytes: blocks * MAX_GROWTH_BYTES as u64 })
+    }
+}
+
+/// The most nodes that the tree can have once all that was accepted has reached the leaves.
+pub fn most_nodes(state: &State) -> u64 {
+    let most = state.superblock.layout.node_size.most_nodes(most_leaf_bytes(state));
+    (most as u64).max(state.index.tree.totals.nodes)
+}
+
+fn most_leaf_bytes(state: &State) -> u64 {
+    let (index, first_leaf) = (&state.index, state.superblock.layout.node_size.half_leaf_bytes());
+    let buffered = index.tree.totals.buffered * MAX_GROWTH_BYTES as u64;
+    index.tree.totals.leaf_bytes.max(first_leaf) + buffered + index.active.growth_bytes
+}

@@ -144,9 +144,9 @@ fn rebuild_map(cluster: &mut Cluster, client: &Client, report: &mut Report) -> R
             .collect())
     };
     let (before, members) = (identities()?, cluster.having(Role::Etcd)?);
-    let victims = [members.clone(), cluster.having(Role::Manager)?].concat();
+    let victims = [members, cluster.having(Role::Manager)?].concat();
     cluster.kill(&victims)?;
-    members.iter().try_for_each(|member| cluster.wipe_etcd(member))?;
+    std::fs::remove_dir_all(cluster.dir().join("etcd"))?;
     let began = Instant::now();
     cluster.start(&victims)?;
     cluster.run("map rebuild --yes")?;

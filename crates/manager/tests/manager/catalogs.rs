@@ -70,7 +70,8 @@ impl Catalogs {
             offset: 0,
             bytes,
         };
-        let entries = self.entries.iter().filter(|((it, _), _)| *it == group);
+        let all = (group, Subject::Volume(VolumeId(0)))..=(group, Subject::Record(u64::MAX));
+        let entries = self.entries.range(all);
         Some(Answer::Catalog(CatalogPart {
             fragments: entries.map(|(_, entry)| whole(entry.clone())).collect(),
             is_damaged: false,

@@ -158,3 +158,23 @@ fn a_rebuild_that_is_cut_off_leaves_no_map_and_cannot_spoil_the_next() {
         assert_eq!(world.volume(2, Request::Show { name: "db".into() }).size_bytes, 2 * SIZE);
     }
 }
+
+/// The manager's own share of the work. Drives and etcd answer within a tick of 10 ms.
+#[test]
+#[ignore = "a benchmark"]
+fn the_map_of_a_whole_fleet() {
+    let mut world = World::healthy(15, 300, 12);
+    world.managers.truncate(1);
+    for wave in 0..40 {
+        let ask = |number| world.ask(0, create(&format!("v{number}"), 100 * SIZE, number));
+        let calls: Vec<_> = (wave * 1000..(wave + 1) * 1000).map(ask).collect();
+        calls.into_iter().for_each(|call| drop(world.answer_soon(call).unwrap()));
+    }
+    lose_etcd_and_managers(&mut world);
+    let (began, clock) = (world.now, std::time::Instant::now());
+    let done = rebuild(&mut world, 0, APPLY);
+    let found = done.findings.unwrap();
+    assert_eq!((done.state, found.drives, found.volumes), (State::Done, 3600, 40_000));
+    let (groups, span) = (found.groups, world.now - began);
+    println!("{groups} groups: {span:?} of virtual time, {:?} of real time", clock.elapsed());
+}

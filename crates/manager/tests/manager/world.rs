@@ -198,6 +198,11 @@ impl World {
         self.calls
     }
 
+    /// Takes no time if the call has been answered already.
+    pub fn answer_soon(&mut self, call: u64) -> Result<Response, api::Error> {
+        self.responses.remove(&call).unwrap_or_else(|| self.answer(call))
+    }
+
     pub fn answer(&mut self, call: u64) -> Result<Response, api::Error> {
         for _ in 0..1000 {
             self.tick();

@@ -43,7 +43,7 @@ fn ambushes() {
 
 #[test]
 fn witnesses_and_lone_survivors() {
-    let tally = run(Some(Profile::Witness), 0..330);
+    let tally = run(Some(Profile::Witness), 0..360);
     for path in [
         "copy rolled forward from its second",
         "block repaired from a witness",
@@ -98,7 +98,7 @@ fn every_rare_path_runs() {
     // Few seeds draw a disaster, and few disasters end with a lost block.
     tally.merge(&run(Some(Profile::Disaster), 200..400));
     tally.merge(&run(Some(Profile::Loss), 100..160));
-    tally.merge(&run(Some(Profile::Witness), 330..440));
+    tally.merge(&run(Some(Profile::Witness), 360..480));
     tally
         .counts
         .iter()

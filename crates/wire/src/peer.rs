@@ -85,7 +85,8 @@ pub struct ReplicaInfo {
     pub head: Version,
     pub lineage: Lineage,
     pub settled: Version,
-    /// The prunes of every layer merge that it has seen finish lie at or before this.
+    /// What was settled when it last pruned an object or ended a layer merge. It can roll forward
+    /// only a copy that has got this far.
     pub pruned_through: Version,
     pub outdated: bool,
     /// It has not restarted since it was activated, or an operator has sworn that it is no old image.

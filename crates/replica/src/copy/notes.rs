@@ -32,7 +32,7 @@ pub struct HardState {
     pub settled: Version,
     /// The record's `history_from` when `settled` was learned. An accepted loss voids it.
     pub settled_under: u32,
-    /// As in `ReplicaInfo`. It is journaled ahead of the fence that ends a merge.
+    /// As in `ReplicaInfo`. It is journaled ahead of each prune, and of the fence that ends a merge.
     pub pruned_through: Version,
 }
 

@@ -21,7 +21,7 @@ use crate::world::{Role, World};
 type Cast = [usize; 3];
 type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
 
-const PLOTS: u64 = 12;
+const PLOTS: u64 = 13;
 /// The smallest that a store can be.
 const SMALL_DRIVE_BLOCKS: u64 = 1024;
 
@@ -43,6 +43,7 @@ impl<'a> World<'a> {
             ("old-image-beside-an-empty-witness", Self::old_image_beside_an_empty_witness),
             ("old-image-as-the-copy-returns", Self::old_image_as_the_copy_returns),
             ("old-image-as-witnesses-change", Self::old_image_as_witnesses_change),
+            ("old-image-in-a-merge", Self::old_image_in_a_merge),
             ("witness-is-an-old-image", Self::witness_is_an_old_image),
             ("both-copies-rot", Self::both_copies_rot),
             ("lone-survivor", Self::lone_survivor),
@@ -223,6 +224,32 @@ impl<'a> World<'a> {
         self.restore_image(a, &[b]);
         self.restore_power(c);
         self.read_without(&[b])
+    }
+
+    /// The witness has moved a layer's blocks down and removed it. The image still has older blocks
+    /// in that layer, which would hide the ones that it took from the witness.
+    fn old_image_in_a_merge(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        self.lose_copy(c)?;
+        self.perform(Deed::Snapshot)?;
+        self.work()?;
+        self.take_snapshot(a);
+        self.work()?;
+        self.perform(Deed::DeleteSnapshot)?;
+        let pruned = self.dice.within(1..=2);
+        self.run_until(millis(10_000), |world| world.objects_pruned() >= pruned)?;
+        let events = self.dice.scale(4, 60);
+        self.rush(events)?;
+        self.restore_image(a, &[b]);
+        self.restore_power(c);
+        self.read_without(&[b])?;
+        self.settle_archive()
+    }
+
+    /// By the servers that are running, since they started.
+    fn objects_pruned(&self) -> u64 {
+        let shards = (0..self.slots.len()).filter_map(|slot| self.bay_of(slot));
+        let paths = shards.flat_map(|(shard, _)| shard.rare_paths());
+        paths.filter(|&(name, _)| name == "object pruned").map(|(_, count)| count).sum()
     }
 
     fn witness_is_an_old_image(&mut self, [_, b, c]: Cast) -> Result<(), Failure> {

@@ -88,14 +88,23 @@ impl History {
         }
     }
 
-    /// A copy that is rolled forward from this one could not learn of the merge's prunes.
-    fn note_end_of_merge(
+    /// A copy that is rolled forward from this one could not learn of a prune. It would keep an
+    /// object that lacks its last writes, or that a finished merge will never come back for.
+    fn note_pruning(
         &mut self,
         cx: &mut Context,
         operation: &Operation,
         settled: Version,
     ) -> Result<(), Refusal> {
-        if matches!(operation, Operation::Fence { fence, .. } if fence.merged == fence.version) {
+        if planted("unfinished-merge-rolled-over") && matches!(operation, Operation::Prune { .. }) {
+            return Ok(());
+        }
+        let concerns_prunes = match operation {
+            Operation::Prune { .. } => true,
+            Operation::Fence { fence, .. } => fence.merged == fence.version,
+            _ => false,
+        };
+        if concerns_prunes && self.hard_state.pruned_through != settled {
             self.hard_state.pruned_through = settled;
             cx.submit(self.hard_state.as_change(), None)?;
         }
@@ -193,7 +202,7 @@ impl Following {
             Order::Append { header, .. } if header.sequence <= self.position.held => {}
             Order::Append { header, operation, report_held } => {
                 self.take_header(cx, header, self.position.held + 1, history)?;
-                history.note_end_of_merge(cx, &operation, header.settled)?;
+                history.note_pruning(cx, &operation, header.settled)?;
                 self.apply(cx, operation, header.sequence, damage)?;
                 // Its head is now in this epoch, of which it holds everything.
                 if history.hard_state.outdated && cx.route.record.is_witness(cx.me()) {

@@ -51,7 +51,9 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
         DriveCondition::Failed => restart_may_cure(view, drive),
         DriveCondition::Silent | DriveCondition::Replaced => false,
     };
-    let awaited = group.counted().find(may_return).map(Doubt::Awaits);
+    // A witness can prove a survivor, or repair it, but is no use without one.
+    let witnesses = group.witnesses().filter(|_| survivor.is_some());
+    let awaited = group.counted().chain(witnesses).find(may_return).map(Doubt::Awaits);
     Some(awaited.or(survivor.map(Doubt::Survivor)).unwrap_or(Doubt::Lost))
 }
 

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a new member is uncounted. A member is removed only from a group that says it serves
 //! in this very config, and a counted one only with three others counted, in three racks. The
-//! primary never is. A copy that is still being made gives way to guests who need its room.
+//! primary never is. A copy that is still being made gives way to guests who need its room,
+//! unless the group cannot take writes without it.
 
 use std::collections::BTreeSet;
 
@@ -127,7 +128,7 @@ fn without_room<'a>(
         None => position >= COPIES && !is_heir(drive),
     };
     let mut unfinished = group.members.iter().enumerate().filter(|&(position, member)| {
-        member.counted_since.is_none() && is_new(position, member.drive)
+        !is_needed(group, member.drive) && is_new(position, member.drive)
     });
     let gives_way = |&(_, member): &(usize, &Member)| match view.headroom(member.drive) {
         Headroom::Enough => false,
@@ -140,6 +141,15 @@ fn without_room<'a>(
         Headroom::Low | Headroom::Critical => true,
     };
     unfinished.find(gives_way).map(|(position, _)| position)
+}
+
+/// Whether it is counted, or is the witness without which a lone survivor could take no writes.
+fn is_needed(group: &GroupRecord, drive: DriveId) -> bool {
+    if planted("needed-witness-gives-way") {
+        return group.counts(drive);
+    }
+    let counted: Vec<_> = group.counted().collect();
+    group.counts(drive) || (group.is_witness(drive) && !group.suffices(&counted))
 }
 
 /// The position of the member that the group can best do without.

@@ -155,7 +155,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             ),
         ),
         Verdict::AwaitsDrive => status.critical(
-            stalled("a copy that may have every saved write is there, but cannot be used yet"),
+            stalled("a drive that may have the last saved writes is there, but cannot be used yet"),
             bring_back(),
         ),
         Verdict::Unheard => status.critical(stalled("no counted copy is reporting"), or_accept()),

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use holdfast_map::{COPIES, GroupRecord};
+use holdfast_map::{COPIES, GroupRecord, MIN_COUNTED};
 
 use super::{GatewayRecord, Mirror, Record, VolumeRecord};
 
@@ -44,6 +44,10 @@ fn check_group(old: &GroupRecord, new: &GroupRecord) {
     };
     assert!(has_distinct_members(new) || !has_distinct_members(old), "{id} lists a drive twice");
     assert!(new.counts(new.primary) || !old.counts(old.primary), "{id}'s primary is not counted");
+    let awaits_two = |group: &GroupRecord| {
+        group.awaited().filter(|&drive| group.member(drive).is_some()).count() >= MIN_COUNTED
+    };
+    assert!(awaits_two(new) || !awaits_two(old), "{id}'s writes would wait for one member alone");
     if let Some(loss) = old.lost {
         assert!(new.lost.is_some_and(|it| it.and(loss) == it), "{id} forgot an accepted loss");
     }

@@ -2,7 +2,8 @@ use holdfast_block::{DriveId, GroupId};
 use holdfast_manager::api::{
     AcceptLoss, Affected, ErrorKind, NewClone, Request, Response, SnapshotName, TrustSurvivors,
 };
-use holdfast_wire::control::{CopyState, DriveState, Stall};
+use holdfast_map::{Endpoint, Proposal};
+use holdfast_wire::control::{CopyState, DriveState, Stall, ToManager};
 
 use crate::server::Bay;
 use crate::world::{GRACE_S, World, assert_says, create};
@@ -95,6 +96,42 @@ fn drives_that_failed_a_flush_are_to_be_restarted_and_not_given_up() {
     assert_eq!(status.stalled_groups, []);
     let refusal = world.call(0, Request::AcceptLoss(accept(&[GroupId(0)]))).unwrap_err();
     assert!(refusal.message.contains("may bring the data back"), "{refusal}");
+}
+
+/// The witness may prove the survivor, or repair it if it is a recent image.
+#[test]
+fn nothing_is_decided_while_a_witness_is_starting() {
+    let mut world = World::healthy(4, 4, 1);
+    let group = world.groups().remove(0);
+    let (survivor, witness) = (group.primary, group.standbys[0]);
+    let counted = group.counted().take(2).collect();
+    let proposal = Proposal {
+        group: group.id,
+        config: group.config,
+        primary: survivor,
+        counted,
+        witnesses: vec![witness],
+        close_vote: true,
+    };
+    let stall =
+        Stall::TooFewVotes { voters: vec![survivor], outdated: vec![], missing: vec![witness] };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    for server in &mut world.servers {
+        match server.bays[0].drive {
+            drive if drive == witness => server.bays[0].state = DriveState::Starting,
+            drive => server.up = drive == survivor,
+        }
+    }
+    let shard = world.servers.iter().find(|it| it.bays[0].drive == survivor).unwrap().id;
+    world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![proposal]));
+    world.run(5);
+    assert!(world.groups()[0].is_witness(witness));
+
+    let loss = AcceptLoss { distrust_survivors: true, ..accept(&[group.id]) };
+    for decision in [trust(&[group.id]), Request::AcceptLoss(loss)] {
+        let refusal = world.call(0, decision).unwrap_err();
+        assert!(refusal.message.contains("may bring the data back"), "{refusal}");
+    }
 }
 
 #[test]

@@ -59,3 +59,24 @@ fn an_unfinished_copy_gives_way_to_guests() {
     assert_eq!(members_at(Headroom::Critical), 3);
     assert_eq!(members_at(Headroom::Enough), 4);
 }
+
+/// Without it, writes would wait for one drive alone, and servers refuse such a route.
+#[test]
+fn a_lone_survivor_keeps_its_witness_however_full_that_is() {
+    let mut world = filled(4, 10);
+    (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
+    world.servers[2].up = false;
+    world.servers[3].up = false;
+    world.run(GRACE_S);
+    let alone = |world: &World| -> Vec<_> {
+        let groups = world.groups().into_iter().filter(|group| group.counted().count() == 1);
+        groups.map(|group| (group.id, group.witnesses)).collect()
+    };
+    let before = alone(&world);
+    assert!(!before.is_empty());
+
+    let bays = world.servers.iter_mut().flat_map(|server| &mut server.bays);
+    bays.for_each(|bay| bay.headroom = Headroom::Critical);
+    world.run(5);
+    assert_eq!(alone(&world), before);
+}

@@ -43,6 +43,8 @@ pub struct Bay {
 pub struct Script {
     /// New members never finish catching up.
     pub slow_catch_up: bool,
+    /// A lone survivor makes an uncounted member its witness.
+    pub survivors_go_on: bool,
     /// Primaries say this instead of `Serving`.
     pub primaries_say: Option<CopyState>,
     /// Servers only save catalog entries.
@@ -222,6 +224,12 @@ fn proposal(group: &GroupRecord, working: &BTreeSet<DriveId>, script: &Script) -
         counted = staying;
     }
     let primary = group.counted().find(|drive| counted.contains(drive))?;
+    if counted.len() == 1 && script.survivors_go_on && group.witnesses.is_empty() {
+        let mut members = group.members.iter().map(|it| it.drive);
+        let witnesses = vec![members.find(|&it| it != primary && working.contains(&it))?];
+        let (group, config) = (group.id, group.config);
+        return Some(Proposal { group, config, primary, counted, witnesses, close_vote: true });
+    }
     let differs =
         group.open_vote || primary != group.primary || !group.counted().eq(counted.iter().copied());
     let stalled = matches!(script.primaries_say, Some(CopyState::Stalled(_)));
@@ -241,12 +249,12 @@ fn state(
     working: &BTreeSet<DriveId>,
     script: &Script,
 ) -> CopyState {
-    let missing: Vec<_> = group.counted().filter(|drive| !working.contains(drive)).collect();
+    let missing: Vec<_> = group.awaited().filter(|drive| !working.contains(drive)).collect();
     if !group.counts(own) {
         CopyState::CatchingUp
     } else if let Some(state) = script.primaries_say.clone().filter(|_| own == group.primary) {
         state
-    } else if group.counted().count() - missing.len() < 2 {
+    } else if group.awaited().count() - missing.len() < 2 {
         CopyState::Stalled(Stall::NoSecondCopy { survivor: own, missing })
     } else if !missing.is_empty() || group.open_vote {
         CopyState::Peering

@@ -4,11 +4,9 @@
 //! then a vote may reach back to its term, and an empty drive would seem to show that nothing was
 //! saved during it.
 
-use holdfast_block::Version;
 use holdfast_map::Term;
 use holdfast_plant::planted;
 
-use super::notes::HardState;
 use super::prepare_round::{Answer, PrepareRound, Question};
 use crate::context::Context;
 
@@ -26,7 +24,7 @@ impl Standby {
 
     /// Says whether it holds something that it may now erase.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
-        if holds_nothing(cx) {
+        if !cx.local.store.has_group(cx.group()) {
             self.poll = None;
             return false;
         }
@@ -37,13 +35,6 @@ impl Standby {
         self.poll.get_or_insert_with(|| PrepareRound::start(cx, Question::Poll { adrift: false }));
         false
     }
-}
-
-fn holds_nothing(cx: &Context) -> bool {
-    let (store, group) = (&cx.local.store, cx.group());
-    store.head(group) == Version::ZERO
-        && store.blocks_of(group) == 0
-        && HardState::load(store, group) == HardState::default()
 }
 
 /// A witness's own head may be only in its cache. What a counted copy calls settled is not.
@@ -57,4 +48,26 @@ fn is_relieved(cx: &Context, poll: &PrepareRound) -> bool {
         false => answers.iter().any(|(_, said)| said.settled.epoch.config >= since),
     };
     record.present_terms().all(has_served)
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_block::VolumeId;
+    use holdfast_wire::peer::Fence;
+
+    use super::*;
+    use crate::context::fixture::{A, B, C, Fixture, record};
+    use crate::copy::fence_notes;
+
+    /// It was a new member for a moment, and had pulled only the fences.
+    #[test]
+    fn a_standby_that_holds_only_metadata_asks_whether_it_may_erase_it() {
+        let (mut fixture, mut standby) =
+            (Fixture::new(record(&[A, B, C], &[])), Standby::default());
+        standby.tick(&mut fixture.cx());
+        assert!(standby.poll.is_none());
+        fence_notes::set(&mut fixture.cx(), VolumeId(1), Some(Fence::default()), None).unwrap();
+        standby.tick(&mut fixture.cx());
+        assert!(standby.poll.is_some());
+    }
 }

@@ -49,6 +49,10 @@ impl Metadata {
         self.groups.keys().copied()
     }
 
+    pub fn has_group(&self, group: GroupId) -> bool {
+        self.groups.contains_key(&group)
+    }
+
     pub fn head(&self, group: GroupId) -> Version {
         self.groups.get(&group).map_or(Version::ZERO, |group| group.head)
     }

@@ -173,6 +173,12 @@ impl Store {
         self.state.index.groups()
     }
 
+    /// Whether [`Self::groups`] would name it.
+    pub fn has_group(&self, group: GroupId) -> bool {
+        let index = &self.state.index;
+        index.metadata.has_group(group) || index.volumes.of(group, VolumeId(0)).next().is_some()
+    }
+
     pub fn head(&self, group: GroupId) -> Version {
         self.state.index.metadata.head(group)
     }

@@ -30,6 +30,8 @@ has not restarted. So the group's history is unbroken, and gateways still refuse
 
 - **An outdated copy can have missed a merge.** It keeps a layer that the managers believe is empty. A later merge would move newer
   blocks beneath it, where they would be hidden. Merges now name every layer between their lowest and their highest.
+- **It can have missed a drop, too.** After 16 rollbacks a volume's set of layers takes in the dropped ones, to stay short. One that the
+  loss had brought back then hid a block that had been rewritten and merged down. The sets of such a volume are now left as they are.
 - **Flattening waited for ever** at a parent's lost block, so the parent could never be deleted. It now copies the loss.
 - **Three drives that had each failed one flush looked like a lost group**, although a restart cures that. Neither decision is now
   offered or accepted while a counted drive is starting, hung, cut off, or failed while it was open.

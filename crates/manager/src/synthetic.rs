@@ -35,7 +35,7 @@ pub fn add_snapshots(
                 layers: layers.clone(),
                 exports: Vec::new(),
             });
-            layers::start_layer(&mut volume, layers);
+            layers::start_layer(&map, &mut volume, layers);
         }
         volume.history.vacated_below = volume.spec.layer;
         volume.history.sealed_below = volume.spec.layer;

@@ -17,6 +17,25 @@ fn expect_errors(disk: &mut Client, offsets: &[usize]) -> Result<()> {
     Ok(())
 }
 
+const SERVERS: [&str; 3] = ["server1", "server2", "server3"];
+
+/// The restart afterwards is what lets the managers notice when the images are restored.
+fn take_images(cluster: &mut Cluster) -> Result<()> {
+    cluster.freeze(&SERVERS)?;
+    cluster.drive_paths()?.iter().try_for_each(|drive| cluster.save_drive(drive))?;
+    cluster.start(&SERVERS)?;
+    cluster.cut_servers(1)?;
+    cluster.start(&SERVERS)?;
+    cluster.wait_healthy()
+}
+
+fn restore_images(cluster: &mut Cluster) -> Result<()> {
+    cluster.cut_servers(2)?;
+    cluster.drive_paths()?.iter().try_for_each(|drive| cluster.roll_back_drive(drive))?;
+    cluster.start(&SERVERS)?;
+    await_stalled_groups(cluster)
+}
+
 /// `image` is cloned as `early`, later as `vm`, and that as `nested`. Every drive then goes back to
 /// when only `early` had been made, and nothing written to it. The managers notice that.
 fn lose_the_newest_data(cluster: &mut Cluster) -> Result<()> {
@@ -25,23 +44,14 @@ fn lose_the_newest_data(cluster: &mut Cluster) -> Result<()> {
     cluster.run("snapshot create image@first")?;
     cluster.run("volume clone image@first early")?;
     save(&mut image, &noise(1, SIZE / 2))?;
-    let (servers, drives) = (["server1", "server2", "server3"], cluster.drive_paths()?);
-    cluster.freeze(&servers)?;
-    drives.iter().try_for_each(|drive| cluster.save_drive(drive))?;
-    cluster.start(&servers)?;
-    cluster.cut_servers(1)?;
-    cluster.start(&servers)?;
-    cluster.wait_healthy()?;
+    take_images(cluster)?;
     save(&mut image, &noise(2, SIZE))?;
     save(&mut open(cluster, "early")?, &noise(4, MIB))?;
     cluster.run("snapshot create image@gold")?;
     cluster.run("volume clone image@gold vm")?;
     cluster.run("snapshot create vm@later")?;
     cluster.run("volume clone vm@later nested")?;
-    cluster.cut_servers(2)?;
-    drives.iter().try_for_each(|drive| cluster.roll_back_drive(drive))?;
-    cluster.start(&servers)?;
-    await_stalled_groups(cluster)
+    restore_images(cluster)
 }
 
 #[test]
@@ -101,5 +111,32 @@ fn old_data_can_be_salvaged_on_request() -> Result<()> {
     expect_errors(&mut clone, &[0])?;
     cluster.run("volume flatten early")?;
     expect_errors(&mut clone, &[0])?;
+    cluster.finish()
+}
+
+/// The old images have a layer that a rollback has dropped since. Rewritten blocks are merged to
+/// beneath it, so no later rollback may make the volume read it again.
+#[test]
+fn a_layer_that_the_loss_brought_back_hides_no_rewritten_block() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    let uri = cluster.volume("disk", "--size 4M")?;
+    cluster.run("snapshot create disk@0")?;
+    save(&mut connect(&uri)?, &noise(1, BLOCK))?;
+    take_images(&mut cluster)?;
+    cluster.run("snapshot rollback disk@0")?;
+    await_merge(&cluster, "disk")?;
+    restore_images(&mut cluster)?;
+    cluster.run("accept-loss --all --yes")?;
+    cluster.wait_healthy()?;
+
+    save(&mut open(&cluster, "disk")?, &noise(2, BLOCK))?;
+    cluster.run("snapshot create disk@1")?;
+    cluster.run("snapshot delete disk@0")?;
+    await_merge(&cluster, "disk")?;
+    for number in 1..=17 {
+        cluster.run(&format!("snapshot rollback disk@{number}"))?;
+        cluster.run(&format!("snapshot create disk@{}", number + 1))?;
+    }
+    expect_at(&mut open(&cluster, "disk")?, 0, &noise(2, BLOCK))?;
     cluster.finish()
 }

@@ -101,7 +101,7 @@ pub fn flatten<'a>(
     next.history.flattening = !next.history.parents.is_empty();
     if *layer.get_or_insert(volume.spec.layer.0.into()) == u64::from(volume.spec.layer.0) {
         snapshots::check_room(volume)?;
-        layers::absorb_writing_layer(&mut next);
+        layers::absorb_writing_layer(map, &mut next);
     }
     Ok(volumes::change(map, volume, next))
 }

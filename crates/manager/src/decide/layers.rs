@@ -43,13 +43,23 @@ pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
 }
 
 /// Leaves the writing layer for a new one, through which `below` shows.
-pub fn start_layer(volume: &mut VolumeRecord, below: Layers) {
+pub fn start_layer(map: &Mirror, volume: &mut VolumeRecord, below: Layers) {
     volume.history.occupied.insert(volume.spec.layer);
     volume.spec.layer.0 += 1;
-    volume.spec.below = match below.run_count() > MANY_RUNS {
+    volume.spec.below = match below.run_count() > MANY_RUNS && !may_have_leftovers(map, volume) {
         true => below.bridged(&volume.history.occupied),
         false => below,
     };
+}
+
+/// Whether layers that were dropped may hold blocks after all, because an accepted loss has brought
+/// back a copy that missed the drop. Those would hide newer blocks that were merged to beneath them.
+pub fn may_have_leftovers(map: &Mirror, volume: &VolumeRecord) -> bool {
+    if planted("leftover-layers-bridged") {
+        return false;
+    }
+    let mut groups = volume.spec.groups.iter().filter_map(|id| map.groups.get(id));
+    groups.any(|group| group.loss_of(volume.spec.id).is_some())
 }
 
 /// All that the volume itself reads.
@@ -59,9 +69,9 @@ pub fn live(volume: &VolumeRecord) -> Layers {
 
 /// Only sealed layers merge, so the writing layer must be left before it can join those that only
 /// the volume itself reads.
-pub fn absorb_writing_layer(volume: &mut VolumeRecord) {
+pub fn absorb_writing_layer(map: &Mirror, volume: &mut VolumeRecord) {
     if read_only_by_the_volume(volume).next().is_some() {
-        start_layer(volume, live(volume));
+        start_layer(map, volume, live(volume));
     }
 }
 

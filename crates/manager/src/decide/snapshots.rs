@@ -76,7 +76,7 @@ pub fn create<'a>(
         layers: layers.clone(),
         exports: Vec::new(),
     });
-    layers::start_layer(&mut volume, layers);
+    layers::start_layer(map, &mut volume, layers);
     Ok(Step::Edit(layers::save(map, volume)))
 }
 
@@ -102,7 +102,7 @@ pub fn delete(map: &Mirror, name: &SnapshotName, id: &mut Option<u64>) -> Result
     volume.history.snapshots.retain(|it| it.name != name.name);
     volume.history.shape += 1;
     if layers::read_only_by_the_volume(&volume).any(|layer| snapshot.layers.contains(layer)) {
-        layers::absorb_writing_layer(&mut volume);
+        layers::absorb_writing_layer(map, &mut volume);
     }
     Ok(Step::Edit(layers::save(map, volume)))
 }
@@ -125,12 +125,14 @@ pub fn rollback<'a>(
     } else {
         snapshot.layers.clone()
     };
-    layers::start_layer(&mut volume, below);
+    layers::start_layer(map, &mut volume, below);
     if volume.spec.below.run_count() >= MOST_RUNS {
-        return Err(ErrorKind::Conflict.because(format!(
-            "{to} was taken after {MOST_RUNS} rollbacks whose later snapshots all still exist; delete \
-             some of the snapshots that those rollbacks left behind"
-        )));
+        let rest = match layers::may_have_leftovers(map, &volume) {
+            true => "of a volume that has lost data; clone it and flatten the clone instead",
+            false => "whose later snapshots all still exist; delete some of those snapshots",
+        };
+        let why = format!("{to} was taken after {MOST_RUNS} rollbacks {rest}");
+        return Err(ErrorKind::Conflict.because(why));
     }
     volume.generation += 1;
     volume.history.rollbacks.insert(0, token);

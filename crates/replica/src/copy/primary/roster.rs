@@ -40,6 +40,8 @@ struct Joiner {
     /// Once caught up, it must show that it keeps pace: this operation, numbered by this time.
     trial: Option<(u64, Time)>,
     has_passed: bool,
+    /// What it was told when it began to follow.
+    may_use_headroom: bool,
 }
 
 impl Roster {
@@ -81,13 +83,14 @@ impl Roster {
             cx.count(Rare::FlappingDamped);
             return None;
         }
+        joiner.may_use_headroom = cx.local.headroom() != Headroom::Enough;
         let follow = Follow {
             source: cx.me(),
             lineage: sequencer.lineage(),
             after: sequencer.last,
             background: true,
             may_object: false,
-            may_use_headroom: cx.local.headroom() != Headroom::Enough,
+            may_use_headroom: joiner.may_use_headroom,
             roll_forward: None,
         };
         sequencer.followers.push(FollowerProgress::offer(
@@ -200,6 +203,11 @@ impl Roster {
             return;
         };
         if !progress.is_awaited && (progress.debt > tolerance || cx.suspects(drive)) {
+            return self.dismiss(cx, sequencer, drive);
+        }
+        // This drive has filled up too, so a copy that waits for headroom would wait for ever.
+        let needs_new_terms = !joiner.may_use_headroom && cx.local.headroom() != Headroom::Enough;
+        if needs_new_terms && !progress.is_awaited && !progress.ack.ready {
             return self.dismiss(cx, sequencer, drive);
         }
         if progress.ack.ready {

@@ -14,7 +14,7 @@ use holdfast_block::{DriveId, Epoch, Extent, GroupId, Version, VolumeId};
 use holdfast_map::GroupRecord;
 use holdfast_wire::Message;
 use holdfast_wire::peer::{Body, Envelope, Holder, Operation, Order};
-use holdfast_wire::stream::{Reply, Request, StreamId, ToLane, ToPrimary};
+use holdfast_wire::stream::{ParentRelation, Reply, Request, StreamId, ToLane, ToPrimary};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::fencing::{Breach, Fencing};
@@ -92,7 +92,11 @@ impl Auditor {
         self.breaches.extend(self.fencing.overhear(message));
         match message {
             Message::ToPrimary(ToPrimary { stream, request: Request::Write(write), .. }) => {
-                if let Some(payload) = &write.payload {
+                // A parent's data must not cover a clone's lost blocks, so it is rightly dropped.
+                let is_dropped = write.parent_relation == ParentRelation::CopyUp
+                    && (self.records.get(&stream.group))
+                        .is_some_and(|record| record.loss_of(stream.volume).is_some());
+                if let Some(payload) = write.payload.as_ref().filter(|_| !is_dropped) {
                     let data = (write.extent, payload.checksums[0]);
                     self.sent.entry(*stream).or_default().push_back((write.number, data));
                 }

@@ -77,8 +77,8 @@ impl World<'_> {
             for guest in process.guests.iter_mut().filter(|guest| guest.disk == disk) {
                 guest.deposed = true;
             }
-            process.guests.retain(|guest| !guest.deposed || !guest.connections.is_empty());
         }
+        self.stop_guests(|guest| guest.deposed && !guest.is_connected());
     }
 
     pub(crate) fn disconnect_guests(&mut self, pid: Pid) {

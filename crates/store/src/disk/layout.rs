@@ -53,6 +53,12 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    /// A checkpoint starts once the journal has grown by this much. It may then take as long again,
+    /// and still leave a quarter of the ring free.
+    pub(crate) fn journal_blocks_per_checkpoint(&self) -> u64 {
+        self.journal_blocks * 3 / 8
+    }
+
     pub fn for_drive(blocks: u64) -> Self {
         let checkpoint_blocks = (blocks / 50).clamp(32, 256 << 10);
         // 4% of the drive, and up to 5% of a small one, where a sweep costs the most for each round.

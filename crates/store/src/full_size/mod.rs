@@ -54,6 +54,7 @@ fn measure() {
         "  memory: {} MB",
         (memory_bytes() - memory_before - machine.drive.bytes_kept) / 1_000_000
     );
+    assert_eq!(machine.state().space.contradictions, 0, "the aged tree is not a true one");
     let mut cut = cut_with_the_longest_journal(machine, uniform);
     write_steadily("skewed", &mut Machine::start(aged.fork(), blocks), checkpoints, skewed);
     read_cold(&mut Machine::start(aged.fork(), blocks), objects);

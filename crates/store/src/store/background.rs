@@ -176,7 +176,7 @@ impl Background {
     fn checkpoint_is_due(&self, state: &State) -> bool {
         let (tuning, index) = (state.superblock.layout.tuning, &state.index);
         index.active.weight >= tuning.checkpoint_blocks
-            || state.journal.end() - self.cut_sequence >= tuning.journal_blocks / 2
+            || state.journal.end() - self.cut_sequence >= tuning.journal_blocks_per_checkpoint()
             || state.journal.is_blocked()
             || state.compactor.sweep().is_some()
             || index.volumes.has_graves()

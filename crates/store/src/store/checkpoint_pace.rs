@@ -19,10 +19,10 @@ const SHORTEST_SPREAD: u64 = 30_000;
 /// A checkpoint with little to do, as after large writes, goes at least this fast.
 const GUEST_BLOCKS_PER_UNIT: u64 = 4;
 /// The longest between steps, however few changes come.
-const PAUSE: Duration = Duration::from_millis(16);
-/// Units in a step.
-const FEWEST: u64 = 8;
-const USUAL_MOST: u64 = 16;
+const PAUSE: Duration = Duration::from_millis(8);
+/// Units in a step. Commits wait for it, so it grows only when the checkpoint is falling behind.
+const FEWEST: u64 = 4;
+const USUAL_MOST: u64 = 8;
 const WHEN_LATE: u64 = 128;
 /// Work that is owed is counted in thousandths of a unit.
 const PARTS: u64 = 1000;
@@ -69,9 +69,8 @@ impl CheckpointPace {
         self.is_paying = self.owed >= if self.is_paying { PARTS } else { FEWEST * PARTS };
         match self.owed / PARTS {
             _ if is_late(state) || state.journal.is_blocked() => Turn::Now(WHEN_LATE),
-            owed if due >= HURRY_FROM => Turn::Now(owed.max(USUAL_MOST)),
-            _ if hurries => Turn::Now(USUAL_MOST),
-            owed if self.is_paying => Turn::Now(owed.min(USUAL_MOST)),
+            owed if hurries || due >= HURRY_FROM => Turn::Now(USUAL_MOST.max(owed / 2)),
+            owed if self.is_paying => Turn::Now(owed.min(USUAL_MOST).max(owed / 2)),
             _ => Turn::NotBefore(self.paid_at + PAUSE),
         }
     }
@@ -90,7 +89,7 @@ pub fn is_late(state: &State) -> bool {
 fn millionths_due(state: &State) -> u64 {
     let tuning = state.superblock.layout.tuning;
     let overlay = 1_000_000 * state.index.active.weight / tuning.checkpoint_blocks;
-    // A checkpoint starts when half the ring is used, and must end well before the rest is.
-    let ring = 3_000_000 * state.journal.blocks_in_use() / tuning.journal_blocks;
-    overlay.max(ring.saturating_sub(1_500_000))
+    let cycle = tuning.journal_blocks_per_checkpoint();
+    let ring = 1_000_000 * state.journal.blocks_in_use().saturating_sub(cycle) / cycle;
+    overlay.max(ring)
 }

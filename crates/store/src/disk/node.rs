@@ -42,10 +42,6 @@ impl NodeSize {
     }
 
     pub fn children_bytes(self) -> usize {
-        #[cfg(test)]
-        if *crate::full_size::UNBUFFERED {
-            return self.leaf_bytes();
-        }
         self.leaf_bytes() * 3 / 8
     }
 

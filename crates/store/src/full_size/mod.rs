@@ -20,9 +20,6 @@ use rand::{Rng, SeedableRng};
 use crate::{OpenOptions, Recovery, Stats};
 
 static KEY: LazyLock<ChecksumKey> = LazyLock::new(|| ChecksumKey::new([1; 32]));
-/// The rival design, a plain copy-on-write B+ tree: inner nodes hold nearly three times as many
-/// children and no buffer, so every change goes straight to its leaf.
-pub static UNBUFFERED: LazyLock<bool> = LazyLock::new(|| setting("UNBUFFERED", 0) == 1);
 const WRITES_PER_SECOND: f64 = 1670.0;
 const DRIVES: usize = 12;
 const CORES: usize = 6;

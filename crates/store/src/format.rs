@@ -34,7 +34,7 @@ impl Format {
             identity,
             layout: Layout::new(blocks, tuning)?,
             generation: 0,
-            root: 0,
+            root_pages: Vec::new(),
             journal_start: 0,
             starts: 0,
             index: Default::default(),

@@ -98,13 +98,15 @@ impl World<'_> {
             let Ok(contents) = opened.contents(group).map(Contents::into_keys) else {
                 return false;
             };
+            let all = contents.len();
             let kept = contents.filter(|(object, _)| object.volume == VolumeId::CATALOG).count();
-            if kept > MOST_CATALOG_BLOCKS {
+            if kept > MOST_CATALOG_BLOCKS || kept < all {
                 return false;
             }
             (blocks, objects) = (blocks + kept as u64, objects + u64::from(kept > 0));
         }
-        (store.space().used, store.activity().objects) == (blocks, objects)
+        // The count of objects is an estimate, which can miss one that begins a leaf.
+        store.space().used == blocks && store.activity().objects <= objects
     }
 
     fn check_layers(&self, disks: &[usize]) -> Result<(), Failure> {

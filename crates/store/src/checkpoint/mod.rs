@@ -199,7 +199,7 @@ impl Checkpoint {
                 if !state.journal.barriers.has_completed(barrier) {
                     return Step::Stop(Progress::Waiting);
                 }
-                self.superblock.root = state.pages.root().0;
+                self.superblock.root_pages = state.pages.root_pages(&self.superblock.layout);
                 self.superblock.index = state.index.tree;
                 self.write_superblock(state, End::Front)
             }

@@ -9,11 +9,8 @@ use holdfast_block::BLOCK_BYTES;
 
 pub const PAGES_PER_FLIP_PAGE: usize = 32;
 pub const BITS_PER_PAGE: usize = BLOCK_BYTES * 8;
-
-/// How many flips fit in `bytes`, beside a count for each bitmap page.
-pub fn capacity(bytes: u64) -> usize {
-    bytes as usize / 2 - PAGES_PER_FLIP_PAGE
-}
+/// What fits beside a count for each bitmap page.
+pub const MAX_FLIPS: u64 = (BLOCK_BYTES / 2 - PAGES_PER_FLIP_PAGE) as u64;
 
 /// For each bitmap page in turn, a count and then that many positions, all in two bytes.
 pub fn encode<'a>(pages: impl Iterator<Item = &'a [u16]>) -> Vec<u8> {

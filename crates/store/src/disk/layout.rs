@@ -13,7 +13,7 @@ use holdfast_block::{BLOCK_BYTES, OBJECT_BLOCKS};
 use serde::Serialize;
 
 use super::entry::{MAX_MARKER_BYTES, MIN_DATA_BYTES};
-use super::flips::PAGES_PER_FLIP_PAGE;
+use super::flips::{BITS_PER_PAGE, MAX_FLIPS, PAGES_PER_FLIP_PAGE};
 use super::node::NodeSize;
 use super::rows::{MetadataRow, Row, VolumeRow};
 use crate::OpenError;
@@ -23,6 +23,8 @@ pub const SEGMENT_BLOCKS: u64 = 64;
 pub const WORDS_PER_PAGE: usize = BLOCK_BYTES / 8;
 /// Superblock slots at each end of the drive.
 pub const SUPERBLOCK_SLOTS: u64 = 2;
+/// The pages whose references the superblock holds itself.
+pub const MAX_ROOT_PAGES: usize = 320;
 /// 4 MiB.
 pub const MIN_BLOCKS: u64 = 1024;
 /// 256 TiB. It keeps page numbers within 32 bits, and addresses within 40.
@@ -50,6 +52,8 @@ pub struct Tuning {
     pub node_bytes: u64,
     /// Memory for index nodes.
     pub cache_bytes: u64,
+    /// The most changes to the bitmap that one flip page lists.
+    pub flips_per_page: u64,
 }
 
 impl Tuning {
@@ -75,6 +79,8 @@ impl Tuning {
             node_bytes: BLOCK_BYTES as u64,
             // 64 MiB and 37 MB for each TB, which holds all nodes but the two lowest levels.
             cache_bytes: (64 << 20) + blocks * 3 / 20,
+            // With only one bitmap page, writing that costs no more than listing its changes.
+            flips_per_page: if blocks <= BITS_PER_PAGE as u64 { 0 } else { MAX_FLIPS },
         }
     }
 }
@@ -95,7 +101,8 @@ pub struct Layout {
     pub(crate) flip_pages: Range<u32>,
     pub(crate) volume_pages: Range<u32>,
     pub(crate) metadata_pages: Range<u32>,
-    /// The page tree from the bottom up: the four kinds above, then pages of checksums up to one root.
+    /// The page tree from the bottom up: the four kinds above, then as many levels of checksums as
+    /// it takes for the superblock to hold the rest.
     pub(crate) levels: Vec<Range<u32>>,
 }
 
@@ -109,6 +116,7 @@ impl Layout {
         let sensible = blocks <= MAX_BLOCKS
             && reserves <= blocks
             && tuning.journal_blocks >= 4
+            && tuning.flips_per_page <= MAX_FLIPS
             && (1..=blocks).contains(&tuning.checkpoint_blocks)
             && tuning.compaction_allowance_percent <= 1 << 20;
         let node_size = NodeSize::new(tuning.node_bytes)
@@ -126,7 +134,7 @@ impl Layout {
         let metadata_pages = after(&volume_pages, MetadataRow::pages_for(max_metadata));
         let mut level = 0..metadata_pages.end;
         let mut levels = vec![level.clone()];
-        while level.len() > 1 {
+        while level.len() > MAX_ROOT_PAGES {
             level = after(&level, level.len().div_ceil(WORDS_PER_PAGE) as u64);
             levels.push(level.clone());
         }
@@ -194,7 +202,11 @@ impl Layout {
     }
 
     pub(crate) fn pages(&self) -> u32 {
-        self.levels.last().expect("the tree has a root").end
+        self.root_pages().end
+    }
+
+    pub(crate) fn root_pages(&self) -> Range<u32> {
+        self.levels.last().expect("the tree has a level").clone()
     }
 
     /// A page has two copies, at opposite ends of the drive, and each copy has two sides that

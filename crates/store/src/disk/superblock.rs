@@ -7,11 +7,11 @@ use holdfast_block::{BLOCK_BYTES, ChecksumKey, ClusterId, DriveId};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::layout::{Layout, SUPERBLOCK_SLOTS, Tuning};
+use super::layout::{Layout, MAX_ROOT_PAGES, SUPERBLOCK_SLOTS, Tuning};
 use super::node::{Totals, Tree};
 use crate::Identity;
 
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 /// Just beyond what must be zeros on a blank drive, so that a torn [`mark`] leaves it blank.
 pub const MARK_ADDRESS: u64 = 256;
 pub const MAX_SESSIONS: usize = 64;
@@ -31,13 +31,13 @@ struct Fields {
     drive: U64,
     key: [u8; 32],
     blocks: U64,
-    tuning: [U64; 7],
+    tuning: [U64; 8],
     generation: U64,
-    root: U64,
     journal_start: U64,
     starts: U64,
     session_count: U32,
     sessions: [[U64; 2]; MAX_SESSIONS],
+    root_pages: [U64; MAX_ROOT_PAGES],
 }
 
 /// One opening of the store. It owns the journal from `first` up to the next session's `first`.
@@ -52,8 +52,8 @@ pub struct Superblock {
     pub identity: Identity,
     pub layout: Layout,
     pub generation: u64,
-    /// The reference to the page tree's root.
-    pub root: u64,
+    /// A reference to each page of the page tree's highest level.
+    pub root_pages: Vec<u64>,
     /// The pages hold the effect of every journal block below this, and of no other.
     pub journal_start: u64,
     pub starts: u64,
@@ -122,10 +122,10 @@ impl Superblock {
                 tuning.compaction_allowance_percent,
                 tuning.node_bytes,
                 tuning.cache_bytes,
+                tuning.flips_per_page,
             ]
             .map(U64::new),
             generation: self.generation.into(),
-            root: self.root.into(),
             journal_start: self.journal_start.into(),
             starts: self.starts.into(),
             session_count: (self.sessions.len() as u32).into(),
@@ -133,6 +133,9 @@ impl Superblock {
         };
         for (n, session) in self.sessions.iter().enumerate() {
             fields.sessions[n] = [session.id.into(), session.first.into()];
+        }
+        for (field, page) in fields.root_pages.iter_mut().zip(&self.root_pages) {
+            field.set(*page);
         }
         let mut block = [0; BLOCK_BYTES];
         fields.write_to_prefix(&mut block).expect("the fields fit a block");
@@ -167,17 +170,20 @@ impl Superblock {
             compaction_allowance_percent: fields.tuning[4].get(),
             node_bytes: fields.tuning[5].get(),
             cache_bytes: fields.tuning[6].get(),
+            flips_per_page: fields.tuning[7].get(),
         };
         let sessions = fields.sessions.get(..fields.session_count.get() as usize)?.iter();
+        let layout = Layout::new(fields.blocks.get(), tuning).ok()?;
+        let root_pages = fields.root_pages[..layout.root_pages().len()].iter();
         let superblock = Self {
             identity: Identity {
                 cluster: ClusterId(fields.cluster.get()),
                 drive: DriveId(fields.drive.get()),
                 key: ChecksumKey::new(fields.key),
             },
-            layout: Layout::new(fields.blocks.get(), tuning).ok()?,
+            layout,
             generation: fields.generation.get(),
-            root: fields.root.get(),
+            root_pages: root_pages.map(|page| page.get()).collect(),
             journal_start: fields.journal_start.get(),
             starts: fields.starts.get(),
             index: postcard::from_bytes(rest).ok()?,

@@ -14,7 +14,7 @@ use super::KEY;
 use super::aged::{self, Aged, DATA, mix};
 use super::drive::ModelDrive;
 use crate::checkpoint::rewrite_page;
-use crate::disk::flips::{self, BITS_PER_PAGE, PAGES_PER_FLIP_PAGE};
+use crate::disk::flips::{BITS_PER_PAGE, PAGES_PER_FLIP_PAGE};
 use crate::disk::rows::VolumeRow;
 use crate::space::{Allocator, BitmapChanges, Blocks};
 use crate::store::State;
@@ -69,7 +69,7 @@ impl Machine {
             machine.checkpoint();
         }
         // Flip pages are nearly full. Flipping a bit twice changes nothing.
-        let most = (flips::capacity(layout.tuning.node_bytes) / PAGES_PER_FLIP_PAGE) as u64;
+        let most = layout.tuning.flips_per_page / PAGES_PER_FLIP_PAGE as u64;
         for page in layout.bitmap_pages.clone().map(u64::from) {
             for bit in (0..2 * (mix(!page) % most))
                 .map(|n| mix((page << 16) + n / 2) % BITS_PER_PAGE as u64)

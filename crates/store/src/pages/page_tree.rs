@@ -1,7 +1,7 @@
 //! The tree of checksums over the pages that a checkpoint saves.
 //!
 //! Invariant: a checkpoint writes each page at most once, to the side that the last durable
-//! checkpoint does not use. Until a superblock names the new root, the old tree is whole.
+//! checkpoint does not use. Until a superblock names the new pages, the old tree is whole.
 
 use holdfast_block::{BLOCK_BYTES, ChecksumKey};
 
@@ -34,14 +34,15 @@ pub struct PageTree {
 }
 
 impl PageTree {
-    pub fn new(layout: &Layout, root: PageRef) -> Self {
-        let mut refs = vec![PageRef::default(); layout.pages() as usize - 1];
-        refs.push(root);
+    pub fn new(layout: &Layout, root_pages: &[u64]) -> Self {
+        let mut refs = vec![PageRef::default(); layout.root_pages().start as usize];
+        refs.extend(root_pages.iter().copied().map(PageRef));
         Self { refs, dirty: PageSet::default() }
     }
 
-    pub fn root(&self) -> PageRef {
-        *self.refs.last().expect("the tree has a root")
+    /// What a superblock holds of the tree.
+    pub fn root_pages(&self, layout: &Layout) -> Vec<u64> {
+        self.refs[layout.root_pages().start as usize..].iter().map(|page| page.0).collect()
     }
 
     pub fn get(&self, page: u32) -> PageRef {

@@ -1,4 +1,4 @@
-//! Loads a checkpoint's pages, from the root of the tree down.
+//! Loads a checkpoint's pages, from the top of the tree down.
 //!
 //! Invariant: a page is used only if it matches its parent's checksum. If its first copy does not,
 //! the second is read, and the next checkpoint rewrites both.
@@ -12,7 +12,7 @@ use crate::disk::rows::{MetadataRow, VolumeRow};
 use crate::disk::superblock::Superblock;
 use crate::index::{Index, Metadata, Overlay, Volumes};
 use crate::io::{Expect, Fetched, Want};
-use crate::pages::{PageRef, PageTree, Table};
+use crate::pages::{PageTree, Table};
 use crate::space::{Allocator, BitmapChanges};
 use crate::{Failure, OpenError};
 
@@ -50,7 +50,7 @@ impl PageLoader {
     pub fn new(superblock: Superblock) -> Self {
         let layout = &superblock.layout;
         Self {
-            tree: PageTree::new(layout, PageRef(superblock.root)),
+            tree: PageTree::new(layout, &superblock.root_pages),
             levels: layout.levels.clone(),
             reading: VecDeque::new(),
             damaged: Vec::new(),

@@ -31,7 +31,7 @@ impl BitmapChanges {
     pub fn new(layout: &Layout) -> Self {
         Self {
             flips: vec![Some(Vec::new()); layout.bitmap_pages.len()],
-            capacity: flips::capacity(layout.tuning.node_bytes),
+            capacity: layout.tuning.flips_per_page as usize,
             dirty_flip_pages: PageSet::default(),
             stale_pages: 0,
         }

@@ -23,6 +23,7 @@ const PAUSE: Duration = Duration::from_millis(8);
 /// Units in a step. Commits wait for it, so it grows only when the checkpoint is falling behind.
 const FEWEST: u64 = 4;
 const USUAL_MOST: u64 = 8;
+const IN_A_HURRY: u64 = 16;
 const WHEN_LATE: u64 = 128;
 /// Work that is owed is counted in thousandths of a unit.
 const PARTS: u64 = 1000;
@@ -69,7 +70,7 @@ impl CheckpointPace {
         self.is_paying = self.owed >= if self.is_paying { PARTS } else { FEWEST * PARTS };
         match self.owed / PARTS {
             _ if is_late(state) || state.journal.is_blocked() => Turn::Now(WHEN_LATE),
-            owed if hurries || due >= HURRY_FROM => Turn::Now(USUAL_MOST.max(owed / 2)),
+            owed if hurries || due >= HURRY_FROM => Turn::Now(IN_A_HURRY.max(owed / 2)),
             owed if self.is_paying => Turn::Now(owed.min(USUAL_MOST).max(owed / 2)),
             _ => Turn::NotBefore(self.paid_at + PAUSE),
         }

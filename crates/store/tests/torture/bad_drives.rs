@@ -172,7 +172,11 @@ fn reopen_after_lies(rig: &mut Rig, has_trailer: bool, tally: &mut Tally) -> boo
     }
     // A start does not read the whole index, so this is where a node that was lost twice shows.
     let Some(found) = rig.try_survey() else {
-        assert!(matches!(rig.failure, Some(Failure::LostNode { .. })), "{:?}", rig.failure);
+        assert!(
+            matches!(rig.failure, Some(Failure::LostNode { .. } | Failure::Unreadable { .. })),
+            "{:?}",
+            rig.failure
+        );
         tally.hit("beyond salvage");
         return false;
     };

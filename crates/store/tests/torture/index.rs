@@ -184,7 +184,7 @@ fn a_commit_reads_nothing_and_a_cold_read_takes_three_requests() {
 /// A store whose index is only on the drive, and the blocks of each of its nodes.
 fn cold_store(seed: u64) -> (Rig, Vec<[u64; 2]>) {
     let (mut rig, mut scatter) = (tall(seed, 0), Scatter::new(seed));
-    scatter.grow(&mut rig, 600);
+    scatter.grow(&mut rig, 1200);
     rig.settle();
     rig.store().request_checkpoint();
     rig.settle();

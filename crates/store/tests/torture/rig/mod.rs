@@ -134,6 +134,7 @@ impl Rig {
             pick(&mut random, &[4096, 1024, if blocks < 2 * SMALL { 4096 } else { 768 }]);
         tuning.cache_bytes =
             pick(&mut random, &[0, 8 << 10, tuning.cache_bytes, tuning.cache_bytes]);
+        tuning.flips_per_page = pick(&mut random, &[0, 200, 2000]);
         Self::formatted(seed, blocks, tuning)
     }
 
@@ -144,7 +145,11 @@ impl Rig {
             79 => 2100,
             _ => return Self::varied(seed),
         };
-        Self::formatted(seed, 300 * SMALL, Tuning { journal_blocks, ..Tuning::for_drive(SMALL) })
+        Self::formatted(
+            seed,
+            300 * SMALL,
+            Tuning { journal_blocks, flips_per_page: 200, ..Tuning::for_drive(SMALL) },
+        )
     }
 
     /// Another machine, with the same expectations of `image` as this one has of its drive.

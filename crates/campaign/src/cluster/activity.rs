@@ -27,6 +27,9 @@ pub struct Activity {
     pub rewriting: u64,
     /// To within 1%.
     pub objects: u64,
+    /// Copies that hold their group's catalog and no volume, and the blocks that those take.
+    pub bare_catalogs: u64,
+    pub bare_catalog_blocks: u64,
 }
 
 /// Follows the logs of a cluster that was made with [`logs_activity`](super::Spec).
@@ -76,6 +79,8 @@ impl Lookout {
                 }
                 sum.rewriting += drive.rewriting;
                 sum.objects += drive.objects;
+                sum.bare_catalogs += drive.bare_catalogs;
+                sum.bare_catalog_blocks += drive.bare_catalog_blocks;
             }
         }
         Ok(sum)
@@ -132,6 +137,8 @@ fn parse(line: &str) -> Option<(String, Activity)> {
         objects_on_new_drive: 0,
         rewriting: number("rewriting=")?,
         objects: number("objects=")?,
+        bare_catalogs: number("bare_catalogs=")?,
+        bare_catalog_blocks: number("bare_catalog_blocks=")?,
     };
     Some((slot.trim_matches('"').to_owned(), activity))
 }

@@ -2,7 +2,7 @@
 //! volumes and snapshots are made and deleted.
 //!
 //! Invariant: it passes only if afterwards the stores hold three copies of every object of the
-//! ballast, and nothing at all once every volume has been deleted.
+//! ballast, and nothing but the groups' catalogs once every volume has been deleted.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -144,10 +144,14 @@ fn delete_everything(stage: &Stage, lookout: &mut Lookout) -> Result<()> {
             .filter(|it| it.condition == "up")
             .map(|it| it.used_bytes)
             .sum();
-        let objects = lookout.look()?.objects;
-        ensure!(used + objects == 0, "{used} bytes and {objects} objects remain");
+        let left = lookout.look()?;
+        ensure!(
+            used == left.bare_catalog_blocks * holdfast_checker::BLOCK
+                && left.objects <= left.bare_catalogs,
+            "{used} bytes remain, with {left:?}"
+        );
         Ok(Some(()))
     })?;
-    stage.say("everything is deleted, and the drives are empty");
+    stage.say("everything is deleted, and the drives hold only catalogs");
     Ok(())
 }

@@ -6,7 +6,8 @@
 mod packing;
 
 use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Block, Content, LayerId, ObjectKey, VolumeId};
+use holdfast_block::{BLOCK_BYTES, Block, Content, GroupId, LayerId, ObjectKey, VolumeId};
+use holdfast_store::Store;
 use holdfast_wire::catalog::Fragment;
 
 pub use packing::Packing;
@@ -16,6 +17,11 @@ const FORMAT: u8 = 1;
 
 pub fn object(index: u32) -> ObjectKey {
     ObjectKey { volume: VolumeId::CATALOG, index, layer: LayerId(0) }
+}
+
+/// Whether the drive's copy of the group has a catalog and no volume. Its id is the highest.
+pub fn is_alone(store: &Store, group: GroupId) -> bool {
+    store.next_volume(group, VolumeId(0)) == Some(VolumeId::CATALOG)
 }
 
 /// Whether the catalog ends in the object that has these blocks.

@@ -17,6 +17,9 @@ pub struct Activity {
     /// Objects whose data compaction has moved, in a checkpoint that is not yet durable.
     pub rewriting: u64,
     pub objects: u64,
+    /// Copies that hold their group's catalog and no volume, and the blocks that those take.
+    pub bare_catalogs: u64,
+    pub bare_catalog_blocks: u64,
 }
 
 impl Activity {
@@ -29,8 +32,15 @@ impl Activity {
         let is_news = Self { objects: now.objects, ..*self } != now
             || now.objects.abs_diff(self.objects) > self.objects / 100;
         if is_news {
-            let Self { replaying, rebuilding, rewriting, objects } = now;
-            tracing::debug!(target: TARGET, slot, replaying, rebuilding, rewriting, objects);
+            let Self {
+                replaying,
+                rebuilding,
+                rewriting,
+                objects,
+                bare_catalogs,
+                bare_catalog_blocks,
+            } = now;
+            tracing::debug!(target: TARGET, slot, replaying, rebuilding, rewriting, objects, bare_catalogs, bare_catalog_blocks);
             *self = now;
         }
     }

@@ -53,7 +53,7 @@ impl Copies {
         self.copies.get(&group).map(|(route, _)| route)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &(Route, Roles)> {
+    pub fn iter(&self) -> impl Iterator<Item = &(Route, Roles)> + Clone {
         self.copies.values()
     }
 

@@ -77,7 +77,11 @@ impl OpenDrive {
         let is_rebuilding = |(route, roles): &&(Route, crate::copy::Roles)| {
             roles.is_catching_up() && route.record.counted().all(|drive| drive != self.id())
         };
+        let groups = self.copies.iter().map(|(route, _)| route.record.id);
+        let bare = || groups.clone().filter(|&group| crate::catalog::is_alone(self.store(), group));
         super::Activity {
+            bare_catalogs: bare().count() as u64,
+            bare_catalog_blocks: bare().map(|group| self.store().blocks_of(group)).sum(),
             replaying: false,
             rebuilding: self.copies.iter().filter(is_rebuilding).count() as u64,
             rewriting: store.objects_rewriting,

@@ -41,7 +41,7 @@ enum Part {
     Superblock,
     Page,
     Journal,
-    Map,
+    Node,
 }
 
 /// It has a checkpoint, and a journal after that.
@@ -127,6 +127,8 @@ impl Original {
         ];
         let original = Self { image, layout, blocks, references };
         original.check_forgeries();
+        let mut server = Server::open(original.image.clone(), false).expect("it is genuine");
+        assert!(server.read_everything() > 0, "no run would read an object");
         original
     }
 
@@ -213,22 +215,28 @@ impl Server {
         let _ = self.store.submit(Entry { group: group(sequence), change, head: Some(version) });
     }
 
-    fn read_everything(&mut self) {
+    /// Returns how many objects it has begun to read.
+    fn read_everything(&mut self) -> usize {
+        let mut count = 0;
         for group in self.store.groups() {
             self.store.notes(group).for_each(drop);
             let newer_than = Version::ZERO;
             self.store.list(List { token: 0, group, after: None, newer_than, limit: 100 });
+            // A listing may have to wait for the index to be read.
+            self.do_io();
             for event in Vec::from_iter(std::iter::from_fn(|| self.store.poll_event())) {
                 let Event::Listed { objects, .. } = event else { continue };
+                count += objects.len();
                 for object in objects {
                     let blocks = BlockSet::ALL;
                     self.store.read(Read { token: 0, group, object, blocks, with_data: true });
                 }
             }
         }
+        count
     }
 
-    /// One request at a time, since a forged map may well name a block that is being written.
+    /// One request at a time, since a forged node may well name a block that is being written.
     fn do_io(&mut self) {
         for _ in 0..PATIENCE {
             let Some(request) = self.store.poll_io(self.now) else { return };

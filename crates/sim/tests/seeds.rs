@@ -38,7 +38,7 @@ fn full_drives() {
 
 #[test]
 fn ambushes() {
-    run(Some(Profile::Ambush), 0..1300);
+    run(Some(Profile::Ambush), 0..1500);
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn a_busy_cluster_evicts_nobody() {
 
 #[test]
 fn every_rare_path_runs() {
-    let mut tally = run(None, 10_000..11_000);
+    let mut tally = run(None, 10_000..11_080);
     // Few seeds draw a disaster, and few disasters end with a lost block.
     tally.merge(&run(Some(Profile::Disaster), 200..400));
     tally.merge(&run(Some(Profile::Loss), 100..160));
@@ -152,16 +152,24 @@ fn migrations_under_faults() {
     }
 }
 
+fn require_cuts_in_the_index(tally: &Tally) {
+    for work in ["index-write", "index-read"] {
+        assert!(count(tally, "cut-raced", work) > 0, "no cut raced an {work}");
+    }
+}
+
 #[test]
 fn flush_storms() {
     let tally = run(Some(Profile::Flushes), 0..8);
     assert_eq!(count(&tally, "cut", "after-a-flush-with-4000-in-flight"), 3 * 8);
+    assert!(count(&tally, "cut-raced", "checkpoint") > 0);
 }
 
 #[test]
 fn cuts_during_compaction() {
     let tally = run(Some(Profile::Compaction), 0..300);
     assert_eq!(count(&tally, "cut", "with-5%-of-objects-being-rewritten"), 3 * 300);
+    require_cuts_in_the_index(&tally);
 }
 
 #[test]
@@ -169,6 +177,7 @@ fn rack_cuts_during_recovery() {
     let tally = run(Some(Profile::Rebuild), 0..200);
     assert!(count(&tally, "cut", "during-a-rebuild") >= 200);
     assert_eq!(count(&tally, "cut", "during-journal-replay"), 200);
+    require_cuts_in_the_index(&tally);
     for deed in ["snapshot", "delete-snapshot", "delete"] {
         assert!(count(&tally, "cut-raced", deed) > 0, "no cut raced a {deed}");
     }

@@ -11,6 +11,7 @@ use holdfast_replica::{Bay, Shard};
 use holdfast_store::Store;
 
 use super::{Fault, Undo};
+use crate::Failure;
 use crate::dice::millis;
 use crate::opened::Opened;
 use crate::trace::trace;
@@ -53,15 +54,17 @@ impl World<'_> {
 
     /// The objects on each drive that is serving, by group and then ascending. A running store
     /// cannot be asked, since its index is not all in memory.
-    pub fn objects_on_drives(&self) -> Vec<Vec<ObjectKey>> {
+    pub fn objects_on_drives(&self) -> Result<Vec<Vec<ObjectKey>>, Failure> {
         let is_serving =
             |slot: &usize| self.bay_of(*slot).is_some_and(|(it, bay)| it.store(bay).is_some());
         let objects_on = |slot: usize| {
-            let mut opened = Opened::new(&self.slots[slot].drive).ok()?;
-            let groups = opened.store.groups().into_iter();
-            Some(groups.flat_map(|group| opened.objects(group).unwrap_or_default()).collect())
+            let mut opened = Opened::new(&self.slots[slot].drive)?;
+            let groups = opened.store.groups().into_iter().map(|group| opened.objects(group));
+            Ok(groups.collect::<Result<Vec<_>, String>>()?.concat())
         };
-        (0..self.slots.len()).filter(is_serving).filter_map(objects_on).collect()
+        let all = (0..self.slots.len()).filter(is_serving).map(objects_on);
+        all.collect::<Result<_, _>>()
+            .map_err(|error| self.failure("a drive cannot be opened", error))
     }
 
     pub fn list_as_harmed(&mut self, slot: usize, drive: DriveId) {

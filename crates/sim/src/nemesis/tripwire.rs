@@ -4,6 +4,7 @@
 //! the cut really met.
 
 use holdfast_replica::Activity;
+use holdfast_store::Store;
 
 use crate::dice::{micros, millis};
 use crate::trace::trace;
@@ -93,11 +94,23 @@ impl World<'_> {
         slots.map(|slot| self.activity_of(slot))
     }
 
+    fn tally_work_on_indexes(&mut self, victims: &[MachineId]) {
+        for slot in 0..self.slots.len() {
+            let store = self.bay_of(slot).and_then(|(shard, bay)| shard.store(bay));
+            let store = store.filter(|_| victims.contains(&self.machine_of_slot(slot)));
+            let Some(now) = store.map(Store::activity) else { continue };
+            self.tally.add("cut-raced", "checkpoint", now.checkpoint.into());
+            self.tally.add("cut-raced", "index-write", now.writing_index.into());
+            self.tally.add("cut-raced", "index-read", now.reading_index.into());
+        }
+    }
+
     pub fn trip(&mut self, wire: &Tripwire) {
         trace!(self, "nemesis", "CUT {}", wire.danger.name());
         if let Some(deed) = self.nemesis.deed {
             self.tally.add("cut-raced", deed, 1);
         }
+        self.tally_work_on_indexes(&wire.victims);
         if (0..self.slots.len()).all(|slot| wire.victims.contains(&self.machine_of_slot(slot))) {
             self.cut_cluster(&wire.victims);
         } else {

@@ -56,7 +56,7 @@ impl World<'_> {
     }
 
     fn expect_few_objects(&mut self) -> Result<(), Failure> {
-        match self.objects_on_drives().iter().map(Vec::len).max() {
+        match self.objects_on_drives()?.iter().map(Vec::len).max() {
             Some(objects) if objects > MOST_OBJECTS => {
                 Err(self.failure("trims leave markers over nothing", format!("{objects} objects")))
             }

@@ -111,7 +111,7 @@ impl World<'_> {
 
     fn check_layers(&self, disks: &[usize]) -> Result<(), Failure> {
         let is_live = |volume| disks.iter().any(|&disk| self.disks[disk].info.id == volume);
-        for objects in self.objects_on_drives() {
+        for objects in self.objects_on_drives()? {
             let places = objects.chunk_by(|a, b| (a.volume, a.index) == (b.volume, b.index));
             let mut places = places.filter(|layers| is_live(layers[0].volume));
             if let Some(layers) = places.find(|layers| layers.len() > LAYERS_WITHOUT_SNAPSHOTS) {

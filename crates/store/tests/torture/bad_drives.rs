@@ -124,6 +124,7 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
             rig.submit(Step::Starts(u64::MAX)).unwrap();
             rig.settle();
         }
+        assert!(matches!(rig.failure, None | Some(Failure::LostNode { .. })), "{:?}", rig.failure);
         let has_trailer = has_trailer && rig.failure.is_none();
         rig.power_cut();
         let counters = rig.drive.counters();
@@ -132,6 +133,7 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
         tally.add("ignored barriers", counters.ignored_barriers);
         tally.add("rotted blocks", counters.rotted_blocks);
         if reopen_after_lies(&mut rig, has_trailer, tally) {
+            tally.hit("stores that answered");
             // What the lies left must stay as it was found, under new writes and a second cut.
             work.run(&mut rig, 200);
             rig.power_cut();
@@ -141,6 +143,8 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
     });
     tally.require_each(&["lost writes", "misdirected writes", "ignored barriers", "rotted blocks"]);
     tally.require_each(&["opened whole", "salvaged"]);
+    // About 380 stores lose both copies of a page or a node. A store must not give up more readily.
+    tally.require("stores that answered", 5550);
 }
 
 /// False if the store says that it cannot be opened at all.

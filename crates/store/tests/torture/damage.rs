@@ -216,12 +216,12 @@ fn rot_under_a_running_store_is_never_served() {
         }
     });
     tally.require_each(&["damaged objects"]);
-    tally.require("stores that survived", 990);
+    tally.require("stores that survived", 1000);
 }
 
 #[test]
 fn all_space_comes_back_after_much_damage() {
-    let tally = campaign(300, |seed, tally| {
+    let tally = campaign(303, |seed, tally| {
         let mut rig = Rig::varied(seed);
         let room = rig.store().space();
         let mut work = Workload::new(seed, room.capacity);
@@ -238,7 +238,8 @@ fn all_space_comes_back_after_much_damage() {
         tally.hit("stores that survived");
     });
     tally.require_each(&["damaged objects"]);
-    tally.require("stores that survived", 270);
+    // So much damage takes both copies of some node from about one store in 300.
+    tally.require("stores that survived", 300);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use holdfast_drive::sim::{Image, Latency, Sector, SimConfig, SimDrive};
 use holdfast_drive::{Drive, blocking};
 use holdfast_store::{
     Change, Failure, Format, Identity, List, OpenError, OpenOptions, Read, Recovery, Refusal,
-    Store, Tuning,
+    Space, Store, Tuning,
 };
 use rand::{Rng, SeedableRng};
 
@@ -221,7 +221,7 @@ impl Rig {
     }
 
     pub fn submit(&mut self, step: Step) -> Result<(), Refusal> {
-        let room = self.store().space().writable;
+        let space = self.store().space();
         let answer = match step.clone() {
             Step::Entry(entry) => self.store().submit(entry),
             Step::Starts(starts) => self.store().set_starts(starts),
@@ -232,7 +232,7 @@ impl Rig {
                 self.history.push(*ticket, step);
                 self.update_listings();
             }
-            Err(Refusal::Full) => assert!(self.may_refuse(&step, room), "refused with {room} free"),
+            Err(Refusal::Full) => assert!(self.may_refuse(&step, space), "refused with {space:?}"),
             Err(Refusal::Failed) => assert!(self.failure.is_some(), "failed without saying so"),
             Err(Refusal::Invalid) => panic!("a valid change was refused: {step:?}"),
         }
@@ -244,9 +244,9 @@ impl Rig {
         self.has_made_whole_index && store.layout().tuning.cache_bytes >= 64 << 20
     }
 
-    /// Whatever frees space or restores service must always be accepted, but a store that would
-    /// have to read its index cannot know that a trim frees any.
-    fn may_refuse(&self, step: &Step, room: u64) -> bool {
+    /// Whatever frees space or restores service must always be accepted. A store that would have
+    /// to read its index may put off a trim of data, but only while it says that room is on its way.
+    fn may_refuse(&self, step: &Step, Space { writable: room, reclaiming, .. }: Space) -> bool {
         let Step::Entry(entry) = step else { return false };
         let state = &self.history.current;
         let has_data = |object, index| {
@@ -256,7 +256,7 @@ impl Rig {
             Change::Write { extent, .. } => u64::from(extent.count) > room,
             Change::Zero { extent, .. } => {
                 let frees_data = extent.indices().any(|n| has_data(extent.object, n));
-                room == 0 && !(frees_data && self.has_whole_index_cached())
+                room == 0 && (!frees_data || (reclaiming && !self.has_whole_index_cached()))
             }
             Change::Restore { blocks, .. } => {
                 let data = blocks.iter().filter(|(_, b)| matches!(b.content, Content::Data { .. }));

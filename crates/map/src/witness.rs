@@ -133,6 +133,19 @@ mod tests {
         assert_eq!(record.past_terms, past);
     }
 
+    /// It erases the group. Were it listed again, it would seem to have had no write in its term.
+    #[test]
+    fn a_drive_that_is_no_longer_listed_has_no_term() {
+        let witnessed = after(&founded(), &[A, B], &[W]).unwrap();
+        let whole_again = after(&witnessed, &[A, B, C], &[]).unwrap();
+        for mut record in [witnessed, whole_again] {
+            record.standbys.clear();
+            record.forget_strangers();
+            assert!(record.terms().all(|term| term.drive != W));
+            assert!(record.past_terms.iter().any(|term| term.drive == C));
+        }
+    }
+
     #[test]
     fn one_counted_copy_needs_a_member_as_its_witness() {
         assert!(after(&founded(), &[A], &[B, W]).is_ok());

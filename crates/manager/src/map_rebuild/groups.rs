@@ -235,6 +235,17 @@ mod tests {
         );
     }
 
+    #[test]
+    fn a_copy_that_served_in_a_config_whose_route_nobody_has_leaves_the_group_in_doubt() {
+        let noted = copy(0, 2, [1, 2, 3], 0);
+        let later = Epoch { config: 3, round: 1 };
+        let activated = CopyDescription { activated: later, ..noted.clone() };
+        let written = CopyDescription { head: later.at(1), ..noted.clone() };
+        for ahead in [&activated, &written] {
+            assert_eq!(judge(&[(1, &[ahead]), (2, &[&noted]), (3, &[&noted])]), (2, false));
+        }
+    }
+
     /// Drive 3 is absent, and could have gone on with drive 6.
     #[test]
     fn two_voters_are_not_enough_if_both_were_away_and_two_racks_are_absent() {

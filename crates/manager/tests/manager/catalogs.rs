@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::{Epoch, GroupId, VolumeId};
+use holdfast_block::{DriveId, Epoch, GroupId, VolumeId};
 use holdfast_wire::catalog::*;
 use holdfast_wire::control::{FromManager, ToManager};
 use holdfast_wire::peer::{Fence, Holder};
@@ -15,6 +15,8 @@ pub struct Catalogs {
     pub fences: BTreeMap<GroupId, BTreeMap<VolumeId, Fence>>,
     /// These save no entry.
     pub deaf_groups: BTreeSet<GroupId>,
+    /// These can read nothing of their catalogs.
+    pub rotten_drives: BTreeSet<DriveId>,
 }
 
 impl Catalogs {
@@ -71,10 +73,11 @@ impl Catalogs {
             bytes,
         };
         let all = (group, Subject::Volume(VolumeId(0)))..=(group, Subject::Record(u64::MAX));
-        let entries = self.entries.range(all);
+        let is_damaged = self.rotten_drives.contains(&drive);
+        let entries = self.entries.range(all).filter(|_| !is_damaged);
         Some(Answer::Catalog(CatalogPart {
             fragments: entries.map(|(_, entry)| whole(entry.clone())).collect(),
-            is_damaged: false,
+            is_damaged,
             is_last: true,
             fences: self.fences.get(&group).cloned().unwrap_or_default().into_iter().collect(),
         }))

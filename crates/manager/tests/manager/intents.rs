@@ -1,7 +1,10 @@
 //! A change takes effect only once enough groups have saved it.
 
 use holdfast_manager::api::{ErrorKind, Request, SnapshotName};
+use holdfast_map::Endpoint;
+use holdfast_wire::control::ToManager;
 
+use crate::snapshots::{clone, run};
 use crate::volumes::{attach, grants, start};
 use crate::world::{Seat, World, create};
 
@@ -36,6 +39,32 @@ fn a_guest_stays_in_its_layer_until_three_groups_have_the_snapshot() {
     world.run(2);
     assert_eq!(grants(&mut world, "a")[0].volume.layer.0, 1);
     world.call(1, snapshot("second")).unwrap();
+}
+
+#[test]
+fn a_late_report_about_an_earlier_change_saves_no_later_one() {
+    let mut world = World::healthy(3, 6, 2);
+    let groups = world.volume(0, create("db", SIZE, 1)).groups;
+    world.catalogs.deaf_groups.extend(&groups);
+    let call = world.ask(0, snapshot("first"));
+    for _ in 0..20 {
+        world.tick();
+        let late = world.catalogs.entries.iter().map(|((group, _), entry)| entry.saved_in(*group));
+        world.tell(0, Endpoint::Shard(world.servers[0].id), ToManager::Saved(late.collect()));
+    }
+    assert!(world.answer(call).unwrap_err().message.contains("waiting to be saved"));
+}
+
+/// It changes the parent's record too, and the two changes take effect together.
+#[test]
+fn a_clone_waits_for_its_parents_groups_as_well_as_its_own() {
+    let mut world = World::healthy(3, 6, 2);
+    let groups = world.volume(0, create("db", SIZE, 1)).groups;
+    run(&mut world, [snapshot("gold")]);
+    world.catalogs.deaf_groups.extend(&groups);
+    assert_waits(&mut world, clone("db@gold", "copy"));
+    world.catalogs.deaf_groups.clear();
+    world.call(0, clone("db@gold", "copy")).unwrap();
 }
 
 #[test]

@@ -123,6 +123,19 @@ fn two_absent_racks_are_named_and_an_old_image_does_not_stand_in_for_one() {
 }
 
 #[test]
+fn a_damaged_catalog_is_read_from_another_copy() {
+    for sound in 0..3 {
+        let mut world = World::healthy(3, 3, 1);
+        (0..20).for_each(|n| drop(world.volume(0, create(&format!("v{n}"), SIZE, n))));
+        let others = (0..3).filter(|&server| server != sound);
+        world.catalogs.rotten_drives = others.map(|it| world.servers[it].bays[0].drive).collect();
+        lose_etcd_and_managers(&mut world);
+        let MapRebuild { state, findings, .. } = rebuild(&mut world, 0, APPLY);
+        assert_eq!((state, findings.unwrap().volumes), (State::Done, 20));
+    }
+}
+
+#[test]
 fn an_operator_can_go_on_without_drives_that_are_dead() {
     let mut world = World::healthy(3, 3, 1);
     world.volume(0, create("db", SIZE, 1));

@@ -257,6 +257,15 @@ mod tests {
         assert!(is_stalled(judge(&record(&[A, B]), &[(A, &at(5)), (B, &at(5)), (C, &witness)])));
     }
 
+    #[test]
+    fn a_witness_that_knows_of_more_saved_writes_stops_the_voters_too() {
+        let witnesses = vec![holdfast_map::Witness { drive: C, since: EPOCH.config }];
+        let record = GroupRecord { witnesses, ..record(&[A, B]) };
+        let witness = ReplicaInfo { activated: Epoch::ZERO, settled: EPOCH.at(8), ..at(8) };
+        assert!(is_stalled(judge(&record, &[(A, &at(5)), (B, &at(5)), (C, &witness)])));
+        assert!(!is_stalled(judge(&record, &[(A, &at(8)), (B, &at(5)), (C, &witness)])));
+    }
+
     /// `settled` is saved lazily, so after a power cut it may say nothing of the last epoch.
     #[test]
     fn a_copy_that_missed_a_serving_epoch_is_an_old_image() {

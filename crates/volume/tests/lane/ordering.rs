@@ -67,6 +67,31 @@ fn a_write_that_is_retried_for_space_lands_over_no_later_one() {
     assert_eq!(tags.map(|tag| rig.answer(tag)), [refused.clone(), refused, DONE]);
 }
 
+/// The last write overlaps only the second, which will be tried again too.
+#[test]
+fn a_refusal_for_space_reaches_along_a_chain_of_overlapping_writes() {
+    let mut rig = Rig::new();
+    rig.groups[0].full = true;
+    let second = Request::Write { offset: FAR * BLOCK, data: vec![2; 8192].into(), fua: false };
+    let tags = [across_groups(1), second, write(FAR + 1, 3)].map(|it| rig.submit_as(CLIENT, it));
+    for tag in tags {
+        assert_eq!(rig.answer(tag), Some(Err(Error::NoSpace)));
+    }
+}
+
+#[test]
+fn a_write_waits_for_an_unfinished_one_whose_client_has_gone() {
+    let mut rig = Rig::new();
+    rig.groups[0].frozen = true;
+    rig.begin(across_groups(1));
+    rig.lane.connect(ClientId(2), VOLUME, Origin::Local(GUEST)).unwrap();
+    rig.lane.disconnect(CLIENT);
+    let behind = rig.submit_as(ClientId(2), write(FAR, 2));
+    assert_eq!(rig.answer(behind), None);
+    rig.groups[0].frozen = false;
+    assert_eq!(rig.answer(behind), DONE);
+}
+
 #[test]
 fn a_new_guest_is_shown_no_unsaved_write_of_a_dead_one() {
     for gateway_restarts in [false, true] {
@@ -153,15 +178,18 @@ fn a_refused_write_vanishes_and_displaces_nothing() {
 
 #[test]
 fn a_refusal_that_goes_missing_is_not_taken_for_success() {
-    let mut rig = Rig::new();
-    rig.groups[0].full = true;
-    let tag = rig.submit_as(CLIENT, write(0, 1));
-    rig.collect();
-    rig.groups[0].step();
-    rig.groups[0].outbox.clear();
-    rig.groups[0].full = false;
-    rig.groups[0].report();
-    assert_eq!((rig.answer(tag), rig.ask(read(0))), (DONE, filled(1)));
+    let refused = (Some(Err(Error::NoSpace)), filled(0));
+    for (stays_full, outcome) in [(false, (DONE, filled(1))), (true, refused)] {
+        let mut rig = Rig::new();
+        rig.groups[0].full = true;
+        let tag = rig.submit_as(CLIENT, write(0, 1));
+        rig.collect();
+        rig.groups[0].step();
+        rig.groups[0].outbox.clear();
+        rig.groups[0].full = stays_full;
+        rig.groups[0].report();
+        assert_eq!((rig.answer(tag), rig.ask(read(0))), outcome);
+    }
 }
 
 #[test]

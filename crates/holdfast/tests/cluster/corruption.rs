@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, bail};
 use holdfast_campaign::shell::Running;
-use holdfast_campaign::{Cluster, Drives, Spec, eventually, shell};
+use holdfast_campaign::{Cluster, Drives, Role, Spec, eventually, shell};
 use holdfast_nbd::Errno;
 use holdfast_nbd::client::{Client, Error};
 
@@ -23,8 +23,10 @@ struct Scene {
 
 impl Scene {
     fn new() -> Result<Self> {
-        let spec = Spec { drives: Drives::File, drives_per_server: 1, ..spec() };
-        let cluster = Cluster::up(spec)?;
+        Self::on(Cluster::up(files())?)
+    }
+
+    fn on(cluster: Cluster) -> Result<Self> {
         let mut disk = connect(&cluster.volume("precious", &format!("--size {SIZE}"))?)?;
         let data = noise(1, SIZE);
         save(&mut disk, &data)?;
@@ -33,6 +35,13 @@ impl Scene {
 
     /// Flips a bit wherever a drive holds one of the volume's blocks at `offsets`.
     fn corrupt(&self, drive: usize, offsets: &[usize]) -> Result<()> {
+        let found = self.corrupt_if_held(drive, offsets)?;
+        assert_eq!(found, offsets.len(), "drive {drive} lacks some of the blocks");
+        Ok(())
+    }
+
+    /// Returns how many of the blocks the drive held.
+    fn corrupt_if_held(&self, drive: usize, offsets: &[usize]) -> Result<usize> {
         let wanted: HashSet<_> = offsets.iter().map(|&at| &self.data[at..][..BLOCK]).collect();
         let file =
             File::options().read(true).write(true).open(&self.cluster.drive_paths()?[drive])?;
@@ -46,8 +55,8 @@ impl Scene {
                 }
             }
         }
-        assert_eq!(found.len(), offsets.len(), "drive {drive} lacks some of the blocks");
-        Ok(file.sync_all()?)
+        file.sync_all()?;
+        Ok(found.len())
     }
 
     /// Corrupts two copies of many blocks. Each drive keeps the last good copy of a third of them.
@@ -56,6 +65,10 @@ impl Scene {
             self.corrupt(drive, &[spared_on((drive + 1) % 3), spared_on((drive + 2) % 3)].concat())
         })
     }
+}
+
+fn files() -> Spec {
+    Spec { drives: Drives::File, drives_per_server: 1, ..spec() }
 }
 
 fn spared_on(drive: usize) -> Vec<usize> {
@@ -147,4 +160,24 @@ fn with_no_good_copy_only_that_block_fails() -> Result<()> {
         Ok(cluster.status()?.lost_blocks.is_empty().then_some(()))
     })?;
     cluster.finish()
+}
+
+/// A rack is out, so each block is on two copies and a witness. Each of them rots in other blocks.
+#[test]
+fn a_witness_repairs_its_blocks_and_reports_none_as_lost() -> Result<()> {
+    let mut cluster = Cluster::up(Spec { servers_per_rack: 2, ..files() })?;
+    cluster.kill(&cluster.names(|it| it.role == Role::Server && it.is_in_rack(1))?)?;
+    let scene = Scene::on(cluster)?;
+    let corrupted = (0..6).map(|drive| scene.corrupt_if_held(drive, &spared_on(drive)));
+    let corrupted = corrupted.sum::<Result<usize>>()?;
+    assert_eq!(corrupted, 3 * SIZE / MIB);
+    scene.cluster.run("scrub")?;
+    let lost = eventually("the repairs", || {
+        let status = scene.cluster.status()?;
+        let repaired: u64 = status.drives.iter().map(|it| it.counters.repaired_blocks).sum();
+        let is_over = repaired >= corrupted as u64 || !status.lost_blocks.is_empty();
+        Ok(is_over.then_some(status.lost_blocks.len()))
+    })?;
+    assert_eq!(lost, 0, "blocks that two copies have are reported as lost");
+    scene.cluster.finish()
 }

@@ -158,8 +158,13 @@ impl Following {
         self.credits.end(cx);
     }
 
-    pub fn is_ready(&self) -> bool {
+    fn is_ready(&self) -> bool {
         matches!(self.stage, Stage::Ready)
+    }
+
+    /// A witness repairs what it holds too, since it is the third copy of that.
+    pub fn can_repair(&self) -> bool {
+        matches!(self.stage, Stage::Ready | Stage::Witnessing)
     }
 
     pub fn is_catching_up(&self) -> bool {
@@ -333,7 +338,8 @@ impl Following {
             && sync.advance(cx, self.position, damage)?
         {
             if sync.has_met_a_merge {
-                history.hard_state.pruned_through = self.lineage.last();
+                let pruned_through = &mut history.hard_state.pruned_through;
+                *pruned_through = self.lineage.last().max(*pruned_through);
             }
             let ticket = self.seal(cx, history)?;
             (self.stage, history.sealed) = (Stage::Sealing(ticket), Some(ticket));
@@ -356,7 +362,7 @@ impl Following {
             (self.ack.durable, self.credits.flushed) = (flushed.sequence, flushed.credits_used);
             self.ack_due = true;
         }
-        if self.is_ready() && damage.has_suspects() {
+        if self.can_repair() && damage.has_suspects() {
             self.repair(cx, damage)?;
         }
         if self.ack_due {
@@ -488,3 +494,6 @@ fn with_room(cx: &Context, ack: Ack) -> Ack {
         ..ack
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -209,7 +209,7 @@ impl Member {
     }
 
     pub fn can_repair(&self) -> bool {
-        self.following().is_some_and(Following::is_ready)
+        self.following().is_some_and(Following::can_repair)
     }
 
     pub fn state(&self) -> CopyState {

@@ -148,3 +148,55 @@ give a wrong answer. Most of its findings need a hostile hypervisor.
 | `e8e4404`: churn with volumes that skip groups, until six refusals in a row | Stricter. The old workload was blind, not wrong. About half of twice as many seeds keep the old shape, both quotas doubled, and 1,200 fences are the old 400 volumes in three groups. Only "a delete found by a sync" still needs just one seed. |
 | `dcc4645`, read again: `lane/sharing.rs` | **Weaker** in two places, and the old test was not wrong: the design changed. A deep queue that must never be held back now writes 4,000 blocks a second, not 8,000, because the assured rate for 4 KiB writes fell from 20,000 to 5,000. A flood may be squeezed to 4 blocks, not 16. Its ceiling is stricter, 24 for 32, and the committer's test is new. Not a fault test. |
 | `10ff502`: the fuzz target `gateway` excuses a false claim of lost writes | **Weaker**, and since undone, with [the defect fixed](a-hypervisors-lies.md). The old check found a real defect, which was documented and not fixed. The excuse is also **too wide**: after one `Closure::Behind`, any group may be stalled for any reason. It should cover only that group, and only `Stall::BehindGateway`. The other tenant's reads and writes are still checked. |
+
+## A fourth reading: witnesses, accepted losses and the order of writes
+
+Someone who wrote none of it read the rules for witnesses and lone survivors beside their model, the code for accepted losses, and the
+gateway's ordering of overlapping writes. The votes agree with the model. Every defect lay in something that the model leaves out: merges,
+room, repair and the operator. Each one below has a test that failed before its fix.
+
+**An old image was rolled forward past a merge, and saved writes were lost.** A merge copies an object's blocks into the layer beneath, and
+then removes the object. A witness that has done so no longer has the object's last writes in that layer. An image from before those writes
+took the merged blocks from the witness, but kept its own older object, which hid them. The guard against this looked only at merges that
+had finished, and at real size a merge runs for hours. Each drive now notes what was settled whenever it removes an object, and such an
+image stalls the group. The simulator's plot `old-image-in-a-merge` broke promise 1 or 3 in about half of its seeds.
+
+**The end of a catch-up erased that note.** A lone survivor's witness follows the primary while it catches up. When it finished, it replaced
+the note with one from the start of the epoch. It now keeps the later of the two.
+
+**A manager removed the witness that a lone survivor needed.** A new copy on a nearly full drive gives way to guests. But a lone survivor's
+witness is such a copy too. Without it the record waited for one drive alone, which servers refuse as unsound, so they could adopt no later
+change to that group either. The witness now stays, and managers assert that every edit leaves two members for writes to wait for.
+
+**An operator could overrule a witness that was only starting.** `trust-survivor` and `accept-loss --distrust-survivors` waited for counted
+drives that might return, but not for the witness, which would have proven or repaired the survivor. They now wait for it too.
+
+**A dropped layer hid a rewritten block after an accepted loss.** This took an outdated copy and 17 rollbacks, and a saved write then read as
+an error. [Accepted losses](accepted-losses.md) has the fix. Its price is that such a volume can meet the limit of 128 rollbacks in a row.
+
+**A witness never repaired its blocks.** The scrub found the damage and nothing acted on it, so those writes had two copies until the group
+was whole again. It now repairs them from the counted copies.
+
+These were only read, and are not fixed:
+
+- While one copy is counted alone, losing that one drive loses the group, although an old copy and the witness hold every saved write
+  between them. `accept-loss --keep-old-data` then takes the old copy and discards what the witness has. The ten seconds that are meant to
+  keep a power cut from leading there do not apply if a new copy was already being made, as during a move or a rebuild.
+- A witness's note of removals can prove that a survivor is an old image, yet status still offers to trust that survivor.
+- The gateway takes an answer for delivered once TLS has accepted it, although it may still be in this process. The same goes for the
+  kernel's buffer of any TCP socket. A client on another machine that sends overlapping writes on several connections could therefore see a
+  resent write land over a later one after a gateway's restart.
+- Managers choose standbys that are up to 90% full, and a standby refuses to be a witness from 85%. Status does not say that a group which
+  has lost a copy has no witness.
+- A volume that grows after an accepted loss reads errors in its new space until that is written.
+
+| Suspicion | Why it was unfounded |
+|---|---|
+| A standby that has erased its data seems to show that nothing was saved | It erases only once every drive that writes wait for has served. The search for a second stops at any of those, and cannot pass a config without one. |
+| A copy that joined in the middle of an epoch supplies only part of it | Its term does not cover that config, so it can expose a voter but is never asked to supply one. |
+| A lone survivor serves a gateway whose volume has been taken over | Another primary needs a later config, which ends the lease, and the new claim waits for that. |
+| A rotten block on a witness is reported as lost | Only members report losses. |
+| `maintenance` calls a needed witness safe to stop | It looks at every drive that writes wait for. |
+| A write of no bytes takes another write's receipt | Such a request gets none. |
+| An unanswered resend that is refused for space leaves data that may still vanish | It is refused only once all that earlier streams sent is durable. |
+| An honest volume's resends exceed its share of the reserve | Its unsaved writes are bounded by the group's allowance, which at real size is less than that share. |

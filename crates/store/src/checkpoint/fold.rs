@@ -17,10 +17,12 @@ use crate::tree::Arrival;
 
 /// In one pass. Each rewrites the way down from the root, so fewer would waste writes, and more
 /// would make the root's visit a long turn.
-const MAX_BATCH_OBJECTS: u64 = 512;
+const MAX_BATCH_OBJECTS: u64 = 256;
 const MAX_BATCH_ENTRIES: usize = 4096;
-/// Gathering so many entries takes about as long as rewriting a node.
-const ENTRIES_PER_UNIT: u64 = 32;
+/// Gathering so many entries, or objects, takes about as long as rewriting a node. An object's blocks
+/// are usually neighbours in the bitmap, and different objects' are not.
+const OBJECTS_PER_UNIT: u64 = 8;
+const ENTRIES_PER_UNIT: u64 = 64;
 /// About what a pass of upkeep takes.
 const UNITS_PER_UPKEEP: u64 = 64;
 
@@ -111,18 +113,20 @@ impl Folder {
         let State { index, space, superblock, .. } = state;
         let after = self.batch.last().map_or(Unbounded, |entry| Excluded(entry.object));
         let enough = self.batch.len() + (units * ENTRIES_PER_UNIT) as usize;
+        let enough_objects = self.batch_objects + units * OBJECTS_PER_UNIT;
         let most_objects = MAX_BATCH_OBJECTS.min(superblock.layout.tuning.checkpoint_blocks);
         for (_, entries) in index.frozen.objects.range((after, Unbounded)) {
             if self.batch_objects == most_objects || self.batch.len() >= MAX_BATCH_ENTRIES {
                 break;
-            } else if self.batch.len() >= enough {
+            } else if self.batch.len() >= enough || self.batch_objects >= enough_objects {
                 return;
             }
             entries.iter().filter_map(|entry| entry.slot.address()).for_each(|at| space.claim(at));
             self.batch.extend_from_slice(entries);
             self.batch_objects += 1;
         }
-        self.work_done += self.batch.len() as u64 / ENTRIES_PER_UNIT;
+        self.work_done +=
+            self.batch.len() as u64 / ENTRIES_PER_UNIT + self.batch_objects / OBJECTS_PER_UNIT;
         self.pass = Some(Pass::new(state, std::mem::take(&mut self.batch), None));
     }
 

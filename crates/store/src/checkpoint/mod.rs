@@ -21,7 +21,7 @@ use crate::store::{Pace, State};
 use crate::tree::Arrival;
 
 /// So many rows or segments, in memory alone, take about as long as a unit of work on the tree.
-const ITEMS_PER_UNIT: u64 = 32;
+const ITEMS_PER_UNIT: u64 = 12;
 /// A page is two requests, where a node shares its requests with its neighbours.
 const UNITS_PER_PAGE: u64 = 2;
 

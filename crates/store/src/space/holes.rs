@@ -15,15 +15,13 @@ pub const EMPTY: usize = CLASSES - 1;
 
 /// `None` if no block is free.
 pub fn class_of(mut free: u64) -> Option<usize> {
-    let mut class = (free != 0).then_some(0)?;
-    while class < EMPTY {
-        free &= free >> (RUN_BLOCKS[class + 1] - RUN_BLOCKS[class]);
-        if free == 0 {
-            break;
-        }
-        class += 1;
+    // Without branches, since searches do this for segment after segment and no guess would be right.
+    let mut reached = usize::from(free != 0);
+    for [shorter, longer] in RUN_BLOCKS.array_windows() {
+        free &= free >> (longer - shorter);
+        reached += usize::from(free != 0);
     }
-    Some(class)
+    reached.checked_sub(1)
 }
 
 /// Those of the free blocks that lie in runs long enough for `class`.
@@ -42,6 +40,23 @@ pub struct Holes {
 impl Holes {
     pub fn new(pages: usize) -> Self {
         Self { on_drive: [0; _], in_page: vec![[0; _]; pages] }
+    }
+
+    /// Lists every segment of a page that had none listed. `busy` has a word for each.
+    pub fn list_page(&mut self, page: usize, busy: &[u64]) {
+        // For each class, the segments that have a run so long. This form suits vector registers.
+        let mut reaching = [0; CLASSES + 1];
+        for word in busy {
+            let mut free = !word;
+            for (class, count) in reaching[..CLASSES].iter_mut().enumerate() {
+                free &= free >> (RUN_BLOCKS[class] - RUN_BLOCKS[class.saturating_sub(1)]);
+                *count += (free | free.wrapping_neg()) >> 63;
+            }
+        }
+        for (class, [these, longer]) in reaching.array_windows().enumerate() {
+            self.in_page[page][class] = (these - longer) as u16;
+            self.on_drive[class] += these - longer;
+        }
     }
 
     pub fn list(&mut self, segment: usize, free: u64) {

@@ -91,8 +91,11 @@ impl Allocator {
         let (mut by_free, mut holes) = ([0; _], Holes::new(pages));
         for segment in segments.clone() {
             by_free[referenced[segment].count_zeros() as usize] += 1;
-            holes.list(segment, !referenced[segment]);
         }
+        referenced
+            .chunks(WORDS_PER_PAGE)
+            .enumerate()
+            .for_each(|(page, busy)| holes.list_page(page, busy));
         Self {
             busy: referenced,
             held: SparseBits::new(pages),

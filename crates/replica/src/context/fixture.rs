@@ -5,10 +5,10 @@
 use std::time::Duration;
 
 use holdfast_block::{ChecksumKey, ClusterId, DriveId, GroupId, Time};
-use holdfast_drive::blocking;
 use holdfast_drive::sim::{SimConfig, SimDrive};
+use holdfast_drive::{Drive, blocking};
 use holdfast_map::{GroupRecord, PermitKey, Proposal, RackId, Route, ServerId, ShardId, Site};
-use holdfast_store::{Format, Identity, OpenOptions, Recovery};
+use holdfast_store::{Entry, Format, Identity, OpenOptions, Recovery};
 use holdfast_wire::peer::Body;
 
 use super::{Context, Local, Post, RarePaths, Shared};
@@ -38,11 +38,29 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(record: GroupRecord) -> Self {
+        Self::restarted_after(record, None)
+    }
+
+    /// Its store has `saved` in a checkpoint, and has read none of its index since it started.
+    pub fn restarted_after(record: GroupRecord, saved: Option<Entry>) -> Self {
         let (mut drive, mut now) = (SimDrive::new(BLOCKS, SimConfig::default()), Time(0));
         let identity = Identity { cluster: ClusterId(1), drive: A, key: ChecksumKey::new([7; 32]) };
         blocking::run(&mut drive, &mut now, Format::new(BLOCKS, identity).unwrap()).unwrap();
         let recovery = Recovery::new(BLOCKS, OpenOptions::default());
-        let store = blocking::run(&mut drive, &mut now, recovery).unwrap();
+        let mut store = blocking::run(&mut drive, &mut now, recovery).unwrap();
+        if let Some(entry) = saved {
+            let ticket = store.submit(entry).unwrap();
+            store.request_checkpoint();
+            while store.stats().checkpoints == 0 || !store.durable().covers(ticket) {
+                std::iter::from_fn(|| store.poll_io(now)).for_each(|it| drive.submit(now, it));
+                match blocking::wait(&mut drive, &mut now) {
+                    Some(completion) => store.handle_completion(now, completion),
+                    None => now = now.max(store.wake_at().unwrap()),
+                }
+            }
+            let recovery = Recovery::new(BLOCKS, OpenOptions::default());
+            store = blocking::run(&mut drive, &mut now, recovery).unwrap();
+        }
 
         // With every drive on this shard, all messages end up in one queue.
         let shard = ShardId { server: ServerId(1), index: 0 };

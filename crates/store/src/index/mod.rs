@@ -32,6 +32,8 @@ pub struct Index {
     pub volumes: Volumes,
     pub metadata: Metadata,
     pub starts: u64,
+    /// Those that have been applied, other than to metadata.
+    pub object_changes: u64,
 }
 
 impl Index {
@@ -40,6 +42,7 @@ impl Index {
             Record::Entry { group, head, action } => (*group, *head, action),
             Record::Starts(starts) => return self.starts = *starts,
         };
+        self.object_changes += u64::from(!matches!(action, Action::Note { .. }));
         self.active.growth_bytes += action.growth_bytes();
         match action {
             Action::Restore { blocks, .. } if blocks.is_empty() => {}

@@ -110,6 +110,7 @@ impl PageLoader {
             volumes,
             metadata: Metadata::new(self.metadata),
             starts: self.superblock.starts,
+            object_changes: 0,
         };
         let loaded = Loaded {
             index,

@@ -47,6 +47,8 @@ pub struct Background {
     audit: Auditing,
     /// The newest change that a poll has seen, and when.
     last_change: Option<(u64, Time)>,
+    /// The same for changes to objects. Those to metadata may go on for ever, as a scrub's do.
+    last_object_change: Option<(u64, Time)>,
     checkpoint_pace: CheckpointPace,
     compaction_pace: CompactionPace,
     wake_at: Option<Time>,
@@ -61,6 +63,7 @@ impl Background {
             cut_ticket: 0,
             audit: Auditing::No,
             last_change: None,
+            last_object_change: None,
             checkpoint_pace: CheckpointPace::default(),
             compaction_pace: CompactionPace::default(),
             wake_at: Some(Time(0)),
@@ -135,10 +138,7 @@ impl Background {
     pub fn poll(&mut self, now: Time, state: &mut State, room: &mut Room) -> bool {
         self.wake_at = None;
         let submitted = state.journal.submitted();
-        let changed_at = match self.last_change {
-            Some((seen, at)) if seen == submitted => at,
-            _ => self.last_change.insert((submitted, now)).1,
-        };
+        let changed_at = last_grew(&mut self.last_change, submitted, now);
         if state.journal.needs_trailer() && self.is_due(now, changed_at + TRAILER_AFTER) {
             state.journal.write_trailer(&mut state.io);
         }
@@ -146,16 +146,16 @@ impl Background {
             return false;
         }
         let is_short = room.is_short(state);
-        let drains_at_rest = state.index.tree.totals.buffered <= MAX_DRAINED_AT_REST;
+        let drains_at_rest = self.drains_at_rest(now, state);
         if self.checkpoint.is_none() {
             // A sweep costs the same however few segments it frees, so a round fills up first.
             let wants_to_copy = has_copying_to_do(state);
             let has_work = submitted > self.cut_ticket
                 || state.journal.end() > self.cut_sequence
-                || state.compactor.is_active() && !wants_to_copy
-                || drains_at_rest && !state.index.tree.is_drained();
+                || state.compactor.is_active() && !wants_to_copy;
             let must_finish = matches!(self.audit, Auditing::Requested { .. })
                 || is_short && could_reclaim(state)
+                || drains_at_rest
                 || has_work && self.is_due(now, changed_at + CHECKPOINT_AFTER);
             if must_finish || self.checkpoint_requested || self.checkpoint_is_due(state) {
                 let checkpoint = self.checkpoint.insert(Checkpoint::begin(state, must_finish));
@@ -165,12 +165,21 @@ impl Background {
             }
         }
         let hurries = now - changed_at >= LULL || is_short;
-        let drains = is_short || drains_at_rest && now - changed_at >= CHECKPOINT_AFTER;
+        let drains = is_short || drains_at_rest;
         let has_stepped = self.step_checkpoint(now, state, room, hurries, drains);
         if !is_late(state) && matches!(self.audit, Auditing::No | Auditing::Done(_)) {
             self.step_compaction(now, state);
         }
         has_stepped
+    }
+
+    /// Whether the objects have been left alone for so long that the tree should be drained.
+    fn drains_at_rest(&mut self, now: Time, state: &State) -> bool {
+        let (tree, changes) = (state.index.tree, state.index.object_changes);
+        let changed_at = last_grew(&mut self.last_object_change, changes, now);
+        !tree.is_drained()
+            && tree.totals.buffered <= MAX_DRAINED_AT_REST
+            && self.is_due(now, changed_at + CHECKPOINT_AFTER)
     }
 
     fn checkpoint_is_due(&self, state: &State) -> bool {
@@ -259,6 +268,14 @@ impl Background {
 
     fn wake(&mut self, at: Time) {
         self.wake_at = Some(self.wake_at.map_or(at, |earlier| earlier.min(at)));
+    }
+}
+
+/// When a count was first seen at its present value.
+fn last_grew(seen: &mut Option<(u64, Time)>, count: u64, now: Time) -> Time {
+    match *seen {
+        Some((then, at)) if then == count => at,
+        _ => seen.insert((count, now)).1,
     }
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Invariant: each test first shows that the tree has the shape that it is about.
 
+use std::time::Duration;
+
 use holdfast_block::{Block, BlockSet, Extent, LayerId, OBJECT_BLOCKS, ObjectKey, Version};
 use holdfast_store::{Change, Entry, Failure, Refusal, Tuning};
 use rand::{Rng, SeedableRng};
@@ -236,4 +238,18 @@ fn a_node_that_has_lost_both_copies_stops_the_store_before_it_answers() {
         let entry = Entry { group: GROUP, change: Change::DropGroup, head: None };
         assert_eq!(rig.submit(Step::Entry(entry)), Err(Refusal::Failed));
     });
+}
+
+/// A scrub saves its place every so often, so a store may never be wholly at rest.
+#[test]
+fn overwritten_blocks_come_back_though_metadata_goes_on_changing() {
+    let mut rig = Rig::formatted(1, 4 * SMALL, Tuning::for_drive(4 * SMALL));
+    (0..2).for_each(|n| rig.commit(write(object(n), 0, OBJECT_BLOCKS, 1)));
+    rig.settle();
+    rig.commit(write(object(0), 7, 1, 2));
+    for sequence in 3..200 {
+        rig.commit(change(Change::Note { name: 0, value: None }, sequence));
+        rig.now = rig.now + Duration::from_millis(50);
+    }
+    assert_eq!(rig.store().space().used, 2 * u64::from(OBJECT_BLOCKS));
 }

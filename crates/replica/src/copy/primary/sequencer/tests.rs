@@ -1,10 +1,12 @@
 use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::peer::Body;
+use holdfast_wire::stream::{ParentRelation, Write};
 
 use super::*;
 use crate::context::fixture::{A, B, C, Fixture, INSTANT, record};
 use crate::copy::member::Damage;
 use crate::copy::primary::cataloguer::Cataloguer;
+use crate::copy::primary::need::Need;
 
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
 const EARLIER: Epoch = Epoch { config: 1, round: 1 };
@@ -225,4 +227,27 @@ fn a_catalog_entry_is_reported_saved_only_once_its_block_is_durable_everywhere()
         cataloguer.advance(&mut rig.it.cx(), &mut rig.sequencer, &damage);
         assert_eq!(rig.it.shared.post.saved.len(), usize::from(is_saved));
     }
+}
+
+#[test]
+fn a_trim_waits_until_the_store_knows_what_lies_beneath_it() {
+    let in_layer = |layer| {
+        let object = ObjectKey { volume: VolumeId(1), index: 0, layer: LayerId(layer) };
+        holdfast_block::Extent { object, first: 0, count: 1 }
+    };
+    let change = holdfast_store::Change::Zero { extent: in_layer(0), version: EARLIER.at(1) };
+    let saved = holdfast_store::Entry { group: holdfast_block::GroupId(0), change, head: None };
+    let mut rig = Rig::new(&[A, B, C]);
+    rig.it = Fixture::restarted_after(record(&[A, B, C], &[]), Some(saved));
+    let trim = Write {
+        epoch: EPOCH,
+        number: 1,
+        extent: in_layer(1),
+        payload: None,
+        parent_relation: ParentRelation::Ground,
+        acknowledged: false,
+        report_held: false,
+        heavy: false,
+    };
+    assert!(Need::of(&rig.it.cx(), &rig.sequencer, &trim).is_none());
 }

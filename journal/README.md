@@ -12,6 +12,7 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [How real drives behave, and what follows](how-drives-behave.md)
 - [Three ways to reach a drive](drive-engines.md)
 - [The store's layout](store-layout.md)
+- [An index that pages](store-index.md)
 - [Compaction without a reverse map](store-compaction.md)
 - [Where writes go on an aged drive](store-placement.md)
 - [A lone commit's barrier, on the caller's own core](barriers-on-the-callers-core.md)

@@ -1,5 +1,8 @@
 # The store's layout
 
+The journal ring and the pages still stand. The directory and the maps were [replaced by a tree](store-index.md), which settled the
+first two of the questions left open below.
+
 ## The problem
 
 A commit must cost one barrier and as little else as possible, on a drive that is 80% full and has been overwritten for years.
@@ -70,7 +73,7 @@ is the data, 0.03 of journal, 0.28 of maps and 1.04 of compaction; other runs ga
 rest of its figure is compaction catching up after the load before. On the simulated drive, where compaction keeps up fully,
 depth 64 costs 2.82, and `scripts/test` holds it to 3.5.
 
-`crates/store/src/store/full_size.rs` makes a 15.36 TB drive with 14 million objects, cut off with 750,000 writes in its journal,
+An ignored test, since replaced by `scripts/bench-full-size`, made a 15.36 TB drive with 14 million objects, cut off with 750,000 writes in its journal,
 just short of a checkpoint. Its bitmap, directory and journal are real, and its old data and maps are not. `holdfast drive
 inspect` opened it with **1.82 GiB** of memory, against a budget of 2.07 GiB. A running store adds a 64 MiB map cache and up to one
 and a half more overlays, which on paper comes to the budget or just over. **The start took 6.2 s at best, against a budget of 5**,

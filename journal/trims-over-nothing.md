@@ -1,5 +1,8 @@
 # Trims over nothing
 
+A trim still leaves no marker where there is nothing to hide. The directory, and the refusals that protected it, went when
+[the index began to page](store-index.md).
+
 ## The problem
 
 A trim in any layer but the lowest left a marker object for each mebibyte, in case something lay beneath. The directory is in memory

@@ -1,0 +1,84 @@
+# An index that pages
+
+## The problem
+
+[The first layout](store-layout.md) kept a directory in memory, with a row for each object, and a map block for each half of an
+object. At full size it failed in three ways.
+
+- **The directory filled long before the drive.** Scattered writes and snapshots were refused with ENOSPC when the drive was 6% full.
+- **A sparse layer cost a whole map block for each block of data.**
+- **A checkpoint cost far more than what had changed.** A lone write came to 5.5 blocks in 3.9 requests, and each checkpoint ended in
+  about 230,000 requests within two seconds.
+
+A 15 TB drive that is 80% full holds 2.9 billion blocks. It may use 2,176 MB of memory, and a lone write may cost 3.5 blocks in 2.5
+requests. The data and its journal block take two of each. That leaves 1.5 blocks and half a request for everything else, although no
+two writes of one checkpoint are likely to share a leaf.
+
+## The choices, on paper
+
+**Every node is written twice.** A lost map used to cost only the blocks that its directory row listed. Without a directory, a lost leaf
+would hide an unknown set of blocks, which no other copy could be asked for. With two copies, one bad block costs nothing, and the
+census of lost maps could go. The price is that every design's writes are doubled, and that losing both copies takes the drive offline.
+
+| Design | Why, or why not |
+|---|---|
+| A copy-on-write B+ tree | The simplest. Each write rewrites a leaf and most of a parent, twice. Built, to see how bad that is. |
+| An LSM tree with two levels on the drive | Its writes are few and long. But it needs long free runs or an area of its own, which would be a second thing to run out of. A cold read takes three requests only if a key for each of 20 million pages is in memory, and every start has to load those. |
+| **A Bε-tree of single blocks** | It fits any hole, and only its third level and above need be in memory. Built. |
+
+**Keys are ordered by layer and then by block.** The other order makes a read through many snapshots a single search, but a trim of one
+mebibyte then takes 256 entries. We kept runs of markers, and gave each child a summary of the blocks at its first place instead.
+
+**A deletion marks a row**, and the keys have a prefix in place of the group and volume. So the tree needs no ranges of tombstones, and
+the table of volumes has each one's usage without a scan. Usage for each layer would have to page too. It belongs where
+`checkpoint/pass/output.rs` counts what a pass has made and replaced.
+
+**The bitmap's changes are listed.** With the index mended, the bitmap would have been the largest cost: a checkpoint's scattered
+frees touch most of its 112,000 pages.
+
+## The numbers
+
+`scripts/bench-full-size` runs the real store on a modelled drive with a true tree of 2.9 billion entries, at 1,670 lone writes a second.
+The plain tree is the same code with no buffers and all of a node given to children. It is in the commit "Measure a plain copy-on-write
+B+ tree at full size, beside the buffered one", and was removed by "Remove the plain B+ tree from the full-size benchmark". The first
+column was measured earlier, with another program.
+
+| For each write, uniformly at random | Directory and maps | Plain B+ tree | **Bε-tree** | Bε-tree, skewed |
+|---|--:|--:|--:|--:|
+| Checkpoints measured | | 3 | 10 | 10 |
+| Blocks written | 5.5 | 6.07 | **2.80** | 2.63 |
+| Write requests | 3.9 | 3.06 | **2.25** | 2.20 |
+| Reads, all in the background | 1 | 1.90 | **0.22** | 0.16 |
+| Busiest second of background requests, against the mean | | 2.66 | **2.72** | 2.65 |
+| Memory, MB | | 1,712 | **1,424** | |
+
+Each write also takes one barrier. A cold read takes at most three requests, and one when it is repeated. The buffers shrank by about a
+tenth of an entry for each write during the runs, so they were hiding no work.
+
+Two targets are missed. These are single runs on a quiet virtual machine of 8 cores.
+
+- **Turns of the thread** take 368 µs at p99.9, against 250, and the longest took 34 ms. It was 484 µs with passes of 512 objects and
+  not 256. We have not found what the longest turn does.
+- **Twelve drives on six cores** serve after 6.0 s, against 5. That includes the modelled drives' own copying. It was 7.2 s before the
+  bitmap was classified a page at a time. A server gives its drives only four threads by default, so it would take half as long again.
+
+## What we got wrong
+
+- **The first benchmark flattered the design.** Its buffers began 90% full, most never overflowed, and a write seemed to cost 2.51
+  blocks. They now begin in their steady state, and the benchmark says how they changed.
+- **More pages meant more failed drives.** With flip pages, a table of volumes and a page of checksums, a small drive had five pages that
+  could rot in both copies, besides its nodes. The simulator's drives failed in 6% of its mixed seeds, against a cap of 4%. The
+  superblock now holds the checksums, and a drive with one bitmap page lists no flips.
+- **Segments of its own for the index did not pay.** Nodes die younger than data, so we kept data out of their segments. On a drive of
+  128 MiB, the nodes' requests fell from 0.098 to 0.019 for each small write, and all requests rose from 0.56 to 0.59. The data missed
+  the holes more than the nodes gained by them. Nodes now take the same holes as small writes do. We did not keep that code.
+- **Spread over half of its cycle, a checkpoint's busiest second was 2.95 times the mean.** It now starts when three eighths of the ring
+  are used, and takes three quarters of its cycle.
+
+## What it costs
+
+- On a small drive under a flood of small writes, the second copies show: 0.56 requests for each write where the maps took 0.52, though
+  in 1.23 blocks and not 1.31. The budget test for that has almost no margin left.
+- About 2% of a busy drive is overwritten data that the buffers have not freed yet, and about 4.5% is kept for the index.
+- A listing reads the index, and a trim may have to. The number of objects on a drive is now an estimate.
+- Compaction's sweep still visits every node, which takes hundreds of checkpoints on a full 15 TB drive.

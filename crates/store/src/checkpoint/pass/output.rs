@@ -53,8 +53,10 @@ impl Output {
         self.made.totals.nodes
     }
 
-    pub fn replace(&mut self, state: &State, name: NodeRef, node: &Node) {
+    /// Readers may go on using the node, since its blocks are not free before the checkpoint ends.
+    pub fn replace(&mut self, state: &mut State, name: NodeRef, node: &Node) {
         self.replaced.add(state, name, node);
+        name.copies.iter().for_each(|copy| state.compactor.give_up(&mut state.space, copy.get()));
     }
 
     /// Makes as many leaves as the entries need, which may be none.
@@ -93,12 +95,7 @@ impl Output {
         for copy in made.nodes.iter().flat_map(|name| name.copies) {
             state.space.claim(copy.get());
         }
-        for name in replaced.nodes {
-            name.copies
-                .iter()
-                .for_each(|copy| state.compactor.give_up(&mut state.space, copy.get()));
-            state.pager.forget(name);
-        }
+        replaced.nodes.into_iter().for_each(|name| state.pager.forget(name));
         let index = &mut state.index;
         index.tree.root = root;
         index.tree.totals.add(made.totals);

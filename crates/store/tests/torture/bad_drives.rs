@@ -135,14 +135,26 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
         if reopen_after_lies(&mut rig, has_trailer, tally) {
             tally.hit("stores that answered");
             // What the lies left must stay as it was found, under new writes and a second cut.
+            let left_by_lies = rig.drive.image().clone();
             work.run(&mut rig, 200);
             rig.power_cut();
             rig.open(false).expect("the drive has been honest since it last opened");
-            rig.verify();
+            match (rig.try_survey(), &rig.failure) {
+                (Some(found), _) => _ = rig.history.resume_from(&found, rig.damage),
+                // No read needs a node whose entries are all hidden, so its loss can show late.
+                (None, Some(Failure::LostNode { blocks })) => {
+                    let is_as_left =
+                        |at: &u64| rig.drive.image().block(*at) == left_by_lies.block(*at);
+                    assert!(blocks.iter().all(is_as_left), "a node was lost by an honest drive");
+                    tally.hit("nodes found lost late");
+                }
+                (None, failure) => panic!("{failure:?}"),
+            }
         }
     });
     tally.require_each(&["lost writes", "misdirected writes", "ignored barriers", "rotted blocks"]);
     tally.require_each(&["opened whole", "salvaged"]);
+    assert!(tally.count("nodes found lost late") <= 1 + tally.count("stores that answered") / 1000);
     // About 380 stores lose both copies of a page or a node. A store must not give up more readily.
     tally.require("stores that answered", 5550);
 }

@@ -167,7 +167,47 @@ both `--all` and `--authority`. With that corrected its seed ran for 170 s more,
 It also caught a torn and a garbled block forged in a record. In runs of 15 to 90 s it missed `voucher-age-ignored`,
 `reads-without-lease`, `old-drive-not-noticed`, `yielded-before-durable` and `read-not-verified`, so it says little about those defences.
 
-## Not checked either time
+## The third check
+
+After witnesses, the map's rebuild and the paged index, a third person made the check, again from the documents alone. This time the
+clients and the judge are in the repository, as [testing/independent](../testing/independent/README.md), whose README lists the promises.
+It aimed at what was new: racks that go dark one by one, lone survivors, old images, an etcd that is empty or old while tenants take
+snapshots and delete volumes, full drives, and the guides with a mistake in them. Clusters had three to five racks of two servers, and
+simulated drives in memory. The machines were overloaded, so no timing was judged.
+
+Between `1bc8a48` and `63c2c71` it played about 450 rounds and judged about five million requests. No read or snapshot that it
+recorded had wrong data, and no process panicked. It found these:
+
+1. **`map rebuild` called an old map current.** For some seconds after etcd had been replaced beneath running managers, and even while
+   etcd was down, the command said that there was nothing to rebuild and succeeded. The managers then refused the map, so a script that
+   followed the guide left the cluster stalled. The story is `etcd-old`.
+2. **A stale half of the drives confirmed an old map.** Half of the servers lose power, and guests go on without them. Then the site loses
+   power, etcd is restored from a copy, and only the stale half returns. It holds half of all copies, which was enough, so managers acted on
+   the old map. Once the other half was back and the map was rebuilt, half of the groups stalled for good although no drive had failed,
+   and `status` advised `accept-loss`. It happened in 3 of about 16 rounds of `other-half`, with three racks and with four.
+3. **A staggered cut and one dead server could need an operator.** With five racks, a group can lose two copies and both standbys to
+   the first two racks that go dark. The survivor then recruited a new copy and served from two with no witness, although other drives were
+   running. If either of the two did not return, the group stalled. It happened in 2 of 12 rounds of `staggered-cut --racks 5`.
+4. **Two documents promised too much.** A snapshot can hold half of a write that spans two objects, if the gateway's process was killed
+   before it answered and the guest has not yet resent the write. And a rebuild of the map cannot do without a dark rack if a server of
+   another rack had failed just before, because that rack can hold both a copy and the witness.
+
+**The judge can fail.** `test_judge.py` has it reject doctored histories for every rule, and `planted-bugs` runs the check on 20 real bugs.
+
+| | Planted bugs |
+|---|---|
+| Caught by a wrong answer | `no-barrier-before-ack`, `retained-writes-not-resent`, `retained-writes-not-recovered`, `held-taken-for-durable`, `fua-ignored`, `flush-ignores-doubt`, `lone-survivor-answers-flushes`, `write-follows-unanswered-write`, `restarted-copy-votes-alone`, `primary-is-always-authority`, `merge-drops-data`, `trim-uncovers-ancestor`, `trim-uncovers-parent` |
+| Caught by a stall | `no-witness-is-named`, `divergent-tail-kept` |
+| Missed, in runs of 45 s | `read-overtakes-write`, `store-trusts-payload`, `witness-not-awaited`, `map-may-go-backwards`, `vacated-before-durable` |
+
+The first version missed five more, and random load was the reason each time. A flush in an outage stalled anyway, behind some other
+write, so now an idle volume sends it. Writes seldom spanned two groups just as the gateway died, so now that story sends some that do.
+A guest read its disk in order and stopped at the first stalled group, so now it asks for all of it at once and a stale answer is heard.
+
+One story was wrong: it left any rack dark during a rebuild of the map, which is the second half of finding 4. It now leaves the rack of the
+server that had failed.
+
+## Not checked by any of the three
 
 Separate machines, real power loss and real drives. Delayed or reordered packets between real processes. An etcd member
 losing its own disk cache. The 30 s budget for serving after a whole cluster's power returns.

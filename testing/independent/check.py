@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""Runs stories of faults on a throwaway cluster under load, and judges what its clients saw."""
+
+import argparse
+import os
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+import map_stories  # noqa: F401 (importing a file adds its stories to STORIES)
+import stories  # noqa: F401
+from cluster import Cluster, Stuck
+from faults import STORIES
+from judge import judge
+from operator_stories import accept_loss
+from record import NEVER
+from world import World
+
+
+def arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("stories", nargs="*", metavar="STORY", help=f"default: all of {', '.join(STORIES)}")
+    parser.add_argument("--seed", type=int, default=1, help="decides the faults, but not their timing")
+    parser.add_argument("--seconds", type=int, default=600, help="start no round after this long")
+    parser.add_argument("--racks", type=int, default=3)
+    parser.add_argument("--drive-size", default="256M")
+    parser.add_argument("--flush-time", default="2ms", help="how long the drives keep writes volatile")
+    parser.add_argument(
+        "--rebuild-grace", default="10m", help="a few seconds mixes rebuilds into every story"
+    )
+    parser.add_argument("--snapshots", type=int, default=8, help="how many each tenant keeps")
+    parser.add_argument("--scattered-mib", type=int, default=4, help="data of the tenant who scatters it")
+    parser.add_argument("--pause", type=float, default=0.015, help="mean seconds between a queue's batches")
+    parser.add_argument("--end-in-loss", action="store_true", help="finish with a round of accept-loss")
+    parser.add_argument("--dir", help="where to make the cluster's folder")
+    parser.add_argument(
+        "--keep", choices=["always", "on-failure", "never"], default="on-failure", help="that folder"
+    )
+    options = parser.parse_args()
+    if unknown := set(options.stories) - set(STORIES):
+        parser.error(f"no such story: {', '.join(unknown)}")
+    return options
+
+
+def play(world, name, story):
+    world.record.rounds.append([time.monotonic(), name])
+    world.cluster.note(f"ROUND {name}")
+    print(f"{time.monotonic():.3f} {name}", file=sys.stderr, flush=True)
+    world.dwell(2)
+    story(world)
+    world.settle()
+
+
+def can_go_on(world):
+    return all(promise == "commands" for _, promise, _ in world.record.troubles)
+
+
+def run(world, options):
+    world.admit_tenants(options.snapshots, options.scattered_mib)
+    deadline, deck = time.monotonic() + options.seconds, []
+    while time.monotonic() < deadline and can_go_on(world):
+        names = options.stories or list(STORIES)
+        deck = deck or world.random.sample(names, len(names))
+        name = deck.pop()
+        play(world, name, STORIES[name])
+    if options.end_in_loss and can_go_on(world):
+        play(world, "accept-loss", accept_loss)
+
+
+def report(record, violations):
+    requests = Counter(r.kind for boot in record.boots for r in boot.requests if r.end < NEVER)
+    print("rounds:", dict(Counter(name for _, name in record.rounds)))
+    print(f"requests: {requests.total()}", dict(requests))
+    readings = sum(snapshot.readings for snapshot in record.snapshots.values())
+    print(f"boots: {len(record.boots)}, snapshots: {len(record.snapshots)}, read {readings} times")
+    print("violations:", dict(Counter(promise for _, promise, _ in violations)))
+    for when, promise, text in violations[:10]:
+        story = [name for start, name in [[-NEVER, "the start"], *record.rounds] if start < when][-1]
+        print(f"  {when:.3f} in {story} [{promise}] {text}")
+
+
+def main():
+    options = arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    folder = Path(tempfile.mkdtemp(prefix="check-", dir=options.dir))
+    shape = ["--racks", options.racks, "--servers-per-rack", 2, "--drives-per-server", 1]
+    drives = ["--drive-size", options.drive_size, "--sim-latency", options.flush_time]
+    settings = ["server.poll=0s", "gateway.poll=0s", "manager.urgent-grace=2s"]
+    settings.append(f"manager.rebuild-grace={options.rebuild_grace}")
+    cluster = Cluster(folder, [*shape, *drives, *[f"--set={setting}" for setting in settings]])
+    world = World(cluster, options.seed, options.pause)
+    try:
+        run(world, options)
+    except Stuck as stuck:
+        world.complain("service", str(stuck))
+    finally:
+        for panic in cluster.panics():
+            world.complain("crashes", panic)
+        cluster.signal(signal.SIGCONT, *cluster.layout)
+        cluster.run("local", "down", "--discard-retained")
+    world.record.save(folder / "record.json")
+    record = world.record.load(folder / "record.json")
+    violations = judge(record)
+    report(record, violations)
+    if options.keep == "always" or (violations and options.keep == "on-failure"):
+        print(f"The record, the diary and the cluster are in {folder}")
+    else:
+        shutil.rmtree(folder)
+    sys.stdout.flush()
+    os._exit(bool(violations))
+
+
+if __name__ == "__main__":
+    main()

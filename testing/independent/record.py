@@ -1,0 +1,119 @@
+"""What the clients write down for the judge, and how a sector names the write that made it.
+
+A *value* is what one 4 KiB block held. It is a write's id if all eight sectors agree, or else a
+list of eight ids. ZEROS and GARBAGE stand in for ids, and None means that the read failed.
+"""
+
+import json
+import struct
+from dataclasses import dataclass, field
+
+SECTOR, BLOCK = 512, 4096
+ZEROS, GARBAGE = 0, -1
+NEVER = float("inf")
+_STAMP = struct.Struct("<QQ")
+
+
+def contents(write, offset, length):
+    """Each sector repeats the write's id and its own address, so no two are ever alike."""
+    sectors = range(offset // SECTOR, (offset + length) // SECTOR)
+    return b"".join([_STAMP.pack(write, sector) * 32 for sector in sectors])
+
+
+def values(data, offset):
+    def identify(start, length):
+        piece = data[start : start + length]
+        write = _STAMP.unpack_from(piece)[0]
+        expected = contents(write, offset + start, length) if write else bytes(length)
+        return write if piece == expected else GARBAGE
+
+    found = []
+    for start in range(0, len(data), BLOCK):
+        value = identify(start, BLOCK)
+        if value == GARBAGE:
+            value = [identify(at, SECTOR) for at in range(start, start + BLOCK, SECTOR)]
+        found.append(value)
+    return found
+
+
+@dataclass
+class Request:
+    """Runs from just before it was first sent until just after it was answered.
+
+    Requests of one `batch` were sent on one connection, in the order of their ids.
+    """
+
+    id: int
+    kind: str
+    offset: int = 0
+    length: int = 0
+    fua: bool = False
+    start: float = NEVER
+    end: float = NEVER
+    error: int = 0
+    values: list = None
+    batch: int = None
+
+    @property
+    def succeeded(self):
+        return self.end < NEVER and not self.error
+
+    @property
+    def blocks(self):
+        return range(self.offset // BLOCK, (self.offset + self.length + BLOCK - 1) // BLOCK)
+
+    def covers(self, block, sector):
+        return self.offset <= block * BLOCK + sector * SECTOR < self.offset + self.length
+
+
+@dataclass
+class Boot:
+    """One guest, from reading its whole disk until it stops or its host loses power.
+
+    The origin says what `image`, that first reading, must be: ["blank"], ["snapshot", NAME], or
+    ["crash", the index of the boot before].
+    """
+
+    volume: str
+    origin: list
+    start: float
+    image: list
+    requests: list = field(default_factory=list)
+
+
+@dataclass
+class Snapshot:
+    """Taken of a boot between two times. `images` has each reading of it that was different."""
+
+    boot: int
+    start: float
+    end: float
+    host_survived: bool
+    images: list = field(default_factory=list)
+    readings: int = 0
+
+
+@dataclass
+class Record:
+    boots: list = field(default_factory=list)
+    snapshots: dict = field(default_factory=dict)
+    outages: list = field(default_factory=list)  # [start, end] with servers in at most one rack
+    full_drives: list = field(default_factory=list)  # [start, end] in which ENOSPC is fair
+    loss_accepted: float = NEVER  # from then on EIO is fair
+    listings: list = field(default_factory=list)  # [time, names expected, names listed]
+    troubles: list = field(default_factory=list)  # [time, promise, text], seen by the operator
+    rounds: list = field(default_factory=list)  # [time, story]
+
+    def save(self, path):
+        with open(path, "w") as file:
+            json.dump(self, file, default=vars)
+
+    @staticmethod
+    def load(path):
+        with open(path) as file:
+            record = Record(**json.load(file))
+        record.boots = [Boot(**boot) for boot in record.boots]
+        for boot in record.boots:
+            boot.requests = [Request(**request) for request in boot.requests]
+        record.snapshots = {name: Snapshot(**s) for name, s in record.snapshots.items()}
+        return record

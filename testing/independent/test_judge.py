@@ -1,0 +1,145 @@
+#!/usr/bin/env python3
+"""Shows that the judge can fail. Each test doctors a history that the judge accepts."""
+
+import errno
+import unittest
+
+from judge import judge
+from record import BLOCK, GARBAGE, NEVER, SECTOR, ZEROS, Boot, Record, Request, Snapshot, contents, values
+
+
+def write(id, start, end, block=0, blocks=1, **rest):
+    return Request(id, "write", block * BLOCK, blocks * BLOCK, start=start, end=end, **rest)
+
+
+def other(kind, start, end, **rest):
+    return Request(1000 + int(10 * start), kind, 0, BLOCK * (kind != "flush"), start=start, end=end, **rest)
+
+
+def read(value, start, end):
+    return other("read", start, end, values=[value])
+
+
+def history(*requests, **rest):
+    return Record([Boot("v", ["blank"], 0, [ZEROS, ZEROS], list(requests))], **rest)
+
+
+def after_crash(image, *requests):
+    record = history(*requests)
+    record.boots.append(Boot("v", ["crash", 0], 100, image))
+    return record
+
+
+def with_snapshot(images, *requests, host_survived=True):
+    return history(*requests, snapshots={"v@s": Snapshot(0, 10, 20, host_survived, images)})
+
+
+class DoctoredHistories(unittest.TestCase):
+    def expect(self, promise, make, honest, doctored):
+        self.assertEqual(judge(make(honest)), [])
+        self.assertEqual({name for _, name, _ in judge(make(doctored))}, {promise})
+
+    def test_a_saved_write_is_lost(self):
+        writes = write(1, 1, 2), write(2, 3, 4), other("flush", 5, 6)
+        for older in (1, ZEROS):
+            self.expect("1", lambda value: history(*writes, read(value, 7, 8)), 2, older)
+            self.expect("1", lambda value: after_crash([value, ZEROS], *writes), 2, older)
+
+    def test_only_a_later_flush_or_fua_saves(self):
+        blank = [ZEROS, ZEROS]
+        self.expect("1", lambda at: after_crash(blank, write(1, 1, 3), other("flush", at, 5)), 2, 4)
+        self.expect("1", lambda fua: after_crash(blank, write(1, 1, 3, fua=fua)), False, True)
+
+    def test_a_block_is_torn(self):
+        writes = write(1, 1, 4), write(2, 2, 3)
+        for torn in ([1] * 4 + [2] * 4, [ZEROS] + [2] * 7):
+            self.expect("2", lambda value: after_crash([value, ZEROS], *writes), 1, torn)
+            self.expect("2", lambda value: history(*writes, read(value, 2, 6)), 1, torn)
+
+    def test_a_write_of_one_sector_changes_only_that(self):
+        writes = write(1, 1, 2), Request(2, "write", SECTOR, SECTOR, start=3, end=4)
+        self.expect("3", lambda value: history(*writes, read(value, 5, 6)), [1, 2] + [1] * 6, 1)
+
+    def test_a_read_is_stale(self):
+        self.expect("3", lambda at: history(write(1, 1, 2), write(2, 3, 5), read(1, at, 7)), 4, 6)
+
+    def test_a_trim_is_undone(self):
+        self.expect("3", lambda v: history(write(1, 1, 2), other("trim", 3, 4), read(v, 5, 6)), ZEROS, 1)
+
+    def test_a_block_changes_without_a_write(self):
+        before = write(1, 1, 4), write(2, 2, 3), read(1, 5, 6)
+        self.expect("stable", lambda value: history(*before, read(value, 7, 8)), 1, 2)
+
+    def test_a_resent_write_lands_over_a_later_one(self):
+        before = write(1, 1, 5, batch=1), write(2, 1.5, 2, batch=1)
+        self.expect("order", lambda value: history(*before, read(value, 7, 8)), 2, 1)
+
+    def test_an_unanswered_write_is_seen_and_then_vanishes(self):
+        before = write(1, 1, NEVER), read(1, 2, 3)
+        self.expect("stable", lambda value: history(*before, read(value, 4, 5)), 1, ZEROS)
+
+    def test_a_refused_write_lands_later(self):
+        before = write(1, 1, 2, error=errno.ENOSPC), read(ZEROS, 3, 4)
+        self.expect("stable", lambda v: history(*before, read(v, 5, 6), full_drives=[[0, 9]]), ZEROS, 1)
+
+    def test_data_that_nobody_wrote_here(self):
+        writes = write(1, 1, 2), write(2, 1, 2, block=1), write(3, 8, 9)
+        for wrong in (GARBAGE, 2, 3, 77):
+            self.expect("4", lambda value: history(*writes, read(value, 3, 4)), 1, wrong)
+
+    def test_a_flipped_bit_or_a_misplaced_block_is_garbage(self):
+        data = bytearray(contents(7, BLOCK, BLOCK))
+        self.assertEqual(values(data, BLOCK), [7])
+        self.assertEqual(values(data, 0), [[GARBAGE] * 8])
+        data[-1] ^= 1
+        self.assertEqual(values(data, BLOCK), [[7] * 7 + [GARBAGE]])
+
+    def test_success_in_an_outage(self):
+        self.expect("5", lambda end: history(write(1, 11, end), outages=[[10, 20]]), 21, 19)
+        self.expect("5", lambda at: history(other("flush", at, 15), outages=[[10, 20]]), 10.9, 11.1)
+
+    def test_an_error_without_cause(self):
+        self.expect(
+            "errors", lambda at: history(other("read", 3, 4, error=errno.EIO), loss_accepted=at), 2, 5
+        )
+        refused = write(1, 3, 4, error=errno.ENOSPC)
+        self.expect("errors", lambda full: history(refused, full_drives=full), [[2, 5]], [])
+
+    def test_a_snapshot_is_not_one_instant(self):
+        def expect(honest, doctored, *writes):
+            self.expect("snapshots", lambda image: with_snapshot([image], *writes), honest, doctored)
+
+        expect([1, ZEROS], [ZEROS, ZEROS], write(1, 1, 2))
+        expect([ZEROS, ZEROS], [1, ZEROS], write(1, 21, 22))
+        expect([1, ZEROS], [ZEROS, 2], write(1, 11, 12), write(2, 13, 14, block=1))
+        expect([1, 1], [1, ZEROS], write(1, 11, 12, blocks=2))
+
+    def test_a_snapshot_lacks_a_saved_write_after_its_host_died(self):
+        def make(fua):
+            return with_snapshot([[ZEROS, ZEROS]], write(1, 1, 2, fua=fua), host_survived=False)
+
+        self.expect("1", make, False, True)
+
+    def test_a_snapshot_changes(self):
+        self.expect(
+            "snapshots", lambda v: with_snapshot([[1, ZEROS], [v, ZEROS]], write(1, 11, 12)), 1, ZEROS
+        )
+
+    def test_a_clone_differs_from_its_snapshot(self):
+        def make(value):
+            record = with_snapshot([[1, ZEROS]], write(1, 1, 2))
+            record.boots.append(Boot("clone", ["snapshot", "v@s"], 30, [value, ZEROS]))
+            return record
+
+        self.expect("snapshots", make, 1, ZEROS)
+
+    def test_a_new_volume_has_data(self):
+        self.expect("isolation", lambda value: Record([Boot("v", ["blank"], 0, [value])]), ZEROS, 5)
+
+    def test_a_volume_vanishes_or_returns(self):
+        for listed in ([], ["v", "deleted"]):
+            self.expect("catalog", lambda names: history(listings=[[1, ["v"], names]]), ["v"], listed)
+
+
+if __name__ == "__main__":
+    unittest.main()

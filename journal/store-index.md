@@ -55,10 +55,11 @@ column was measured earlier, with another program.
 Each write also takes one barrier. A cold read takes at most three requests, and one when it is repeated. The buffers shrank by about a
 tenth of an entry for each write during the runs, so they were hiding no work.
 
-Two targets are missed. These are single runs on a quiet virtual machine of 8 cores.
+Two targets are missed. These are single runs on a virtual machine of 8 cores that ran nothing else.
 
-- **Turns of the thread** take 368 µs at p99.9, against 250, and the longest took 34 ms. It was 484 µs with passes of 512 objects and
-  not 256. We have not found what the longest turn does.
+- **Turns of the thread** took 368 µs and 459 µs at p99.9 in two runs, against 250, and the longest took 34 and 47 ms. With passes of
+  512 objects and not 256 it was 484 µs, so that change and the others meant to shorten turns may have gained nothing. We have not
+  found what the longest turn does.
 - **Twelve drives on six cores** serve after 6.0 s, against 5. That includes the modelled drives' own copying. It was 7.2 s before the
   bitmap was classified a page at a time. A server gives its drives only four threads by default, so it would take half as long again.
 
@@ -72,6 +73,8 @@ Two targets are missed. These are single runs on a quiet virtual machine of 8 co
 - **Segments of its own for the index did not pay.** Nodes die younger than data, so we kept data out of their segments. On a drive of
   128 MiB, the nodes' requests fell from 0.098 to 0.019 for each small write, and all requests rose from 0.56 to 0.59. The data missed
   the holes more than the nodes gained by them. Nodes now take the same holes as small writes do. We did not keep that code.
+- **A store was seldom at rest.** It drained its buffers only after half a second without any change, but a scrub saves its place more
+  often than that, so overwritten blocks never came back. The simulator found it. Only changes to objects count now.
 - **Spread over half of its cycle, a checkpoint's busiest second was 2.95 times the mean.** It now starts when three eighths of the ring
   are used, and takes three quarters of its cycle.
 

@@ -47,6 +47,8 @@ pub fn run(bytes: &[u8]) {
     let state = cluster.manager.map_rebuild().state;
     assert!(state == State::Done || (state == State::Refused && !bytes.is_empty()), "{state:?}");
 
+    // Until the drives have confirmed the new map, every change would be turned away unread.
+    cluster.run_until(Duration::from_secs(5), |it| it.manager.status(it.now).healthy);
     let name = || "volume".to_owned();
     for request in [
         Request::List { after: None },

@@ -8,6 +8,8 @@ fn replay(name: &str) {
     let target = holdfast_fuzz::target(name).unwrap();
     let corpus = fs::read_to_string(format!("corpus/{name}")).unwrap();
     assert!(!corpus.is_empty());
+    // It damages nothing, so a target may demand more of it than of any other input.
+    target(&[]);
     for (line, input) in (1..).zip(corpus.lines()) {
         println!("corpus/{name}, line {line}");
         target(&BASE64_STANDARD.decode(input).unwrap());

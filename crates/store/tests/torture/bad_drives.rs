@@ -155,8 +155,8 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
     tally.require_each(&["lost writes", "misdirected writes", "ignored barriers", "rotted blocks"]);
     tally.require_each(&["opened whole", "salvaged"]);
     assert!(tally.count("nodes found lost late") <= 1 + tally.count("stores that answered") / 1000);
-    // About 380 stores lose both copies of a page or a node. A store must not give up more readily.
-    tally.require("stores that answered", 5550);
+    // About 330 stores lose both copies of a page or a node. A store must not give up more readily.
+    tally.require("stores that answered", 5600);
 }
 
 /// False if the store says that it cannot be opened at all.

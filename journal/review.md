@@ -200,3 +200,77 @@ These were only read, and are not fixed:
 | A write of no bytes takes another write's receipt | Such a request gets none. |
 | An unanswered resend that is refused for space leaves data that may still vanish | It is refused only once all that earlier streams sent is durable. |
 | An honest volume's resends exceed its share of the reserve | Its unsaved writes are bounded by the group's allowance, which at real size is less than that share. |
+
+## The tests that changed with witnesses, catalogs and the paged index
+
+Someone who wrote none of this work read every change since `e33b3c0` to an existing test, simulator check, excuse, fuzzer
+or planted bug. Changes that only follow a renaming are left out. A test can also become weaker without being edited,
+because the code beneath it has changed, and the worst case below was of that kind.
+
+These had become weaker, or no longer worked. `30bfc62` restored them unless another commit is named.
+
+| Change | Verdict, and what was done |
+|---|---|
+| `9b93cee`: the store's two fuzzers were not edited | **Weaker.** Each listed a forged store's objects and read whatever had been listed at once. A listing now waits for the index to be read, so almost nothing had been listed yet: without the wait, the torture test reads 94 objects, and with it 227,000. They also forged only the root of the index. Both now wait for the listing, and fail if they read no object. The torture test's fuzzer also forges the nodes below the root, about 4,000 times in a run. The store survived that. |
+| `9b93cee`: a store that rots while it runs had to survive in 990 of 1,000 runs, and under heavy rot in 270 of 300 | **Weaker.** It used to be every run. The loss of both copies of a node does now cost the drive, but that happened in none of the first runs and in one of the second, so the floors allowed far more than the design explains. They are now 1,000 of 1,000, and 300 of 303. |
+| `9b93cee`, `488f5cd`: a lying drive may cost the store a node | **Weaker**, because a running store could fail for any reason, and any number of stores could give up. A running store may now fail only for a lost node, and 5,600 of 6,000 must answer. Part of the change is the design's own price, and remains: 328 stores give up where 173 did, since a lost map used to cost only its object. |
+| `9b93cee`: a full drive may refuse a trim of data unless its whole index is cached | **Weaker**, because after any restart the tests accepted a refusal that might last for ever. A refusal is now accepted only while the store says that it is reclaiming room, which makes its caller wait and try again. |
+| `9b93cee`: the simulator reads the drives' images to count layers and objects | **Weaker**, because it passed over a drive or a group that it could not list. That now fails the seed. |
+| `9008819`, `582e222`, `bcf4344`, `0cf9784`, `1bc8a48`: two more ambushes and three more profiles, with the same number of seeds | **Weaker.** Each older ambush ran 81 times where it had run 93 times, and each older profile was drawn 7% less often. Both ranges have grown to make up for it. |
+| `1ee701a`: the drive is freed before a write whose refusal went missing is sent again | **Weaker**, because the drive that stays full was no longer tried. Both cases now are, and in that one the guest must be refused. |
+| `1bc8a48`: the fuzz target `backup` became `catalog` | **Weaker.** It called the managers as soon as the rebuild ended, before the drives had confirmed the map, so changes were turned away and never met the damaged records. Its one strict check, for the empty input, failed, but no test ran that input. "Fuzz the rebuilt map itself" makes it wait, and makes every target's test run the empty input. Its saved inputs and those of `disk` were made for the old formats, and have been renewed. |
+| `scripts/fuzz`, older than this work | It started from only the last saved input of each target, because it wrote them all to one file. The same commit mends that. |
+| `1bc8a48`: the rack cut disaster was not edited | It **failed**, since it demanded empty drives at the end and the groups' catalogs now stay. `759dcc8` allows exactly the blocks of copies that hold a catalog and no volume. |
+| `9b93cee`: the simulator's three disasters were not edited | As strict, but nothing showed that their cuts met the new index. They now count that, and fail without it. In one run the cuts during compaction met 769 drives that were writing nodes and 31 that were reading them, the rack cuts met 12 and 9, and the flush storms met 36 checkpoints. |
+
+These were found sound.
+
+| Change | Verdict |
+|---|---|
+| `9b93cee`: power cuts in the store | Stricter. They are also aimed at the reading and writing of nodes, with small nodes and caches. A tall tree is cut at 133 splits and 84 merges, and the tests fail if they meet none. |
+| `9b93cee`: one bad block may cost one block, where it could cost an object | Stricter. |
+| `9b93cee`: listings are judged from the call to the answer | As strict in what a listing must contain, since it can now take time. Stricter in that it must not name an empty object. |
+| `9b93cee`: trims over many snapshots must not be refused, and `markers-fill-the-directory` is gone | Stricter. The old tests demanded the refusal that was the defect. A count of objects catches needless markers sooner than the refusal did. |
+| `9b93cee`: the last promised block, the floods, a hundred sparse layers, and the highest group number | As strict. The limits on reads are the same, there is one more flood, and the group number that was refused is now used in the workloads. |
+| `d4c9594`: cuts leave blocks unreadable; an unreadable trailer is no longer excused; the simulator no longer salvages | Stricter. The drive's own tests leave those cuts out of their lists of readable outcomes, but check that only unflushed blocks are ruined. |
+| `1bd9fdd`, `337d8bc`: the excuses are gathered in one file, end at the next calm, and have caps | Stricter. An error is excused for the blocks that were lost, where it was excused for the whole volume. |
+| `bcf4344`: histories are judged after an accepted loss too, with the excuse `error-after-accepted-loss` | Stricter, since nothing was judged there before. The excuse is wider than it need be: it also covers a block that the guest has written again since. The cluster tests in `accepted_loss` check that case. |
+| `bcf4344`: a lone survivor is trusted with a command of its own; merges name layers that were merged away before | As strict. The same data must be read back, and the lists of layers are still exact. |
+| `9008819`: a resent write is one write to the checker | Stricter. A write that takes effect twice was invisible before. A stale copy that lands after the answer is still caught. |
+| `9008819`: a write waits for an unanswered write that it overlaps | The old test demanded the defect. The new one counts the same messages. |
+| `3dc6fcb`, `0f290a1`, `c8ee015`: detaching under a running guest is refused | Stricter. The error for a volume that is being released lost its excuse. The new check that an unused volume is let go makes an exception for a TCP client whose gateway has stopped, which the gateway cannot know to have gone. |
+| `1ee701a`: the fuzzer's excuse for false claims of loss, and its saved input for a write beyond an object, are gone | Stricter. A named test replaces that input, and catches the same planted bug. |
+| `03b4732`, `582e222`, `09bf6f2`: the tests of old maps | As strict. Each hides the old map from the newer defences, so that the one that it is about is still reached. The hostile gateway still claims an impossible revision, now with a forged receipt. |
+| `974b1ad`, `8eb874c`: volume ids are compared by their numbers | As strict. The rest of an id is random. |
+| `1bc8a48`: the tests of backups became tests of rebuilds | As strict. The stories under load and after a whole cut remain, with more checks. |
+| `1bc8a48`: 900 creations may take 40 transactions, not 20 | Looser, but it is no fault test. A creation now has two steps, and each has the old allowance. |
+| `1bc8a48`: a delete with every server down is an error; servers only stop reporting while volumes are placed | The old tests were wrong, since a change must now be saved on the drives first. The later checks are the same. |
+| `1bc8a48`, `488f5cd`: the simulator lets catalogs and routes stay on the drives | As strict. It allows exactly their blocks and notes, and lists each drive to see that nothing else is there. |
+| `6f0122e`: the auditor expects no copy-up to be stored over an accepted loss | The old check was wrong, since such a write must be dropped. Only those writes are passed over. |
+| `44ebb21`: the rule about the two ends of a move became the rule about racks | Stricter. It includes the old case, which a managers' test still tells. |
+| `19de759`, `83a83a6`, `1b46e78`: planted bugs that newer rules had hidden | As strict. No check was removed, and each bug has a test that catches it again. |
+| `4616fe2`: guests work until the rack cut's rebuild has finished | Stricter. |
+| `9eaacef`: a thirteenth plot against witnesses | As strict. The range of seeds grew with it. |
+
+Three gaps remain. The simulator's stores have the shipped sizes of node and cache, so on its small drives they page only
+after a restart, and only the store's own tests evict nodes. The disasters on real processes do not report whether a cut met the index.
+And the coverage-guided fuzzer still forges only the root, because its image has no other node.
+
+### Bugs planted by hand
+
+Eleven mistakes were then made on purpose in the new code, one at a time. Four were caught, and seven were not. For the eight
+that their own crate's tests missed, `71cb77e` adds a short test, which was seen to fail with the mistake and to pass without it.
+
+| The mistake | The crate's own tests | The simulator |
+|---|---|---|
+| A checkpoint writes its superblock without waiting for the barrier after its nodes and pages. | Caught. | Not tried. |
+| A checkpoint frees blocks that a read may still refer to. | Caught. | Not tried. |
+| A rebuild lets an old image vote. | Caught. | Not tried. |
+| A record keeps the past terms of a drive that it no longer lists. | Missed. | Missed by `witnesses_and_lone_survivors`. |
+| What a witness knows to be saved does not expose voters that are old images. | Missed. | Missed by `witnesses_and_lone_survivors`. |
+| A late report about an earlier catalog entry counts for the present one. | Missed. | Missed by `lost_maps_are_rebuilt`. |
+| A clone takes effect before its parent's groups have saved their part. | Missed. | Missed by `lost_maps_are_rebuilt`. |
+| A rebuild overlooks that a copy has served in a later config than any route shows. | Missed. | Missed by `lost_maps_are_rebuilt`. |
+| A rebuild does not turn to another copy of a damaged catalog. | Missed. | Missed by `lost_maps_are_rebuilt`. |
+| A refusal for space reaches the writes that overlap the refused one, but not those that overlap them in turn. | Missed. | Caught by `full_drives`. |
+| The unfinished writes of a client that has disconnected no longer hold others up. | Missed. | Missed by `ambushes` and `migrations_under_faults`. |

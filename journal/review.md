@@ -274,3 +274,66 @@ that their own crate's tests missed, `71cb77e` adds a short test, which was seen
 | A rebuild does not turn to another copy of a damaged catalog. | Missed. | Missed by `lost_maps_are_rebuilt`. |
 | A refusal for space reaches the writes that overlap the refused one, but not those that overlap them in turn. | Missed. | Caught by `full_drives`. |
 | The unfinished writes of a client that has disconnected no longer hold others up. | Missed. | Missed by `ambushes` and `migrations_under_faults`. |
+
+## A reading of the rebuilt map and of forks
+
+This reading covered the catalogs, intents, `map rebuild`, version vectors and confirmation. Each defect below was reproduced on the real
+manager core with the stand-in servers and etcd of `manager/tests`, not on real processes. Each has a planted bug that brings it back.
+
+**Data that a rebuild promised to leave alone was erased by the next delete.** A volume whose record cannot be found is left out of the
+map, and the operator is told that its data stays. But a delete's gap runs from one volume in the map to the next, and a drive erases all
+that lies in a gap. A later rebuild would also have taken the gap for proof of a delete. The map now lists such volumes as unclaimed, and
+gaps stop at them.
+
+**New drives could displace the real groups.** If blank drives in three racks start before any old one, they found groups 0, 1, 2 and so
+on in the emptied etcd. The rebuild took the route with the highest config for each number, and in a young cluster that was the empty
+group. It reported success, and the real copies would have been told to erase themselves. It now refuses, and names both sets of servers.
+An id for each group's founding would be exact, where this rule needs two voters of each side to be present. We chose the rule because it
+needs no new field, and with fewer voters the group is nearly always in doubt anyway.
+
+**Followers wiped out the evidence of a fork.** A drive kept one version, and replaced it with any higher one that a primary passed on.
+So one side's version could spread over all drives, and restarted managers then accepted that side, without a volume that the other had
+created. A drive now also keeps the version that it last obeyed.
+
+**A fork counted the other side's saves as its own.** The word that an entry is saved goes to every manager, and named only a subject and
+a revision. Two sides that change one volume just after they part use the same revision, so both reported success. That word now carries
+the map's version.
+
+**The losing side of a fork gave stale answers for a second**, and the simulator excused every listing and refusal of another manager
+during a fork, in 20% of `lostmap` seeds. The version in the word of a save now tells every manager before the caller is answered, and no
+call overtakes that doubt. What remains is a manager that none of those messages reached. It cannot know, unless reads wait for nearly
+all drives or for the other managers, which would give up working while they are down. The excuse now needs a manager that really lacks
+a finished change and really was not told. It was then used in 1 of 2,237 seeds, and its cap fell from 30% to 2%.
+
+**A revoked credential could come back in two ways.** The rebuild used only the newest list, which need not contain the older ones after a
+fork or after a rebuild without some drives. It now joins all that it finds. And after an accepted loss, managers worked out which records
+the group had held from today's number of groups. In a cluster that had grown since, the list was not saved again. Now all such records are.
+
+**`map rebuild` said that it was not needed** when it was run just after etcd went back or stopped, because it went by etcd's last
+answer. The outside check found this, on real processes. It now waits for a new one.
+
+**The half of a cluster that had been dark could confirm an old map.** An outside check found this on real processes. Exactly half of the
+copies were enough, so the two halves need not share a drive. It now takes more than half, unless only one rack is silent. If more than
+half were dark, they still can. Only stopping all changes in a minority would prevent that, and groups could then no longer follow a cut
+that takes one rack after another.
+
+### Read, and not fixed
+
+- A group that was rebuilt in doubt keeps its config, so that a later one is noticed when it turns up. But managers go on raising that
+  config, for instance to add a member, and so can overtake the evidence. The guide promised a refusal, and now says what to do instead.
+- On a live fork, two commands on one volume can both succeed. [old-maps.md](../docs/old-maps.md#what-is-left) states this limit. Routes
+  between servers still carry no version.
+- Two rebuilds into different etcds can have horizons that cover each other, if no drive ever heard of the first. Returning to that first
+  etcd later might then go unnoticed.
+- If the second survey finds less than the one that the operator agreed to, `--accept-missing` goes on, and shows it only afterwards.
+- A delete whose only unpurged group is stalled can say that it is waiting to be saved, although the other groups' gaps already prove it.
+
+### Suspicions that were unfounded
+
+| Suspicion | Why not |
+|---|---|
+| An old etcd that returns after a rebuild is accepted | Its own horizon is the old one, and the drives have versions far above it. |
+| The horizon lets an old map pass | It is part of the map, so an old map has an old horizon. It rises only past writers that this map contains. |
+| `load` keeps a mirror that the new etcd does not follow | It updates the mirror in place only if the last four writers' records are there, and otherwise replaces it and has it confirmed again. |
+| A rebuild bars a running QEMU, or has retained writes discarded | A volume's record is saved whole, with its visits, terms and generation, before any gateway hears of it. |
+| One stalled group holds up other volumes' commands | Locks are for one subject, creations are not tied to each other, and a stuck intent gives way after eight rounds. |

@@ -106,7 +106,7 @@ impl Fleet {
     /// Likewise for the shard's drives.
     pub fn versions_known_to(&self, shard: ShardId) -> Vec<MapVersion> {
         let bays = self.shards.get(&shard).into_iter().flat_map(|heard| &heard.report.drives);
-        bays.filter_map(|bay| bay.map_version).collect()
+        bays.flat_map(|bay| bay.map_versions.iter()).collect()
     }
 
     pub fn notice_windows(&mut self, now: Time, map: &Mirror) {

@@ -20,7 +20,7 @@ pub use group::{
 pub use loss::AcceptedLoss;
 pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
 pub use receipt::{ReceiptKey, SavedReceipt};
-pub use version::{MapVersion, VersionVector, WriterId};
+pub use version::{KnownVersions, MapVersion, VersionVector, WriterId};
 pub use visits::{Asker, Handover, Move, Reason, Terms, Visitor, Visits};
 pub use volume::{Backing, CacheMode, Claim, Grant, RateLimits, Source, VolumeSpec};
 pub use witness::{Term, Witness};

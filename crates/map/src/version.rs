@@ -9,6 +9,7 @@
 
 use std::fmt;
 
+use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 
 /// Drawn at random by a manager, and never used for two transactions at once.
@@ -51,5 +52,38 @@ impl VersionVector {
 
     pub fn newest(&self) -> Option<MapVersion> {
         self.latest.iter().copied().max()
+    }
+}
+
+/// What a drive knows of the map. A map must contain both versions before the drive obeys it.
+///
+/// They are kept apart because the drive cannot tell whether a version that a primary passes on grew
+/// out of its own. If it is a fork's, it must not wipe out the evidence of the other side.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownVersions {
+    /// The highest that it has heard of, from a manager or from a primary.
+    pub newest: Option<MapVersion>,
+    /// Of the last map that it obeyed.
+    pub obeyed: Option<MapVersion>,
+}
+
+impl KnownVersions {
+    pub fn iter(self) -> impl Iterator<Item = MapVersion> {
+        self.newest.into_iter().chain(self.obeyed.filter(|_| self.obeyed != self.newest))
+    }
+
+    /// What is known once a primary has passed on its version.
+    pub fn hearing(self, heard: Option<MapVersion>) -> Self {
+        let newest = self.newest.max(heard);
+        if planted("hearsay-replaces-the-obeyed-version") {
+            return Self { newest, obeyed: newest };
+        }
+        Self { newest, ..self }
+    }
+
+    /// What is known once this map has been obeyed. `None` if it must not be.
+    pub fn obeying(self, map: &VersionVector) -> Option<Self> {
+        let newest = self.newest.max(map.newest());
+        self.iter().all(|seen| map.contains(seen)).then_some(Self { newest, obeyed: newest })
     }
 }

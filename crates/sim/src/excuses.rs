@@ -6,14 +6,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::{GroupId, OBJECT_BYTES, VolumeId};
+use holdfast_block::{GroupId, OBJECT_BYTES, Time, VolumeId};
 use holdfast_checker::{BLOCK, Extent, Request};
 use holdfast_manager::api;
+use holdfast_map::MapVersion;
 use holdfast_volume::Error;
+use holdfast_wire::Message;
+use holdfast_wire::control::ToManager;
 
 use crate::Profile;
 use crate::guest::Circumstances;
-use crate::world::{Pid, World};
+use crate::world::{Core, Pid, World};
 
 /// What even the smallest drive keeps back: one resend, each block of it with a new map.
 const RESERVE_BLOCKS: u64 = 3 * holdfast_wire::stream::MAX_WRITE_BLOCKS as u64;
@@ -46,8 +49,8 @@ pub enum Excuse {
     Deposed,
     /// A guest was refused in favour of another process of the same virtual machine.
     Rivalled,
-    /// While etcd was forked, a manager gave a refusal or a listing that may be behind another's
-    /// answer, so the operator asked again. It takes the losing side about a second to find out.
+    /// A manager gave a refusal or a listing from a fork of etcd that lacks a finished change, and
+    /// no word of that change had reached it, because the drives' messages were lost or late.
     AnswerFromAFork,
 }
 
@@ -91,7 +94,7 @@ impl Excuse {
             (DriveNotAudited, Disaster | Loss | Rebuild) => 100,
             (DriveNotAudited, _) => 85,
             (DrivesFilled, Full) | (Rivalled, Migrations) => 100,
-            (AnswerFromAFork, LostMap) => 30,
+            (AnswerFromAFork, LostMap) => 2,
             (Rivalled, LostMap) => 15,
             (DrivesFilled, Ambush) => 12,
             (Deposed, Snapshots | LostMap | Loss | Rebuild | Churn | Discards | Full) => 100,
@@ -115,8 +118,11 @@ pub struct Excuses {
     pub given_up: BTreeSet<(GroupId, VolumeId)>,
     /// A guest has filled the drives on purpose, and its volume is still there.
     pub has_filled_drives: bool,
-    /// The manager that last told the operator that a change was made.
-    last_changed_by: Option<Pid>,
+    /// Maps that had a change when the operator was told of it, during the present fork.
+    promised: BTreeSet<MapVersion>,
+    /// The versions that drives' words of saved entries have brought to each life of each manager
+    /// during the present fork, and when each first arrived.
+    shown: BTreeMap<(Pid, u32), BTreeMap<MapVersion, Time>>,
     pub used: BTreeMap<Excuse, u64>,
 }
 
@@ -129,6 +135,12 @@ impl Excuses {
 
     pub fn note_harmed(&mut self, slot: usize) {
         self.harmed_slots.insert(slot);
+    }
+
+    /// The operator has ended a fork, and rebuilt the map if that was needed.
+    pub fn note_current_map(&mut self) {
+        self.promised.clear();
+        self.shown.clear();
     }
 
     pub fn has_exposed_groups(&self) -> bool {
@@ -182,24 +194,39 @@ impl Excuses {
 }
 
 impl World<'_> {
+    pub fn note_shown(&mut self, pid: Pid, message: &Message) {
+        let Message::ToManager(ToManager::Saved(saved)) = message else { return };
+        if self.etcd.fork.is_none() {
+            return;
+        }
+        let shown = self.excuses.shown.entry((pid, self.processes[pid].life)).or_default();
+        for version in saved.iter().filter_map(|it| it.map_version) {
+            shown.entry(version).or_insert(self.now);
+        }
+    }
+
     /// A change that is reported as made is never excused.
     pub fn excuses_answer(
         &mut self,
-        manager: Pid,
+        (pid, asked_at): (Pid, Time),
         request: &api::Request,
         answer: &Result<api::Response, api::Error>,
     ) -> bool {
         use api::Request::{List, ListSnapshots, Show, ShowSnapshot, Status};
+        let (process, excuses) = (&self.processes[pid], &mut self.excuses);
+        let Some(Core::Manager(manager)) = &process.core else { return false };
         match (request, answer) {
             (Status { .. }, _) => false,
             (_, Err(error)) if error.kind == api::ErrorKind::Unavailable => false,
             (Show { .. } | ShowSnapshot { .. } | List { .. } | ListSnapshots { .. }, _)
             | (_, Err(_)) => {
-                let is_another = self.excuses.last_changed_by != Some(manager);
-                self.excuses.grant(Excuse::AnswerFromAFork, self.etcd.fork.is_some() && is_another)
+                let is_behind = excuses.promised.iter().any(|&it| !manager.has_version(it));
+                let mut shown = excuses.shown.get(&(pid, process.life)).into_iter().flatten();
+                let was_told = shown.any(|(&it, &at)| at < asked_at && !manager.has_version(it));
+                excuses.grant(Excuse::AnswerFromAFork, is_behind && !was_told)
             }
             (_, Ok(_)) => {
-                self.excuses.last_changed_by = Some(manager);
+                excuses.promised.extend(manager.map_version().filter(|_| self.etcd.fork.is_some()));
                 false
             }
         }

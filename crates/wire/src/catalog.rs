@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use holdfast_block::{DriveId, Epoch, GroupId, Version, VolumeId};
-use holdfast_map::Route;
+use holdfast_map::{MapVersion, Route};
 use serde::{Deserialize, Serialize};
 
 use crate::control::Enrolment;
@@ -32,7 +32,7 @@ pub struct Entry {
 
 impl Entry {
     pub fn saved_in(&self, group: GroupId) -> Saved {
-        Saved { group, subject: self.subject, version: self.version }
+        Saved { group, subject: self.subject, version: self.version, map_version: None }
     }
 }
 
@@ -42,6 +42,9 @@ pub struct Saved {
     pub group: GroupId,
     pub subject: Subject,
     pub version: u64,
+    /// The newest that the primary knows. Every manager is sent this, so one on the other side of a
+    /// fork hears of the change before its caller does.
+    pub map_version: Option<MapVersion>,
 }
 
 /// The part of an entry that lies in one block.

@@ -6,7 +6,9 @@
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{Grant, MapReceipt, MapVersion, Move, Proposal, Route, Signed, VersionVector};
+use holdfast_map::{
+    Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, VersionVector,
+};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -116,7 +118,7 @@ pub struct Enrolment {
     pub starts: u64,
     pub groups: Vec<GroupId>,
     /// As in [`DriveReport`].
-    pub map_version: Option<MapVersion>,
+    pub map_versions: KnownVersions,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,8 +200,8 @@ pub struct DriveReport {
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,
-    /// The newest version of the map that it has ever heard of.
-    pub map_version: Option<MapVersion>,
+    /// What a map must contain, or else it is old or a fork.
+    pub map_versions: KnownVersions,
     /// Blocks that no other copy could restore, up to a bound.
     pub losses: Vec<Loss>,
     pub counters: DriveCounters,

@@ -38,7 +38,7 @@ struct StandIn {
     drives: Vec<DriveId>,
     unenrolled: BTreeSet<DriveId>,
     routes: BTreeMap<GroupId, Route>,
-    map_version: Option<holdfast_map::MapVersion>,
+    map_versions: holdfast_map::KnownVersions,
     failed_rack: usize,
     /// When each manager last answered a ping.
     pongs: [Time; 3],
@@ -63,7 +63,7 @@ impl Fleet {
                 unenrolled: drives.iter().copied().collect(),
                 drives,
                 routes: BTreeMap::new(),
-                map_version: None,
+                map_versions: Default::default(),
                 failed_rack: NO_RACK,
                 pongs: Default::default(),
                 turn: number,
@@ -132,7 +132,7 @@ impl StandIn {
                 Message::Ping { sent } => self.send(from, Message::Pong { sent }),
                 Message::Pong { .. } => self.pongs[usize::from(from.0)] = now,
                 Message::FromManager(FromManager::Orders(orders)) => {
-                    self.map_version = self.map_version.max(orders.versions.newest());
+                    self.map_versions = self.map_versions.hearing(orders.versions.newest());
                     routes.extend(orders.routes);
                     if !orders.entries.is_empty() {
                         let saved = orders.entries.iter().map(|(group, it)| it.saved_in(*group));
@@ -181,7 +181,7 @@ impl StandIn {
         let ours = self.proposals().filter(|proposal| self.drives.contains(&proposal.primary));
         let proposals = Some(ours.collect::<Vec<_>>()).filter(|all| !all.is_empty());
         let enrolments = self.unenrolled.iter().map(|&drive| Enrolment {
-            map_version: None,
+            map_versions: Default::default(),
             nonce: 0,
             server: format!("server{}", self.number),
             rack: format!("rack{}", self.number % self.shared.racks),
@@ -233,7 +233,7 @@ impl StandIn {
                 .map(|route| copy(drive, route))
                 .collect(),
             scrubbed_round: 0,
-            map_version: self.map_version,
+            map_versions: self.map_versions,
             losses: Vec::new(),
             counters: DriveCounters::default(),
         };

@@ -1,16 +1,16 @@
 //! Whether enough drives have vouched for the map.
 //!
 //! Every drive hears of a change within about a second, so almost any one of them exposes a map that
-//! is older than that. Half are asked so that drives which were themselves away, or are old
-//! images, cannot vouch for a map alone.
+//! is older than that. Most are asked so that drives which were themselves away, or are old
+//! images, cannot vouch for a map alone. Exactly half will not do, since the other half may have gone on.
 //!
 //! Invariant: drives count by the copies that they hold. No rack holds more than a third of those,
 //! so a dark rack and some dead drives beside it never hold up the confirmation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::DriveId;
-use holdfast_map::MapVersion;
+use holdfast_map::KnownVersions;
 use holdfast_plant::planted;
 use holdfast_wire::control::DriveState;
 
@@ -23,39 +23,46 @@ pub struct Tally {
     pub confirming: usize,
     /// On drives that could answer: all but those known to have failed or been replaced.
     pub possible: usize,
+    /// How many racks the drives that have not answered are in.
+    pub silent_racks: usize,
     /// Some drive has seen a version that the mirror lacks, if only for the moment.
     pub is_disputed: bool,
 }
 
 impl Tally {
     /// `enrolling` has the versions of drives that have asked to enrol, and may not have reported.
-    pub fn count(
-        view: View,
-        enrolling: impl Iterator<Item = (DriveId, Option<MapVersion>)>,
-    ) -> Self {
+    pub fn count(view: View, enrolling: impl Iterator<Item = (DriveId, KnownVersions)>) -> Self {
         let bays = view.reports().flat_map(|(_, report)| &report.drives);
         let open = bays.filter(|bay| !matches!(bay.state, DriveState::Failed(_)));
-        let reporting = open.filter_map(|bay| Some((bay.drive?, bay.map_version)));
+        let reporting = open.filter_map(|bay| Some((bay.drive?, bay.map_versions)));
         let heard: BTreeMap<_, _> = enrolling.chain(reporting).collect();
-        let is_disputed = heard.values().flatten().any(|&seen| !view.map.versions.contains(seen));
+        let is_disputed =
+            heard.values().flat_map(|it| it.iter()).any(|seen| !view.map.versions.contains(seen));
         let mut tally = Self { is_disputed, ..Self::default() };
-        for &drive in view.map.drives.keys() {
+        let mut silent_racks = BTreeSet::new();
+        for (&drive, record) in &view.map.drives {
             let copies = view.map.load(drive);
             if heard.contains_key(&drive) {
                 tally.confirming += copies;
                 tally.possible += copies;
-            } else if !is_gone(view, drive) {
+            } else if copies > 0 && !is_gone(view, drive) {
                 tally.possible += copies;
+                silent_racks.insert(&record.rack);
             }
         }
-        tally
+        Self { silent_racks: silent_racks.len(), ..tally }
     }
 
     pub fn is_enough(self) -> bool {
         if planted("map-needs-no-confirmation") {
             return true;
         }
-        !self.is_disputed && self.confirming * 2 >= self.possible
+        if planted("half-confirms-the-map") && self.confirming * 2 == self.possible {
+            return !self.is_disputed;
+        }
+        // One rack is half only if other drives are gone, and it cannot have saved writes by itself.
+        let is_tie_harmless = self.confirming * 2 == self.possible && self.silent_racks <= 1;
+        !self.is_disputed && (self.confirming * 2 > self.possible || is_tie_harmless)
     }
 }
 

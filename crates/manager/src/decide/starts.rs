@@ -23,7 +23,7 @@ pub fn enrol(map: &Mirror, shard: ShardId, enrolment: &Enrolment) -> Step<FromMa
         drive: enrolment.drive,
         starts: known.starts,
         routes: map.routes(groups.collect()),
-        versions: map.version_vector(enrolment.map_version.as_slice()),
+        versions: map.version_vector(&Vec::from_iter(enrolment.map_versions.iter())),
     })
 }
 

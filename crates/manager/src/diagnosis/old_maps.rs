@@ -12,7 +12,7 @@ pub fn refused(refusal: &Refusal) -> Problem {
 pub fn unconfirmed(Tally { confirming, possible, .. }: Tally) -> Problem {
     let what = format!(
         "This manager changes nothing until the drives have confirmed that the map is current. The \
-         drives that have answered hold {confirming} of {possible} copies, and at least half are \
+         drives that have answered hold {confirming} of {possible} copies, and more than half are \
          needed."
     );
     let remedy = "Start the servers. If they are gone for good, and etcd has not been restored from \

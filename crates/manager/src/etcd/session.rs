@@ -71,6 +71,8 @@ pub struct Session<T> {
     send_at: Time,
     probe_at: Time,
     answered_at: Option<Time>,
+    /// When the last transaction that found the mirror's changes in etcd was sent.
+    current_as_of: Option<Time>,
 }
 
 struct Load {
@@ -125,6 +127,7 @@ impl<T> Session<T> {
             send_at: now,
             probe_at: now,
             answered_at: None,
+            current_as_of: None,
         }
     }
 
@@ -146,6 +149,11 @@ impl<T> Session<T> {
     /// Whether only a confirmation is lacking for that.
     pub fn awaits_confirmation(&self, now: Time) -> bool {
         !self.confirmed && self.is_answering(now)
+    }
+
+    /// Whether etcd has been asked since then, and had all that the mirror has.
+    pub fn has_checked_since(&self, time: Time) -> bool {
+        self.current_as_of >= Some(time)
     }
 
     fn is_answering(&self, now: Time) -> bool {
@@ -328,6 +336,7 @@ impl<T> Session<T> {
                 self.confirmed &= self.answered_within(now, OUT_OF_TOUCH);
                 flight.writer.into_iter().for_each(|writer| self.continuity.reuse(writer));
                 self.answered_at = Some(now);
+                self.current_as_of = self.current_as_of.max(Some(flight.sent_at));
                 self.timeout = ((now - flight.sent_at) * 2).clamp(FIRST_TIMEOUT, timeout);
             } else {
                 self.timeout = (timeout * 3 / 2).min(LAST_TIMEOUT);

@@ -4,14 +4,16 @@
 //! as soon as a single drive or gateway proves that it lacks a change. The mirror may merely be
 //! behind, so the map is accused only after etcd has been asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{LaneId, MapReceipt, MapVersion, ShardId};
 use holdfast_plant::planted;
+use holdfast_wire::catalog::Saved;
 use holdfast_wire::control::{Enrolment, Report};
 
+use super::tasks::TASK_LIFE;
 use super::{Job, Manager};
 use crate::api::{Error, ErrorKind, Problem};
 use crate::decide::confirmation::Tally;
@@ -40,6 +42,8 @@ pub struct Confirmation {
     count_at: Time,
     /// Since when nothing but the confirmation has been lacking.
     awaited_since: Option<Time>,
+    /// Versions that the mirror lacked when they were lately shown to it, with when and by whom.
+    doubted: VecDeque<(Time, MapVersion, String)>,
 }
 
 impl Manager {
@@ -52,9 +56,9 @@ impl Manager {
         if self.session.has_map() {
             return self.begin(now, Job::Enrol(shard, enrolment));
         }
-        self.doubt_version(now, enrolment.map_version, |_| {
-            drive_name(&enrolment.server, &enrolment.slot)
-        });
+        for seen in enrolment.map_versions.iter() {
+            self.doubt_version(now, seen, |_| drive_name(&enrolment.server, &enrolment.slot));
+        }
         self.confirmation.enrolments.insert(enrolment.drive, (now, shard, enrolment));
     }
 
@@ -63,10 +67,21 @@ impl Manager {
             return;
         }
         // Drives of one shard mostly have the same version, and one doubt does for all of them.
-        for bays in report.drives.chunk_by(|a, b| a.map_version == b.map_version) {
-            self.doubt_version(now, bays[0].map_version, |_| {
-                drive_name(&report.server, &bays[0].slot)
-            });
+        for bays in report.drives.chunk_by(|a, b| a.map_versions == b.map_versions) {
+            for seen in bays[0].map_versions.iter() {
+                self.doubt_version(now, seen, |_| drive_name(&report.server, &bays[0].slot));
+            }
+        }
+    }
+
+    /// These come sooner than reports do, and before the change is reported to its caller.
+    pub(super) fn check_saved(&mut self, now: Time, saved: &[Saved]) {
+        if planted("saves-not-checked") {
+            return;
+        }
+        for alike in saved.chunk_by(|a, b| a.map_version == b.map_version) {
+            let Saved { group, map_version: Some(seen), .. } = alike[0] else { continue };
+            self.doubt_version(now, seen, |_| format!("the primary of {group}"));
         }
     }
 
@@ -85,18 +100,40 @@ impl Manager {
             self.refuse(now, lane, "a report", "it names a map that never was");
             return false;
         }
-        self.doubt_version(now, Some(receipt.version), |manager| manager.gateway_of(lane));
+        self.doubt_version(now, receipt.version, |manager| manager.gateway_of(lane));
         true
     }
 
-    fn doubt_version(
-        &mut self,
-        now: Time,
-        seen: Option<MapVersion>,
-        who: impl FnOnce(&Self) -> String,
-    ) {
-        if let Some(seen) = seen.filter(|&seen| !self.map.versions.contains(seen)) {
-            self.begin(now, Job::Doubt(Evidence::Version(seen, who(self))));
+    fn doubt_version(&mut self, now: Time, seen: MapVersion, who: impl FnOnce(&Self) -> String) {
+        if self.map.versions.contains(seen) {
+            return;
+        }
+        let by = who(self);
+        self.confirmation.doubted.push_back((now, seen, by.clone()));
+        self.begin(now, Job::Doubt(Evidence::Version(seen, by)));
+    }
+
+    pub(super) fn has_doubts(&self) -> bool {
+        if planted("forks-save-counts-as-ours") {
+            return false;
+        }
+        self.confirmation.doubted.iter().any(|&(_, seen, _)| !self.map.versions.contains(seen))
+    }
+
+    /// Any answer from etcd settles the doubts that were raised before it was asked. Otherwise a call
+    /// could overtake a doubt whose own question to etcd was slow.
+    pub(super) fn settle_doubts(&mut self, now: Time) {
+        // Whoever still knows better will have said so again.
+        let doubted = &mut self.confirmation.doubted;
+        doubted.drain(..doubted.partition_point(|&(at, ..)| now - at >= TASK_LIFE * 2));
+        if planted("calls-overtake-doubts") {
+            return;
+        }
+        while self.session.is_following()
+            && let Some((_, seen, by)) =
+                self.confirmation.doubted.pop_front_if(|it| self.session.has_checked_since(it.0))
+        {
+            self.insist_on(now, &Evidence::Version(seen, by));
         }
     }
 
@@ -158,7 +195,7 @@ impl Manager {
 
     fn tally(&self, now: Time) -> Tally {
         let enrolments = self.confirmation.enrolments.values();
-        Tally::count(self.view(now), enrolments.map(|(.., it)| (it.drive, it.map_version)))
+        Tally::count(self.view(now), enrolments.map(|(.., it)| (it.drive, it.map_versions)))
     }
 
     /// Why the mirror is not known to be current, when it is not.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::Endpoint;
+use holdfast_plant::planted;
 use holdfast_wire::Message;
 use holdfast_wire::catalog::{Answer, Inquiry};
 use holdfast_wire::control::FromManager;
@@ -39,6 +40,10 @@ pub struct MapRebuilds {
 enum Stage {
     #[default]
     NotBegun,
+    /// The map seems good, but etcd may have been replaced since it last answered.
+    Checking {
+        since: Time,
+    },
     Surveying(Box<Survey>),
     Surveyed {
         at: Time,
@@ -49,6 +54,13 @@ enum Stage {
         since: Time,
     },
     Ended(State, String),
+}
+
+impl Stage {
+    fn not_needed() -> Self {
+        let why = "etcd holds a map that the drives have confirmed, so it is current";
+        Self::Ended(State::NotNeeded, why.to_owned())
+    }
 }
 
 impl MapRebuilds {
@@ -74,7 +86,9 @@ impl MapRebuilds {
             Stage::NotBegun | Stage::Ended(..) => None,
             Stage::Surveying(survey) | Stage::Writing(_, Some(survey)) => Some(survey.wake_at()),
             Stage::Writing(refill, None) => refill.wake_at(),
-            Stage::Surveyed { .. } | Stage::Loading { .. } => Some(self.check_at),
+            Stage::Checking { .. } | Stage::Surveyed { .. } | Stage::Loading { .. } => {
+                Some(self.check_at)
+            }
         }
     }
 
@@ -82,7 +96,9 @@ impl MapRebuilds {
         let (state, detail) = match &self.stage {
             Stage::NotBegun => (State::NotBegun, String::new()),
             Stage::Surveying(survey) => (State::Surveying, survey.progress()),
-            Stage::Surveyed { .. } => (State::Surveying, "waiting for etcd".to_owned()),
+            Stage::Checking { .. } | Stage::Surveyed { .. } => {
+                (State::Surveying, "waiting for etcd".to_owned())
+            }
             Stage::Writing(_, Some(survey)) => (State::Writing, survey.progress()),
             Stage::Writing(refill, None) => (State::Writing, refill.progress()),
             Stage::Loading { .. } => (State::Writing, "loading the new map".to_owned()),
@@ -100,14 +116,15 @@ impl Manager {
         let is_under_way = match self.map_rebuilds.stage {
             Stage::NotBegun | Stage::Ended(..) => false,
             Stage::Surveyed { at, .. } => request.apply && now - at < SURVEY_LIFE,
-            Stage::Surveying(_) | Stage::Writing(..) | Stage::Loading { .. } => true,
+            Stage::Checking { .. } | Stage::Surveying(_) => true,
+            Stage::Writing(..) | Stage::Loading { .. } => true,
         };
         if !self.map_rebuilds.is_writing() {
             self.map_rebuilds.request = request;
         }
         if !is_under_way {
             self.map_rebuilds.findings = None;
-            self.map_rebuilds.stage = Stage::Surveying(self.new_survey(now));
+            self.map_rebuilds.stage = Stage::Checking { since: now };
         }
         self.advance_map_rebuild(now);
         self.map_rebuilds.describe()
@@ -129,12 +146,10 @@ impl Manager {
 
     pub(super) fn advance_map_rebuild(&mut self, now: Time) {
         self.map_rebuilds.check_at = now + CHECK_PERIOD;
-        let is_map_good = self.session.is_usable(now) && !self.map.groups.is_empty();
+        let is_map_good = self.is_map_good(now);
         self.map_rebuilds.stage = match std::mem::take(&mut self.map_rebuilds.stage) {
-            Stage::Surveying(_) | Stage::Surveyed { .. } if is_map_good => {
-                let why = "etcd holds a map that the drives have confirmed, so it is current";
-                Stage::Ended(State::NotNeeded, why.to_owned())
-            }
+            Stage::Checking { since } => self.check_map(now, since),
+            Stage::Surveying(_) | Stage::Surveyed { .. } if is_map_good => Stage::not_needed(),
             Stage::Surveying(mut survey) => match self.go_on_surveying(now, &mut survey) {
                 Some(recovered) => match self.objection_to(&recovered) {
                     Some(why) => Stage::Ended(State::Refused, why),
@@ -151,6 +166,21 @@ impl Manager {
             }
             stage => stage,
         };
+    }
+
+    fn is_map_good(&self, now: Time) -> bool {
+        self.session.is_usable(now) && !self.map.groups.is_empty()
+    }
+
+    fn check_map(&mut self, now: Time, since: Time) -> Stage {
+        if planted("rebuild-trusts-an-earlier-answer") && self.is_map_good(now) {
+            return Stage::not_needed();
+        }
+        match (self.is_map_good(now), self.session.has_checked_since(since)) {
+            (false, _) => Stage::Surveying(self.new_survey(now)),
+            (true, false) => Stage::Checking { since },
+            (true, true) => Stage::not_needed(),
+        }
     }
 
     /// The new map is loaded, and too few drives are here to confirm it.

@@ -18,7 +18,7 @@ mod upkeep;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{GroupId, Time, VolumeId};
-use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, PermitKey, ShardId};
+use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, MapVersion, PermitKey, ShardId};
 use holdfast_wire::catalog::Entry;
 use holdfast_wire::control::{FromManager, LayerTask, Orders, ToManager};
 use holdfast_wire::notice::{Culprit, Refusal, Refusals, Serial};
@@ -156,6 +156,15 @@ impl Manager {
         self.map.groups.values()
     }
 
+    /// Of the map as this manager has it.
+    pub fn map_version(&self) -> Option<MapVersion> {
+        self.map.version()
+    }
+
+    pub fn has_version(&self, version: MapVersion) -> bool {
+        self.map.versions.contains(version)
+    }
+
     pub fn revoked(&self) -> &BTreeSet<Serial> {
         &self.map.revoked
     }
@@ -197,7 +206,10 @@ impl Manager {
                     self.begin(now, Job::Propose(shard, proposal));
                 }
             }
-            ToManager::Saved(saved) => saved.into_iter().for_each(|it| self.handle_saved(now, it)),
+            ToManager::Saved(saved) => {
+                self.check_saved(now, &saved);
+                saved.into_iter().for_each(|it| self.handle_saved(now, it));
+            }
             ToManager::Answer(inquiry, answer) => {
                 self.map_rebuilds.handle_answer(now, inquiry, answer)
             }
@@ -300,6 +312,7 @@ impl Node for Manager {
 
     fn advance(&mut self, now: Time) {
         self.session.settle(now, &self.map);
+        self.settle_doubts(now);
         self.seek_confirmation(now);
         while let Some((mut task, current)) = self.session.poll_task() {
             task.current |= current;

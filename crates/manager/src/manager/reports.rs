@@ -28,7 +28,7 @@ impl Manager {
                 let Some(drive) = bay.drive else { continue };
                 self.check_drive(now, drive, bay, &mut orders);
                 is_behind |= bay.scrubbed_round < self.map.scrub_round
-                    || bay.map_version < self.map.version();
+                    || bay.map_versions.newest < self.map.version();
             }
             if is_behind
                 || !orders.routes.is_empty()

@@ -84,7 +84,7 @@ impl Manager {
         self.saves.due.insert((at, subject));
     }
 
-    pub(super) fn handle_saved(&mut self, now: Time, Saved { group, subject, version }: Saved) {
+    pub(super) fn handle_saved(&mut self, now: Time, Saved { group, subject, version, .. }: Saved) {
         let save = self.saves.under_way.get_mut(&subject).filter(|it| it.version == version);
         let Some(save) = save.filter(|save| !save.is_saved()) else { return };
         save.saved_in.insert(group);

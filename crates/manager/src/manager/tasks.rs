@@ -84,6 +84,8 @@ impl Manager {
             return self.wait_for(now, task, lock);
         }
         let edit = match &mut task.job {
+            // What was saved may be a fork's entry that has the same subject and version.
+            Job::Fulfil(_) if !task.current && self.has_doubts() => Some(Edit::default()),
             &mut Job::Fulfil(subject) => self.plan_fulfilment(subject),
             Job::Upkeep => return self.abandon(now, task.job),
             Job::Propose(shard, proposal) if proposal.config <= self.map.config(proposal.group) => {
@@ -144,7 +146,7 @@ impl Manager {
                 None
             }
             Job::Enrol(shard, enrolment) => {
-                if let Some(seen) = enrolment.map_version {
+                for seen in enrolment.map_versions.iter() {
                     let drive = drive_name(&enrolment.server, &enrolment.slot);
                     self.insist_on(now, &Evidence::Version(seen, drive))?;
                 }

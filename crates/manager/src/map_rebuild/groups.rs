@@ -28,6 +28,8 @@ pub struct FoundGroups {
     pub groups: BTreeMap<GroupId, FoundGroup>,
     /// Members of those groups that have not been heard.
     pub absent: BTreeMap<DriveId, RackId>,
+    /// Other groups that have the same numbers.
+    pub rivals: BTreeMap<GroupId, GroupRecord>,
 }
 
 type Copies<'a> = Vec<(DriveId, &'a CopyDescription)>;
@@ -62,7 +64,9 @@ impl FoundGroups {
         };
         let groups =
             newest.iter().map(|(route, copies)| (route.record.id, judge.group(route, copies)));
-        Self { groups: groups.collect(), absent }
+        let rivals = newest.iter().filter_map(|(route, copies)| judge.rival(&route.record, copies));
+        let rivals = rivals.map(|rival| (rival.id, rival.clone())).collect();
+        Self { groups: groups.collect(), absent, rivals }
     }
 
     /// Groups are numbered from 0, so these must have been founded, though no copy was found.
@@ -118,6 +122,20 @@ impl Judge<'_> {
             copy.activated > Epoch::ZERO && (!is_certain || voters.contains(&drive))
         });
         FoundGroup { route: route.clone(), sources, is_certain }
+    }
+
+    /// A record that shares no drive with `newest`, and that voters in two racks still believe in.
+    /// `newest` is then hardly its descendant, and more likely was founded in another map.
+    fn rival<'a>(&self, newest: &GroupRecord, copies: &Copies<'a>) -> Option<&'a GroupRecord> {
+        if planted("rebuild-overlooks-rivals") {
+            return None;
+        }
+        let others: Copies = copies.iter().copied().filter(|it| !newest.lists(it.0)).collect();
+        let record = &newest_route(&others)?.record;
+        let voters = others.iter().filter(|(drive, copy)| self.votes(record, *drive, copy));
+        let voters: Vec<_> = voters.map(|it| it.0).collect();
+        let is_apart = record.members.iter().all(|member| !newest.lists(member.drive));
+        (is_apart && record.suffices(&voters)).then_some(record)
     }
 
     /// As in peering.
@@ -197,7 +215,7 @@ mod tests {
     fn judge(drives: &[(u64, &[&CopyDescription])]) -> (u32, bool) {
         let describe = |&(drive, copies): &(u64, &[&CopyDescription])| {
             let Site { drive, address, .. } = site(DriveId(drive));
-            let (nonce, server, rack, slot, capacity_blocks, starts, groups, map_version) =
+            let (nonce, server, rack, slot, capacity_blocks, starts, groups, map_versions) =
                 Default::default();
             let enrolment = Enrolment {
                 nonce,
@@ -209,7 +227,7 @@ mod tests {
                 capacity_blocks,
                 starts,
                 groups,
-                map_version,
+                map_versions,
             };
             (
                 drive,

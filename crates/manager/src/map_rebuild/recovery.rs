@@ -15,9 +15,10 @@ use holdfast_plant::planted;
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::peer::Holder;
 
-use super::groups::FoundGroups;
+use super::groups::{FoundGroup, FoundGroups};
 use super::survey::Survey;
 use crate::LONGEST_NAME;
+use crate::diagnosis::some;
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
@@ -66,11 +67,30 @@ impl Recovered {
         it.found = FoundGroups::new(&survey.drives, &old_images);
         it.take_volumes(survey);
         it.take_groups(view);
+        it.take_revocations(view, survey);
         it.take_counters(view);
+        it.note_rivals();
         if let Some(key) = find_unsound(&it.records) {
             it.fault = Some(format!("the record {key} that the drives hold cannot be right"));
         }
         it
+    }
+
+    /// The drives cannot say which of two groups with one number is wanted, and the other's copies
+    /// would be erased.
+    fn note_rivals(&mut self) {
+        let Some((id, rival)) = self.found.rivals.first_key_value() else { return };
+        let servers = |group: &GroupRecord| {
+            let drives = group.members.iter().filter_map(|member| self.drive(member.drive));
+            some("server", &Vec::from_iter(drives.map(|drive| &drive.server)))
+        };
+        self.fault = Some(format!(
+            "there are two unrelated groups {id}, one on {} and one on {}. New drives have probably \
+             begun a cluster of their own in the empty etcd. Stop the servers that have new drives, \
+             run the rebuild again, and then start them",
+            servers(&self.found.groups[id].route.record),
+            servers(rival),
+        ));
     }
 
     fn put(&mut self, record: Record) {
@@ -120,7 +140,7 @@ impl Recovered {
                 record.starts = known.starts;
                 old_images.insert(id);
             }
-            let seen = said.map_version.map_or(0, |version| version.revision);
+            let seen = said.map_versions.newest.map_or(0, |version| version.revision);
             self.highest_revision = self.highest_revision.max(seen);
             self.put(Record::Drive(id, record));
         }
@@ -152,9 +172,30 @@ impl Recovered {
                 self.put(Record::Purge(id, purge));
             }
         }
+        // If no catalog can have been lost, a volume without a record was being deleted.
+        if self.may_lack_entries() {
+            orphans.keys().for_each(|&id| self.leave_unclaimed(id));
+        }
         self.losses.extend(orphans.into_keys().map(|id| {
             format!("No record of volume {id} was found, so its data is left unused on the drives.")
         }));
+    }
+
+    fn may_lack_entries(&self) -> bool {
+        let has_had_loss = |group: &FoundGroup| group.route.record.history_from > 1;
+        !self.damaged.is_empty()
+            || self.found.holes().next().is_some()
+            || !self.found.are_all_certain()
+            || self.found.groups.values().any(has_had_loss)
+    }
+
+    fn leave_unclaimed(&mut self, id: VolumeId) {
+        if planted("gap-takes-unclaimed-ids") {
+            return;
+        }
+        let record = self.records.entry(Key::Unclaimed).or_insert(Record::Unclaimed([].into()));
+        let Record::Unclaimed(ids) = record else { unreachable!("each key has its own record") };
+        ids.insert(id);
     }
 
     fn take_volume(
@@ -167,6 +208,7 @@ impl Recovered {
         let exports = volume.history.exports().map(|(_, export, _)| export);
         self.last_volume = exports.fold(self.last_volume, VolumeId::max);
         if fences.live.get(&id).is_some_and(|reached| reached.is_beyond(&volume)) {
+            self.leave_unclaimed(id);
             return self.losses.push(format!(
                 "Volume {name} ({id}) has changed since the newest record of it that was found. It \
                  is left out, because it might read as it did before; its data stays on the drives."
@@ -235,14 +277,17 @@ impl Recovered {
         self.doubtful.insert(id);
     }
 
-    fn take_counters(&mut self, view: View) {
-        let mut revoked = view.map.revoked.clone();
+    fn take_revocations(&mut self, view: View, survey: &Survey) {
+        let mut revoked = &view.map.revoked | &survey.revoked;
         if let Some(Record::Revoked(saved)) = self.records.get(&Key::Revoked) {
             revoked.extend(saved);
         }
         if !revoked.is_empty() {
             self.put(Record::Revoked(revoked));
         }
+    }
+
+    fn take_counters(&mut self, view: View) {
         let bays = view.reports().flat_map(|(_, report)| &report.drives);
         let finished = bays.map(|bay| bay.scrubbed_round).max().unwrap_or(0);
         if !matches!(self.records.get(&Key::ScrubRound), Some(&Record::ScrubRound(it)) if it >= finished)

@@ -14,10 +14,12 @@ use holdfast_wire::catalog::{
     self, Answer, CatalogPart, DriveDescription, Entry, Fragment, Inquiry, Question, Subject,
 };
 use holdfast_wire::control::DriveState;
+use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::Fence;
 
 use super::groups::FoundGroups;
 use crate::fleet::View;
+use crate::mirror::{Key, Record, read_entry};
 
 const MOST_QUESTIONS_OUT: usize = 128;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -34,6 +36,9 @@ pub struct Survey {
     pub drives: BTreeMap<DriveId, DriveDescription>,
     pub shards: BTreeMap<DriveId, ShardId>,
     pub entries: BTreeMap<Subject, Entry>,
+    /// From every entry, and not only the newest. After a fork, or a rebuild that went on without
+    /// some drives, the newest need not have all that older ones do.
+    pub revoked: BTreeSet<Serial>,
     /// Of each group whose catalog has been read.
     pub fences: BTreeMap<GroupId, Vec<(VolumeId, Fence)>>,
     /// Groups of which no copy could give the whole catalog.
@@ -63,6 +68,7 @@ impl Survey {
             drives: BTreeMap::new(),
             shards: BTreeMap::new(),
             entries: BTreeMap::new(),
+            revoked: BTreeSet::new(),
             fences: BTreeMap::new(),
             damaged: BTreeSet::new(),
             silent: BTreeSet::new(),
@@ -202,7 +208,19 @@ impl Survey {
         catalog::assemble(reading.fragments.iter()).into_values().for_each(|it| self.keep(it));
     }
 
+    fn keep_revocations(&mut self, entry: &Entry) {
+        if planted("rebuild-takes-newest-revocations") {
+            return;
+        }
+        if Some(entry.subject) == Key::Revoked.subject()
+            && let Some([Record::Revoked(serials)]) = read_entry(entry).as_deref()
+        {
+            self.revoked.extend(serials);
+        }
+    }
+
     fn keep(&mut self, entry: Entry) {
+        self.keep_revocations(&entry);
         let known = self.entries.get(&entry.subject);
         if planted("rebuild-takes-any-entry") && known.is_some() {
             return;

@@ -216,6 +216,7 @@ impl Mirror {
             Record::Notices(notices) => (self.notices, self.news.notices) = (notices, true),
             Record::BalanceRound(round) => self.balance_round = round,
             Record::Revoked(serials) => self.revoked = serials,
+            Record::Unclaimed(ids) => self.unclaimed = ids,
             Record::Intent(intent) => self.insert_intent(*intent),
         }
     }

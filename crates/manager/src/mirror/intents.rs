@@ -211,11 +211,18 @@ impl Mirror {
         edit
     }
 
-    /// The records whose entries a group may hold.
+    /// The records whose entries a group may hold. Those that belong to no volume are all included,
+    /// because the groups that they drew depend on how many there were when they were saved.
     pub fn saved_in(&self, group: GroupId) -> BTreeSet<Key> {
         let volumes = self.volumes_in(group).map(Key::Volume);
-        let is_drawn = |key: &&Key| matches!(key.subject(), Some(Subject::Record(hash)) if self.groups_drawn_by(hash).contains(&group));
-        let others = self.modified.keys().filter(is_drawn);
+        let may_be_here = |key: &&Key| {
+            let Some(Subject::Record(hash)) = key.subject() else { return false };
+            if planted("refresh-assumes-todays-groups") {
+                return self.groups_drawn_by(hash).contains(&group);
+            }
+            true
+        };
+        let others = self.modified.keys().filter(may_be_here);
         volumes.chain(others.copied()).collect()
     }
 

@@ -56,6 +56,7 @@ pub struct Mirror {
     pub notices: Notices,
     pub balance_round: u64,
     pub revoked: BTreeSet<Serial>,
+    pub unclaimed: BTreeSet<VolumeId>,
     pub intents: BTreeMap<Subject, Intent>,
 
     modified: BTreeMap<Key, Revision>,
@@ -157,6 +158,7 @@ impl Mirror {
             Key::Notices => Record::Notices(self.notices.clone()),
             Key::BalanceRound => Record::BalanceRound(self.balance_round),
             Key::Revoked => Record::Revoked(self.revoked.clone()),
+            Key::Unclaimed => Record::Unclaimed(self.unclaimed.clone()),
             Key::Intent(subject) => Record::Intent(Box::new(self.intents[&subject].clone())),
         })
     }
@@ -272,7 +274,8 @@ impl Mirror {
     }
 
     /// Ids are given out in rising order, and a volume's groups never change. So an id that has
-    /// been given out, and is no live or promised volume's in this group, never will be.
+    /// been given out, and is no live or promised volume's in this group, never will be. An unclaimed
+    /// volume's groups are not known, so it counts as being in all of them.
     pub fn purge(&self, group: GroupId, volume: VolumeId) -> Purge {
         if planted("fences-never-collected") {
             return Purge { volume, gap: Gap::of(volume) };
@@ -287,8 +290,11 @@ impl Mirror {
         let above = indexes.iter().filter_map(|it| it.range(above.clone()).next()).min();
         let newest =
             if planted("gap-takes-future-ids") { VolumeId::MAX.0 } else { self.last_volume.0 };
-        let first = below.map_or(0, |(_, below)| below.0.saturating_add(1));
-        let last = above.map_or(newest, |(_, above)| above.0.saturating_sub(1));
+        let below = below.map(|(_, id)| id).max(self.unclaimed.range(..volume).next_back());
+        let above =
+            above.map(|(_, id)| id).into_iter().chain(self.unclaimed.range(volume..).next());
+        let first = below.map_or(0, |below| below.0.saturating_add(1));
+        let last = above.min().map_or(newest, |above| above.0.saturating_sub(1));
         Purge { volume, gap: Gap { first: VolumeId(first), last: VolumeId(last) } }
     }
 

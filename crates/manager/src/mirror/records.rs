@@ -18,7 +18,7 @@ use twox_hash::XxHash3_64;
 use super::{History, Intent, Notices, SnapshotId};
 
 const PREFIX: &str = "holdfast/";
-pub const FORMAT: u8 = 3;
+pub const FORMAT: u8 = 4;
 /// In the place of the format, it marks a map that is being rebuilt.
 pub const UNFINISHED: u8 = 0;
 
@@ -38,6 +38,7 @@ pub enum Key {
     Notices,
     BalanceRound,
     Revoked,
+    Unclaimed,
     Intent(Subject),
 }
 
@@ -67,6 +68,9 @@ pub enum Record {
     /// Every batch of moves swaps this, so that managers do not each make their own.
     BalanceRound(u64),
     Revoked(BTreeSet<Serial>),
+    /// Volumes that a rebuild of the map found on the drives, and could not recover. No delete's gap
+    /// may cover them, so that a later rebuild still can.
+    Unclaimed(BTreeSet<VolumeId>),
     /// Added to etcd's revisions. A new etcd counts from 1, but a rebuilt map must go on rising.
     RevisionBase(u64),
     /// See [`holdfast_map::VersionVector`].
@@ -179,7 +183,7 @@ impl Key {
             Self::Drive(_) | Self::Notices | Self::Revoked | Self::ScrubRound => Saving::Afterwards,
             Self::Group(_) | Self::Intent(_) => Saving::Never,
             Self::RevisionBase | Self::Horizon | Self::Writer(_) => Saving::Never,
-            Self::LastVolume | Self::BalanceRound => Saving::Never,
+            Self::LastVolume | Self::BalanceRound | Self::Unclaimed => Saving::Never,
         }
     }
 
@@ -213,6 +217,7 @@ impl Key {
             ("notices", "") => Self::Notices,
             ("balance-round", "") => Self::BalanceRound,
             ("revoked", "") => Self::Revoked,
+            ("unclaimed", "") => Self::Unclaimed,
             ("volume-intents", id) => Self::Intent(Subject::Volume(id.parse().ok()?)),
             ("intents", hash) => Self::Intent(Subject::Record(u64::from_str_radix(hash, 16).ok()?)),
             _ => return None,
@@ -236,6 +241,7 @@ impl fmt::Display for Key {
             Self::Notices => write!(f, "{PREFIX}notices"),
             Self::BalanceRound => write!(f, "{PREFIX}balance-round"),
             Self::Revoked => write!(f, "{PREFIX}revoked"),
+            Self::Unclaimed => write!(f, "{PREFIX}unclaimed"),
             Self::Intent(Subject::Volume(id)) => write!(f, "{PREFIX}volume-intents/{id}"),
             Self::Intent(Subject::Record(hash)) => write!(f, "{PREFIX}intents/{hash:x}"),
         }
@@ -258,6 +264,7 @@ impl Record {
             Self::Notices(_) => Key::Notices,
             Self::BalanceRound(_) => Key::BalanceRound,
             Self::Revoked(_) => Key::Revoked,
+            Self::Unclaimed(_) => Key::Unclaimed,
             Self::Intent(intent) => Key::Intent(intent.subject),
         }
     }

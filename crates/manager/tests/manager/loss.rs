@@ -159,3 +159,26 @@ fn a_clone_is_named_although_only_its_parent_is_in_the_group() {
     }
     assert_eq!(world.status(0).damaged, expected);
 }
+
+#[test]
+fn a_revocation_is_saved_again_after_a_loss_although_the_cluster_has_grown_since() {
+    let mut world = World::healthy(3, 6, 2);
+    world.run(1);
+    let others = world.catalogs.entries.clone();
+    world.call(0, Request::Revoke { serials: vec![holdfast_wire::notice::Serial(1)] }).unwrap();
+    let holders = world.catalogs.entries.keys().filter(|it| !others.contains_key(it));
+    let holders: Vec<_> = holders.copied().collect();
+    world.servers.extend((6..12).map(|number| crate::server::Server::new(number, number % 3, 5)));
+    world.run(10);
+    world.run_until_healthy(60);
+
+    let stall = Stall::NewestIsDamaged { intact: DriveId(0) };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    for (group, subject) in holders {
+        world.catalogs.entries.retain(|key, _| key.1 != subject);
+        let loss = AcceptLoss { distrust_survivors: true, ..accept(&[group]) };
+        world.call(0, Request::AcceptLoss(loss)).unwrap();
+        world.run(2);
+        assert!(world.catalogs.entries.keys().any(|key| key.1 == subject), "{group}");
+    }
+}

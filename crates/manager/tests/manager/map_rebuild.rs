@@ -3,10 +3,12 @@
 use holdfast_manager::api::{MapRebuild, MapRebuildState as State, RebuildMap, Request, Response};
 use holdfast_map::Claim;
 use holdfast_wire::catalog::Subject;
+use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::{Fence, Holder};
 
 use crate::etcd::Etcd;
 use crate::intents::snapshot;
+use crate::server::Server;
 use crate::volumes::{attach, start};
 use crate::world::{Seat, World, assert_says, create};
 
@@ -190,4 +192,103 @@ fn the_map_of_a_whole_fleet() {
     assert_eq!((done.state, found.drives, found.volumes), (State::Done, 3600, 40_000));
     let (groups, span) = (found.groups, world.now - began);
     println!("{groups} groups: {span:?} of virtual time, {:?} of real time", clock.elapsed());
+}
+
+#[test]
+fn a_volume_that_was_left_out_survives_its_neighbours_deletes_and_a_later_rebuild_finds_it() {
+    [true, false].into_iter().for_each(leave_out_a_volume);
+}
+
+/// Either an old record of it is found, or none, with most drives absent.
+fn leave_out_a_volume(has_old_record: bool) {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "a", 1);
+    let [before, lost, after] =
+        ["before", "db", "after"].map(|it| world.volume(0, create(it, SIZE, 1)));
+    let old_entries = world.catalogs.entries.clone();
+    world.volume(0, attach("a", false));
+    lose_etcd_and_managers(&mut world);
+    let entries = &mut world.catalogs.entries;
+    let away: Vec<_> = entries.extract_if(.., |it, _| it.1 == Subject::Volume(lost.id)).collect();
+    if has_old_record {
+        entries.extend(old_entries);
+    }
+    let claimed =
+        Fence { holder: Holder::Gateway(Claim { generation: 1, start: 1 }), ..Fence::default() };
+    world.catalogs.fences.entry(lost.groups[0]).or_default().insert(lost.id, claimed);
+    world.servers[1..].iter_mut().for_each(|server| server.up = has_old_record);
+    let found = rebuild(&mut world, 0, RebuildMap { accept_missing: true, ..APPLY });
+    assert!(found.findings.unwrap().unrecoverable[0].contains("its data"));
+    world.servers.iter_mut().for_each(|server| server.up = true);
+    world.run_until_healthy(10);
+
+    for volume in [before, after] {
+        world.call(0, Request::Delete { name: volume.name, id: Some(volume.id) }).unwrap();
+    }
+    world.run(3);
+    // A drive erases everything that lies in a gap.
+    let fences = world.catalogs.fences.values().flat_map(|it| it.values());
+    let gaps: Vec<_> = fences.filter_map(|fence| fence.holder.gap()).collect();
+    assert!(!gaps.is_empty() && !gaps.iter().any(|gap| gap.contains(lost.id)), "{gaps:?}");
+
+    lose_etcd_and_managers(&mut world);
+    world.catalogs.entries.extend(away);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    assert_eq!(names(&mut world), ["db"]);
+}
+
+#[test]
+fn a_revocation_that_one_rebuild_missed_is_found_by_the_next() {
+    let mut world = World::healthy(3, 6, 2);
+    let [first, second] = [1, 2].map(Serial);
+    world.run(1);
+    let before = world.catalogs.entries.clone();
+    world.call(0, Request::Revoke { serials: vec![first] }).unwrap();
+    lose_etcd_and_managers(&mut world);
+    let away: Vec<_> =
+        world.catalogs.entries.extract_if(.., |it, _| !before.contains_key(it)).collect();
+    world.catalogs.deaf_groups.extend(away.iter().map(|((group, _), _)| group));
+    assert_eq!(rebuild(&mut world, 0, APPLY).findings.unwrap().revoked_credentials, 0);
+    world.call(0, Request::Revoke { serials: vec![second] }).unwrap();
+
+    lose_etcd_and_managers(&mut world);
+    world.catalogs.entries.extend(away);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    assert_eq!(world.managers[0].core.revoked(), &[first, second].into());
+}
+
+#[test]
+fn groups_that_new_drives_founded_in_the_empty_etcd_do_not_displace_the_real_ones() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", SIZE, 1));
+    lose_etcd_and_managers(&mut world);
+    world.servers.iter_mut().for_each(|server| server.up = false);
+    world.servers.extend((3..6).map(|number| Server::new(number, number % 3, 1)));
+    world.run_until_healthy(20);
+    // The old servers are heard, but what the managers tell them is of another map.
+    world.servers.iter_mut().for_each(|server| server.up = true);
+    world.run(3);
+    let refusal = rebuild(&mut world, 0, RebuildMap { accept_missing: true, ..APPLY });
+    assert_eq!(refusal.state, State::Refused, "{:?}", world.groups());
+    assert!(refusal.detail.contains("server0") && refusal.detail.contains("server3"));
+
+    world.servers[3..].iter_mut().for_each(|server| server.up = false);
+    world.run(5);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    let members = world.groups().into_iter().flat_map(|group| group.members);
+    assert!(members.into_iter().all(|member| member.drive.0 < 3 * 256));
+    assert_eq!(names(&mut world), ["db"]);
+}
+
+#[test]
+fn a_rebuild_just_after_etcd_went_back_is_not_called_needless() {
+    let mut world = World::healthy(3, 3, 1);
+    let old = world.etcd.clone();
+    world.volume(0, create("db", SIZE, 1));
+    world.etcd = old;
+    let call = world.ask(0, Request::RebuildMap(APPLY));
+    let Ok(Response::MapRebuild(first)) = world.answer(call) else { panic!() };
+    assert_eq!(first.state, State::Surveying);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    assert_eq!(names(&mut world), ["db"]);
 }

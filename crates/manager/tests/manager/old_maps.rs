@@ -4,6 +4,7 @@ use holdfast_block::DriveId;
 use holdfast_manager::api::{ErrorKind, Request};
 use holdfast_manager::etcd::{Change, Swap};
 use holdfast_map::Endpoint;
+use holdfast_wire::catalog::Saved;
 use holdfast_wire::control::{DriveState, GatewayInfo, ToManager};
 
 use crate::etcd::Etcd;
@@ -193,4 +194,102 @@ fn writers_are_forgotten_and_a_drive_that_knew_only_those_is_still_welcome() {
     assert!((1024..1060).contains(&writers.count()));
     world.servers[0].up = true;
     world.run_until_healthy(20);
+}
+
+/// Manager 2 is on a fork, and has heard nothing of a change that the other side has finished.
+fn fork_and_change() -> World {
+    let mut world = World::healthy(3, 3, 1);
+    world.managers[2].fork = Some(world.etcd.clone());
+    world.script.nobody_reports = true;
+    world.volume(0, create("db", 1 << 30, 1));
+    world
+}
+
+fn tell_of_the_save(world: &mut World) {
+    let (&(group, _), entry) = world.catalogs.entries.first_key_value().unwrap();
+    let saved = Saved { map_version: Some(world.etcd.version()), ..entry.saved_in(group) };
+    world.tell(2, Endpoint::Shard(world.servers[0].id), ToManager::Saved(vec![saved]));
+}
+
+#[track_caller]
+fn assert_gives_no_answer(world: &mut World) {
+    let error = world.call(2, Request::Show { name: "db".into() }).unwrap_err();
+    assert!(error.message.contains("has forked"), "{error}");
+}
+
+#[test]
+fn a_fork_stops_answering_once_a_drive_has_saved_the_other_sides_change() {
+    let mut world = fork_and_change();
+    tell_of_the_save(&mut world);
+    assert_gives_no_answer(&mut world);
+}
+
+#[test]
+fn a_call_does_not_overtake_a_doubt_whose_question_to_etcd_is_lost() {
+    let mut world = fork_and_change();
+    tell_of_the_save(&mut world);
+    world.managers[2].cut_from_etcd = true;
+    world.tick();
+    world.managers[2].cut_from_etcd = false;
+    assert_gives_no_answer(&mut world);
+}
+
+#[test]
+fn a_version_that_primaries_pass_on_does_not_hide_the_other_side_of_a_fork() {
+    let mut world = fork_and_change();
+    for _ in 0..5 {
+        world.call(2, Request::Scrub).unwrap();
+    }
+    // Some primary obeyed the second side first, and its higher version has spread to every drive.
+    let second = world.managers[2].fork.take().unwrap();
+    assert!(second.version() > world.etcd.version());
+    for bay in world.servers.iter_mut().flat_map(|server| &mut server.bays) {
+        bay.map_versions = bay.map_versions.hearing(Some(second.version()));
+    }
+    (world.etcd, world.script.nobody_reports) = (second, false);
+    restart_managers(&mut world);
+    world.run(3);
+    assert_all_refuse(&mut world, REBUILD);
+}
+
+/// Both sides change one volume at one revision, and every manager hears what the drives have saved.
+#[test]
+fn a_fork_does_not_take_the_other_sides_entry_for_its_own() {
+    let mut world = World::healthy(3, 3, 1);
+    let volume = world.volume(0, create("db", 1 << 30, 1));
+    world.run(2);
+    world.managers[2].fork = Some(world.etcd.clone());
+    world.script.nobody_reports = true;
+    let resize = |size_bytes| Request::Resize { name: "db".into(), size_bytes };
+    world.volume(0, resize(2 << 30));
+    world.catalogs.deaf_groups.extend(&volume.groups);
+    let call = world.ask(2, resize(3 << 30));
+    (0..5).for_each(|_| world.tick());
+    let before = world.managers[2].fork.as_ref().unwrap().version();
+
+    let map_version = Some(world.etcd.version());
+    let entries = world.catalogs.entries.iter();
+    let saved = entries.map(|(&(group, _), it)| Saved { map_version, ..it.saved_in(group) });
+    world.tell(2, Endpoint::Shard(world.servers[0].id), ToManager::Saved(saved.collect()));
+    assert_eq!(world.answer(call).unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(world.managers[2].fork.as_ref().unwrap().version(), before);
+}
+
+#[test]
+fn the_half_that_was_dark_cannot_confirm_the_map_that_it_remembers() {
+    let mut world = World::healthy(4, 4, 3);
+    let copies = |world: &World, servers: std::ops::Range<usize>| -> usize {
+        world.servers[servers].iter().flat_map(|it| &it.bays).map(|it| world.load(it.drive)).sum()
+    };
+    assert_eq!(copies(&world, 0..2), copies(&world, 2..4));
+    world.run(2);
+    let old = world.etcd.clone();
+    set_up(&mut world, |server| server < 2);
+    world.call(0, Request::Scrub).unwrap();
+    world.run(2);
+    world.etcd = old;
+    restart_managers(&mut world);
+    set_up(&mut world, |server| server >= 2);
+    world.run(3);
+    assert_all_refuse(&mut world, UNCONFIRMED);
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GroupRecord, MapVersion, Proposal, Route, ServerId, ShardId};
+use holdfast_map::{GroupRecord, KnownVersions, Proposal, Route, ServerId, ShardId};
 use holdfast_wire::control::*;
 
 pub const DRIVE_BLOCKS: u64 = 1 << 20;
@@ -30,7 +30,7 @@ pub struct Bay {
     pub starts: u64,
     /// What a manager last answered to its enrolment.
     pub known_starts: Option<u64>,
-    pub map_version: Option<MapVersion>,
+    pub map_versions: KnownVersions,
     pub state: DriveState,
     pub losses: Vec<Loss>,
     pub full: bool,
@@ -66,7 +66,7 @@ impl Bay {
             drive,
             starts: 1,
             known_starts: None,
-            map_version: None,
+            map_versions: KnownVersions::default(),
             state,
             losses: Vec::new(),
             full: false,
@@ -109,12 +109,12 @@ impl Server {
         if let FromManager::Enrolled { versions, .. }
         | FromManager::Orders(Orders { versions, .. }) = &message
         {
-            if !self.bays.iter().all(|bay| versions.follows(bay.map_version)) {
+            if !self.bays.iter().all(|bay| bay.map_versions.obeying(versions).is_some()) {
                 return;
             }
             self.bays
                 .iter_mut()
-                .for_each(|bay| bay.map_version = bay.map_version.max(versions.newest()));
+                .for_each(|bay| bay.map_versions = bay.map_versions.obeying(versions).unwrap());
         }
         let routes = match message {
             FromManager::Enrolled { drive, starts, routes, .. } => {
@@ -155,7 +155,7 @@ impl Server {
     pub fn enrolment(&self, index: usize) -> Enrolment {
         let bay = &self.bays[index];
         Enrolment {
-            map_version: bay.map_version,
+            map_versions: bay.map_versions,
             nonce: bay.starts,
             server: self.name.clone(),
             rack: self.rack.clone(),
@@ -204,7 +204,7 @@ impl Server {
                 })
                 .collect(),
             scrubbed_round: self.scrub_round,
-            map_version: bay.map_version,
+            map_versions: bay.map_versions,
             losses: bay.losses.clone(),
             counters: DriveCounters::default(),
         };

@@ -1,19 +1,19 @@
-//! The newest version of the cluster map that a drive has heard of.
+//! The versions of the cluster map that a drive knows of.
 //!
-//! Invariant: it only rises, and is journaled ahead of anything that is done on that map's word. So
+//! Invariant: they only rise, and are journaled ahead of anything that is done on that map's word. So
 //! the drives can expose an old map even after every process has restarted.
 
-use holdfast_map::{MapVersion, VersionVector};
+use holdfast_map::{KnownVersions, MapVersion, VersionVector};
 use holdfast_plant::planted;
 use holdfast_store::{Entry, Store};
 
 use super::Local;
 use crate::copy::notes::{self, OF_THE_DRIVE};
 
-const MAP_VERSION: u64 = 1;
+const MAP_VERSIONS: u64 = 1;
 
-pub fn stored_map_version(store: &Store) -> Option<MapVersion> {
-    notes::load(store, OF_THE_DRIVE, MAP_VERSION)
+pub fn stored_map_versions(store: &Store) -> KnownVersions {
+    notes::load(store, OF_THE_DRIVE, MAP_VERSIONS).unwrap_or_default()
 }
 
 impl Local {
@@ -24,22 +24,25 @@ impl Local {
         if planted("drives-obey-any-map") {
             return true;
         }
-        let follows = versions.follows(self.map_version);
-        if follows {
-            self.note_map_version(versions.newest());
-        }
-        follows
+        self.map_versions.obeying(versions).map(|known| self.keep_map_versions(known)).is_some()
     }
 
+    /// For a version that a primary has passed on.
     pub fn note_map_version(&mut self, heard: Option<MapVersion>) {
+        self.keep_map_versions(self.map_versions.hearing(heard));
+    }
+
+    fn keep_map_versions(&mut self, known: KnownVersions) {
         if planted("drives-forget-the-maps-version") {
             return;
         }
-        let Some(version) = heard.filter(|_| heard > self.map_version) else { return };
-        let change = notes::set(MAP_VERSION, &version);
+        if known == self.map_versions {
+            return;
+        }
+        let change = notes::set(MAP_VERSIONS, &known);
         // After a refusal, the next report shows that it is behind.
         if self.store.submit(Entry { group: OF_THE_DRIVE, change, head: None }).is_ok() {
-            self.map_version = heard;
+            self.map_versions = known;
         }
     }
 }

@@ -26,7 +26,7 @@ use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::{Body, Envelope, FenceRoom};
 use holdfast_wire::stream::{Reply, StreamId};
 
-pub use self::map_version::stored_map_version;
+pub use self::map_version::stored_map_versions;
 pub use self::pace::{Pace, Slot};
 pub use crowd::Crowd;
 pub use links::{Links, Peer};
@@ -62,8 +62,7 @@ impl Shared {
 pub struct Local {
     pub id: DriveId,
     pub store: Store,
-    /// The newest that the drive has heard of.
-    pub map_version: Option<holdfast_map::MapVersion>,
+    pub map_versions: holdfast_map::KnownVersions,
     pub lookups: Lookups,
     pub reservations: Reservations,
     pub pace: Pace,
@@ -90,7 +89,7 @@ impl Local {
     pub fn new(now: Time, id: DriveId, store: Store) -> Self {
         Self {
             id,
-            map_version: stored_map_version(&store),
+            map_versions: stored_map_versions(&store),
             store,
             lookups: Default::default(),
             reservations: Default::default(),

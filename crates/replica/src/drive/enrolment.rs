@@ -13,7 +13,7 @@ use holdfast_plant::planted;
 use holdfast_store::{Entry, Refusal, Store, Ticket};
 use holdfast_wire::control::{self, ToManager};
 
-use crate::context::{Rare, Shared, stored_map_version};
+use crate::context::{Rare, Shared, stored_map_versions};
 use crate::copy::fence_notes;
 use crate::copy::notes::{HardState, OF_THE_DRIVE};
 
@@ -129,7 +129,7 @@ impl Enrolment {
             nonce,
             starts: store.starts(),
             groups,
-            map_version: stored_map_version(store),
+            map_versions: stored_map_versions(store),
             ..self.form.clone()
         }
     }

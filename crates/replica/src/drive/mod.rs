@@ -231,7 +231,7 @@ impl Drive {
             headroom: Default::default(),
             copies: Vec::new(),
             scrubbed_round: 0,
-            map_version: None,
+            map_versions: Default::default(),
             losses: Vec::new(),
             counters: DriveCounters::default(),
         }

@@ -40,7 +40,7 @@ impl OpenDrive {
     pub fn new(shared: &mut Shared, config: &Config, slot: &str, store: Store) -> Self {
         let id = store.identity().drive;
         let form = control::Enrolment {
-            map_version: None,
+            map_versions: Default::default(),
             nonce: 0,
             server: config.server.clone(),
             rack: config.rack.clone(),
@@ -332,7 +332,7 @@ impl OpenDrive {
             headroom: local.headroom(),
             copies,
             scrubbed_round: self.scrub.finished_round,
-            map_version: local.map_version,
+            map_versions: local.map_versions,
             losses: losses.take(MAX_REPORTED_LOSSES).collect(),
             counters: DriveCounters {
                 compacted_blocks: local.store.stats().compaction_blocks,

@@ -97,7 +97,7 @@ impl World<'_> {
         let rebuild =
             Rebuild { manager, troubled_at, accept_missing: false, may_be_cut, has_asked: false };
         if self.nemesis.lost_map.rebuild.replace(rebuild).is_none() {
-            // Until a manager has tried etcd again, it would say that its map is current.
+            // Until a manager has heard the drives again, it may take its map to be current.
             let delay = self.dice.span(millis(600), millis(3000));
             self.undo_after(delay, Undo::LostMap);
         }
@@ -122,7 +122,7 @@ impl World<'_> {
         let state = answer.as_ref().map(|answer| answer.state);
         rebuild.has_asked = matches!(state, Some(State::Surveying | State::Writing));
         match state {
-            Some(State::NotNeeded) => return,
+            Some(State::NotNeeded) => return self.excuses.note_current_map(),
             Some(State::Writing) if rebuild.may_be_cut && self.dice.chance(0.03) => {
                 self.tally.add("fault", "map-rebuild-cut", 1);
                 (rebuild.may_be_cut, rebuild.has_asked) = (self.dice.chance(0.3), false);

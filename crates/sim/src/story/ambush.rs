@@ -423,7 +423,7 @@ impl<'a> World<'a> {
     /// If the primary stayed dark after a cut, its followers alone would have to expose an old map.
     fn only_the_primary_is_told(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
         let version_at = |world: &mut Self, slot| {
-            world.drive_reports().into_iter().find(|(it, _)| *it == slot)?.1.map_version
+            world.drive_reports().into_iter().find(|(it, _)| *it == slot)?.1.map_versions.newest
         };
         let wall = self.build_wall(&[b, c], &self.machines_of(Role::Manager), (false, true));
         let before = version_at(self, a);

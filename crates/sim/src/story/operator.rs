@@ -77,6 +77,7 @@ impl World<'_> {
             if !matches!(request, Request::Status { .. } | Request::List { .. }) {
                 world.tempt_loss_of_map(0.03);
             }
+            let asked_at = world.now;
             world.give(pid, Input::Call(id, request.clone()));
             let over = |world: &Self| world.response.is_some() || world.processes[pid].life != life;
             if !world.run_until(Duration::from_secs(600), over)? {
@@ -85,7 +86,7 @@ impl World<'_> {
             let Some((answered, response)) = world.response.take() else { return Ok(None) };
             assert_eq!(answered, id, "a call is answered only once");
             trace!(world, "operator", "is told {response:?}");
-            if world.excuses_answer(pid, &request, &response) {
+            if world.excuses_answer((pid, asked_at), &request, &response) {
                 return Ok(None);
             }
             match response {

@@ -181,6 +181,9 @@ impl World<'_> {
 
     pub fn give(&mut self, pid: Pid, input: Input) {
         if self.processes[pid].core.is_some() {
+            if let Input::Message(_, message) = &input {
+                self.note_shown(pid, message);
+            }
             self.processes[pid].inbox.push(input);
             self.prod(pid);
         }

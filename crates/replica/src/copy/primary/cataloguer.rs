@@ -79,7 +79,9 @@ impl Cataloguer {
                 Step::Writing if sequencer.make_room(cx, 1) => self.write_next(cx, sequencer),
                 Step::Flushing { until_durable } if is_durable(sequencer, until_durable) => {
                     self.packing.commit();
-                    cx.shared.post.saved.append(&mut self.batch);
+                    let map_version = cx.local.map_versions.newest;
+                    let saved = self.batch.drain(..).map(|it| Saved { map_version, ..it });
+                    cx.shared.post.saved.extend(saved);
                     Step::Idle
                 }
                 _ => return,

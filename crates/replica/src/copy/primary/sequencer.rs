@@ -214,7 +214,7 @@ impl Sequencer {
             sequence: self.last,
             settled: self.settled(),
             sent: cx.now().0,
-            map_version: cx.local.map_version,
+            map_version: cx.local.map_versions.newest,
         }
     }
 

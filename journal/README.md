@@ -85,5 +85,6 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [On many machines](many-machines.md)
 - [The long runs](long-runs.md)
 - [Witnesses: a staggered power cut, and a lone survivor](witnesses.md)
+- [One limping machine slows nobody](limping.md)
 - [Auditing claims](auditing-claims.md)
 - [Fuzzing, and clients that starve others](fuzzing.md)

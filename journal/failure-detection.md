@@ -28,8 +28,10 @@ The pings below ran all the time at first. [Now](heartbeats-on-demand.md) only a
 | A gateway has not heard the primary for 450 ms, but the followers have | A follower takes over, drops nobody, and stays 14 s | Otherwise one broken path stalls that hypervisor until it heals. |
 | Our own thread overslept | The time is excused | A server that wakes from a pause would otherwise accuse everyone. |
 
-A drive that is dropped while running rests before it is counted again: not at all the first time, then from 0.9 s doubling
+A drive that is dropped while running rests before it is counted again: not at all the first time, then from 3.6 s doubling
 to 14 s. The drive keeps that score itself, since primaries change.
+
+These rules catch only what is very slow. [Milder limps](limping.md) are found by the managers, which also keep them out.
 
 We first judged drives only by writes in flight, and servers only by pings. The simulator found both holes: a guest that was
 only reading waited 1.8 s on a slow primary, and a drive wiped behind a healthy server was never missed by an idle group. Now

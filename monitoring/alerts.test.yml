@@ -200,6 +200,23 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "etcd is full, so the next failure will stall guests. Run `holdfast status`."}
 
+  - name: limps
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_limp_per_mille{instance="m1",kind="server",name="s1"}', values: 0x3}
+      - series: 'holdfast_limp_per_mille{instance="m1",kind="server",name="s2",late_by="8 ms",action="on-probation"}'
+        values: _ 180x2
+    alert_rule_test:
+      - {alertname: HoldfastLimping, eval_time: 1m}
+      - alertname: HoldfastLimping
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, kind: server, name: s2, late_by: 8 ms, action: on-probation}
+            exp_annotations:
+              summary: >-
+                The server s2 held up 180 writes in 1000 by 8 ms or more, far more than its peers.
+                It is now on-probation.
+
   - name: credentials
     interval: 1m
     input_series:

@@ -98,6 +98,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+      - alert: HoldfastLimping
+        expr: max by (kind, name, late_by, action) (holdfast_limp_per_mille) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            The {{ $labels.kind }} {{ $labels.name }} held up {{ $value }} writes in 1000 by
+            {{ $labels.late_by }} or more, far more than its peers. It is now {{ $labels.action }}.
       - alert: HoldfastThreadStuck
         expr: holdfast_figures_age_seconds > 60
         labels: {severity: warning}

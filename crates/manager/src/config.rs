@@ -8,6 +8,8 @@ pub struct Config {
     pub rebuild_grace: Duration,
     /// The same, for a group that cannot take writes until it has another copy.
     pub urgent_grace: Duration,
+    /// How long a drive or server that has limped must keep up before it is counted again.
+    pub probation: Duration,
     /// How long no new drive must have appeared before groups are founded.
     pub settle: Duration,
     /// How long the cluster must have been uneven before anything is moved to even it out.
@@ -31,6 +33,7 @@ impl Default for Config {
         Self {
             rebuild_grace: Duration::from_secs(600),
             urgent_grace: Duration::from_secs(10),
+            probation: Duration::from_secs(20),
             settle: Duration::from_secs(1),
             balance_after: Duration::from_secs(10),
             moves_per_drive: 2,

@@ -17,6 +17,7 @@ use holdfast_wire::traffic::Traffic;
 
 use crate::api::DriveCondition;
 use crate::etcd::Revision;
+use crate::limps::Limps;
 use crate::mirror::{Mirror, Window};
 use crate::peers::Peers;
 
@@ -28,6 +29,7 @@ const LONGEST_FAILURE: usize = 1024;
 #[derive(Default)]
 pub struct Fleet {
     pub peers: Peers,
+    pub limps: Limps,
     shards: BTreeMap<ShardId, HeardShard>,
     lanes: BTreeMap<LaneId, HeardLane>,
     last_up: BTreeMap<DriveId, Time>,

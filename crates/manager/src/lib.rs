@@ -8,6 +8,7 @@
 //! | `mirror` | etcd's contents at one revision, indexed |
 //! | `fleet` | What servers and gateways have lately told this manager |
 //! | `peers` | The part of that which is about the other managers and etcd's members |
+//! | `limps` | The part of that which is about drives, servers and paths that are slow |
 //! | `decide` | Pure functions from the mirror and the fleet to the next edit |
 //! | `diagnosis` | A pure function from those two to [`api::Status`] |
 //! | `chronicle` | The last few minutes of traffic and events, as [`api::Activity`] |
@@ -23,6 +24,7 @@ mod decide;
 mod diagnosis;
 pub mod etcd;
 mod fleet;
+mod limps;
 mod manager;
 mod map_rebuild;
 mod mirror;

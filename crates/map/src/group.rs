@@ -30,8 +30,11 @@ pub struct GroupRecord {
     /// group serves only after its primary has had this cleared.
     pub open_vote: bool,
     pub moving: Option<Relocation>,
-    /// Drives that are about to be stopped. Writes do not wait for them while two others can serve.
+    /// Drives that are about to be stopped, or that limp. Writes do not wait for them while two
+    /// others can serve.
     pub excused: Vec<DriveId>,
+    /// The excused member that limps. It is sent every write, to show whether it can keep up.
+    pub on_probation: Option<DriveId>,
     /// Drives that managers have named in advance, so that one can become a witness in the very
     /// change that drops a copy. Until then they keep the route and nothing else.
     pub standbys: Vec<DriveId>,
@@ -113,6 +116,7 @@ impl GroupRecord {
             open_vote: true,
             moving: None,
             excused: Vec::new(),
+            on_probation: None,
             standbys: Vec::new(),
             witnesses: Vec::new(),
             past_terms: Vec::new(),

@@ -52,12 +52,16 @@ pub enum Profile {
     Witness,
     /// One of the operator's stories, in which etcd also loses its data or goes back to an old copy.
     LostMap,
+    /// A drive, a server or a path turns slow under load, and p99 must soon be as it was.
+    Limp,
+    /// Five minutes of a limp that comes and goes, or an hour with nothing wrong. Only on request.
+    Endurance,
     /// The network flips bits in guests' data. Only on request.
     Garbled,
 }
 
 impl Profile {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 22] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -77,11 +81,20 @@ impl Profile {
         Self::Loss,
         Self::Witness,
         Self::LostMap,
+        Self::Limp,
+        Self::Endurance,
         Self::Garbled,
     ];
     const STORIES_OF_LOST_MAPS: [(Self, u32); 4] =
         [(Self::Snapshots, 6), (Self::Reshape, 2), (Self::Mixed, 2), (Self::Migrations, 1)];
-    const WEIGHTS: [u32; 20] = [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 3, 0];
+    const WEIGHTS: [u32; 22] =
+        [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 3, 1, 0, 0];
+}
+
+impl Profile {
+    fn has_limps(self) -> bool {
+        matches!(self, Self::Limp | Self::Endurance)
+    }
 }
 
 impl fmt::Display for Profile {
@@ -152,6 +165,7 @@ pub struct Timers {
     pub shard: holdfast_replica::Timing,
     pub lane: holdfast_volume::Timing,
     pub rebuild_grace: Duration,
+    pub probation: Duration,
     pub balance_after: Duration,
 }
 
@@ -172,11 +186,14 @@ impl Scenario {
         let profile =
             if loses_map { dice.weighted(&Profile::STORIES_OF_LOST_MAPS) } else { profile };
         let measured =
-            matches!(profile, Profile::Stall | Profile::Busy | Profile::Flushes | Profile::Rolling);
+            matches!(profile, Profile::Stall | Profile::Busy | Profile::Flushes | Profile::Rolling)
+                || profile.has_limps();
         let haste = if measured { 1 } else { dice.pick(&[1, 4, 10, 10, 10]) };
         let mut timers = Timers::draw(dice, haste, measured);
         if profile == Profile::Rolling {
             timers.rebuild_grace = millis(500);
+        } else if profile == Profile::Limp && seed % 12 == 8 {
+            timers.rebuild_grace = millis(30_000);
         } else if profile == Profile::Witness {
             timers.rebuild_grace = holdfast_manager::Config::default().rebuild_grace;
         }
@@ -275,6 +292,15 @@ impl Topology {
                 groups_per_volume: 1,
                 ..usual
             },
+            Profile::Limp | Profile::Endurance => Self {
+                racks: dice.within(3..=4),
+                servers_per_rack: 2,
+                shards_per_server: 1,
+                drive_blocks: 1 << 14,
+                groups_per_drive: 6,
+                groups_per_volume: 8,
+                ..usual
+            },
             Profile::Flushes => Self { drive_blocks: 1 << 16, ..usual },
             _ => usual,
         }
@@ -287,6 +313,7 @@ impl Physics {
         let drive = match profile {
             Profile::Busy => dice.pick(&[Latency::HDD, Latency::CONSUMER_NVME]),
             Profile::Stall | Profile::Rolling | Profile::Witness => dice.pick(&solid),
+            Profile::Limp | Profile::Endurance => dice.pick(&solid),
             // Flushes pile up behind slow barriers, which still overtake each other.
             Profile::Flushes => Latency { barrier: Span::micros(1000, 10_000), ..Latency::ERRATIC },
             _ if haste == 1 && dice.chance(0.2) => Latency::HDD,
@@ -329,14 +356,18 @@ impl Timers {
             true => holdfast_manager::Config::default().rebuild_grace,
             false => dice.span(millis(100), millis(5000)),
         };
-        Self { balance_after: shard.silence * 2, shard, lane, rebuild_grace }
+        let probation = holdfast_manager::Config::default().probation / haste;
+        Self { balance_after: shard.silence * 2, shard, lane, rebuild_grace, probation }
     }
 }
 
 impl Load {
     fn draw(dice: &mut Dice, profile: Profile, timers: &Timers) -> Self {
         let mut limits = holdfast_volume::Limits::default();
-        if !matches!(profile, Profile::Busy | Profile::Flushes) && dice.chance(0.25) {
+        if !matches!(profile, Profile::Busy | Profile::Flushes)
+            && !profile.has_limps()
+            && dice.chance(0.25)
+        {
             limits.retained_bytes = dice.pick(&[64 << 10, 256 << 10]);
             limits.volume_bytes = dice.pick(&[64 << 10, 1 << 20]);
             limits.lane_bytes = dice.pick(&[128 << 10, 4 << 20]);
@@ -347,7 +378,7 @@ impl Load {
             limits.fairness.assured_block_gap = millis(1);
         }
         let pace = match profile {
-            Profile::Stall => millis(4),
+            Profile::Stall | Profile::Limp | Profile::Endurance => millis(4),
             Profile::Rolling => millis(40),
             _ => dice.span(timers.shard.silence / 16, timers.shard.silence),
         };
@@ -355,6 +386,7 @@ impl Load {
             Profile::Compaction | Profile::Churn | Profile::Discards | Profile::Witness => 1..=1,
             Profile::Cuts | Profile::Snapshots | Profile::Migrations => 1..=2,
             Profile::Rebuild => 2..=3,
+            Profile::Limp | Profile::Endurance => 6..=6,
             Profile::Flushes => 24..=32,
             _ => 1..=4,
         });

@@ -206,6 +206,23 @@ fn vast_discards() {
 }
 
 #[test]
+fn a_limp_is_found_and_left_out() {
+    let tally = run(Some(Profile::Limp), 0..6);
+    assert!(count(&tally, "judged", "limps-rightly-blamed") >= 5);
+    assert!(count(&tally, "shard", "copy on probation dismissed") > 0);
+}
+
+#[test]
+fn limps_that_come_and_go_or_last_or_spread() {
+    let tally = run(Some(Profile::Limp), 6..12);
+    for story in
+        ["limps-that-came-and-went", "limps-rebuilt-elsewhere", "stretches-with-nobody-blamed"]
+    {
+        assert!(count(&tally, "judged", story) > 0, "{story} never happened");
+    }
+}
+
+#[test]
 fn reshaping_under_faults() {
     let tally = run(Some(Profile::Reshape), 0..300);
     let deeds = "add-server drain-drive drain-server drain-rack undrain remove-server maintenance";

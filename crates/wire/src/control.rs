@@ -13,6 +13,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{self, Inquiry, Saved};
+use crate::lateness::LatenessReport;
 use crate::peer::Gap;
 use crate::traffic::Traffic;
 
@@ -21,6 +22,8 @@ pub enum ToManager {
     Enrol(Enrolment),
     /// From each shard to every manager, each second and soon after a change.
     Report(Report),
+    /// Follows each `Report`, unless the shard has timed nothing since the last.
+    Lateness(LatenessReport),
     /// The outcome arrives as routes in `Orders`: pushed to every member's shard if a proposal is
     /// accepted, and sent to the proposer if it is outdated. Guests are waiting for this.
     Propose(Vec<Proposal>),

@@ -7,6 +7,7 @@ pub mod catalog;
 pub mod control;
 pub mod frame;
 pub mod handshake;
+pub mod lateness;
 mod node;
 pub mod notice;
 pub mod peer;

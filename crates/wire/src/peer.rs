@@ -291,7 +291,7 @@ pub struct Fence {
     pub merged: Version,
 }
 
-/// Every number only rises during an incarnation.
+/// Every count only rises during an incarnation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     /// Orders acks that arrive out of turn.
@@ -302,6 +302,9 @@ pub struct Ack {
     pub source_is_damaged: bool,
     pub held: u64,
     pub durable: u64,
+    /// How long the drive has taken, or is taking, over the oldest operation that was not durable
+    /// at the last ack.
+    pub drive_micros: u32,
     /// The data blocks that the primary may send, counted from the `Follow`.
     pub credits: u64,
     pub room: Room,

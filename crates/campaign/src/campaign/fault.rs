@@ -36,6 +36,12 @@ pub(super) enum Fault {
         restarted: bool,
     },
     WipeEtcd(String),
+    /// The server stops for 20 ms in every 100.
+    Stutter(String),
+    /// It does 200 requests a second.
+    RationDrive(Drive),
+    /// The rack can send only 20 Mbit/s.
+    ThinLink(Site),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -81,6 +87,24 @@ impl Dice<'_> {
             restart_order,
             settles: self.rng.random_ratio(2, 3),
             seed: self.rng.random(),
+        }
+    }
+
+    /// Something that goes on working, but slowly.
+    pub fn limp(&mut self) -> Fault {
+        let rack = Site::Rack(self.rng.random_range(1..=self.spec.racks));
+        loop {
+            break match self.rng.random_range(0..4) {
+                0 => Fault::Stutter(self.one(Role::Server).name.clone()),
+                1 if self.spec.drives == Drives::Sim => Fault::RationDrive(self.drive()),
+                2 if self.spec.namespaces => Fault::ThinLink(rack),
+                3 if self.spec.namespaces => {
+                    let others = (1..=self.spec.racks).map(Site::Rack).filter(|&it| it != rack);
+                    let links = others.chain([Site::Hypervisor]).map(|other| (rack, other));
+                    Fault::DropPackets { links: links.collect(), percent: 2 }
+                }
+                _ => continue,
+            };
         }
     }
 
@@ -164,6 +188,10 @@ impl Dice<'_> {
 }
 
 impl Fault {
+    pub fn destroys(&self) -> bool {
+        matches!(self, Self::WipeDrive(_) | Self::RollBackDrive { .. } | Self::WipeEtcd(_))
+    }
+
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Kill(_) => "kill",
@@ -182,6 +210,9 @@ impl Fault {
             Self::WipeDrive(_) => "wiped drive",
             Self::RollBackDrive { .. } => "rolled-back drive",
             Self::WipeEtcd(_) => "wiped etcd member",
+            Self::Stutter(_) => "stuttering server",
+            Self::RationDrive(_) => "rationed drive",
+            Self::ThinLink(_) => "thin link",
         }
     }
 }
@@ -191,12 +222,14 @@ impl fmt::Display for Fault {
         let targets = match self {
             Self::CutServers | Self::CutEverything => return f.write_str(self.kind()),
             Self::Kill(names) | Self::Freeze(names) | Self::CutPower(names) => names.clone(),
-            Self::WipeEtcd(name) => vec![name.clone()],
+            Self::WipeEtcd(name) | Self::Stutter(name) => vec![name.clone()],
+            Self::ThinLink(site) => vec![site.to_string()],
             Self::DropPackets { links, .. } => {
                 links.iter().map(|(from, to)| format!("{from} to {to}")).collect()
             }
             Self::HangDrive(drive)
             | Self::SlowDrive(drive)
+            | Self::RationDrive(drive)
             | Self::FailDrive(drive)
             | Self::WipeDrive(drive)
             | Self::RollBackDrive { drive, .. } => {

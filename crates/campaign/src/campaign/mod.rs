@@ -6,6 +6,7 @@
 mod fault;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,12 @@ use crate::{Cluster, Drives, Load, Spec};
 /// The seed picks one. Slow flushes leave a cut more to destroy; fast ones make tighter races.
 const LATENCIES: [&str; 4] = ["erratic", "hdd", "consumer-nvme", "40ms"];
 const SLOW_DRIVE: Duration = Duration::from_millis(400);
+/// One round in this many begins with a limp, which lasts long enough to be found before the rest
+/// of the round strikes.
+const LIMP_EVERY: u64 = 8;
+const LIMP_FOR: Duration = Duration::from_secs(9);
+/// The same few servers limp again and again, and each relapse doubles this.
+const PROBATION: &str = "--set=manager.probation=1s";
 const OPERATOR_REST: Duration = Duration::from_millis(600);
 
 pub struct Plan {
@@ -63,6 +70,7 @@ pub fn run(plan: &Plan) -> Result<Report> {
         let latency = LATENCIES[plan.workload.seed as usize % LATENCIES.len()];
         spec.options.push(format!("--sim-latency={latency}"));
     }
+    spec.options.insert(0, PROBATION.to_owned());
     let cluster = Cluster::up(spec)?;
     let load = Load::start(&cluster, plan.volumes, &plan.workload)?;
     let mut campaign =
@@ -85,12 +93,18 @@ impl Campaign {
         let processes = self.cluster.processes()?;
         let rng = Xoshiro256PlusPlus::seed_from_u64(plan.workload.seed);
         let mut dice = Dice { rng, spec: &plan.spec, processes: &processes };
+        let rng = Xoshiro256PlusPlus::seed_from_u64(!plan.workload.seed);
+        let mut limps = Dice { rng, ..dice };
         let operator = (plan.snapshots)
             .then(|| Operator::start(&self.cluster, &self.load, &plan.workload, OPERATOR_REST));
         let (start, mut healthy) = (Instant::now(), true);
         while start.elapsed() < plan.duration && self.rounds < plan.rounds {
             self.rounds += 1;
-            let round = dice.round(healthy);
+            let mut round = dice.round(healthy);
+            // A copy may be destroyed only while the other two are counted.
+            if self.rounds.is_multiple_of(LIMP_EVERY) && !round.faults[0].0.destroys() {
+                round.faults.insert(0, (limps.limp(), LIMP_FOR));
+            }
             self.play(&round)?;
             healthy = round.settles;
         }
@@ -108,7 +122,10 @@ impl Campaign {
             if self.cluster.has_too_few_copies()? {
                 self.load.outage_began();
             }
-            sleep(*pause);
+            match fault {
+                Fault::Stutter(server) => self.cluster.stutter(server, *pause)?,
+                _ => sleep(*pause),
+            }
         }
         self.say("mending");
         self.load.outage_ended();
@@ -129,6 +146,14 @@ impl Campaign {
             }
             Fault::HangDrive(drive) => self.misbehave(drive, Faults::hung(), false),
             Fault::SlowDrive(drive) => self.misbehave(drive, Faults::slow(SLOW_DRIVE), false),
+            Fault::RationDrive(drive) => {
+                let faults =
+                    Faults { requests_per_second: NonZeroU32::new(200), ..Faults::default() };
+                self.misbehave(drive, faults, false)
+            }
+            // It takes the whole of the pause that follows.
+            Fault::Stutter(_) => Ok(()),
+            &Fault::ThinLink(site) => cluster.thin_link(site),
             Fault::FailDrive(drive) => self.misbehave(drive, Faults::dead(), true),
             Fault::WipeDrive(Drive { server, path }) => {
                 cluster.kill(&[server])?;

@@ -6,6 +6,8 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
@@ -44,6 +46,19 @@ impl Cluster {
 
     pub fn thaw_at_once(&self, processes: &[Process]) -> Result<()> {
         self.signal(processes, Signal::CONT, "RSDZX")
+    }
+
+    /// Stops the process for 20 ms in every 100, and returns after `span`.
+    pub fn stutter(&self, name: &str, span: Duration) -> Result<()> {
+        let pid = self.process(name)?.pid.and_then(Pid::from_raw).context("it is not running")?;
+        let began = Instant::now();
+        while began.elapsed() < span {
+            for (signal, millis) in [(Signal::STOP, 20), (Signal::CONT, 80)] {
+                kill_process(pid, signal)?;
+                sleep(Duration::from_millis(millis));
+            }
+        }
+        Ok(())
     }
 
     /// Kills the processes together, and makes their drives lose what was not flushed.
@@ -127,6 +142,12 @@ impl Cluster {
     pub fn drop_packets(&self, from: Site, to: Site, percent: u8) -> Result<()> {
         let network = self.network.as_ref().context("this cluster has no network namespaces")?;
         network.drop_packets(from, to, percent)
+    }
+
+    /// Lets a rack send only 20 Mbit/s, until [`Self::heal_network`].
+    pub fn thin_link(&self, rack: Site) -> Result<()> {
+        let network = self.network.as_ref().context("this cluster has no network namespaces")?;
+        network.thin_link(rack)
     }
 
     pub fn heal_network(&self) -> Result<()> {

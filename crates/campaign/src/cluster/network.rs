@@ -99,9 +99,18 @@ impl Network {
         )
     }
 
+    pub fn thin_link(&self, rack: Site) -> Result<()> {
+        self.configure(
+            rack,
+            "tc qdisc replace dev uplink root tbf rate 20mbit burst 64k latency 200ms",
+        )
+    }
+
     pub fn heal(&self) -> Result<()> {
         let mut sites = (1..self.holders.len()).map(Site::Rack).chain([Site::Hypervisor]);
-        sites.try_for_each(|site| self.configure(site, "nft flush chain ip faults input"))
+        let script = "nft flush chain ip faults input
+            if tc qdisc show | grep -q tbf; then tc qdisc del dev uplink root; fi";
+        sites.try_for_each(|site| self.configure(site, script))
     }
 
     fn configure(&self, site: Site, script: &str) -> Result<()> {

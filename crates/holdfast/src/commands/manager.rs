@@ -23,6 +23,10 @@ pub struct Args {
     /// The same, for a group that takes no writes until it has another copy. [default: 10s]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     urgent_grace: Option<Duration>,
+    /// How long a drive or server that has limped must keep up before it is counted again. It
+    /// doubles with each relapse. [default: 20s]
+    #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
+    probation: Option<Duration>,
     /// How long the drives must have been uneven before copies are moved. [default: 10s]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     balance_after: Option<Duration>,
@@ -42,6 +46,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
     let mut config = Config::default();
     config.rebuild_grace = args.rebuild_grace.unwrap_or(config.rebuild_grace);
     config.urgent_grace = args.urgent_grace.unwrap_or(config.urgent_grace);
+    config.probation = args.probation.unwrap_or(config.probation);
     config.balance_after = args.balance_after.unwrap_or(config.balance_after);
     config.moves_per_drive = args.moves_per_drive.map_or(config.moves_per_drive, usize::from);
     config.etcd_quota_bytes = args.etcd_quota.unwrap_or(config.etcd_quota_bytes);

@@ -35,7 +35,7 @@ pub struct Drain {
     /// Stop waiting after this long. The drain goes on.
     #[arg(long, requires = "wait", value_parser = parse_duration)]
     timeout: Option<Duration>,
-    /// Put it back in service instead, after a drain or a removal.
+    /// Put it back in service instead, after a drain, a removal or a limp.
     #[arg(long, conflicts_with = "wait")]
     cancel: bool,
 }

@@ -17,6 +17,7 @@ mod gateway;
 mod guests;
 mod images;
 mod in_use;
+mod limps;
 mod local;
 mod lost_disks;
 mod map_rebuild;

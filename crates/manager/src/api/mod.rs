@@ -4,6 +4,7 @@
 //! as new as the request. None waits for a gateway: the caller watches [`VolumeInfo::state`].
 
 mod activity;
+mod limps;
 mod losses;
 mod map_rebuild;
 mod peers;
@@ -18,6 +19,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub use activity::{Activity, BusyVolume, Event, Rebuild, Sample, Tone};
+pub use limps::{LimpAction, LimpKind, LimpStatus};
 pub use losses::{AcceptLoss, Affected, TrustSurvivors};
 pub use map_rebuild::{
     Findings, FoundVolume, MapRebuild, MapRebuildState, NeededDrive, RebuildMap,

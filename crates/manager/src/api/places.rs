@@ -54,6 +54,8 @@ pub enum Duty {
     InService,
     Maintenance,
     Draining,
+    /// It, or its server, is much slower than its peers, so writes do not wait for it.
+    Limping,
     Removed,
 }
 

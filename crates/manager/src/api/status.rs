@@ -10,7 +10,7 @@ use holdfast_wire::control::DriveCounters;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Affected, DrainStatus, Duty, MaintenanceStatus, PeerStatus};
+use super::{Affected, DrainStatus, Duty, LimpStatus, MaintenanceStatus, PeerStatus};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
@@ -29,6 +29,7 @@ pub struct Status {
     pub notes: Vec<String>,
     pub drains: Vec<DrainStatus>,
     pub maintenance: Vec<MaintenanceStatus>,
+    pub limps: Vec<LimpStatus>,
     pub balancer_paused: bool,
     pub last_failover: Option<Failover>,
     /// The revision of the map that this was judged from.

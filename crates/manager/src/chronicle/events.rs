@@ -11,8 +11,9 @@ use holdfast_map::{GatewayId, LaneId};
 use holdfast_wire::control::CopyState;
 
 use crate::api::{DriveCondition, Event, Rebuild, Tone};
-use crate::diagnosis::some;
+use crate::diagnosis::{describe_limper, some};
 use crate::fleet::View;
+use crate::mirror::Limper;
 
 const KEPT: usize = 100;
 /// By then every process that runs has reported.
@@ -32,6 +33,7 @@ struct Scene {
     full: BTreeSet<DriveId>,
     gateways: BTreeMap<GatewayId, bool>,
     stalled: BTreeSet<GroupId>,
+    limping: BTreeSet<Limper>,
     rebuild: Option<Rebuild>,
     scrub_round: u64,
 }
@@ -51,6 +53,7 @@ impl Scene {
             full: bays().filter(|bay| bay.full).filter_map(|bay| bay.drive).collect(),
             gateways: gateways.collect(),
             stalled: stalled.map(|copy| copy.group).collect(),
+            limping: view.map.notices.limps.keys().copied().collect(),
             rebuild,
             scrub_round: view.map.scrub_round,
         }
@@ -73,7 +76,8 @@ impl Events {
             self.log.push_back((view.now, Tone::Neutral, "This manager started.".to_owned()));
         }
         if view.now - *self.started.get_or_insert(view.now) >= WARM_UP {
-            let changes = [drives, gateways, cluster].map(|find| find(view, &self.seen, &scene));
+            let changes =
+                [drives, limps, gateways, cluster].map(|find| find(view, &self.seen, &scene));
             for (tone, text) in changes.into_iter().flatten() {
                 tracing::info!(event = ?tone, "{text}");
                 self.log.push_back((view.now, tone, text));
@@ -118,6 +122,18 @@ fn drives(view: View, then: &Scene, now: &Scene) -> Changes {
         }
     });
     sentences.collect()
+}
+
+fn limps(view: View, then: &Scene, now: &Scene) -> Changes {
+    let sentence = |(from, to, tone, what): (&Scene, &Scene, Tone, &str)| {
+        let limpers = to.limping.difference(&from.limping).map(|&it| describe_limper(view.map, it));
+        let names: Vec<_> = limpers.map(|(kind, name)| format!("{kind} {name}")).collect();
+        (!names.is_empty()).then(|| (tone, format!("{what}: {}.", names.join(", "))))
+    };
+    [(then, now, Tone::Bad, "Limping, and left out"), (now, then, Tone::Good, "No longer limping")]
+        .into_iter()
+        .flat_map(sentence)
+        .collect()
 }
 
 fn gateways(view: View, then: &Scene, now: &Scene) -> Changes {

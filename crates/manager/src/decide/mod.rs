@@ -9,6 +9,7 @@ pub mod clones;
 pub mod confirmation;
 pub mod founding;
 pub mod layers;
+pub mod limps;
 pub mod loss;
 pub mod notices;
 pub mod placement;

@@ -14,7 +14,7 @@ use super::rebuild::racks;
 use crate::COPIES;
 use crate::api::{Error, ErrorKind, Place, PlaceKind};
 use crate::fleet::View;
-use crate::mirror::{Edit, Mirror, Notices, Record, Scope, Window};
+use crate::mirror::{Edit, Limper, Mirror, Notices, Record, Scope, Window};
 
 const LONGEST_MAINTENANCE: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -28,12 +28,13 @@ pub fn drain(view: View, place: &Place) -> Outcome {
     Ok(change(view.map, &scope, |notices| _ = notices.draining.insert(scope.clone())))
 }
 
-/// Also undoes the removal of the whole place. A part that was removed by itself stays so: it may
+/// Also lets back what has limped there, and undoes the removal of the whole place. A part that was removed by itself stays so: it may
 /// have been switched off a moment ago, and still look fit to be given copies.
 pub fn undrain(view: View, place: &Place) -> Outcome {
     let (map, scope) = (view.map, find(view, place)?);
     Ok(change(map, &scope, |notices| {
         notices.draining.retain(|other| !includes(map, &scope, other));
+        forget_limps(map, &scope, notices);
         if map.drives_in(&scope).all(|drive| notices.removed.contains(&drive)) {
             notices.removed.retain(|&drive| !map.covers(&scope, drive));
         }
@@ -49,6 +50,7 @@ pub fn remove(view: View, place: &Place) -> Outcome {
     }
     Ok(change(map, &scope, |notices| {
         notices.removed.extend(map.drives_in(&scope));
+        forget_limps(map, &scope, notices);
         notices.draining.retain(|other| !includes(map, &scope, other));
         notices.maintenance.retain(|other, _| !includes(map, &scope, other));
     }))
@@ -101,6 +103,13 @@ fn change(map: &Mirror, scope: &Scope, change: impl FnOnce(&mut Notices)) -> Ste
 
 fn save(map: &Mirror, notices: Notices) -> Option<Edit> {
     (notices != map.notices).then(|| map.put(Record::Notices(notices)))
+}
+
+fn forget_limps(map: &Mirror, scope: &Scope, notices: &mut Notices) {
+    notices.limps.retain(|&limper, _| {
+        matches!(limper, Limper::Path { .. })
+            || map.drives_of(limper).any(|it| !map.covers(scope, it))
+    });
 }
 
 fn includes(map: &Mirror, outer: &Scope, inner: &Scope) -> bool {

@@ -30,7 +30,7 @@ pub struct Placer<'a> {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Candidate<'a> {
-    /// It is draining, in maintenance or nearly full, which is still better than no copy.
+    /// It is draining, in maintenance, limping or nearly full, which is still better than no copy.
     is_last_resort: bool,
     density: u128,
     /// Drawn afresh at each load, so that a drive meets other partners in each of its groups.

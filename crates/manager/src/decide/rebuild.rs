@@ -13,7 +13,7 @@ use holdfast_plant::planted;
 use holdfast_wire::control::{Headroom, Stall};
 
 use super::placement::Placer;
-use super::standbys;
+use super::{limps, standbys};
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::{COPIES, Config};
@@ -58,10 +58,13 @@ pub fn review<'a>(
     next.trusted.take_if(|_| view.is_serving(group));
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
+    next.on_probation = limps::on_probation(view.map, &next);
+    next.excused.extend(next.on_probation);
     next.excused.extend(standbys::excused(view, &next));
     next.excused.sort_unstable();
     next.primary = lone_survivor(view, group).unwrap_or(next.primary);
     next.forget_strangers();
+    limps::avoid_slow_paths(view.map, &mut next);
     (next != *group).then(|| GroupRecord { config: group.config + 1, ..next })
 }
 
@@ -93,6 +96,7 @@ fn add_member<'a>(
     let placer = placer.get_or_insert_with(|| Placer::new(view, |_| true));
     let heir = (gone.iter())
         .filter_map(|member| placer.candidate(view.bay(member.drive)?.drive?))
+        .filter(|heir| group.member(heir.drive).is_none())
         .find(|heir| !taken.contains(heir.rack) && !view.map.is_leaving(heir.drive));
     // A replacement drive is to hold what the old one did. And a group that cannot serve for want of
     // a second copy takes any drive, whose server then guards the room that guests need.
@@ -100,6 +104,10 @@ fn add_member<'a>(
     let chosen = heir
         .or_else(|| placer.best_with_room(&taken, group.id))
         .or_else(|| placer.best_outside(&taken).filter(|_| is_stalled))?;
+    // A copy that limps is better than one on a drive that is no fitter.
+    if group.on_probation.is_some() && view.map.duty(chosen.drive) != Duty::InService {
+        return None;
+    }
     placer.take_for(chosen, group.id);
     tracing::info!(group = %group.id, drive = %chosen.drive, "adding a member to rebuild onto");
     group.members.retain(|member| Some(member) != evicted);
@@ -188,7 +196,7 @@ fn is_welcome(view: View, config: &Config, drive: DriveId) -> bool {
 
 fn is_written_off(view: View, config: &Config, group: &GroupRecord, member: &Member) -> bool {
     match view.condition(member.drive) {
-        DriveCondition::Up => false,
+        DriveCondition::Up => limps::is_given_up(view, config, group, member.drive),
         DriveCondition::Failed | DriveCondition::Replaced => true,
         // This manager may be the one that is cut off, so the group must miss the drive too.
         DriveCondition::Silent | DriveCondition::Starting | DriveCondition::Hung => {

@@ -87,6 +87,7 @@ impl<'a> Candidates<'a> {
 /// out or about to be, so that maintenance changes no record of a group that it does not weaken.
 pub fn excused(view: View, group: &GroupRecord) -> Vec<DriveId> {
     let is_at_risk = group.members.iter().any(|member| view.map.is_in_maintenance(member.drive))
+        || group.on_probation.is_some()
         || !group.witnesses.is_empty();
     let is_going = |&drive: &DriveId| view.map.duty(drive) != Duty::InService;
     group.pure_standbys().filter(|drive| is_at_risk && is_going(drive)).collect()
@@ -117,7 +118,7 @@ fn fit(view: View, group: &GroupRecord, drive: DriveId) -> Fit {
 /// as a copy would.
 fn is_usable(view: View, config: &Config, drive: DriveId) -> bool {
     match view.condition(drive) {
-        _ if view.map.is_leaving(drive) => false,
+        _ if view.map.is_leaving(drive) || view.map.is_limping(drive) => false,
         DriveCondition::Up => !view.bay(drive).is_some_and(|bay| bay.full),
         DriveCondition::Failed | DriveCondition::Replaced => false,
         DriveCondition::Silent | DriveCondition::Starting | DriveCondition::Hung => {

@@ -32,6 +32,7 @@ enum Verdict {
     CopyMissing,
     WaitingForRoom,
     CatchingUp,
+    OnProbation,
     Excused,
     Unsettled,
     Healthy,
@@ -114,6 +115,8 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
         Verdict::WaitingForRoom
     } else if catching_up().next().is_some() {
         Verdict::CatchingUp
+    } else if group.on_probation.is_some() {
+        Verdict::OnProbation
     } else if !group.excused.is_empty() {
         Verdict::Excused
     } else {
@@ -194,6 +197,10 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::CatchingUp => status.warn(
             format!("A copy is catching up in {named}. Guests are served."),
             "Wait. If it makes no progress, check that its drive can be reached.",
+        ),
+        Verdict::OnProbation => status.warn(
+            format!("A limping copy is left out of {named}. Guests are served."),
+            "It is counted again once it has kept up for a while, or else rebuilt elsewhere.",
         ),
         Verdict::Excused => status.warn(
             format!("A copy is in maintenance in {named}. Guests are served."),

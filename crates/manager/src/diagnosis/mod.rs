@@ -7,6 +7,7 @@ mod capacity;
 mod control_plane;
 mod drives;
 mod groups;
+mod limps;
 mod notices;
 mod old_maps;
 
@@ -19,6 +20,7 @@ use holdfast_map::LaneId;
 use holdfast_wire::control;
 
 pub use self::control_plane::{etcd_is_crowded, why_not_current};
+pub use self::limps::describe as describe_limper;
 pub use self::old_maps::{refused, unconfirmed};
 use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
@@ -51,6 +53,7 @@ pub fn status(
     };
     status.problems.extend(hindrance);
     control_plane::examine(view, config, &mut status);
+    limps::examine(view, config, &mut status);
     let is_map_old = refusal.is_some_and(Refusal::is_of_an_old_map);
     let mut placer = Placer::new(view, |_| true);
     let groups_well = groups::examine(view, is_map_old, &mut placer, &mut status);

@@ -194,6 +194,7 @@ impl Manager {
     fn handle_shard(&mut self, now: Time, shard: ShardId, message: ToManager) {
         match message {
             ToManager::Report(report) => self.handle_report(now, shard, report),
+            ToManager::Lateness(report) => self.fleet.limps.hear(now, &self.map, &report),
             ToManager::Enrol(enrolment) => self.handle_enrolment(now, shard, Box::new(enrolment)),
             ToManager::AskLease(request) => self.begin(now, Job::Lease(shard, request)),
             ToManager::Purged { group, volume } => self.begin(now, Job::Purged(volume, group)),
@@ -327,6 +328,7 @@ impl Node for Manager {
         if self.session.has_map() {
             self.send_orders();
         }
+        self.fleet.limps.advance(now, &self.map);
         self.keep_up(now);
         self.advance_map_rebuild(now);
         if !self.map_rebuilds.is_writing() {

@@ -57,7 +57,9 @@ impl Manager {
         let is_reported =
             |group: &GroupId| report.copies.binary_search_by_key(group, |it| it.group);
         orders.routes.extend(self.map.groups_listing(drive).filter(|it| is_reported(it).is_err()));
-        let is_excused = self.map.is_in_maintenance(drive);
+        let is_noted = self.map.is_in_maintenance(drive)
+            || self.map.is_limping(drive)
+            || self.map.ends_a_slow_path(drive);
         for copy in &report.copies {
             // Such a copy has been in a later config than its route's, and any copy in a first.
             let beyond = copy.state == CopyState::Stalled(Stall::MapWentBackwards);
@@ -84,7 +86,7 @@ impl Manager {
                 orders.layer_tasks.extend(self.layer_tasks_for(copy.group));
             }
             let stalled = matches!(copy.state, CopyState::Stalled(_));
-            if stalled || is_excused || !summary.is_regular {
+            if stalled || is_noted || !summary.is_regular {
                 self.upkeep.review(copy.group);
             }
         }

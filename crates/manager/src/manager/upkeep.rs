@@ -14,13 +14,14 @@ use crate::api::{DriveCondition, Duty};
 use crate::decide::balance::{self, Need};
 use crate::decide::founding::Founder;
 use crate::decide::standbys::Candidates;
-use crate::decide::{notices, rebuild};
+use crate::decide::{limps, notices, rebuild};
 use crate::etcd::Priority;
 use crate::fleet::View;
 use crate::mirror::{Edit, Mirror, Record};
 
 const BATCH: usize = 480;
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
+const LIMPS_PERIOD: Duration = Duration::from_millis(250);
 /// How many times `settle` to wait for a drive that is still starting.
 const PATIENCE: u32 = 10;
 /// A survey looks at every group, so a large cluster that needs nothing has one less often.
@@ -34,6 +35,7 @@ pub struct Upkeep {
     review_at: Time,
     /// The group whose standbys are looked at next, and when.
     next_standbys: (GroupId, Time),
+    limps_at: Time,
     survey_at: Time,
     drive_added_at: Time,
     /// Once begun, founding goes on until there are enough groups.
@@ -49,6 +51,7 @@ impl Upkeep {
             to_review: BTreeSet::new(),
             review_at: now,
             next_standbys: (GroupId(0), now),
+            limps_at: now,
             survey_at: now,
             drive_added_at: now,
             founding: false,
@@ -80,7 +83,7 @@ impl Manager {
             return;
         }
         let mut batch = self.plan_rebuilds(now);
-        batch.extend(notices::expire(self.view(now)));
+        batch.extend(notices::expire(self.view(now)).or_else(|| self.plan_limps(now)));
         batch.extend(self.map.forget_idle_writers());
         if batch.is_empty() && !self.upkeep.founding && !self.failovers.is_in_full_swing(now) {
             batch.extend(self.survey(now));
@@ -114,6 +117,14 @@ impl Manager {
             }
         }
         batch
+    }
+
+    fn plan_limps(&mut self, now: Time) -> Option<Edit> {
+        if now < self.upkeep.limps_at {
+            return None;
+        }
+        self.upkeep.limps_at = now + LIMPS_PERIOD;
+        limps::review_notices(self.view(now), &self.config)
     }
 
     /// Goes round all the groups, a few at a time. Nothing reports a standby that has become unfit.

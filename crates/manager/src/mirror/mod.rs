@@ -8,6 +8,7 @@ mod grants;
 mod history;
 mod intents;
 mod layout;
+mod limps;
 mod notices;
 mod permits;
 mod records;
@@ -30,6 +31,7 @@ use holdfast_wire::peer::Gap;
 pub use follow::{News, Refusal};
 pub use history::{History, PendingLayerTask, Snapshot, SnapshotId};
 pub use intents::{Intent, Locked, Parcel, SAVED_IN, quorum, read_entry};
+pub use limps::{Evidence, Limp, Limper};
 pub use notices::{Notices, Scope, Window};
 pub use records::{
     Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,

@@ -1,4 +1,4 @@
-//! What operators have said about drives, servers and racks.
+//! What operators have said about drives, servers and racks, and what managers have found.
 //!
 //! Invariant: it is all one record, so each notice is judged against all the others in one swap.
 
@@ -8,7 +8,7 @@ use std::time::Duration;
 use holdfast_block::DriveId;
 use serde::{Deserialize, Serialize};
 
-use super::Mirror;
+use super::{Limp, Limper, Mirror};
 use crate::api::{Duty, Place, PlaceKind};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,7 @@ pub struct Notices {
     /// By id, so that a server's or a rack's name can be used again.
     pub removed: BTreeSet<DriveId>,
     pub balancer_paused: bool,
+    pub limps: BTreeMap<Limper, Limp>,
 }
 
 /// A server or rack includes drives that join it later.
@@ -74,6 +75,8 @@ impl Mirror {
             Duty::Maintenance
         } else if self.is_leaving(drive) {
             Duty::Draining
+        } else if self.is_limping(drive) {
+            Duty::Limping
         } else {
             Duty::InService
         }

@@ -6,6 +6,7 @@ mod catalogs;
 mod etcd;
 mod founding;
 mod intents;
+mod limps;
 mod loss;
 mod map;
 mod map_rebuild;

@@ -72,6 +72,7 @@ impl Fixture {
             post: Post::new(shard),
             links: Default::default(),
             crowd: Default::default(),
+            timings: Default::default(),
             receipts: PermitKey::new([7; 32]).for_saved_receipts(),
             rare: RarePaths::new(),
             last_nonce: 0,

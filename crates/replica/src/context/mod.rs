@@ -14,6 +14,7 @@ mod post;
 mod rare;
 mod room;
 mod stand_ins;
+mod timings;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -35,6 +36,7 @@ pub use post::Post;
 pub use rare::{Rare, RarePaths};
 pub use room::Reservations;
 pub use stand_ins::StandIns;
+pub use timings::{Measurement, Timings};
 
 use crate::config::Timing;
 
@@ -45,6 +47,7 @@ pub struct Shared {
     pub post: Post,
     pub links: Links,
     pub crowd: Crowd,
+    pub timings: Timings,
     pub receipts: ReceiptKey,
     pub rare: RarePaths,
     pub last_nonce: u64,

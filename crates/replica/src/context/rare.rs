@@ -33,6 +33,7 @@ rare_paths! {
     ServedReadsAlone "lone survivor served reads",
     StalledForVotes "stalled for votes",
     JoinerDismissed "joiner dismissed",
+    ProbationInterrupted "copy on probation dismissed",
     JoinerCounted "joiner counted",
     PrimaryHandedBack "primary handed back",
     PrimaryMovedForGateway "primary moved for a gateway",

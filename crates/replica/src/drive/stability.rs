@@ -7,6 +7,8 @@ use holdfast_block::Time;
 
 use crate::config::Timing;
 
+/// The first rest, of 3.6 s, gives managers time to find out whether the drive limps.
+const SKIPPED_DOUBLINGS: u32 = 2;
 const MAX_DOUBLINGS: u32 = 5;
 
 #[derive(Default)]
@@ -29,7 +31,9 @@ impl Stability {
         }
         match self.strikes {
             0 => now,
-            strikes => now + timing.silence * (1 << strikes.min(MAX_DOUBLINGS)),
+            strikes => {
+                now + timing.silence * (1 << (strikes + SKIPPED_DOUBLINGS).min(MAX_DOUBLINGS))
+            }
         }
     }
 }

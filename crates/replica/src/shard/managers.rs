@@ -6,7 +6,7 @@
 use std::mem::take;
 
 use holdfast_block::Time;
-use holdfast_map::{Endpoint, ManagerId};
+use holdfast_map::{Endpoint, ManagerId, RackId};
 use holdfast_wire::Message;
 use holdfast_wire::control::{Report, ToManager};
 use holdfast_wire::notice::Notice;
@@ -66,10 +66,13 @@ impl Managers {
         self.reported.is_none_or(|reported| shared.now - reported >= every)
     }
 
-    pub fn report(&mut self, shared: &mut Shared, report: Report) {
+    pub fn report(&mut self, shared: &mut Shared, rack: RackId, report: Report) {
         (self.reported, shared.post.has_news) = (Some(shared.now), false);
         self.ping(shared);
         self.to_all(shared, &Message::ToManager(ToManager::Report(report)));
+        if let Some(lateness) = shared.timings.take_report(rack) {
+            self.to_all(shared, &Message::ToManager(ToManager::Lateness(lateness)));
+        }
     }
 
     /// Sends what the copies have asked for to the managers that answered most recently.

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use holdfast_block::{DriveId, Time};
 use holdfast_drive::{Completion, Request};
-use holdfast_map::{Endpoint, ShardId};
+use holdfast_map::{Endpoint, RackId, ShardId};
 use holdfast_plant::planted;
 use holdfast_store::Store;
 use holdfast_wire::control::{FromManager, Report};
@@ -49,6 +49,7 @@ impl Shard {
             receipts: config.permits.for_saved_receipts(),
             rare: RarePaths::new(),
             crowd: Default::default(),
+            timings: Default::default(),
             last_nonce: config.entropy,
         };
         let managers = Managers::new(&config.managers, config.entropy);
@@ -168,7 +169,7 @@ impl Shard {
         self.tick_at = shared.now + shared.timing.heartbeat;
         if self.managers.is_report_due(shared) {
             let report = self.report();
-            self.managers.report(&mut self.shared, report);
+            self.managers.report(&mut self.shared, RackId::named(&self.config.rack), report);
         }
         if is_busy {
             self.tick_soon();

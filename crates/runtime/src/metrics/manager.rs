@@ -1,9 +1,10 @@
 //! A manager's metrics. Invariant: they describe the whole cluster, so every manager gives the same.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use holdfast_manager::api::{
-    DriveCondition, DriveStatus, EtcdDatabase, PeerStatus, Rebuild, Severity, Status,
+    DriveCondition, DriveStatus, EtcdDatabase, LimpStatus, PeerStatus, Rebuild, Severity, Status,
 };
 
 use super::Figures;
@@ -49,6 +50,7 @@ impl Figures for ManagerFigures {
         }
 
         describe_control_plane(status, page);
+        describe_limps(status, page);
 
         let mut count_by = |name, help, label, rows: &[(&str, usize)]| {
             let row = |&(value, count): &(&str, usize)| (vec![(label, value.into())], count as u64);
@@ -83,6 +85,24 @@ impl Figures for ManagerFigures {
             [("critical", problems(Severity::Critical)), ("warning", problems(Severity::Warning))];
         count_by("problems", "What `holdfast status` lists", "severity", &severities);
     }
+}
+
+fn describe_limps(status: &Status, page: &mut Page) {
+    let row = |limp: &LimpStatus| {
+        let action = serde_json::to_value(limp.action).expect("it is a word");
+        let labels = vec![
+            ("kind", limp.kind.to_string()),
+            ("name", limp.name.clone()),
+            ("late_by", format!("{} ms", limp.late_by_ms)),
+            ("action", action.as_str().unwrap_or_default().to_owned()),
+        ];
+        (labels, limp.per_mille.into())
+    };
+    let servers: BTreeSet<_> = status.drives.iter().map(|drive| &drive.server).collect();
+    let sound = servers.into_iter().filter(|&name| status.limps.iter().all(|it| it.name != *name));
+    let sound = sound.map(|name| (vec![("kind", "server".into()), ("name", name.clone())], 0));
+    let help = "The writes in a thousand that it held up, if it has been found to limp";
+    page.gauges("limp_per_mille", help, status.limps.iter().map(row).chain(sound));
 }
 
 fn describe_control_plane(status: &Status, page: &mut Page) {

@@ -8,7 +8,7 @@
 
 mod fencing;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{DriveId, Epoch, Extent, GroupId, Version, VolumeId};
 use holdfast_map::GroupRecord;
@@ -28,6 +28,7 @@ const EVENTS_PER_BLOCK: u64 = 12;
 pub struct Auditor {
     /// The newest that any manager has seen.
     records: BTreeMap<GroupId, GroupRecord>,
+    member_changes: BTreeMap<GroupId, u32>,
     slots: BTreeMap<DriveId, usize>,
     /// Writes of data that are not yet reported durable, with their numbers.
     sent: FxHashMap<StreamId, VecDeque<(u64, Data)>>,
@@ -79,9 +80,24 @@ impl Auditor {
     pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>) {
         for record in groups {
             if self.records.get(&record.id).is_none_or(|known| known.config < record.config) {
-                self.records.insert(record.id, record.clone());
+                let known = self.records.insert(record.id, record.clone());
+                let counted = |it: &GroupRecord| it.counted().collect::<BTreeSet<_>>();
+                if known.is_some_and(|known| {
+                    known.moving.is_none() && counted(&known) != counted(record)
+                }) {
+                    *self.member_changes.entry(record.id).or_default() += 1;
+                }
             }
         }
+    }
+
+    /// How often the group that has changed most has changed whom it counts, other than for a move.
+    pub fn most_member_changes(&self) -> u32 {
+        self.member_changes.values().copied().max().unwrap_or(0)
+    }
+
+    pub fn forget_member_changes(&mut self) {
+        self.member_changes.clear();
     }
 
     pub fn has_seen_a_move_under_way(&self) -> bool {

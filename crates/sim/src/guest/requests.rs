@@ -174,6 +174,11 @@ impl World<'_> {
             result.as_ref().map(drop)
         );
         disk.longest_wait = disk.longest_wait.max(self.now - at);
+        if let (Request::Flush | Request::Write { fua: true, .. }, Some(waits)) =
+            (request, &mut self.commit_waits)
+        {
+            waits.push(self.now - at);
+        }
         match result {
             Ok(Answer::Data(data)) => disk.history.returned(elapsed, op, &data),
             Ok(_) => {

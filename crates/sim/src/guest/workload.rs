@@ -80,6 +80,21 @@ impl Workload {
         }
     }
 
+    /// Short writes to every group of the volume, half of which must be durable at once.
+    pub fn database() -> Self {
+        Self {
+            depth: 32,
+            connections: 1,
+            data_depth: None,
+            regions: 7,
+            region_blocks: 32,
+            longest_blocks: 2,
+            mix: [(Kind::Write, 10), (Kind::Read, 2), (Kind::Zero, 0), (Kind::Flush, 2)],
+            fua: 0.5,
+            unaligned: 0.0,
+        }
+    }
+
     /// A queue depth of 128 on each connection, most of it flushes.
     pub fn flushing(dice: &mut Dice) -> Self {
         let connections = dice.within(3..=4);

@@ -11,6 +11,7 @@ mod dangers;
 mod disaster;
 mod discards;
 mod garbling;
+mod limps;
 mod measures;
 mod migrations;
 mod operator;
@@ -56,6 +57,8 @@ impl World<'_> {
             Profile::Disaster | Profile::Loss => self.disaster(),
             Profile::Stall => self.measure_stalls(),
             Profile::Busy => self.overload(),
+            Profile::Limp => self.limp(),
+            Profile::Endurance => self.endure(),
             Profile::Snapshots => self.snapshot_storms(),
             Profile::Flushes => self.cut_under_load(Danger::FlushStorm),
             Profile::Compaction => self.cut_under_load(Danger::Compaction),
@@ -85,6 +88,7 @@ impl World<'_> {
             let workload = match self.scenario.profile {
                 Profile::Busy => Workload::bulk(&mut self.dice, 1024),
                 Profile::Witness => self.workload_for_witnesses(),
+                Profile::Limp | Profile::Endurance => Workload::database(),
                 Profile::Flushes => Workload::flushing(&mut self.dice),
                 Profile::Compaction => Workload::scattered(&mut self.dice, 768),
                 Profile::Rebuild => Workload::scattered(&mut self.dice, 192),

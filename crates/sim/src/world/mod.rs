@@ -24,9 +24,10 @@ use crate::guest::{Archive, Disk};
 use crate::nemesis::{Nemesis, Undo};
 use crate::scenario::Scenario;
 use crate::trace::trace;
-use crate::{Failure, Tally, Trace};
+use crate::{Failure, Profile, Tally, Trace};
 pub use agenda::Agenda;
 pub use etcd::{Contents, Fork};
+pub use limps::{Limp, Pauses};
 pub use machine::{Machine, MachineId, Role, Slot};
 pub use network::Wall;
 pub use process::{Core, Input, Pid, Process};
@@ -57,6 +58,8 @@ pub struct World<'a> {
     pub network: network::Network,
     pub etcd: etcd::Etcd,
     pub disks: Vec<Disk>,
+    /// Of flushes and FUA writes, while a story is measuring them.
+    pub commit_waits: Option<Vec<Duration>>,
     pub archive: Archive,
     pub nemesis: Nemesis,
     pub auditor: Auditor,
@@ -89,6 +92,7 @@ impl<'a> World<'a> {
             network: Default::default(),
             etcd: Default::default(),
             disks: Vec::new(),
+            commit_waits: None,
             archive: Archive::default(),
             nemesis: Nemesis::default(),
             auditor: Auditor::default(),
@@ -170,7 +174,7 @@ impl<'a> World<'a> {
             Event::Pace => self.pace_guests(),
             Event::Undo(undo) => self.undo(undo),
         }
-        if self.events == MAX_EVENTS {
+        if self.events == MAX_EVENTS && self.scenario.profile != Profile::Endurance {
             self.fail("the run does not end", format!("{MAX_EVENTS} events"));
         }
     }

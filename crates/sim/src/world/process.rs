@@ -146,6 +146,7 @@ impl World<'_> {
                 let config = holdfast_manager::Config {
                     rebuild_grace: scenario.timers.rebuild_grace,
                     urgent_grace: usual.urgent_grace.min(scenario.timers.rebuild_grace),
+                    probation: scenario.timers.probation,
                     settle: millis(200),
                     balance_after: scenario.timers.balance_after,
                     groups_per_drive: topology.groups_per_drive,

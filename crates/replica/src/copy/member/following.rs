@@ -75,6 +75,7 @@ struct Unflushed {
     ticket: Ticket,
     sequence: u64,
     credits_used: u64,
+    applied: Time,
 }
 
 impl History {
@@ -276,7 +277,8 @@ impl Following {
             cx.submit(change, Some(version))?
         };
         self.position.held = sequence;
-        self.unflushed.push_back(Unflushed { ticket, sequence, credits_used: self.credits.used });
+        let (credits_used, applied) = (self.credits.used, cx.now());
+        self.unflushed.push_back(Unflushed { ticket, sequence, credits_used, applied });
         cx.local.pace.note_guest(cx.shared.now);
         Ok(())
     }
@@ -354,6 +356,7 @@ impl Following {
         {
             (self.stage, self.ack_due) = (Stage::Ready, true);
         }
+        let oldest_applied = self.unflushed.front().map_or(cx.now(), |oldest| oldest.applied);
         let is_flushed = |next: &mut Unflushed| {
             cx.is_durable(next.ticket) || planted("follower-acks-without-flush")
         };
@@ -366,7 +369,7 @@ impl Following {
             self.repair(cx, damage)?;
         }
         if self.ack_due {
-            self.send_ack(cx);
+            self.send_ack(cx, cx.now() - oldest_applied);
         }
         Ok(())
     }
@@ -438,7 +441,7 @@ impl Following {
         self.ack_due |= with_room(cx, self.ack) != self.ack || (is_short && self.credits.renew(cx));
     }
 
-    fn send_ack(&mut self, cx: &mut Context) {
+    fn send_ack(&mut self, cx: &mut Context, drive_time: Duration) {
         assert!(self.ack.durable <= self.position.held, "only what is held can be durable");
         assert!(self.ack.held <= self.position.held, "an ack takes nothing back");
         self.credits.renew(cx);
@@ -446,6 +449,7 @@ impl Following {
             serial: self.ack.serial + 1,
             ready: self.is_ready(),
             held: self.position.held,
+            drive_micros: drive_time.as_micros().try_into().unwrap_or(u32::MAX),
             credits: self.credits.granted,
             ..with_room(cx, self.ack)
         };

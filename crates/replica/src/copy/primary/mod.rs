@@ -3,6 +3,7 @@
 //! Invariant: all that is known of an epoch is dropped when it ends, and it ends whenever a counted
 //! copy may have restarted or missed a message.
 
+mod backlog;
 mod cataloguer;
 mod fences;
 mod layer_merge;
@@ -14,6 +15,7 @@ mod progress;
 mod reads;
 mod roster;
 mod sequencer;
+mod stopwatch;
 mod streams;
 
 use std::collections::BTreeMap;
@@ -163,9 +165,7 @@ impl Primary {
     pub fn handle_ack(&mut self, cx: &mut Context, from: DriveId, incarnation: u64, ack: Ack) {
         match &mut self.phase {
             Phase::Peering(peering) => peering.handle_ack(cx.now(), from, incarnation, ack),
-            Phase::Serving(serving) => {
-                serving.sequencer.handle_ack(cx.now(), from, incarnation, ack)
-            }
+            Phase::Serving(serving) => serving.sequencer.handle_ack(cx, from, incarnation, ack),
         }
     }
 

@@ -3,11 +3,13 @@
 //! Invariant: everything here comes from acks under one incarnation, so it can never describe an
 //! earlier life of the copy.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, Time, Version};
-use holdfast_wire::peer::{Ack, AppendHeader, Body, Follow, Order};
+use holdfast_wire::peer::{Ack, AppendHeader, Body, Follow, Operation, Order};
 
+use super::backlog::Backlog;
 use crate::context::Context;
 
 pub struct FollowerProgress {
@@ -15,6 +17,10 @@ pub struct FollowerProgress {
     pub incarnation: u64,
     /// Writes wait for it: it is a counted copy or a witness.
     pub is_awaited: bool,
+    /// Only a copy on probation has one. Writes do not even wait for its credits.
+    pub backlog: Option<Backlog>,
+    /// The first operation that the stopwatch times on it. One that is catching up is not timed.
+    pub timed_from: Option<u64>,
     pub ack: Ack,
     /// Of the credits.
     pub spent: u64,
@@ -36,10 +42,14 @@ impl FollowerProgress {
         incarnation: u64,
         follow: Follow,
     ) -> Self {
+        let is_awaited = cx.route.record.awaits(drive);
+        let is_on_probation = !is_awaited && cx.route.record.on_probation == Some(drive);
         let progress = Self {
             drive,
             incarnation,
-            is_awaited: cx.route.record.awaits(drive),
+            is_awaited,
+            backlog: is_on_probation.then(Backlog::default),
+            timed_from: None,
             ack: Ack { held: follow.after, durable: follow.after, ..Ack::default() },
             spent: 0,
             wanted: 0,
@@ -56,7 +66,61 @@ impl FollowerProgress {
     }
 
     pub fn confirm(&self, cx: &mut Context, epoch: Epoch, header: AppendHeader) {
+        let header = self.backlog.as_ref().and_then(Backlog::header_before).unwrap_or(header);
         self.order(cx, epoch, Order::Confirm { header, wanted: self.wanted, spent: self.spent });
+    }
+
+    /// Asks for this many more credits than have been spent, unless it has been asked already.
+    pub fn ask_for_room(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        header: AppendHeader,
+        blocks: u64,
+    ) {
+        if self.wanted <= self.ack.credits {
+            self.wanted = self.spent.saturating_add(blocks);
+            self.confirm(cx, epoch, header);
+        }
+    }
+
+    pub fn append(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        (header, operation): (AppendHeader, Operation),
+        report_held: bool,
+    ) {
+        let blocks = operation.data_blocks();
+        assert!(self.has_room_for(blocks), "a write was sent to a copy that has no room for it");
+        self.spent += blocks;
+        if self.ack.durable + 1 == header.sequence {
+            self.quiet_since = cx.now();
+        }
+        let report_held = report_held && self.is_awaited;
+        self.order(cx, epoch, Order::Append { header, operation, report_held });
+    }
+
+    /// Sends as much of the backlog as there are credits for, and asks for the rest.
+    pub fn drain_backlog(&mut self, cx: &mut Context, epoch: Epoch) {
+        while let Some(backlog) = &self.backlog
+            && let Some((blocks, header)) = backlog.next_blocks().zip(backlog.header_before())
+        {
+            if !self.has_room_for(blocks) {
+                return self.ask_for_room(cx, epoch, header, blocks);
+            }
+            let next = self.backlog.as_mut().and_then(Backlog::pop).expect("it has a next");
+            self.append(cx, epoch, next, false);
+        }
+    }
+
+    /// The operations up to `last` that are being timed on it.
+    pub fn timed_until(&self, last: u64) -> RangeInclusive<u64> {
+        self.timed_from.unwrap_or(last + 1).max(self.ack.durable + 1)..=last
+    }
+
+    pub fn drive_time(&self) -> Duration {
+        Duration::from_micros(self.ack.drive_micros.into())
     }
 
     pub fn is(&self, drive: DriveId, incarnation: u64) -> bool {

@@ -13,9 +13,10 @@ use holdfast_plant::planted;
 use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::Follow;
 
+use super::backlog::Backlog;
 use super::progress::FollowerProgress;
 use super::sequencer::Sequencer;
-use crate::context::{Context, Rare};
+use crate::context::{Context, Measurement, Rare};
 use crate::copy::config_proposal::ConfigProposal;
 use crate::copy::prepare_round::{self, Answer, PrepareRound, Question};
 
@@ -23,6 +24,8 @@ use crate::copy::prepare_round::{self, Answer, PrepareRound, Question};
 const SLOW_FACTOR: u32 = 4;
 /// Bounds the operations without data that can queue at an uncounted copy.
 const MAX_JOINER_LAG: u64 = 8192;
+/// Of the wait before a copy on probation is invited again.
+const MOST_DOUBLINGS: u32 = 5;
 
 pub struct Roster {
     joiners: BTreeMap<DriveId, Joiner>,
@@ -42,13 +45,30 @@ struct Joiner {
     has_passed: bool,
     /// What it was told when it began to follow.
     may_use_headroom: bool,
+    /// Counted only while it is on probation.
+    dismissals: u32,
+    /// An operation that it has yet to make durable, and when that was the latest.
+    owes: Option<(u64, Time)>,
+}
+
+impl Joiner {
+    /// How long it has been behind with its writes, at least.
+    fn lag(&mut self, now: Time, progress: &FollowerProgress, last: u64) -> Duration {
+        self.owes.take_if(|&mut (sequence, _)| progress.ack.durable >= sequence);
+        if progress.ack.durable < last {
+            self.owes.get_or_insert((last, now));
+        }
+        self.owes.map_or(Duration::ZERO, |(_, since)| now - since)
+    }
 }
 
 impl Roster {
     pub fn new(cx: &Context) -> Self {
         let record = &cx.route.record;
         let uncounted = record.members.iter().filter(|it| it.counted_since.is_none());
-        let wanted = uncounted.filter(|member| !record.excused.contains(&member.drive));
+        let is_wanted =
+            |drive| !record.excused.contains(&drive) || record.on_probation == Some(drive);
+        let wanted = uncounted.filter(|member| is_wanted(member.drive));
         let joiners = wanted.map(|member| (member.drive, Joiner::default())).collect();
         Self {
             joiners,
@@ -105,13 +125,17 @@ impl Roster {
 
     /// Stops sending to an uncounted copy. It is invited again later, and keeps what it has pulled.
     pub fn dismiss(&mut self, cx: &mut Context, sequencer: &mut Sequencer, drive: DriveId) {
-        if let Some(joiner) = self.joiners.get_mut(&drive)
-            && let Some(progress) =
-                sequencer.followers.iter().position(|it| it.drive == drive && !it.is_awaited)
-        {
+        let Some(joiner) = self.joiners.get_mut(&drive) else { return };
+        if sequencer.dismiss(drive) {
             cx.count(Rare::JoinerDismissed);
-            sequencer.followers.remove(progress);
-            *joiner = Joiner { invite_at: cx.now() + cx.timing().silence, ..Joiner::default() };
+            let mut dismissals = 0;
+            // Each try may fill its thin link or its slow drive, which others may still need.
+            if cx.route.record.on_probation == Some(drive) {
+                cx.count(Rare::ProbationInterrupted);
+                dismissals = MOST_DOUBLINGS.min(joiner.dismissals + 1);
+            }
+            let invite_at = cx.now() + cx.timing().silence * (1 << dismissals);
+            *joiner = Joiner { invite_at, dismissals, ..Joiner::default() };
         }
     }
 
@@ -152,7 +176,8 @@ impl Roster {
     ) -> Option<(Vec<DriveId>, Rare)> {
         let record = &cx.route.record;
         let keeping: Vec<_> = record.counted().filter(|drive| !slow.contains(drive)).collect();
-        let joining = self.joiners.iter().filter(|(_, it)| it.has_passed).map(|(&drive, _)| drive);
+        let passed = self.joiners.iter().filter(|(_, it)| it.has_passed).map(|(&drive, _)| drive);
+        let joining = passed.filter(|&drive| record.on_probation != Some(drive));
         if keeping.len() < record.counted().count() && record.suffices(&keeping) {
             Some((keeping, Rare::SlowCopyDropped))
         } else if joining.clone().next().is_some() {
@@ -202,13 +227,23 @@ impl Roster {
             }
             return;
         };
-        if !progress.is_awaited && (progress.debt > tolerance || cx.suspects(drive)) {
+        let lag = joiner.lag(now, progress, sequencer.last);
+        let fails_probation = |it: &Backlog| it.has_overflowed() || lag > cx.timing().silence;
+        let is_hindrance = (!progress.is_awaited && progress.debt > tolerance)
+            || progress.backlog.as_ref().is_some_and(fails_probation);
+        if is_hindrance || lag > tolerance {
+            testify(cx, progress, lag.max(tolerance));
+        }
+        if is_hindrance || (!progress.is_awaited && cx.suspects(drive)) {
             return self.dismiss(cx, sequencer, drive);
         }
         // This drive has filled up too, so a copy that waits for headroom would wait for ever.
         let needs_new_terms = !joiner.may_use_headroom && cx.local.headroom() != Headroom::Enough;
         if needs_new_terms && !progress.is_awaited && !progress.ack.ready {
             return self.dismiss(cx, sequencer, drive);
+        }
+        if joiner.has_passed && progress.backlog.is_some() {
+            cx.shared.timings.note_keeping_up(cx.route.record.id);
         }
         if progress.ack.ready {
             match joiner.trial {
@@ -221,6 +256,20 @@ impl Roster {
                 }
             }
         }
+    }
+}
+
+/// Tells the managers of a copy that is so late that the stopwatch may never hear from it, or is
+/// not timing it yet. Each tick for which that lasts counts as one late operation.
+fn testify(cx: &mut Context, progress: &FollowerProgress, by: Duration) {
+    // A server that is prodded answers at once, however slow its drive. Until one of the two is
+    // plainly at fault, neither is blamed.
+    let is_unheard =
+        |echo| cx.now() - Time(echo) > cx.timing().heartbeat * 2 + progress.drive_time();
+    let drive_time = progress.drive_time();
+    if drive_time > by / 2 || progress.ack.echo.is_some_and(is_unheard) {
+        let measurement = Measurement { blocks: 0, took: by, drive_time, late_by: Some(by) };
+        cx.shared.timings.note(progress.drive, measurement);
     }
 }
 
@@ -255,7 +304,7 @@ fn tolerance(cx: &Context, others_took: Duration) -> Duration {
     (others_took * SLOW_FACTOR).max(cx.timing().retry())
 }
 
-fn charge_debts(cx: &Context, sequencer: &mut Sequencer, elapsed: Duration) {
+fn charge_debts(cx: &mut Context, sequencer: &mut Sequencer, elapsed: Duration) {
     let straggler = sequencer.straggler(cx.now());
     let slow = straggler.filter(|it| it.waited > tolerance(cx, it.others_took)).map(|it| it.drive);
     let last = sequencer.last;
@@ -264,6 +313,9 @@ fn charge_debts(cx: &Context, sequencer: &mut Sequencer, elapsed: Duration) {
         let is_hindrance = !progress.is_awaited
             && (progress.ack.credits < progress.wanted
                 || last - progress.ack.durable > MAX_JOINER_LAG);
+        if slow == Some(progress.drive) {
+            testify(cx, progress, cx.timing().retry());
+        }
         progress.debt = if is_hindrance || slow == Some(progress.drive) {
             progress.debt + elapsed
         } else {

@@ -1,7 +1,7 @@
 //! Numbering an epoch's operations, and knowing how far every counted copy has got with them.
 //!
-//! Invariant: an operation gets its number only when every follower has room for it, and it is
-//! held, or durable, only when it is so on every counted copy and every witness.
+//! Invariant: an operation gets its number only when every follower has room for it, but for one on
+//! probation. It is held, or durable, only when it is so on every counted copy and every witness.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,11 +10,12 @@ use holdfast_block::{DriveId, Epoch, LayerId, ObjectKey, Time, Version, VolumeId
 use holdfast_map::{MIN_COUNTED, MapVersion};
 use holdfast_plant::planted;
 use holdfast_store::Peek;
-use holdfast_wire::peer::{Ack, AppendHeader, Lineage, Operation, Order, Room};
+use holdfast_wire::peer::{Ack, AppendHeader, Lineage, Operation, Room};
 
 use super::manager_lease::ManagerLease;
 use super::peering::Activated;
 use super::progress::FollowerProgress;
+use super::stopwatch::Stopwatch;
 use crate::config::LEASE;
 use crate::context::Context;
 
@@ -37,6 +38,7 @@ pub struct Sequencer {
     twice_durable: u64,
     /// How long the latest operation took to become durable everywhere.
     pub latency: Duration,
+    stopwatch: Stopwatch,
     lease_asked: Option<Time>,
     /// As of the last `Append`.
     map_version: Option<MapVersion>,
@@ -85,6 +87,7 @@ impl Sequencer {
             in_flight: VecDeque::new(),
             twice_durable: 0,
             latency: Duration::ZERO,
+            stopwatch: Stopwatch::default(),
             lease_asked: None,
             map_version: None,
             manager_lease: None,
@@ -151,13 +154,15 @@ impl Sequencer {
     pub fn make_room(&mut self, cx: &mut Context, blocks: u64) -> bool {
         let header = self.header(cx);
         let mut fits = self.in_flight.len() < MAX_IN_FLIGHT && !self.is_read_only();
-        for progress in self.followers.iter_mut().filter(|progress| !progress.has_room_for(blocks))
-        {
-            fits = false;
-            if progress.wanted <= progress.ack.credits {
-                progress.wanted = progress.spent.saturating_add(blocks);
-                progress.confirm(cx, self.epoch, header);
+        let lacks_room = |it: &&mut FollowerProgress| {
+            if planted("probation-holds-the-group-back") {
+                return !it.has_room_for(blocks);
             }
+            it.backlog.is_none() && !it.has_room_for(blocks)
+        };
+        for progress in self.followers.iter_mut().filter(lacks_room) {
+            fits = false;
+            progress.ask_for_room(cx, self.epoch, header, blocks);
         }
         fits
     }
@@ -188,17 +193,18 @@ impl Sequencer {
         let report_held = matches!(origin, Origin::Write { report_held: true, .. });
         let operations = std::iter::repeat_n(operation, self.followers.len());
         for (progress, operation) in self.followers.iter_mut().zip(operations) {
-            assert!(
-                progress.has_room_for(blocks),
-                "a write was numbered without room on every copy"
-            );
-            progress.spent += blocks;
-            if progress.ack.durable + 1 == self.last {
-                progress.quiet_since = cx.now();
+            if progress.is_awaited || progress.ack.ready {
+                progress.timed_from.get_or_insert(self.last);
             }
-            let report_held = report_held && progress.is_awaited;
-            progress.order(cx, self.epoch, Order::Append { header, operation, report_held });
+            if let Some(backlog) = &mut progress.backlog {
+                backlog.push(header, operation);
+                progress.drain_backlog(cx, self.epoch);
+            } else {
+                progress.append(cx, self.epoch, (header, operation), report_held);
+            }
         }
+        let timed = self.followers.iter().filter(|progress| progress.timed_from.is_some());
+        self.stopwatch.start(cx.now(), blocks, timed.count());
         self.last
     }
 
@@ -218,16 +224,19 @@ impl Sequencer {
         }
     }
 
-    pub fn handle_ack(&mut self, now: Time, from: DriveId, incarnation: u64, ack: Ack) {
+    pub fn handle_ack(&mut self, cx: &mut Context, from: DriveId, incarnation: u64, ack: Ack) {
         let Some(progress) =
             self.followers.iter_mut().find(|progress| progress.is(from, incarnation))
         else {
             return;
         };
-        if ack.durable > ack.held || ack.held > self.last {
+        if ack.durable > ack.held || ack.held > self.last || ack.durable < progress.ack.durable {
             return;
         }
+        let (now, first_timed) = (cx.now(), *progress.timed_until(self.last).start());
         progress.handle_ack(now, ack);
+        self.stopwatch.stop(cx, first_timed..=progress.ack.durable, from, progress.drive_time());
+        progress.drain_backlog(cx, self.epoch);
         self.twice_durable = self.twice_durable.max(self.durable);
         while self.awaited().filter(|progress| progress.ack.durable > self.twice_durable).count()
             >= 2
@@ -236,6 +245,15 @@ impl Sequencer {
                 Some(now);
             self.twice_durable += 1;
         }
+    }
+
+    /// Stops sending to a copy that writes do not wait for. Says whether there was one.
+    pub fn dismiss(&mut self, drive: DriveId) -> bool {
+        let is_it =
+            |progress: &mut FollowerProgress| progress.drive == drive && !progress.is_awaited;
+        let Some(progress) = self.followers.extract_if(.., is_it).next() else { return false };
+        self.stopwatch.cancel(progress.timed_until(self.last));
+        true
     }
 
     /// The next operation that every counted copy has come to hold.

@@ -68,8 +68,9 @@ function showCapacity(status, up) {
 const fullness = (drive) => drive.used_bytes / Math.max(1, drive.capacity_bytes);
 
 function driveMark(drive) {
-  const condition = drive.full ? "full" : drive.condition;
-  const look = { up: "up", starting: "waiting", replaced: "waiting" }[condition] ?? "down";
+  const isLimping = drive.duty === "limping" && drive.condition === "up";
+  const condition = drive.full ? "full" : isLimping ? "limping" : drive.condition;
+  const look = { up: "up", limping: "waiting", starting: "waiting", replaced: "waiting" }[condition] ?? "down";
   const mark = element("i", `drive ${look}`);
   mark.style.setProperty("--fill", `${100 * fullness(drive)}%`);
   mark.title = `${drive.server}:${drive.slot} is ${condition}\n` +

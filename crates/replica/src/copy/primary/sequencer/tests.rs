@@ -1,5 +1,5 @@
 use holdfast_wire::catalog::{Entry, Subject};
-use holdfast_wire::peer::Body;
+use holdfast_wire::peer::{Body, Order};
 use holdfast_wire::stream::{ParentRelation, Write};
 
 use super::*;
@@ -27,6 +27,8 @@ impl Rig {
             drive,
             incarnation: 1,
             is_awaited: counted.contains(&drive),
+            backlog: None,
+            timed_from: None,
             ack: Ack { credits: 10, ..Ack::default() },
             spent: 0,
             wanted: 0,
@@ -51,7 +53,7 @@ impl Rig {
         let mut ack = self.follower(drive).ack;
         ack.serial += 1;
         change(&mut ack);
-        self.sequencer.handle_ack(self.it.shared.now, drive, 1, ack);
+        self.sequencer.handle_ack(&mut self.it.cx(), drive, 1, ack);
     }
 
     /// Returns whether that made one more operation held, and one more durable.
@@ -250,4 +252,65 @@ fn a_trim_waits_until_the_store_knows_what_lies_beneath_it() {
         heavy: false,
     };
     assert!(Need::of(&rig.it.cx(), &rig.sequencer, &trim).is_none());
+}
+
+fn ten_blocks() -> Operation {
+    let extent = holdfast_block::Extent { object: ObjectKey::default(), first: 0, count: 10 };
+    let key = holdfast_block::ChecksumKey::new(Default::default());
+    let data = vec![0; 10 * holdfast_block::BLOCK_BYTES].into();
+    Operation::Write { extent, payload: holdfast_block::Payload::checksummed(&key, extent, data) }
+}
+
+/// The sequence numbers in the orders that have been sent to the drive, and whether each is an append.
+fn orders_to(rig: &mut Rig, drive: DriveId) -> Vec<(u64, bool)> {
+    let sent = rig.it.sent().into_iter().filter(|(to, _)| *to == drive);
+    let describe = |(_, body)| match body {
+        Body::Order { order: Order::Append { header, .. }, .. } => (header.sequence, true),
+        Body::Order { order: Order::Confirm { header, .. }, .. } => (header.sequence, false),
+        other => panic!("{other:?}"),
+    };
+    sent.map(describe).collect()
+}
+
+#[test]
+fn a_copy_on_probation_gets_every_operation_in_order_but_holds_none_back() {
+    let mut rig = Rig::new(&[A, B]);
+    rig.follower(C).backlog = Some(Default::default());
+    [A, B].into_iter().for_each(|drive| rig.hear(drive, |ack| ack.credits = 10_000));
+    let write = |rig: &mut Rig| {
+        assert!(rig.sequencer.make_room(&mut rig.it.cx(), 10));
+        rig.sequencer.append(&mut rig.it.cx(), ten_blocks(), WRITE);
+    };
+    (0..3).for_each(|_| write(&mut rig));
+    rig.append();
+    assert_eq!(orders_to(&mut rig, C), [(1, true), (1, false)]);
+    rig.hear(C, |ack| ack.credits = 30);
+    assert_eq!(orders_to(&mut rig, C), [(2, true), (3, true), (4, true)]);
+
+    (0..200).for_each(|_| write(&mut rig));
+    assert!(rig.follower(C).backlog.as_ref().is_some_and(|it| it.has_overflowed()));
+    rig.hear(C, |ack| ack.credits = 10_000);
+    assert_eq!(orders_to(&mut rig, C), [(4, false)]);
+}
+
+#[test]
+fn only_the_last_copy_is_late_and_only_if_it_doubles_the_wait() {
+    let mut rig = Rig::new(&[A, B, C]);
+    // When the first two answer, how much later the third does, and how long its drive took.
+    for (sequence, (both, later, drive)) in (1..).zip([(1, 5, 0), (1, 9, 9), (30, 20, 50)]) {
+        rig.append();
+        rig.it.pass(Duration::from_millis(both));
+        [A, B].into_iter().for_each(|drive| _ = rig.ack(drive, sequence, sequence));
+        rig.it.pass(Duration::from_millis(later));
+        rig.hear(C, |ack| {
+            (ack.held, ack.durable, ack.drive_micros) = (sequence, sequence, drive * 1000)
+        });
+        assert!(rig.sequencer.next_durable(&rig.it.cx()).is_some());
+    }
+    let report = rig.it.shared.timings.take_report(holdfast_map::RackId(0)).unwrap();
+    for (drive, it) in report.drives {
+        let late =
+            if drive == C { ([1, 1, 1, 0, 0, 0], [1, 1, 0, 0, 0, 0]) } else { Default::default() };
+        assert_eq!((it.operations, (it.in_drive.late, it.on_the_way.late)), (3, late));
+    }
 }

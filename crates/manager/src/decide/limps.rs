@@ -1,0 +1,158 @@
+//! Takes what limps off the commit path, lets it back after its probation, or gives up on it.
+//!
+//! Invariant: at most one copy of a group is on probation, and only while two others in different
+//! racks are counted. In all, no more drives are out than the largest rack has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use holdfast_block::DriveId;
+use holdfast_map::GroupRecord;
+use holdfast_plant::planted;
+
+use crate::Config;
+use crate::fleet::View;
+use crate::limps::{Finding, WINDOW};
+use crate::mirror::{Edit, Limp, Limper, Mirror, Notices, Record};
+
+/// Each relapse makes the next probation this many times as long, up to a point.
+const RELAPSE_FACTOR: u32 = 2;
+const MOST_RELAPSES: u32 = 5;
+/// A path that is avoided carries nothing to judge it by, so it is left alone this many probations.
+const PATH_PROBATIONS: u32 = 30;
+/// The same goes for a drive whose copies have all been rebuilt elsewhere.
+const EMPTIED_FOR: Duration = Duration::from_secs(24 * 3600);
+const MOST_PATHS: usize = 256;
+
+/// Adds the newly convicted to the notices, and removes those that have served their probation.
+pub fn review_notices(view: View, config: &Config) -> Option<Edit> {
+    let (map, heard) = (view.map, &view.fleet.limps);
+    let mut limps = map.notices.limps.clone();
+    limps.retain(|&limper, _| !time_left(view, config, limper).is_zero());
+    let mut quota = None;
+    for &Finding { limper, evidence, .. } in heard.convicted() {
+        if !is_covered(map, &map.notices.limps, limper)
+            && !is_covered(map, &limps, limper)
+            && quota.get_or_insert_with(|| Quota::left(map, &limps)).take(map, limper)
+        {
+            let last = heard.probation(limper);
+            let relapses = last.map_or(0, |probation| probation.relapses.saturating_add(1));
+            limps.retain(|&noted, _| {
+                !limper.explains(map, noted) && !is_path_from(map, noted, limper)
+            });
+            limps.insert(limper, Limp { evidence, relapses });
+        }
+    }
+    (limps != map.notices.limps)
+        .then(|| map.put(Record::Notices(Notices { limps, ..map.notices.clone() })))
+}
+
+/// For how much longer it must do well before it is trusted again.
+pub fn time_left(view: View, config: &Config, limper: Limper) -> Duration {
+    let map = view.map;
+    let relapses = map.notices.limps.get(&limper).map_or(0, |limp| limp.relapses);
+    let usual = config.probation.saturating_mul(RELAPSE_FACTOR.pow(relapses.min(MOST_RELAPSES)));
+    let length = match limper {
+        Limper::Path { .. } => usual.saturating_mul(PATH_PROBATIONS),
+        _ if is_emptied(map, limper) => EMPTIED_FOR,
+        _ => usual,
+    };
+    let probation = view.fleet.limps.probation(limper).filter(|it| it.relapses == relapses);
+    length.saturating_sub(probation.map_or(Duration::ZERO, |it| view.now - it.clean_since))
+}
+
+pub fn is_emptied(map: &Mirror, limper: Limper) -> bool {
+    map.drives_of(limper).all(|drive| map.load(drive) == 0)
+}
+
+/// A drive or a path needs no notice of its own while its server has one.
+pub fn is_covered(map: &Mirror, limps: &BTreeMap<Limper, Limp>, limper: Limper) -> bool {
+    limps.keys().any(|noted| noted.explains(map, limper))
+}
+
+/// Until a limping server is found, the paths from its rack may get the blame.
+fn is_path_from(map: &Mirror, path: Limper, limper: Limper) -> bool {
+    let (Limper::Path { from, .. }, Limper::Server(_)) = (path, limper) else { return false };
+    map.drives_of(limper).any(|drive| map.rack_id(drive) == from)
+}
+
+/// How much more may be added to the notices. Drives without copies do not count.
+struct Quota {
+    out: BTreeSet<DriveId>,
+    most_drives: usize,
+    paths: usize,
+}
+
+impl Quota {
+    fn left(map: &Mirror, limps: &BTreeMap<Limper, Limp>) -> Self {
+        let is_used = |drive: &DriveId| map.load(*drive) > 0;
+        let mut racks = BTreeMap::<_, usize>::new();
+        for drive in map.drives.keys().copied().filter(is_used) {
+            *racks.entry(map.rack(drive)).or_default() += 1;
+        }
+        Self {
+            out: limps.keys().flat_map(|&it| map.drives_of(it)).filter(is_used).collect(),
+            most_drives: racks.into_values().max().unwrap_or(0),
+            paths: limps.keys().filter(|it| matches!(it, Limper::Path { .. })).count(),
+        }
+    }
+
+    /// Says whether there was room for it.
+    fn take(&mut self, map: &Mirror, limper: Limper) -> bool {
+        if planted("any-number-may-limp") {
+            return true;
+        }
+        if let Limper::Path { .. } = limper {
+            self.paths += 1;
+            return self.paths <= MOST_PATHS;
+        }
+        let is_new = |drive: &DriveId| map.load(*drive) > 0 && !self.out.contains(drive);
+        let drives: Vec<_> = map.drives_of(limper).filter(is_new).collect();
+        let fits = self.out.len() + drives.len() <= self.most_drives;
+        self.out.extend(drives.into_iter().filter(|_| fits));
+        fits
+    }
+}
+
+/// The member that the group should do without. Maintenance comes first, since it is soon over.
+pub fn on_probation(map: &Mirror, group: &GroupRecord) -> Option<DriveId> {
+    let members = || group.members.iter().map(|member| member.drive);
+    let can_be_spared = |drive| {
+        let others: Vec<_> = group.counted().filter(|&other| other != drive).collect();
+        group.member(drive).is_some()
+            && group.suffices(&others)
+            && !members().any(|drive| map.is_in_maintenance(drive))
+    };
+    let mut candidates = group.on_probation.into_iter().chain(members());
+    candidates.find(|&drive| map.is_limping(drive) && can_be_spared(drive))
+}
+
+/// Whether the group's copy on this drive has been out for so long that it is rebuilt elsewhere.
+pub fn is_given_up(view: View, config: &Config, group: &GroupRecord, drive: DriveId) -> bool {
+    let has_run_out = |limper| {
+        let notice = view.map.notices.limps.get(&limper);
+        let both = notice.zip(view.fleet.limps.probation(limper));
+        both.is_some_and(|(notice, probation)| {
+            notice.relapses == probation.relapses && view.now - probation.began >= grace(config)
+        })
+    };
+    group.on_probation == Some(drive)
+        && (view.map.is_leaving(drive) || view.map.limpers_over(drive).any(has_run_out))
+}
+
+/// As long as for a drive that is away, but long enough to pass a probation in.
+pub fn grace(config: &Config) -> Duration {
+    config.rebuild_grace.max(WINDOW.saturating_add(config.probation).saturating_mul(2))
+}
+
+/// Only the primary talks to the other copies, so a slow path between two of them costs nothing
+/// once the third leads. The primary hands over to the first member by itself.
+pub fn avoid_slow_paths(map: &Mirror, group: &mut GroupRecord) {
+    let is_clear = |drive| !map.leads_over_a_slow_path(group, drive);
+    if is_clear(group.members[0].drive) || !map.summary(group.id).is_regular {
+        return;
+    }
+    if let Some(position) = group.members.iter().position(|member| is_clear(member.drive)) {
+        group.members.swap(0, position);
+    }
+}

@@ -1,0 +1,104 @@
+//! What this manager has gathered about drives, servers and paths that work, but slowly.
+//!
+//! Invariant: this is evidence and time alone, and is lost with the process. What has been decided
+//! is in the map's notices, so a manager that restarts only makes a probation longer.
+
+mod evidence;
+mod series;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::{GroupId, Time};
+use holdfast_wire::lateness::LatenessReport;
+
+pub use self::evidence::Finding;
+use self::evidence::Pool;
+use crate::mirror::{Limper, Mirror};
+
+/// Evidence is weighed this often.
+const ROUND: Duration = Duration::from_secs(1);
+/// How long evidence is kept.
+pub const WINDOW: Duration = ROUND.saturating_mul(series::ROUNDS as u32);
+/// How long one report that a copy is keeping up holds good.
+const KEEPING_UP_FOR: Duration = Duration::from_secs(3);
+/// A probation goes on although one copy in this many is behind: a flood or a full drive can keep
+/// one back on a sound server.
+const ONE_BEHIND_IN: usize = 10;
+/// Whoever limps again within this time of a return has relapsed.
+const MEMORY: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct Limps {
+    pool: Pool,
+    round_ends: Time,
+    /// Of the last round, the gravest first.
+    findings: Vec<Finding>,
+    /// When each group's copy on probation was last said to be keeping up.
+    keeping_up: BTreeMap<GroupId, Time>,
+    /// For those in the notices, and those that have lately been.
+    probations: BTreeMap<Limper, Probation>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Probation {
+    /// When this manager first saw the notice, and when it last did.
+    pub began: Time,
+    last_seen: Time,
+    /// Since then it has kept up, and has been no later than its peers.
+    pub clean_since: Time,
+    pub relapses: u32,
+}
+
+impl Limps {
+    pub fn hear(&mut self, now: Time, map: &Mirror, report: &LatenessReport) {
+        self.pool.add(map, report);
+        let known = report.keeping_up.iter().filter(|id| map.groups.contains_key(id));
+        self.keeping_up.extend(known.map(|&id| (id, now)));
+    }
+
+    pub fn advance(&mut self, now: Time, map: &Mirror) {
+        if now < self.round_ends {
+            return;
+        }
+        self.round_ends = now + ROUND;
+        self.findings = self.pool.end_round();
+        self.keeping_up.retain(|_, at| now - *at < KEEPING_UP_FOR);
+        self.probations.retain(|_, probation| now - probation.last_seen < MEMORY);
+        for (&limper, notice) in &map.notices.limps {
+            let is_clean =
+                !self.findings.iter().any(|finding| limper.explains(map, finding.limper))
+                    && self.is_keeping_up(map, limper);
+            let relapses = notice.relapses;
+            let fresh = Probation { began: now, last_seen: now, clean_since: now, relapses };
+            let probation = self.probations.entry(limper).or_insert(fresh);
+            // Either it is a new notice, or this manager has not been watching.
+            if probation.relapses != relapses || now - probation.last_seen > WINDOW {
+                *probation = fresh;
+            }
+            probation.last_seen = now;
+            if !is_clean {
+                probation.clean_since = now;
+            }
+        }
+    }
+
+    fn is_keeping_up(&self, map: &Mirror, limper: Limper) -> bool {
+        let on_probation = |drive| {
+            map.groups_on(drive).filter(move |id| map.groups[id].on_probation == Some(drive))
+        };
+        let groups: Vec<_> = map.drives_of(limper).flat_map(on_probation).collect();
+        let behind = groups.iter().filter(|id| !self.keeping_up.contains_key(id)).count();
+        behind * ONE_BEHIND_IN <= groups.len()
+    }
+
+    /// Those that have been late for long enough to act on, the gravest first.
+    pub fn convicted(&self) -> impl Iterator<Item = &Finding> {
+        self.findings.iter().filter(|finding| finding.is_lasting)
+    }
+
+    /// The present probation, or else the last.
+    pub fn probation(&self, limper: Limper) -> Option<Probation> {
+        self.probations.get(&limper).copied()
+    }
+}

@@ -1,0 +1,197 @@
+//! Who is blamed for lateness, and what follows. The reports here are made up.
+
+use holdfast_manager::api::{Duty, LimpAction, LimpKind, Place, PlaceKind, Request};
+use holdfast_map::{Endpoint, GatewayId, LaneId, RackId};
+use holdfast_wire::control::ToManager;
+use holdfast_wire::lateness::{Lateness, LatenessReport, Stage};
+
+use crate::world::{GRACE_S, World, assert_says};
+
+const QUICK: Stage = Stage { took: [0; 6], late: [0; 6] };
+const PUNCTUAL: Lateness =
+    Lateness { operations: 100, blocks: 100, in_drive: QUICK, on_the_way: QUICK };
+/// A tenth of the writes are 8 ms late.
+const LATE: Stage = Stage { took: [10, 10, 10, 0, 0, 0], late: [10, 10, 10, 0, 0, 0] };
+const SLOW_DRIVE: Lateness = Lateness { in_drive: LATE, ..PUNCTUAL };
+const SLOW_WAY: Lateness = Lateness { on_the_way: LATE, ..PUNCTUAL };
+
+/// What the server numbered `from` finds of a bay of the server numbered `to`.
+type Timing<'a> = &'a dyn Fn(usize, usize, usize) -> Lateness;
+
+fn report(world: &World, from: usize, timing: Timing) -> ToManager {
+    let servers = world.servers.iter().enumerate();
+    let drives = servers.flat_map(|(to, server)| {
+        server.bays.iter().enumerate().map(move |(bay, it)| (it.drive, timing(from, to, bay)))
+    });
+    let on_probation = world.groups().into_iter().filter(|group| group.on_probation.is_some());
+    let keeping_up = on_probation.map(|group| group.id).filter(|_| !world.script.slow_catch_up);
+    ToManager::Lateness(LatenessReport {
+        rack: RackId::named(&world.servers[from].rack),
+        drives: drives.collect(),
+        keeping_up: keeping_up.collect(),
+    })
+}
+
+fn run(world: &mut World, seconds: u64, timing: Timing) {
+    for _ in 0..seconds {
+        for from in 0..world.servers.len() {
+            let (report, from) = (report(world, from, timing), world.servers[from].id);
+            (0..3).for_each(|manager| world.tell(manager, Endpoint::Shard(from), report.clone()));
+        }
+        world.run(1);
+    }
+}
+
+fn only_if(is_slow: bool, slow: Lateness) -> Lateness {
+    if is_slow { slow } else { PUNCTUAL }
+}
+
+/// Its link is bad, so it finds everyone late, and everyone finds it late.
+fn server0_limps(from: usize, to: usize, _: usize) -> Lateness {
+    only_if((from == 0) != (to == 0), SLOW_WAY)
+}
+
+fn all_well(_: usize, _: usize, _: usize) -> Lateness {
+    PUNCTUAL
+}
+
+fn blamed(world: &mut World) -> Vec<(LimpKind, String)> {
+    world.status(0).limps.into_iter().map(|limp| (limp.kind, limp.name)).collect()
+}
+
+fn copies_out(world: &World) -> usize {
+    world.groups().iter().map(|group| group.members.len() - group.counted().count()).sum()
+}
+
+#[test]
+fn a_server_with_a_bad_link_is_blamed_and_not_those_that_it_accuses() {
+    let mut world = World::healthy(3, 6, 2);
+    run(&mut world, 10, &server0_limps);
+    assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
+    assert_says(&world.status(0), "No write waits for it");
+    let drives: Vec<_> = world.servers[0].working().collect();
+    let groups = world.groups();
+    assert!(groups.iter().all(|it| drives.iter().all(|&drive| !it.awaits(drive))));
+    assert!(groups.iter().all(|it| drives.iter().all(|drive| !it.standbys.contains(drive))));
+}
+
+#[test]
+fn a_slow_drive_is_blamed_and_not_its_server() {
+    let mut world = World::healthy(3, 6, 2);
+    run(&mut world, 10, &|_, to, bay| only_if((to, bay) == (1, 1), SLOW_DRIVE));
+    assert_eq!(blamed(&mut world), [(LimpKind::Drive, "server1:slot1".into())]);
+    assert_eq!(copies_out(&world), world.load(world.servers[1].bays[1].drive));
+}
+
+#[test]
+fn what_one_rack_alone_says_moves_primaries_and_drops_nobody() {
+    let mut world = World::healthy(3, 6, 2);
+    run(&mut world, 10, &|from, to, _| only_if(from % 3 == 0 && to == 1, SLOW_WAY));
+    assert_eq!(blamed(&mut world), [(LimpKind::Path, "from rack rack0 to server server1".into())]);
+    assert_eq!(copies_out(&world), 0);
+    run(&mut world, 30, &all_well);
+    let server_of = |drive: holdfast_block::DriveId| drive.0 / 256;
+    for group in world.groups().iter().filter(|it| it.counted().any(|it| server_of(it) == 1)) {
+        assert_eq!(server_of(group.members[0].drive) % 3, 2, "{group:?}");
+    }
+}
+
+#[test]
+fn nobody_is_blamed_when_all_are_slow_or_one_is_busy_or_has_a_hiccup() {
+    let mut world = World::healthy(3, 6, 2);
+    let hiccup = Lateness { in_drive: Stage { took: [100; 6], late: [100; 6] }, ..PUNCTUAL };
+    let busy = Lateness { blocks: 10_000, ..SLOW_DRIVE };
+    let stretches: [(u64, Timing); 4] = [
+        (2, &|_, to, _| only_if(to == 0, hiccup)),
+        (15, &|_, _, _| Lateness { in_drive: LATE, ..SLOW_WAY }),
+        (15, &all_well),
+        (15, &|_, to, _| only_if(to == 0, busy)),
+    ];
+    for (seconds, timing) in stretches {
+        run(&mut world, seconds, timing);
+        assert_eq!(blamed(&mut world), []);
+    }
+}
+
+#[test]
+fn lateness_that_is_lost_in_everyones_tail_is_let_be() {
+    let mut world = World::healthy(3, 6, 2);
+    let noisy = Lateness { on_the_way: Stage { late: QUICK.late, ..LATE }, ..PUNCTUAL };
+    run(&mut world, 15, &|_, to, _| if to == 0 { SLOW_WAY } else { noisy });
+    assert_eq!(blamed(&mut world), []);
+}
+
+#[test]
+fn a_gateway_is_not_believed() {
+    let mut world = World::healthy(3, 6, 2);
+    let lane = Endpoint::Lane(LaneId { gateway: GatewayId::named("liar"), index: 0 });
+    for _ in 0..10 {
+        for from in 0..6 {
+            world.tell(0, lane, report(&world, from, &server0_limps));
+        }
+        world.run(1);
+    }
+    assert_eq!(blamed(&mut world), []);
+}
+
+#[test]
+fn at_most_one_copy_of_a_group_and_one_racks_worth_are_out() {
+    let mut world = World::healthy(12, 24, 1);
+    run(&mut world, 12, &|_, to, _| only_if(to < 3, SLOW_DRIVE));
+    let status = world.status(0);
+    assert_eq!(status.drives.iter().filter(|drive| drive.duty == Duty::Limping).count(), 2);
+    assert_eq!(status.limps.iter().filter(|it| it.action == LimpAction::StillCounted).count(), 1);
+    assert!(world.groups().iter().all(|group| group.counted().count() >= 2));
+}
+
+#[test]
+fn a_limping_copy_is_counted_again_when_its_group_needs_it() {
+    let mut world = World::healthy(3, 3, 1);
+    run(&mut world, 10, &server0_limps);
+    assert_eq!(copies_out(&world), 3);
+    let maintenance = holdfast_manager::api::Maintenance { seconds: 600, token: Some(1) };
+    let place = Place { kind: PlaceKind::Server, name: "server1".into() };
+    world.call(0, Request::StartMaintenance { place, maintenance }).unwrap();
+    run(&mut world, 5, &server0_limps);
+    assert_eq!(world.status(0).maintenance[0].groups_relying, 0);
+}
+
+#[test]
+fn a_probation_needs_the_copies_to_keep_up_and_is_longer_after_a_relapse() {
+    let mut world = World::healthy(3, 3, 1);
+    run(&mut world, 8, &server0_limps);
+    world.script.slow_catch_up = true;
+    run(&mut world, 40, &all_well);
+    world.script.slow_catch_up = false;
+    run(&mut world, 15, &all_well);
+    assert_eq!(copies_out(&world), 3);
+    run(&mut world, 10, &all_well);
+    assert!(world.status(0).healthy);
+
+    run(&mut world, 8, &server0_limps);
+    run(&mut world, 40, &all_well);
+    assert_eq!(copies_out(&world), 3);
+    run(&mut world, 15, &all_well);
+    assert!(world.status(0).healthy);
+}
+
+#[test]
+fn what_keeps_limping_is_rebuilt_elsewhere_and_stays_empty_until_it_is_let_back() {
+    let mut world = World::healthy(3, 6, 1);
+    run(&mut world, GRACE_S + 25, &server0_limps);
+    run(&mut world, 60, &all_well);
+    assert!(world.status(0).healthy);
+    assert_eq!(world.load(world.servers[0].bays[0].drive), 0);
+    assert_says(&world.status(0), "drain --cancel");
+    let place = Place { kind: PlaceKind::Server, name: "server0".into() };
+    world.call(0, Request::Undrain { place }).unwrap();
+    run(&mut world, 30, &all_well);
+    assert!(world.load(world.servers[0].bays[0].drive) > 0);
+}
+
+#[test]
+fn with_nowhere_else_to_go_a_limping_copy_stays_a_member() {
+    let mut world = World::healthy(3, 3, 2);
+    run(&mut world, GRACE_S + 25, &server0_limps);
+    assert_eq!(world.most_members(), 3);
+}

@@ -1,7 +1,7 @@
-//! Invariant: an [`Image`] never changes because a clone of it did, and blocks of zeros take no
+//! Invariant: an [`Image`] never changes because a clone of it did, and runs of zeros take no
 //! memory.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use holdfast_block::BLOCK_BYTES;
 use rustc_hash::FxHashMap;
@@ -10,19 +10,64 @@ pub(super) type BlockBytes = [u8; BLOCK_BYTES];
 
 static ZEROS: BlockBytes = [0; BLOCK_BYTES];
 const CHUNK_BLOCKS: u64 = 32;
+const PIECE_BYTES: usize = BLOCK_BYTES / u64::BITS as usize;
 
 /// One block's contents, shared between images.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct Page(Option<Arc<BlockBytes>>);
+pub struct Page(Option<Arc<Packed>>);
+
+/// A block without its runs of zeros. Most of what a simulated fleet writes is journal blocks that
+/// hold one short entry each.
+struct Packed {
+    /// A bit for each piece of the block that is not all zeros.
+    present: u64,
+    pieces: Box<[[u8; PIECE_BYTES]]>,
+    /// Made only if someone borrows the whole block.
+    unpacked: OnceLock<Box<BlockBytes>>,
+}
+
+impl PartialEq for Packed {
+    fn eq(&self, other: &Self) -> bool {
+        (self.present, &self.pieces) == (other.present, &other.pieces)
+    }
+}
+
+impl Eq for Packed {}
+
+fn positions(present: u64) -> impl Iterator<Item = usize> {
+    (0..u64::BITS as usize).filter(move |position| present >> position & 1 == 1)
+}
 
 impl Page {
     pub(super) fn new(bytes: &BlockBytes) -> Self {
-        let copy = || Arc::<[u8]>::from(&bytes[..]).try_into().expect("one block long");
-        Self((*bytes != ZEROS).then(copy))
+        let all = bytes.as_chunks::<PIECE_BYTES>().0;
+        let present =
+            all.iter().rfold(0, |bits, piece| bits << 1 | u64::from(*piece != [0; PIECE_BYTES]));
+        Self((present != 0).then(|| {
+            let mut pieces = Vec::with_capacity(present.count_ones() as usize);
+            pieces.extend(positions(present).map(|position| all[position]));
+            Arc::new(Packed { present, pieces: pieces.into(), unpacked: OnceLock::new() })
+        }))
+    }
+
+    pub(super) fn copy_to(&self, bytes: &mut BlockBytes) {
+        bytes.fill(0);
+        let (Some(packed), all) = (&self.0, bytes.as_chunks_mut().0) else { return };
+        positions(packed.present).zip(&packed.pieces).for_each(|(at, piece)| all[at] = *piece);
     }
 
     pub(super) fn bytes(&self) -> &BlockBytes {
-        self.0.as_deref().unwrap_or(&ZEROS)
+        let Some(packed) = &self.0 else { return &ZEROS };
+        let unpack = || {
+            let mut bytes = Box::new(ZEROS);
+            self.copy_to(&mut bytes);
+            bytes
+        };
+        packed
+            .pieces
+            .as_flattened()
+            .try_into()
+            .unwrap_or_else(|_| &**packed.unpacked.get_or_init(unpack))
     }
 }
 

@@ -30,7 +30,7 @@ impl Medium for Memory {
 
     fn read(&self, block: u64, bytes: &mut [u8]) -> io::Result<()> {
         for (block, bytes) in (block..).zip(bytes.as_chunks_mut::<BLOCK_BYTES>().0) {
-            bytes.copy_from_slice(self.image.block(block));
+            self.image.page(block).copy_to(bytes);
         }
         Ok(())
     }

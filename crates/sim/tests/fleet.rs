@@ -1,10 +1,14 @@
 //! The fleet's story, at a fiftieth of its size.
 
+use std::time::Duration;
+
 use holdfast_sim::{Costs, Fleet};
 
 #[test]
 fn a_fleet_is_quiet_when_idle_and_keeps_its_promises_through_cuts() {
-    let fleet = Fleet { racks: 5, servers: 15, drives: 4, gateways: 20, volumes: 800, seed: 0 };
+    let going_dark = Duration::from_secs(10);
+    let fleet =
+        Fleet { racks: 5, servers: 15, drives: 4, gateways: 20, volumes: 800, going_dark, seed: 0 };
     let mut stretches = Vec::new();
     let report = fleet.simulate(&mut |costs| stretches.push(costs.clone())).unwrap();
     assert!(report.lost_from_caches > 0);

@@ -1,5 +1,7 @@
 //! `holdfast simulate-fleet`. Invariant: it succeeds only if every promise and budget was kept.
 
+use std::time::Duration;
+
 use anyhow::{Error, Result, ensure};
 use clap::{Args, value_parser};
 use holdfast_sim::{Costs, Fleet, StaggeredCut};
@@ -17,6 +19,9 @@ pub struct SimulateFleet {
     gateways: usize,
     #[arg(long, default_value_t = 40_000)]
     volumes: usize,
+    /// How long the last cut takes from its first rack to its last.
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    going_dark: Duration,
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Print a line of JSON for each stretch of the run, and one for the outcome.
@@ -26,11 +31,19 @@ pub struct SimulateFleet {
 
 impl SimulateFleet {
     pub fn run(self) -> Result<()> {
-        let Self { racks, servers, drives_per_server: drives, gateways, volumes, seed, json } =
-            self;
+        let Self {
+            racks,
+            servers,
+            drives_per_server: drives,
+            gateways,
+            volumes,
+            going_dark,
+            seed,
+            json,
+        } = self;
         ensure!((3..=servers).contains(&racks), "give at least 3 racks, and a server for each");
         ensure!(gateways > 0 && volumes > 0, "give at least one gateway and one volume");
-        let fleet = Fleet { racks, servers, drives, gateways, volumes, seed };
+        let fleet = Fleet { racks, servers, drives, gateways, volumes, going_dark, seed };
         let mut tell = |costs: &Costs| match json {
             true => println!("{}", serde_json::json!(costs)),
             false => print_costs(costs, servers),
@@ -62,10 +75,12 @@ impl SimulateFleet {
 
 fn print_staggered_cut(cut: StaggeredCut) {
     println!(
-        "In the staggered cut {} groups dropped a copy, and {} drives never returned. That left {} \
-         of those groups with one counted copy. {} groups lost two drives, and {} wait for an \
-         operator, with {} volumes. All other guests were served {:.1} s after the power returned.",
+        "In the staggered cut {} groups dropped a copy, and {} began to rebuild from a single one. \
+         Then {} drives never returned, which left {} groups with one counted copy. {} groups lost \
+         two drives, and {} wait for an operator, with {} volumes. \
+         All other guests were served {:.1} s after the power returned.",
         cut.groups_degraded,
+        cut.groups_rebuilding_from_one_copy,
         cut.drives_lost,
         cut.groups_left_with_one_voter,
         cut.groups_that_lost_two_drives,
@@ -79,8 +94,11 @@ fn print_costs(costs: &Costs, servers: usize) {
     let Costs { name, seconds, longest_wait, connections, dials, .. } = costs;
     println!(
         "{name}: {seconds:.1} s; longest wait {longest_wait:.1?}; {dials} dials, {connections} \
-         connections; etcd {} transactions, {} bytes written, {} loaded",
-        costs.etcd_transactions, costs.etcd_written_bytes, costs.etcd_loaded_bytes
+         connections ({} of gateways); etcd {} transactions, {} bytes written, {} loaded",
+        costs.gateway_connections,
+        costs.etcd_transactions,
+        costs.etcd_written_bytes,
+        costs.etcd_loaded_bytes
     );
     let server_seconds = seconds * servers as f64;
     for (kind, count) in costs.kinds().into_iter().chain([("all", costs.total())]) {

@@ -41,6 +41,8 @@ pub struct Costs {
     pub dials: u64,
     /// At the end.
     pub connections: usize,
+    /// Those of them that have a gateway at one end.
+    pub gateway_connections: usize,
     pub longest_wait: Duration,
 }
 

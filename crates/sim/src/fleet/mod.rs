@@ -9,12 +9,13 @@ mod etcd;
 mod guests;
 mod network;
 mod staggered;
+mod step;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use holdfast_block::{GroupId, VolumeId};
+use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_checker::{Limits, Scope, Verdict, judge};
 use holdfast_manager::api::{Attach, NewVolume, Request, Response, Status};
 
@@ -38,6 +39,8 @@ pub struct Fleet {
     pub drives: u16,
     pub gateways: usize,
     pub volumes: usize,
+    /// From the first rack of the staggered cut to the last.
+    pub going_dark: Duration,
     pub seed: u64,
 }
 
@@ -145,8 +148,17 @@ impl Story<'_> {
         };
         let longest_wait = self.guests().map(wait).max().unwrap_or_default();
         let (seconds, connections) = ((now - began).as_secs_f64(), self.world.connections.len());
+        let is_gateways = |&&(_, higher): &&(Pid, Pid)| self.world.processes[higher].rack.is_none();
+        let gateway_connections = self.world.connections.keys().filter(is_gateways).count();
         let costs = std::mem::take(&mut self.world.costs);
-        (self.tell)(&Costs { name, seconds, connections, longest_wait, ..costs });
+        (self.tell)(&Costs {
+            name,
+            seconds,
+            connections,
+            gateway_connections,
+            longest_wait,
+            ..costs
+        });
         outcome.map(|()| longest_wait)
     }
 
@@ -159,7 +171,15 @@ impl Story<'_> {
     }
 
     fn until(&mut self, what: &str, done: impl Fn(&mut Self) -> bool) -> Result<(), String> {
-        let end = self.world.now + PATIENCE;
+        self.until_by(self.world.now + PATIENCE, what, done)
+    }
+
+    fn until_by(
+        &mut self,
+        end: Time,
+        what: &str,
+        done: impl Fn(&mut Self) -> bool,
+    ) -> Result<(), String> {
         while self.world.now < end {
             self.world.run_for(millis(100));
             if done(self) {

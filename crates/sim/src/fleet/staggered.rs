@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use holdfast_block::{DriveId, GroupId};
-use holdfast_map::GroupRecord;
+use holdfast_block::{DriveId, GroupId, Time};
+use holdfast_map::{COPIES, GroupRecord};
 use holdfast_replica::Bay;
 
 use super::guests::{Guest, Mood};
@@ -15,9 +15,9 @@ use super::world::{MANAGERS, Process};
 use super::{RESTART_BUDGET, Story};
 use crate::world::{Core, Pid};
 
-const GOING_DARK: Duration = Duration::from_secs(10);
 const DARK: Duration = Duration::from_millis(2500);
 const DRIVES_FOR_EACH_LOST: usize = 100;
+const MOST_DESCRIBED: usize = 10;
 
 #[derive(Clone, Copy, Debug, Default, serde::Serialize)]
 pub struct StaggeredCut {
@@ -26,6 +26,9 @@ pub struct StaggeredCut {
     pub groups_degraded: usize,
     /// Those of them that then lost a counted copy, and so could not serve without a second.
     pub groups_left_with_one_voter: usize,
+    /// Groups that were down to one copy and were given a new member. Here it is filled at once,
+    /// but at real size the survivor would still be the only whole copy when its own power went.
+    pub groups_rebuilding_from_one_copy: usize,
     pub groups_that_lost_two_drives: usize,
     pub groups_waiting: usize,
     pub volumes_waiting: usize,
@@ -44,12 +47,14 @@ impl Story<'_> {
         let (lost_pids, lost) = self.draw_lost_drives(drives, &records);
         let counts_a_lost = |it: &&GroupRecord| it.counted().any(|drive| lost.contains(&drive));
         let degraded = || records.iter().filter(|it| it.counted().count() < it.members.len());
+        let has_new_member = |it: &&GroupRecord| it.members.len() > COPIES;
         let may_wait: BTreeSet<_> =
             records.iter().filter(|it| drives_lost(it, &lost) >= 2).map(|it| it.id).collect();
         let mut outcome = StaggeredCut {
             drives_lost: lost.len(),
             groups_degraded: degraded().count(),
             groups_left_with_one_voter: degraded().filter(counts_a_lost).count(),
+            groups_rebuilding_from_one_copy: records.iter().filter(has_new_member).count(),
             groups_that_lost_two_drives: may_wait.len(),
             ..StaggeredCut::default()
         };
@@ -57,25 +62,75 @@ impl Story<'_> {
         self.stretch("its return without some drives", |story| {
             let returned = story.world.now;
             story.power_on_all_but(&lost_pids);
-            story.until_all_outside(&may_wait, |guest| guest.flushed > returned)?;
-            outcome.restart_s = (story.world.now - returned).as_secs_f64();
-            story.set_mood(Mood::ReadingBack);
-            story.until_all_outside(&may_wait, Guest::has_read_all_back)?;
-            story.until("only groups that lost two drives wait", |story| {
-                story.world.run_for(Duration::from_millis(900));
-                let status = story.status();
-                status.groups.not_serving <= may_wait.len()
-                    && status.stalled_groups.iter().all(|group| may_wait.contains(group))
-            })
+            let served = story.until_served_again(returned, &may_wait);
+            outcome.restart_s = served
+                .map_err(|error| error + &story.describe_waiting(&may_wait, &records, &lost))?
+                .as_secs_f64();
+            Ok(())
         })?;
-        if outcome.restart_s > RESTART_BUDGET.as_secs_f64() {
-            return Err(format!("guests waited {:.1} s after a staggered cut", outcome.restart_s));
-        }
         let waiting: BTreeSet<_> = self.status().stalled_groups.into_iter().collect();
         outcome.groups_waiting = waiting.len();
         let waits = |groups: &&Vec<GroupId>| groups.iter().any(|group| waiting.contains(group));
         outcome.volumes_waiting = self.groups_of.values().filter(waits).count();
         Ok(outcome)
+    }
+
+    /// Returns how long it took until each guest that has no part in `may_wait` had a flush answered.
+    fn until_served_again(
+        &mut self,
+        returned: Time,
+        may_wait: &BTreeSet<GroupId>,
+    ) -> Result<Duration, String> {
+        let mut excused = self.groups_of.clone();
+        excused.retain(|_, its| its.iter().any(|group| may_wait.contains(group)));
+        let all_are = |story: &mut Self, is_done: &dyn Fn(&Guest) -> bool| {
+            story.guests().all(|guest| excused.contains_key(&guest.volume) || is_done(guest))
+        };
+        let end = returned + RESTART_BUDGET;
+        self.until_by(end, "guests whose groups lost at most one drive are served", |story| {
+            all_are(story, &|guest| guest.flushed > returned)
+        })?;
+        let restart = self.world.now - returned;
+        self.set_mood(Mood::ReadingBack);
+        self.until("those guests have read all back", |it| all_are(it, &Guest::has_read_all_back))?;
+        self.until("only groups that lost two drives wait", |story| {
+            story.world.run_for(Duration::from_millis(900));
+            let status = story.status();
+            status.groups.not_serving <= may_wait.len()
+                && status.stalled_groups.iter().all(|group| may_wait.contains(group))
+        })?;
+        Ok(restart)
+    }
+
+    /// The groups that should serve and do not: each one's record, and what its drives hold.
+    fn describe_waiting(
+        &self,
+        may_wait: &BTreeSet<GroupId>,
+        when_dark: &[GroupRecord],
+        lost: &BTreeSet<DriveId>,
+    ) -> String {
+        let Some(Core::Manager(manager)) = &self.world.processes[MANAGERS - 1].core else {
+            return String::new();
+        };
+        let status = self.status();
+        let mut text = format!("\n{:?}\nLost drives: {lost:?}", status.groups);
+        let is_wrong = |it: &&GroupRecord| {
+            status.stalled_groups.contains(&it.id) && !may_wait.contains(&it.id)
+        };
+        for record in manager.groups().filter(is_wrong).take(MOST_DESCRIBED) {
+            let before = when_dark.iter().find(|it| it.id == record.id);
+            text += &format!("\nWhen the site went dark: {before:?}\nNow: {record:?}");
+            for (pid, drive) in self.drives().into_iter().filter(|it| record.lists(it.1)) {
+                let Process { core: Some(Core::Shard(shard)), rack, .. } =
+                    &self.world.processes[pid]
+                else {
+                    continue;
+                };
+                let head = shard.store(Bay(0)).map(|store| store.head(record.id));
+                text += &format!("\n  {drive:?} in rack {rack:?} has {head:?}");
+            }
+        }
+        text
     }
 
     fn drives(&self) -> Vec<(Pid, DriveId)> {
@@ -109,7 +164,7 @@ impl Story<'_> {
         moments.sort_unstable();
         let (mut last, mut records) = (0, Vec::new());
         for (rack, moment) in (0..racks).rev().zip(moments) {
-            self.world.run_for(GOING_DARK * (moment - last) / 1000);
+            self.world.run_for(self.fleet.going_dark * (moment - last) / 1000);
             last = moment;
             if let Some(Core::Manager(manager)) = &self.world.processes[rack.min(MANAGERS - 1)].core
             {
@@ -119,18 +174,6 @@ impl Story<'_> {
         }
         self.world.run_for(DARK);
         records
-    }
-
-    fn until_all_outside(
-        &mut self,
-        groups: &BTreeSet<GroupId>,
-        is_done: impl Fn(&Guest) -> bool,
-    ) -> Result<(), String> {
-        let mut excused = self.groups_of.clone();
-        excused.retain(|_, its| its.iter().any(|group| groups.contains(group)));
-        self.until("guests whose groups lost at most one drive are served", |story| {
-            story.guests().all(|guest| excused.contains_key(&guest.volume) || is_done(guest))
-        })
     }
 }
 

@@ -4,15 +4,15 @@
 //! processes that have nothing to do in it.
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_block::{ChecksumKey, Time};
-use holdfast_drive::Drive;
 use holdfast_drive::sim::{Latency, SimConfig, SimDrive};
 use holdfast_manager::{Manager, api, etcd};
 use holdfast_map::{Endpoint, GatewayId, LaneId, ManagerId, PermitKey, ServerId, ShardId};
-use holdfast_replica::{Bay, Shard};
-use holdfast_volume::{ClientId, Lane, SimulatedHost};
+use holdfast_replica::Shard;
+use holdfast_volume::{Lane, SimulatedHost};
 use holdfast_wire::control::GatewayInfo;
 use rustc_hash::FxHashMap;
 
@@ -39,13 +39,12 @@ pub struct Process {
     /// Gateways stand in none.
     pub rack: Option<usize>,
     pub guests: Vec<Guest>,
-    endpoint: Endpoint,
+    pub drive: Option<Box<SimDrive>>,
+    pub inbox: Vec<Input>,
+    pub is_ready: bool,
+    pub wake_at: Option<Time>,
     name: String,
     starts: u32,
-    drive: Option<Box<SimDrive>>,
-    inbox: Vec<Input>,
-    is_ready: bool,
-    wake_at: Option<Time>,
 }
 
 impl Process {
@@ -63,13 +62,14 @@ pub struct World {
     /// Managers first.
     pub processes: Vec<Process>,
     pub responses: Vec<(api::CallId, Result<api::Response, api::Error>)>,
+    pub endpoints: Arc<Vec<Endpoint>>,
     pub pids: FxHashMap<Endpoint, Pid>,
     pub connections: FxHashMap<(Pid, Pid), Connection>,
     pub in_flight: Vec<(Pid, Input)>,
     pub agenda: Agenda<Event>,
     pub etcd: Etcd,
+    pub ready: Vec<Pid>,
     key: ChecksumKey,
-    ready: Vec<Pid>,
 }
 
 impl World {
@@ -84,6 +84,7 @@ impl World {
             costs: Costs::default(),
             processes: Vec::new(),
             responses: Vec::new(),
+            endpoints: Arc::default(),
             pids: FxHashMap::default(),
             connections: FxHashMap::default(),
             in_flight: Vec::new(),
@@ -113,11 +114,11 @@ impl World {
         let (seed, latency) = (self.dice.word(), Latency::CONSUMER_NVME);
         let drive = || SimDrive::new(DRIVE_BLOCKS, SimConfig { seed, latency, ..<_>::default() });
         self.pids.insert(endpoint, self.processes.len());
+        Arc::make_mut(&mut self.endpoints).push(endpoint);
         self.processes.push(Process {
             core: None,
             rack,
             guests: Vec::new(),
-            endpoint,
             name,
             starts: 0,
             drive: matches!(endpoint, Endpoint::Shard(_)).then(|| Box::new(drive())),
@@ -132,7 +133,7 @@ impl World {
         let managers = (0..MANAGERS as u16).map(ManagerId).collect();
         let process = &mut self.processes[pid];
         process.starts += 1;
-        process.core = Some(match process.endpoint {
+        process.core = Some(match self.endpoints[pid] {
             Endpoint::Shard(id) => {
                 let config = holdfast_replica::Config {
                     permits: PermitKey::new([7; 32]),
@@ -209,68 +210,7 @@ impl World {
                     Event::Etcd(client, request) => self.serve_etcd(client, request),
                 }
             }
-            std::mem::take(&mut self.ready).into_iter().for_each(|pid| self.run(pid));
+            self.run_ready();
         }
-    }
-
-    fn run(&mut self, pid: Pid) {
-        self.processes[pid].is_ready = false;
-        let Some(mut core) = self.processes[pid].core.take() else { return };
-        let now = self.now;
-        for input in std::mem::take(&mut self.processes[pid].inbox) {
-            core.take(now, input, |pid| self.processes[pid].endpoint);
-        }
-        let mut requests = Vec::new();
-        let due = match &mut core {
-            Core::Shard(shard) => self.run_shard(pid, shard),
-            Core::Lane(lane) => self.run_lane(pid, lane),
-            Core::Manager(manager) => {
-                holdfast_wire::Node::advance(&mut **manager, now);
-                requests.extend(std::iter::from_fn(|| manager.poll_etcd()));
-                self.responses.extend(std::iter::from_fn(|| manager.poll_response()));
-                None
-            }
-        };
-        let messages: Vec<_> = std::iter::from_fn(|| core.node().poll_message()).collect();
-        let due = due.into_iter().chain(core.node().wake_at()).min().map(|at| at.max(now + STEP));
-        let process = &mut self.processes[pid];
-        process.core = Some(core);
-        if let Some(at) = due.filter(|&at| process.wake_at.is_none_or(|next| at < next)) {
-            process.wake_at = Some(at);
-            self.agenda.push(at, Event::Wake(pid));
-        }
-        messages.into_iter().for_each(|outgoing| self.send(pid, outgoing));
-        requests.into_iter().for_each(|request| self.ask_etcd(pid, request));
-    }
-
-    fn run_shard(&mut self, pid: Pid, shard: &mut Shard) -> Option<Time> {
-        let drive = self.processes[pid].drive.as_mut().expect("a shard has a drive");
-        while let Some(done) = drive.poll(self.now) {
-            shard.handle_completion(self.now, Bay(0), done);
-        }
-        holdfast_wire::Node::advance(shard, self.now);
-        while let Some((_, request)) = shard.poll_io() {
-            drive.submit(self.now, request);
-        }
-        drive.wake_at()
-    }
-
-    fn run_lane(&mut self, pid: Pid, lane: &mut Lane) -> Option<Time> {
-        let Self { now, mood, dice, processes, .. } = self;
-        let guests = &mut processes[pid].guests;
-        let mut due = guests.iter_mut().filter_map(|it| it.act(*now, *mood, lane, dice)).min();
-        holdfast_wire::Node::advance(lane, *now);
-        while let Some(event) = lane.poll_event() {
-            if let holdfast_volume::Event::Attached(volume) = event {
-                guests.push(Guest::connect(lane, ClientId(guests.len() as u64), volume.id));
-            }
-        }
-        while let Some(done) = lane.poll_completion() {
-            done.receipt.into_iter().for_each(|it| lane.confirm_delivery(it));
-            let guest = &mut guests[done.client.0 as usize];
-            guest.handle(*now, *mood, done, dice);
-            due = Some(due.map_or(guest.due, |other| other.min(guest.due)));
-        }
-        due
     }
 }

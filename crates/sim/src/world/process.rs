@@ -32,14 +32,10 @@ pub enum Core {
 }
 
 impl Core {
-    /// `endpoint` names the process that a message or a broken link is from.
     pub fn take(&mut self, now: Time, input: Input, endpoint: impl Fn(Pid) -> Endpoint) {
-        match (input, self) {
-            (Input::Message(from, it), core) => core.node().handle_message(now, endpoint(from), it),
-            (Input::LinkDown(peer), core) => core.node().handle_link_down(now, endpoint(peer)),
-            (Input::Etcd(event), Self::Manager(manager)) => manager.handle_etcd(now, event),
-            (Input::Call(id, call), Self::Manager(manager)) => manager.handle_call(now, id, call),
-            _ => unreachable!("only managers take calls and hear from etcd"),
+        match self {
+            Self::Manager(manager) => input.give_to_manager(manager, now, endpoint),
+            core => input.give_to(core.node(), now, endpoint),
         }
     }
 
@@ -57,6 +53,32 @@ pub enum Input {
     LinkDown(Pid),
     Etcd(etcd::Event),
     Call(api::CallId, api::Request),
+}
+
+impl Input {
+    /// `endpoint` names the process that a message or a broken link is from.
+    pub fn give_to(self, node: &mut dyn Node, now: Time, endpoint: impl Fn(Pid) -> Endpoint) {
+        match self {
+            Self::Message(from, message) => node.handle_message(now, endpoint(from), message),
+            Self::LinkDown(peer) => node.handle_link_down(now, endpoint(peer)),
+            Self::Etcd(_) | Self::Call(..) => {
+                unreachable!("only managers take calls and hear from etcd")
+            }
+        }
+    }
+
+    pub fn give_to_manager(
+        self,
+        manager: &mut Manager,
+        now: Time,
+        endpoint: impl Fn(Pid) -> Endpoint,
+    ) {
+        match self {
+            Self::Etcd(event) => manager.handle_etcd(now, event),
+            Self::Call(id, call) => manager.handle_call(now, id, call),
+            input => input.give_to(manager, now, endpoint),
+        }
+    }
 }
 
 pub struct Process {

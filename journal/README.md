@@ -86,5 +86,6 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [The long runs](long-runs.md)
 - [Witnesses: a staggered power cut, and a lone survivor](witnesses.md)
 - [One limping machine slows nobody](limping.md)
+- [Waiting for dark racks, so that a slow power cut strands no group](waiting-for-dark-racks.md)
 - [Auditing claims](auditing-claims.md)
 - [Fuzzing, and clients that starve others](fuzzing.md)

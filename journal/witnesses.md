@@ -39,7 +39,7 @@ wait for the managers' ten seconds before they resume on one whole copy. Two cop
 That leaves a risk which the old stall did not have. If two racks stay dark for longer, writes resume on the survivor. Should it then die before
 another copy is whole, the group is lost, although a returning copy and the witnesses hold nearly everything between them. Joining those needs
 the writes that were in flight when the copy went dark, which a witness does not get. A site whose racks can outlast each other by minutes may
-prefer to raise `--urgent-grace`.
+prefer to raise `--urgent-grace`. Managers have since learned to [wait for dark racks](waiting-for-dark-racks.md), which makes this much rarer.
 
 ## What we got wrong
 

@@ -12,6 +12,7 @@ pub mod layers;
 pub mod limps;
 pub mod loss;
 pub mod notices;
+pub mod outages;
 pub mod placement;
 pub mod rebuild;
 pub mod revocations;

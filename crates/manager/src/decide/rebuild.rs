@@ -12,8 +12,10 @@ use holdfast_map::{GroupRecord, Member, Relocation};
 use holdfast_plant::planted;
 use holdfast_wire::control::{Headroom, Stall};
 
+use super::limps;
+use super::outages::Outages;
 use super::placement::Placer;
-use super::{limps, standbys};
+use super::standbys::{self, Candidates};
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::{COPIES, Config};
@@ -31,16 +33,31 @@ pub fn is_whole(view: View, group: &GroupRecord) -> bool {
         && racks(view, group.counted().filter(|&drive| drive != to)).len() == COPIES
 }
 
-/// The group's next record, if a manager should change it. `placer` is built on first need.
+/// What the reviews of one batch share. Each part looks at every drive, so it is built on first need.
+pub struct Batch<'a> {
+    placer: Option<Placer<'a>>,
+    standbys: Candidates<'a>,
+    outages: Outages<'a>,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(view: View<'a>) -> Self {
+        Self { placer: None, standbys: Candidates::new(view), outages: Outages::new(view) }
+    }
+}
+
+/// The group's next record, if a manager should change it.
 pub fn review<'a>(
     view: View<'a>,
     config: &Config,
     group: &GroupRecord,
-    placer: &mut Option<Placer<'a>>,
+    Batch { placer, standbys, outages }: &mut Batch<'a>,
 ) -> Option<GroupRecord> {
     let mut next = group.clone();
-    let (gone, kept): (Vec<Member>, Vec<Member>) =
-        group.members.iter().partition(|member| is_written_off(view, config, group, member));
+    let (gone, kept): (Vec<Member>, Vec<Member>) = group
+        .members
+        .iter()
+        .partition(|member| is_written_off(view, config, outages, group, member));
     let unwanted = surplus(view, config, group, &gone);
     if let Some(position) = unwanted.or_else(|| without_room(view, group, &kept, placer)) {
         // The newest member takes its place, and with it the turn to lead.
@@ -53,6 +70,7 @@ pub fn review<'a>(
         next.moving = None;
     } else {
         add_member(view, &mut next, (&gone, &kept), placer);
+        standbys.replace_silent(config, &mut next, group);
     }
     next.members.iter_mut().for_each(|member| member.rack = view.map.rack_id(member.drive));
     next.trusted.take_if(|_| view.is_serving(group));
@@ -194,7 +212,13 @@ fn is_welcome(view: View, config: &Config, drive: DriveId) -> bool {
         && view.map.duty(drive) == Duty::InService
 }
 
-fn is_written_off(view: View, config: &Config, group: &GroupRecord, member: &Member) -> bool {
+fn is_written_off(
+    view: View,
+    config: &Config,
+    outages: &Outages,
+    group: &GroupRecord,
+    member: &Member,
+) -> bool {
     match view.condition(member.drive) {
         DriveCondition::Up => limps::is_given_up(view, config, group, member.drive),
         DriveCondition::Failed | DriveCondition::Replaced => true,
@@ -203,10 +227,11 @@ fn is_written_off(view: View, config: &Config, group: &GroupRecord, member: &Mem
             let absent = view.absent_for(member.drive);
             let soon = absent >= config.urgent_grace.min(config.rebuild_grace);
             match (view.stall(group.id), view.map.duty(member.drive)) {
-                (Some(Stall::NoSecondCopy { missing, .. }), _)
+                (Some(Stall::NoSecondCopy { missing, .. }), duty)
                     if missing.contains(&member.drive) =>
                 {
-                    soon
+                    let is_given_up = matches!(duty, Duty::Draining | Duty::Removed);
+                    soon && (is_given_up || !outages.may_bring_back(config, member.drive, missing))
                 }
                 _ if member.counted_since.is_some() => false,
                 (_, Duty::Maintenance) if !planted("maintenance-starts-a-rebuild") => false,

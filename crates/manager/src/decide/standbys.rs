@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 
 use holdfast_block::DriveId;
 use holdfast_map::GroupRecord;
+use holdfast_plant::planted;
 
 use super::balance::FULLEST;
-use crate::Config;
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::mirror::shuffle;
+use crate::{COPIES, Config};
 
 const STANDBYS: usize = 2;
 
@@ -37,6 +38,28 @@ pub struct Candidates<'a> {
 impl<'a> Candidates<'a> {
     pub fn new(view: View<'a>) -> Self {
         Self { view, racks: None }
+    }
+
+    /// Replaces the standbys of a group that needs a witness and has none that answers, as when they
+    /// went dark with the copies beside them. A group needs one if it serves from two drives, or
+    /// is about to: `next` gives a lone survivor a new member.
+    pub fn replace_silent(&mut self, config: &Config, next: &mut GroupRecord, now: &GroupRecord) {
+        if planted("silent-standbys-stay") {
+            return;
+        }
+        let view = self.view;
+        let is_needed = match view.is_serving(now) {
+            true => now.awaited().count() < COPIES,
+            false => next.members != now.members,
+        };
+        if is_needed && !next.pure_standbys().any(|drive| view.is_up(drive)) {
+            let witnesses = next.pure_standbys().filter(|&it| next.is_witness(it)).collect();
+            let fresh =
+                self.standbys_for(config, &GroupRecord { standbys: witnesses, ..next.clone() });
+            if fresh.iter().any(|&drive| view.is_up(drive)) {
+                next.standbys = fresh;
+            }
+        }
     }
 
     /// The standbys that the group should have. Those that it has stay, unless others suit it better.

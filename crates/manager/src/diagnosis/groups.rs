@@ -74,7 +74,24 @@ pub fn examine(view: View, is_map_old: bool, placer: &mut Placer, status: &mut S
     for (&verdict, groups) in &ailing {
         explain(view, verdict, groups, status);
     }
+    warn_of_missing_witnesses(view, status);
     ailing.is_empty()
+}
+
+/// Such a group also has a verdict, which says why its copy is out.
+fn warn_of_missing_witnesses(view: View, status: &mut Status) {
+    let lacks_one = |it: &&GroupRecord| it.awaited().count() < COPIES && view.is_serving(it);
+    let groups: Vec<_> = view.map.groups.values().filter(lacks_one).map(|it| it.id).collect();
+    if !groups.is_empty() && view.map.drives.len() > COPIES {
+        status.warn(
+            format!(
+                "There is no witness for {}, so new writes are saved on only two drives.",
+                some("group", &groups)
+            ),
+            "Bring back the missing copy, or see that a fourth drive is up and less than 85% full. \
+             Until then, losing one of the two in a power cut needs an operator.",
+        );
+    }
 }
 
 /// `placer` keeps count of the room that the rebuilds of earlier groups would take.
@@ -168,7 +185,11 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         ),
         Verdict::NoSecondCopy => status.critical(
             stalled("the data is safe, and may be read, but there is no second copy to write to"),
-            format!("{} Or add a drive in a rack other than the survivor's.", bring_back()),
+            format!(
+                "{} Or add a drive in a rack other than the survivor's. Racks that have lost power \
+                 are waited for; if they will not return, `holdfast drain` ends the wait.",
+                bring_back()
+            ),
         ),
         Verdict::NeedsManager => status.critical(
             stalled("a change of members is waiting for a manager"),

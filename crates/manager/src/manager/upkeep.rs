@@ -105,11 +105,11 @@ impl Manager {
 
     fn plan_rebuilds(&mut self, now: Time) -> Vec<Edit> {
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
-        let (mut batch, mut placer) = (Vec::new(), None);
+        let (mut batch, mut shared) = (Vec::new(), rebuild::Batch::new(view));
         if now >= self.upkeep.review_at {
             for id in std::iter::from_fn(|| self.upkeep.to_review.pop_first()).take(BATCH) {
                 let group = self.map.groups.get(&id);
-                let next = group.and_then(|g| rebuild::review(view, &self.config, g, &mut placer));
+                let next = group.and_then(|g| rebuild::review(view, &self.config, g, &mut shared));
                 batch.extend(next.map(|next| self.map.put(Record::Group(next))));
             }
             if self.upkeep.to_review.is_empty() {

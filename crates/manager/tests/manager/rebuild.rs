@@ -82,6 +82,37 @@ fn a_group_with_one_copy_gets_a_second_sooner() {
     assert_eq!(world.status(0).groups.not_serving, 0);
 }
 
+/// Five racks of two servers, of which `racks` lose power one after another.
+fn going_dark(racks: usize, seconds_apart: u64) -> World {
+    let mut world = World::healthy(5, 10, 2);
+    for rack in 0..racks {
+        world.run(seconds_apart);
+        (world.servers[rack].up, world.servers[rack + 5].up) = (false, false);
+    }
+    world
+}
+
+#[test]
+fn no_group_goes_on_from_one_copy_while_the_site_is_losing_power() {
+    let mut world = going_dark(3, 15);
+    world.run(GRACE_S - 35);
+    assert_eq!(world.most_members(), 3);
+    assert_says(&world.status(0), "no second copy");
+    world.run(15);
+    assert!(world.most_members() > 3, "the first rack has had its grace");
+}
+
+#[test]
+fn draining_a_dark_rack_ends_the_wait_for_it() {
+    let mut world = going_dark(2, 0);
+    world.run(20);
+    assert!(world.status(0).groups.not_serving > 0);
+    let place = Place { kind: PlaceKind::Rack, name: "rack0".into() };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(10);
+    assert_eq!(world.status(0).groups.not_serving, 0);
+}
+
 #[test]
 fn two_copies_never_share_a_rack() {
     let mut world = World::healthy(3, 3, 2);

@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use holdfast_block::DriveId;
 use holdfast_manager::api::{Place, PlaceKind, Request};
 
-use crate::world::World;
+use crate::world::{World, assert_says};
 
 /// In these worlds, server `n` stands in rack `n % racks`.
 fn server_of(world: &World, drive: DriveId) -> usize {
@@ -44,4 +44,28 @@ fn a_drained_server_is_nobodys_standby() {
     assert_well_placed(&world, 3);
     let standbys = world.groups().into_iter().flat_map(|group| group.standbys);
     assert!(standbys.into_iter().all(|drive| server_of(&world, drive) != 0));
+}
+
+#[test]
+fn a_group_whose_standbys_are_silent_gets_others_before_it_needs_a_witness() {
+    let mut world = World::healthy(5, 15, 2);
+    world.script.slow_catch_up = true;
+    let group = world.groups().remove(0);
+    let copies = group.members[1..].iter().map(|member| member.drive);
+    let victims: Vec<_> = copies.chain(group.standbys).map(|it| server_of(&world, it)).collect();
+    victims.into_iter().for_each(|server| world.servers[server].up = false);
+    world.run(20);
+    let group = world.groups().remove(0);
+    assert!(group.members.len() > 3, "{group:?}");
+    let working: Vec<_> = world.servers.iter().flat_map(|server| server.working()).collect();
+    assert!(group.standbys.iter().any(|drive| working.contains(drive)), "{group:?}");
+}
+
+/// These stand-in servers never name one.
+#[test]
+fn status_shows_groups_that_serve_without_a_witness() {
+    let mut world = World::healthy(3, 6, 2);
+    world.servers[0].up = false;
+    world.run(5);
+    assert_says(&world.status(0), "no witness");
 }

@@ -8,14 +8,15 @@ use holdfast_map::{LaneId, ShardId};
 use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo};
 
 use super::Step;
-use crate::mirror::{DriveRecord, GatewayRecord, LaneStart, Mirror, Record, Saving};
+use crate::mirror::{DriveRecord, Edit, GatewayRecord, LaneStart, Mirror, Record, Saving};
 
 pub fn enrol(map: &Mirror, shard: ShardId, enrolment: &Enrolment) -> Step<FromManager> {
     let known = map.drives.get(&enrolment.drive);
     let record = DriveRecord::enrolling(shard, enrolment, known);
     // Only a new start may move the drive, so a late message cannot move it back.
     let Some(known) = known.filter(|known| known.starts >= record.starts) else {
-        return Step::Edit(map.put(Record::Drive(enrolment.drive, record)));
+        let edit = map.put(Record::Drive(enrolment.drive, record));
+        return Step::Edit(readdress_neighbours(map, shard, enrolment).fold(edit, Edit::and));
     };
     let groups = map.groups_listing(enrolment.drive).chain(enrolment.groups.iter().copied());
     Step::Done(FromManager::Enrolled {
@@ -24,6 +25,19 @@ pub fn enrol(map: &Mirror, shard: ShardId, enrolment: &Enrolment) -> Step<FromMa
         starts: known.starts,
         routes: map.routes(groups.collect()),
         versions: map.version_vector(&Vec::from_iter(enrolment.map_versions.iter())),
+    })
+}
+
+/// A shard has one address. A dead drive never enrols again, and if its routes kept the old address
+/// then peers would look for the whole shard there.
+fn readdress_neighbours(
+    map: &Mirror,
+    shard: ShardId,
+    &Enrolment { drive, address, .. }: &Enrolment,
+) -> impl Iterator<Item = Edit> {
+    let neighbours = map.drives.iter().filter(move |(id, it)| it.shard == shard && **id != drive);
+    neighbours.filter(move |(_, it)| it.address != address).map(move |(&id, old)| {
+        map.put(Record::Drive(id, DriveRecord { address, moves: old.moves + 1, ..old.clone() }))
     })
 }
 

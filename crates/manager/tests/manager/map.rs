@@ -60,6 +60,20 @@ fn an_old_image_of_a_drive_is_told_how_often_it_has_started() {
     assert_eq!(start(6, 3), (Some(6), 3));
 }
 
+/// Peers ping a shard at an address from some route, and give it up if that is an old one.
+#[test]
+fn a_dead_drive_follows_its_server_to_a_new_address() {
+    let mut world = World::healthy(3, 3, 2);
+    let server = &mut world.servers[0];
+    server.bays.truncate(1);
+    (server.bays[0].starts, server.bays[0].known_starts, server.port) = (5, None, 2);
+    let shard = server.id;
+    world.run(2);
+    let sites = world.servers[1].routes.values().flat_map(|route| &route.sites);
+    let ports: Vec<_> = sites.filter(|it| it.shard == shard).map(|it| it.address.port()).collect();
+    assert!(!ports.is_empty() && ports.iter().all(|&port| port == 2), "{ports:?}");
+}
+
 #[test]
 fn only_a_manager_that_reaches_etcd_answers_pings() {
     let mut world = World::healthy(3, 3, 1);

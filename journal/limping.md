@@ -38,9 +38,10 @@ Counting it at six thresholds costs a few bytes for each follower, and lets the 
 - **That report then blamed the server for its drive**, since the last acknowledgement was older than the wait. It is now made only once
   either the drive's time or the server's silence explains the wait.
 - **A thin link cures itself by being dropped.** Its queue empties, it rejoins, and the queue fills: five changes of members in three
-  seconds, just ahead of the verdict. The rest after a second drop is now 3.6 s, up from 0.9 s.
+  seconds, just ahead of the verdict. The rest after a second drop is now 3.6 s, up from 0.9 s. That left 3 seeds of 180, in
+  which the resting drive gave no evidence. One that was very late just before is now taken to be so while it rests.
 - **Paths got the blame for a lossy server** in the accusing rack, when the loss was too slight for the server itself to stand out. A
-  path now needs 1% of its writes to be late.
+  path now needs 2% of its writes to be late.
 
 A copy on probation could simply be dismissed whenever it lacks credits. But it has none until its first acknowledgement, and a large
 write must ask for more, so a sound copy would never pass. Hence the backlog at the primary.

@@ -20,7 +20,7 @@ const RELAPSE_FACTOR: u32 = 2;
 const MOST_RELAPSES: u32 = 5;
 /// A path that is avoided carries nothing to judge it by, so it is left alone this many probations.
 const PATH_PROBATIONS: u32 = 30;
-/// The same goes for a drive whose copies have all been rebuilt elsewhere.
+/// The same goes for a drive whose copies have all been rebuilt elsewhere because it kept limping.
 const EMPTIED_FOR: Duration = Duration::from_secs(24 * 3600);
 const MOST_PATHS: usize = 256;
 
@@ -52,12 +52,13 @@ pub fn time_left(view: View, config: &Config, limper: Limper) -> Duration {
     let map = view.map;
     let relapses = map.notices.limps.get(&limper).map_or(0, |limp| limp.relapses);
     let usual = config.probation.saturating_mul(RELAPSE_FACTOR.pow(relapses.min(MOST_RELAPSES)));
+    let probation = view.fleet.limps.probation(limper).filter(|it| it.relapses == relapses);
+    let was_given_up = probation.is_some_and(|it| it.clean_since - it.began >= grace(config));
     let length = match limper {
         Limper::Path { .. } => usual.saturating_mul(PATH_PROBATIONS),
-        _ if is_emptied(map, limper) => EMPTIED_FOR,
+        _ if was_given_up && is_emptied(map, limper) => EMPTIED_FOR,
         _ => usual,
     };
-    let probation = view.fleet.limps.probation(limper).filter(|it| it.relapses == relapses);
     length.saturating_sub(probation.map_or(Duration::ZERO, |it| view.now - it.clean_since))
 }
 

@@ -16,7 +16,7 @@ use crate::mirror::{Evidence, Limper, Mirror};
 
 /// In thousandths of its writes. Anything less may be the trace of a server in the accusing rack
 /// whose own limp is too slight to stand out.
-const LEAST_FOR_A_PATH: u16 = 10;
+const LEAST_FOR_A_PATH: u16 = 20;
 
 #[derive(Clone, Copy)]
 pub struct Finding {

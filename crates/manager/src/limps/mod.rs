@@ -1,7 +1,7 @@
 //! What this manager has gathered about drives, servers and paths that work, but slowly.
 //!
 //! Invariant: this is evidence and time alone, and is lost with the process. What has been decided
-//! is in the map's notices, so a manager that restarts only makes a probation longer.
+//! is in the map's notices, so a manager that restarts only begins each probation afresh.
 
 mod evidence;
 mod series;

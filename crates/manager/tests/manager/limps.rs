@@ -190,6 +190,17 @@ fn what_keeps_limping_is_rebuilt_elsewhere_and_stays_empty_until_it_is_let_back(
 }
 
 #[test]
+fn a_brief_limp_during_a_drain_is_soon_forgotten() {
+    let mut world = World::healthy(3, 6, 1);
+    run(&mut world, 8, &server0_limps);
+    let place = Place { kind: PlaceKind::Server, name: "server0".into() };
+    world.call(0, Request::Drain { place }).unwrap();
+    run(&mut world, 45, &all_well);
+    assert_eq!(world.load(world.servers[0].bays[0].drive), 0);
+    assert_eq!(blamed(&mut world), []);
+}
+
+#[test]
 fn with_nowhere_else_to_go_a_limping_copy_stays_a_member() {
     let mut world = World::healthy(3, 3, 2);
     run(&mut world, GRACE_S + 25, &server0_limps);

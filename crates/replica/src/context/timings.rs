@@ -7,14 +7,19 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Duration;
 
-use holdfast_block::{DriveId, GroupId};
+use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::RackId;
 use holdfast_wire::lateness::{Histogram, Lateness, LatenessReport, THRESHOLDS};
 use rustc_hash::FxHashMap;
 
+/// Lateness of this much is remembered for this long.
+const GRAVE: Duration = Duration::from_millis(32);
+const REMEMBERED_FOR: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub struct Timings {
     drives: FxHashMap<DriveId, Lateness>,
+    last_grave: FxHashMap<DriveId, (Time, Measurement)>,
     keeping_up: BTreeSet<GroupId>,
 }
 
@@ -30,7 +35,25 @@ pub struct Measurement {
 }
 
 impl Timings {
-    pub fn note(&mut self, drive: DriveId, measurement: Measurement) {
+    pub fn note(&mut self, now: Time, drive: DriveId, measurement: Measurement) {
+        if measurement.late_by >= Some(GRAVE) {
+            self.last_grave.retain(|_, (at, _)| now - *at < REMEMBERED_FOR);
+            self.last_grave.insert(drive, (now, measurement));
+        }
+        self.tally(drive, measurement);
+    }
+
+    /// A drive that has been dropped again and again is sent nothing while it rests, so it cannot
+    /// be timed. If it was lately very late, it is taken to be so still.
+    pub fn note_resting(&mut self, now: Time, drive: DriveId) {
+        if let Some(&(at, measurement)) = self.last_grave.get(&drive)
+            && now - at < REMEMBERED_FOR
+        {
+            self.tally(drive, measurement);
+        }
+    }
+
+    fn tally(&mut self, drive: DriveId, measurement: Measurement) {
         let Measurement { blocks, took, drive_time, late_by } = measurement;
         let tally = self.drives.entry(drive).or_default();
         tally.operations = tally.operations.saturating_add(1);
@@ -39,7 +62,7 @@ impl Timings {
         count(&mut tally.on_the_way.took, took.saturating_sub(drive_time));
         if let Some(by) = late_by {
             let stage =
-                if drive_time > by / 2 { &mut tally.in_drive } else { &mut tally.on_the_way };
+                if drive_time > took / 2 { &mut tally.in_drive } else { &mut tally.on_the_way };
             count(&mut stage.late, by);
         }
     }

@@ -101,6 +101,7 @@ impl Roster {
         let Some(incarnation) = incarnation else { return Some(info.promised) };
         if info.resting {
             cx.count(Rare::FlappingDamped);
+            cx.shared.timings.note_resting(cx.shared.now, drive);
             return None;
         }
         joiner.may_use_headroom = cx.local.headroom() != Headroom::Enough;
@@ -269,7 +270,7 @@ fn testify(cx: &mut Context, progress: &FollowerProgress, by: Duration) {
     let drive_time = progress.drive_time();
     if drive_time > by / 2 || progress.ack.echo.is_some_and(is_unheard) {
         let measurement = Measurement { blocks: 0, took: by, drive_time, late_by: Some(by) };
-        cx.shared.timings.note(progress.drive, measurement);
+        cx.shared.timings.note(cx.shared.now, progress.drive, measurement);
     }
 }
 

@@ -48,7 +48,7 @@ impl Stopwatch {
             let has_doubled_the_wait = |&done: &Time| now - done >= done - timed.sent;
             let late_by = others_done.filter(has_doubled_the_wait).map(|done| now - done);
             let (blocks, took) = (timed.blocks, now - timed.sent);
-            cx.shared.timings.note(drive, Measurement { blocks, took, drive_time, late_by });
+            cx.shared.timings.note(now, drive, Measurement { blocks, took, drive_time, late_by });
         });
     }
 

@@ -50,7 +50,7 @@ write must ask for more, so a sound copy would never pass. Hence the backlog at 
 
 | The limp | A group counts two copies for |
 |---|---|
-| Ends | As long as it lasted, and then 28 to 32 s in the simulator: up to 12 s for the evidence to age, and 20 s of probation |
+| Ends | As long as it lasted, and then about 30 s in the simulator: up to 12 s for the evidence to age, and 20 s of probation |
 | Ends, after n relapses | The same, with a probation of 20 s × 2ⁿ |
 | Goes on | 10 minutes, and then the time of a rebuild, which is planned at 15 minutes for 20 TB |
 | Goes on, with no other drive to go to | Until it is mended. Status and the alert say so. |

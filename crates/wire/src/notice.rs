@@ -1,4 +1,5 @@
-//! News about credentials, and reports for the audit log. docs/security.md explains them.
+//! What transports tell each other, unseen by the cores: chiefly news about credentials and reports
+//! for the audit log, which docs/security.md explains.
 //!
 //! Invariant: nobody can make a process report refusals without bound.
 
@@ -24,6 +25,8 @@ pub enum Notice {
     Renewal(Renewal),
     /// To every manager.
     Refusal(Refusal),
+    /// Means nothing. Its arrival shows TCP that the packets before it were lost.
+    Probe,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

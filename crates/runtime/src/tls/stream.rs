@@ -27,6 +27,10 @@ impl TlsStream {
         Self { socket, tls, arrived: Vec::with_capacity(BATCH_BYTES), decrypted: 0 }
     }
 
+    pub fn socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.tls.wants_write()
     }

@@ -17,7 +17,9 @@ use smallvec::SmallVec;
 
 use super::Breakage;
 use super::landing::{BUFFER_BYTES, Landing};
+use super::recovery::Recovery;
 use super::standing::Standing;
+use crate::now;
 use crate::tls::TlsStream;
 
 const PARTS_PER_WRITE: usize = 128;
@@ -30,6 +32,7 @@ enum Stream {
 pub(super) struct Connection {
     pub peer: Endpoint,
     pub standing: Standing,
+    pub recovery: Recovery,
     stream: Stream,
     sending: FrameKey,
     reader: FrameReader,
@@ -51,7 +54,15 @@ impl Connection {
         };
         let Session { peer, sending, receiving } = session;
         let reader = FrameReader::new(receiving);
-        Self { peer, standing, stream, sending, reader, writable: true, closing: false }
+        let recovery = Recovery::default();
+        Self { peer, standing, recovery, stream, sending, reader, writable: true, closing: false }
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        match &self.stream {
+            Stream::Plain(socket) => socket,
+            Stream::Encrypted(stream) => stream.socket(),
+        }
     }
 
     /// Returns whether there is something to read.
@@ -114,6 +125,7 @@ impl Connection {
             };
             drop(parts);
             outbox.mark_sent(sent);
+            self.recovery.note_written(now());
             self.writable = sent == offered && !self.has_unsent();
         }
         Ok(())

@@ -10,6 +10,7 @@ mod handshakes;
 mod landing;
 mod link;
 mod opening;
+mod recovery;
 mod socket;
 mod standing;
 
@@ -57,7 +58,7 @@ enum Timer {
     Dial(Endpoint),
     GiveUp(Token),
     Review,
-    LayerMerge,
+    Tidy,
 }
 
 pub(crate) struct Transport {
@@ -75,6 +76,9 @@ pub(crate) struct Transport {
     connections: FxHashMap<Token, Connection>,
     to_read: Vec<Token>,
     to_flush: Vec<Endpoint>,
+    /// The connections whose recovery has something to do, and when the first is due.
+    to_sweep: Vec<Token>,
+    sweep_at: Option<Time>,
     inbox: VecDeque<Incoming>,
     timers: BinaryHeap<Reverse<(Time, Timer)>>,
     landing: Landing,
@@ -112,8 +116,10 @@ impl Transport {
             connections: FxHashMap::default(),
             to_read: Vec::new(),
             to_flush: Vec::new(),
+            to_sweep: Vec::new(),
+            sweep_at: None,
             inbox: VecDeque::new(),
-            timers: [Reverse((now() + TIDY_EVERY, Timer::LayerMerge))].into(),
+            timers: [Reverse((now() + TIDY_EVERY, Timer::Tidy))].into(),
             landing: Landing::default(),
             log: BreakageLog::default(),
             changes_seen: keyring.changes(),
@@ -127,7 +133,8 @@ impl Transport {
         let has_news = self.has_outcomes || self.keyring.changes() != self.changes_seen;
         if !has_news && self.inbox.is_empty() && self.to_read.is_empty() && self.to_flush.is_empty()
         {
-            return self.timers.peek().map(|&Reverse((at, _))| at);
+            let timer = self.timers.peek().map(|&Reverse((at, _))| at);
+            return timer.into_iter().chain(self.sweep_at).min();
         }
         Some(Time(0))
     }
@@ -154,7 +161,7 @@ impl Transport {
     /// Reads the sockets, runs the timers, and writes to sockets that have room again.
     pub fn advance(&mut self, now: Time) {
         let mut to_read = mem::take(&mut self.to_read);
-        to_read.retain(|&token| self.read(token));
+        to_read.retain(|&token| self.read(now, token));
         self.to_read = to_read;
         if self.has_outcomes {
             self.take_outcomes();
@@ -168,10 +175,11 @@ impl Transport {
                 Timer::Dial(peer) => self.end_pause(peer),
                 Timer::GiveUp(token) => self.abandon(token, Breakage::TimedOut),
                 Timer::Review => self.review_next(now),
-                Timer::LayerMerge => self.tidy(now),
+                Timer::Tidy => self.tidy(now),
             }
         }
         self.flush();
+        self.sweep(now);
     }
 
     pub fn receive(&mut self) -> Option<Incoming> {
@@ -222,8 +230,9 @@ impl Transport {
             && let State::Up { token, .. } = link.state
         {
             let connection = self.connections.get_mut(&token).expect("the link is up");
-            if let Err(breakage) = connection.write(&mut link.outbox) {
-                self.break_link(peer, breakage);
+            match connection.write(&mut link.outbox) {
+                Ok(()) => self.list_for_sweep(token),
+                Err(breakage) => self.break_link(peer, breakage),
             }
         }
     }
@@ -238,7 +247,7 @@ impl Transport {
     }
 
     /// Returns whether there may be more to read.
-    fn read(&mut self, token: Token) -> bool {
+    fn read(&mut self, now: Time, token: Token) -> bool {
         let Some(connection) = self.connections.get_mut(&token) else { return false };
         let peer = connection.peer;
         let mut notices = Vec::new();
@@ -247,6 +256,8 @@ impl Transport {
             message => self.inbox.push_back(Incoming::Message(peer, message)),
         };
         let read = connection.read(&mut self.landing, accept);
+        connection.recovery.note_read(now);
+        self.list_for_sweep(token);
         let has_more = read.unwrap_or_else(|breakage| {
             self.break_link(peer, breakage);
             false
@@ -280,6 +291,6 @@ impl Transport {
             link.outbox.shrink();
             link.state != State::Idle || link.listed || now - link.dial_from < TIDY_EVERY
         });
-        self.set_timer(now + TIDY_EVERY, Timer::LayerMerge);
+        self.set_timer(now + TIDY_EVERY, Timer::Tidy);
     }
 }

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -32,5 +33,41 @@ pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     sockopt::set_tcp_user_timeout(stream, UNACKNOWLEDGED_LIMIT_MS)?;
     sockopt::set_tcp_keepidle(stream, KEEPALIVE_AFTER)?;
     sockopt::set_tcp_keepintvl(stream, Duration::from_secs(1))?;
+    let floor = super::recovery::knob("RTO", 0);
+    if floor > 0 { set_option(stream, TCP_RTO_MIN_US, floor).unwrap(); }
+    let floor = super::recovery::knob("DELACK", 0);
+    if floor > 0 { set_option(stream, 46, floor).unwrap(); }
+    if super::recovery::knob("THIN", 0) > 0 { set_option(stream, libc::TCP_THIN_LINEAR_TIMEOUTS, 1).unwrap(); }
     Ok(sockopt::set_socket_keepalive(stream, true)?)
+}
+const TCP_RTO_MIN_US: libc::c_int = 45;
+
+/// Sends the acknowledgement that the kernel is holding back, if there is one.
+pub(super) fn acknowledge_now(socket: &impl AsRawFd) {
+    // An even value leaves later acknowledgements delayed, so that answers can still carry them.
+    // A broken socket is found by the next read.
+    set_option(socket, libc::TCP_QUICKACK, 2).ok();
+}
+
+/// The smoothed round trip, if some packet that was sent has not been acknowledged.
+#[allow(unsafe_code)]
+pub(super) fn round_trip_if_unacknowledged(socket: &impl AsRawFd) -> Option<Duration> {
+    // SAFETY: the structure holds only integers, for which zero is a value.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (fd, place) = (socket.as_raw_fd(), (&raw mut info).cast());
+    // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
+    let result =
+        unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut length) };
+    (result == 0 && info.tcpi_unacked > 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
+}
+
+#[allow(unsafe_code)]
+fn set_option(socket: &impl AsRawFd, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    let (place, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the kernel reads `length` bytes, which is the size of `value`, and keeps no pointer.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, name, place, length) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }

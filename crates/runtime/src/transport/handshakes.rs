@@ -110,7 +110,7 @@ impl Shared {
     }
 
     async fn dial(&self, peer: Endpoint, address: SocketAddr) -> Result<Box<Secured>, Breakage> {
-        let mut stream = timeout(CONNECT_LIMIT, TcpStream::connect(address)).await??;
+        let mut stream = timeout(CONNECT_LIMIT, socket::connect(address)).await??;
         socket::tune(&stream)?;
         let sent = self.greeting(peer, address);
         stream.write_all(sent.bytes()).await?;

@@ -5,15 +5,15 @@
 //! unacknowledged, we send a tiny *probe* after it. That it is overdue can be told only if the
 //! receiver does not sit on its acknowledgement, for 40 ms as Linux would, so we send those sooner.
 //!
-//! Invariant: a connection that is in steady use or idle costs no system call here, and one message
+//! Invariant: a connection that is idle, or busy in both directions, costs no system call here, and one message
 //! is followed by at most [`MAX_PROBES`] probes, spaced by the measured round trip.
 
 use std::mem;
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_wire::Message;
 use holdfast_wire::notice::Notice;
+use holdfast_wire::{Message, Outgoing};
 use mio::Token;
 
 use super::{Transport, socket};
@@ -97,7 +97,6 @@ impl Transport {
     fn recover(&mut self, now: Time, token: Token) {
         let Some(connection) = self.connections.get_mut(&token) else { return };
         connection.recovery.is_listed = false;
-        if knob("PROBES", 2) == 0 { connection.recovery = Recovery::default(); return; }
         if connection.recovery.acknowledge_at.take_if(|at| *at <= now).is_some() {
             socket::acknowledge_now(connection.socket());
         }
@@ -109,15 +108,37 @@ impl Transport {
         };
         if tail.is_overdue(now, round_trip) {
             let to = connection.peer;
-            for _ in 0..knob("PROBES", 2) {
-                let message = Message::Notice(Notice::Probe);
-                self.send(holdfast_wire::Outgoing { to, address: None, message });
-                self.write(to);
-            }
+            self.send(Outgoing { to, address: None, message: Message::Notice(Notice::Probe) });
+            self.write(to);
         }
+        // Writing the probe has started a new tail, which would be probed without end.
         if let Some(connection) = self.connections.get_mut(&token) {
             connection.recovery.tail = Some(tail).filter(|tail| tail.probes < MAX_PROBES);
         }
     }
 }
-pub fn knob(name: &str, default: i32) -> i32 { std::env::var(name).map_or(default, |it| it.parse().unwrap()) }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When a message that is never acknowledged is probed, in milliseconds after it was written.
+    fn probe_times(round_trip_ms: u64) -> Vec<u128> {
+        let mut recovery = Recovery::default();
+        recovery.note_written(Time(0));
+        let (mut tail, mut times) = (recovery.tail.unwrap(), Vec::new());
+        while tail.probes < MAX_PROBES {
+            let now = tail.check_at;
+            if tail.is_overdue(now, Duration::from_millis(round_trip_ms)) {
+                times.push((now - Time(0)).as_millis());
+            }
+        }
+        times
+    }
+
+    #[test]
+    fn probes_back_off_and_wait_longer_on_a_congested_path() {
+        assert_eq!(probe_times(0), [3, 9, 21, 45, 93, 189]);
+        assert_eq!(probe_times(50)[..3], [100, 300, 700]);
+    }
+}

@@ -11,10 +11,15 @@ use std::time::Duration;
 use rustix::net::sockopt;
 use tokio::net::TcpStream;
 
-/// Just past the third retransmission, which comes 1.4 s after the data.
+/// From linux/tcp.h.
+const TCP_RTO_MIN_US: libc::c_int = 45;
+/// For the losses that a probe cannot repair. It is the least that Debian's 250 Hz kernels accept.
+const LEAST_RETRANSMISSION_TIMEOUT_US: libc::c_int = 8000;
+/// With TCP's usual timer, this is just past the third retransmission, 1.4 s after the data.
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 1500;
 /// Finds the peers that vanished while we had nothing to say to them.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(30);
+const SECOND_ATTEMPT_AFTER: Duration = Duration::from_millis(20);
 /// After a power cut, the whole cluster dials at once.
 const BACKLOG: i32 = 4096;
 
@@ -28,19 +33,29 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(listener)
 }
 
+/// TCP repeats a lost SYN only after a second, by when the peer would have been taken for dead. So
+/// a second attempt is started beside a first that is slow.
+pub(super) async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let second = async {
+        tokio::time::sleep(SECOND_ATTEMPT_AFTER).await;
+        TcpStream::connect(address).await
+    };
+    tokio::select! {
+        biased;
+        first = TcpStream::connect(address) => first,
+        second = second => second,
+    }
+}
+
 pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     sockopt::set_tcp_user_timeout(stream, UNACKNOWLEDGED_LIMIT_MS)?;
     sockopt::set_tcp_keepidle(stream, KEEPALIVE_AFTER)?;
     sockopt::set_tcp_keepintvl(stream, Duration::from_secs(1))?;
-    let floor = super::recovery::knob("RTO", 0);
-    if floor > 0 { set_option(stream, TCP_RTO_MIN_US, floor).unwrap(); }
-    let floor = super::recovery::knob("DELACK", 0);
-    if floor > 0 { set_option(stream, 46, floor).unwrap(); }
-    if super::recovery::knob("THIN", 0) > 0 { set_option(stream, libc::TCP_THIN_LINEAR_TIMEOUTS, 1).unwrap(); }
+    // Kernels before 6.15 refuse this. docs/transport.md says what that costs, and what to do there.
+    set_option(stream, TCP_RTO_MIN_US, LEAST_RETRANSMISSION_TIMEOUT_US).ok();
     Ok(sockopt::set_socket_keepalive(stream, true)?)
 }
-const TCP_RTO_MIN_US: libc::c_int = 45;
 
 /// Sends the acknowledgement that the kernel is holding back, if there is one.
 pub(super) fn acknowledge_now(socket: &impl AsRawFd) {

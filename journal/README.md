@@ -25,6 +25,9 @@ One file for each key decision: the problem, what was tried, what was chosen, an
 - [A rebuild leaves room for guests](room-for-rebuilds.md)
 - [Failure detection and failover](failure-detection.md)
 - [Heartbeats on demand](heartbeats-on-demand.md)
+- [Noticing silence sooner](noticing-silence.md)
+- [Recovering from a lost packet](lost-packets.md)
+- [An overload waits in the gateway](overload.md)
 - [Room as allowances](room-as-allowances.md)
 - [A rebuild fetches one small piece at a time](pacing-background-work.md)
 - [Deleted volumes as gaps between ids](deleted-volumes-as-gaps.md)

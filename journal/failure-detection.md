@@ -17,7 +17,8 @@ Managers only batch the swaps, so any of them will do and none holds a lock.
 
 ## What counts as failed
 
-The pings below ran all the time at first. [Now](heartbeats-on-demand.md) only a peer that owes an answer gets them.
+The pings below ran all the time at first. [Now](heartbeats-on-demand.md) only a peer that owes an answer gets them, and
+most failures are [noticed sooner](noticing-silence.md) than this table says.
 
 | Sign | Rule | Why |
 |---|---|---|

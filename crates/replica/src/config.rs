@@ -32,7 +32,8 @@ pub struct Config {
 pub struct Timing {
     /// Between pings to a shard that owes an answer.
     pub heartbeat: Duration,
-    /// How long a peer may leave messages unanswered, or alone hold up writes, before it is dropped.
+    /// How long a peer may leave messages unanswered, or alone hold up writes, before it is dropped
+    /// without further evidence against it.
     pub silence: Duration,
     /// How long the background scrub takes to read a whole drive.
     pub scrub_period: Duration,
@@ -57,6 +58,12 @@ impl Timing {
     /// How long a broken connection may take to come back before its peer is taken for dead.
     pub(crate) fn redial(&self) -> Duration {
         self.tick() * 3
+    }
+
+    /// How long a server or drive may be silent while others answer, if the longest delay seen
+    /// lately was `peak`. Delays have long tails, so the margin is wide.
+    pub(crate) fn short_silence(&self, peak: Duration) -> Duration {
+        (peak * 8).clamp(self.silence / 6, self.silence)
     }
 
     /// How old a follower's last echo may be before a gateway's challenge makes it be pinged.

@@ -28,6 +28,8 @@ pub enum Profile {
     Stall,
     /// Overload and no faults, with the shipped timers. Nobody may be evicted.
     Busy,
+    /// Guests ask for twice what the network carries, and then for half. Nobody may be evicted.
+    Congested,
     /// As `Mixed`, while the operator makes, reads, clones, rolls back to and deletes snapshots.
     Snapshots,
     /// Everything loses power just after a flush returns, with 4,000 more in flight.
@@ -61,7 +63,7 @@ pub enum Profile {
 }
 
 impl Profile {
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 23] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -69,6 +71,7 @@ impl Profile {
         Self::Disaster,
         Self::Stall,
         Self::Busy,
+        Self::Congested,
         Self::Snapshots,
         Self::Flushes,
         Self::Compaction,
@@ -87,8 +90,8 @@ impl Profile {
     ];
     const STORIES_OF_LOST_MAPS: [(Self, u32); 4] =
         [(Self::Snapshots, 6), (Self::Reshape, 2), (Self::Mixed, 2), (Self::Migrations, 1)];
-    const WEIGHTS: [u32; 22] =
-        [50, 25, 5, 10, 5, 4, 1, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 3, 1, 0, 0];
+    const WEIGHTS: [u32; 23] =
+        [50, 25, 5, 10, 5, 4, 1, 0, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 3, 1, 0, 0];
 }
 
 impl Profile {
@@ -185,9 +188,14 @@ impl Scenario {
         let loses_map = profile == Profile::LostMap;
         let profile =
             if loses_map { dice.weighted(&Profile::STORIES_OF_LOST_MAPS) } else { profile };
-        let measured =
-            matches!(profile, Profile::Stall | Profile::Busy | Profile::Flushes | Profile::Rolling)
-                || profile.has_limps();
+        let measured = matches!(
+            profile,
+            Profile::Stall
+                | Profile::Busy
+                | Profile::Congested
+                | Profile::Flushes
+                | Profile::Rolling
+        ) || profile.has_limps();
         let haste = if measured { 1 } else { dice.pick(&[1, 4, 10, 10, 10]) };
         let mut timers = Timers::draw(dice, haste, measured);
         if profile == Profile::Rolling {
@@ -301,6 +309,15 @@ impl Topology {
                 groups_per_volume: 8,
                 ..usual
             },
+            // Every volume is on every group, so all meet the same bottleneck and have one peak rate.
+            Profile::Congested => Self {
+                shards_per_server: 1,
+                drives_per_shard: 1,
+                drive_blocks: 1 << 16,
+                gateways: 2,
+                groups_per_volume: 16,
+                ..usual
+            },
             Profile::Flushes => Self { drive_blocks: 1 << 16, ..usual },
             _ => usual,
         }
@@ -313,7 +330,7 @@ impl Physics {
         let drive = match profile {
             Profile::Busy => dice.pick(&[Latency::HDD, Latency::CONSUMER_NVME]),
             Profile::Stall | Profile::Rolling | Profile::Witness => dice.pick(&solid),
-            Profile::Limp | Profile::Endurance => dice.pick(&solid),
+            Profile::Congested | Profile::Limp | Profile::Endurance => dice.pick(&solid),
             // Flushes pile up behind slow barriers, which still overtake each other.
             Profile::Flushes => Latency { barrier: Span::micros(1000, 10_000), ..Latency::ERRATIC },
             _ if haste == 1 && dice.chance(0.2) => Latency::HDD,
@@ -364,7 +381,7 @@ impl Timers {
 impl Load {
     fn draw(dice: &mut Dice, profile: Profile, timers: &Timers) -> Self {
         let mut limits = holdfast_volume::Limits::default();
-        if !matches!(profile, Profile::Busy | Profile::Flushes)
+        if !matches!(profile, Profile::Busy | Profile::Congested | Profile::Flushes)
             && !profile.has_limps()
             && dice.chance(0.25)
         {
@@ -387,6 +404,7 @@ impl Load {
             Profile::Cuts | Profile::Snapshots | Profile::Migrations => 1..=2,
             Profile::Rebuild => 2..=3,
             Profile::Limp | Profile::Endurance => 6..=6,
+            Profile::Congested => 4..=12,
             Profile::Flushes => 24..=32,
             _ => 1..=4,
         });

@@ -84,12 +84,20 @@ fn losses_among_snapshots_and_clones() {
 
 #[test]
 fn stalls_stay_within_their_budgets() {
-    assert_eq!(run(Some(Profile::Stall), 0..100).stalls.len(), 8);
+    let tally = run(Some(Profile::Stall), 0..100);
+    assert_eq!(tally.stalls.len(), 8);
+    let late = count(&tally, "judged", "stalls-over-their-target");
+    assert!(late <= 10, "{late} of 100 stalls were over their target");
 }
 
 #[test]
 fn a_busy_cluster_evicts_nobody() {
     run(Some(Profile::Busy), 0..10);
+}
+
+#[test]
+fn an_overloaded_network_evicts_nobody_and_recovers() {
+    run(Some(Profile::Congested), 0..30);
 }
 
 #[test]

@@ -32,8 +32,7 @@ impl Config {
 pub struct Timing {
     /// How long before a shard's liveness proof runs out it is asked for the next.
     pub renewal: Duration,
-    /// A stream that owes an answer and gives none for this long holds up flushes, and its
-    /// group's other copies are asked who leads.
+    /// A stream that owes an answer and gives none for this long holds up flushes.
     pub doubt: Duration,
     /// A flush waits until every primary has vouched that it and its followers were there at most
     /// this long before it. It must stay under the second that promise 5 allows.

@@ -11,6 +11,7 @@ use holdfast_map::{Endpoint, MapReceipt, ShardId, Signed, Site};
 use holdfast_wire::stream::{Request, StreamId, ToPrimary};
 use holdfast_wire::{Message, Outgoing};
 
+use crate::lateness::Lateness;
 use crate::meter::Meter;
 use crate::permits::Permits;
 use crate::routes::Routes;
@@ -35,6 +36,7 @@ pub struct Context {
     /// Something has changed that a manager may be waiting to hear.
     pub has_news: bool,
     pub meter: Meter,
+    pub lateness: Lateness,
     pub rare: RareCounts,
 }
 

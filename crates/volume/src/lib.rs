@@ -11,6 +11,7 @@ mod context;
 mod guest;
 mod host;
 mod lane;
+mod lateness;
 mod link;
 mod meter;
 mod migration;

@@ -71,6 +71,7 @@ impl Fixture {
             timing: Default::default(),
             post: Post::new(shard),
             links: Default::default(),
+            write_delays: Default::default(),
             crowd: Default::default(),
             timings: Default::default(),
             receipts: PermitKey::new([7; 32]).for_saved_receipts(),

@@ -1,8 +1,15 @@
 //! Failure detection between shards. Only a peer that owes an answer is pinged, so the cost follows
-//! the work and not the number of peers.
+//! the work and not the number of peers. journal/noticing-silence.md has the reasons for the rules.
+//!
+//! Any peer is given up after a long silence. It is given up after a short one, a few times the
+//! longest delay seen lately, if a *roll call* shows that the fault is its own: other servers have
+//! answered a ping that was sent meanwhile, and no shard of its server has.
 //!
 //! Invariant: a peer is trusted only on answers to our own messages, so a one-way cut is noticed by
 //! whoever waits; and time that we spent stopped ourselves is never held against anyone.
+
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -14,7 +21,7 @@ use holdfast_wire::Message;
 use holdfast_wire::peer::Body;
 use rustc_hash::FxHashMap;
 
-use super::Post;
+use super::{Peak, Post};
 use crate::config::Timing;
 
 #[derive(Default)]
@@ -22,6 +29,14 @@ pub struct Links {
     peers: FxHashMap<ShardId, Link>,
     /// A route has changed, so the set of peers may have.
     pub are_outdated: bool,
+    /// How late this thread has woken. Peers on machines as busy as ours may be as late.
+    own_delays: Peak,
+    /// When it last came back from a long pause.
+    pub resumed: Time,
+    /// The median of the peers' peak delays, as of the last tick. One slow peer does not raise it.
+    common_delay: Duration,
+    /// When all connected peers were last pinged together.
+    roll_call: Time,
 }
 
 /// A shard that shares a group with this one.
@@ -38,8 +53,20 @@ struct Link {
     /// When the first question since its last answer was sent.
     owed_since: Option<Time>,
     down_since: Option<Time>,
+    /// It has gone down again without answering, as it does when nothing listens at its address.
+    is_refusing: bool,
+    /// It has spoken since it last went down, so an answer need not wait for a handshake.
+    is_connected: bool,
+    /// When it last said anything, if only a question of its own.
+    heard: Time,
     pinged: Time,
-    /// It was a suspect at the last tick, so no group that counts it has served since.
+    /// When the first ping since its last answer was sent.
+    first_ping: Option<Time>,
+    /// How long it has taken to answer once it was pinged.
+    delays: Peak,
+    /// When its latest pong came, and how long after the ping.
+    round_trip: Option<(Time, Duration)>,
+    /// It was found silent at a tick, so no group that counts it has served since.
     is_given_up: bool,
 }
 
@@ -66,23 +93,38 @@ impl Links {
         }
     }
 
-    pub fn note_received(&mut self, now: Time, shard: ShardId, body: &Body) {
-        match body {
-            Body::Ack { ack, .. } => self.handle_answer(now, shard, ack.echo.map(Time)),
-            Body::Answer { .. } | Body::Pulled { .. } => self.handle_answer(now, shard, None),
-            _ => {}
-        }
+    pub fn note_received(&mut self, now: Time, shard: ShardId, body: &Body, timing: &Timing) {
+        let echo = match body {
+            Body::Ack { ack, .. } => ack.echo.map(Time),
+            Body::Answer { .. } | Body::Pulled { .. } => None,
+            _ => return,
+        };
+        self.handle_answer(now, shard, echo, timing);
     }
 
-    pub fn handle_answer(&mut self, now: Time, shard: ShardId, echo: Option<Time>) {
+    pub fn handle_pong(&mut self, now: Time, shard: ShardId, sent: Time, timing: &Timing) {
+        if let Some(link) = self.peers.get_mut(&shard).filter(|link| link.is_in_touch()) {
+            link.round_trip = Some((now, now - sent));
+        }
+        self.handle_answer(now, shard, Some(sent), timing);
+    }
+
+    fn handle_answer(&mut self, now: Time, shard: ShardId, echo: Option<Time>, timing: &Timing) {
         if let Some(link) = self.peers.get_mut(&shard) {
+            // An outage says nothing about how quickly a working peer answers, and nor does a dial.
+            let was_away = link.is_given_up && link.owed_for(now) > timing.silence;
+            if let Some(pinged) = link.first_ping.take().filter(|_| link.is_connected && !was_away)
+            {
+                link.delays.note(now, now - pinged);
+            }
             (link.owed_since, link.down_since, link.is_given_up) = (None, None, false);
+            (link.is_refusing, link.is_connected) = (false, true);
             // An echo from the future was meant for an earlier process.
             link.echoed = echo.filter(|&sent| sent <= now).unwrap_or_default().max(link.echoed);
         }
     }
 
-    /// A peer that was given up for dead has spoken, so find out at once whether it hears us.
+    /// If a peer that was given up for dead has spoken, finds out at once whether it hears us.
     pub fn handle_sign_of_life(
         &mut self,
         now: Time,
@@ -90,19 +132,34 @@ impl Links {
         timing: &Timing,
         post: &mut Post,
     ) {
-        if let Some(link) = self.peers.get_mut(&shard)
-            && link.is_suspect(now, timing)
-            && now - link.pinged >= timing.tick()
-        {
+        let Some(link) = self.peers.get_mut(&shard) else { return };
+        link.heard = now;
+        link.is_connected |= link.owed_since.is_none();
+        if link.is_given_up && now - link.pinged >= timing.tick() {
             link.ping(now, shard, post);
         }
     }
 
-    pub fn handle_down(&mut self, now: Time, shard: ShardId, post: &mut Post) {
-        if let Some(link) = self.peers.get_mut(&shard).filter(|link| link.down_since.is_none()) {
+    /// Returns whether that shows the peer to be dead, so that a tick is due at once.
+    pub fn handle_down(&mut self, now: Time, shard: ShardId, post: &mut Post) -> bool {
+        let Some(link) = self.peers.get_mut(&shard) else { return false };
+        link.is_connected = false;
+        link.is_refusing = link.down_since.is_some();
+        if !link.is_refusing {
             link.down_since = Some(now);
             link.ping(now, shard, post);
         }
+        link.is_refusing && !link.is_given_up
+    }
+
+    /// Whether the shard has answered something that was sent at `since` or later. If not, it is
+    /// pinged. Our own shard has always answered.
+    pub fn confirm(&mut self, now: Time, shard: ShardId, since: Time, post: &mut Post) -> bool {
+        let Some(link) = self.peers.get_mut(&shard) else { return true };
+        if link.echoed.max(link.pinged) < since {
+            link.ping(now, shard, post);
+        }
+        link.echoed >= since
     }
 
     /// How long ago every follower of a serving group was last known to hear us. Those that have not
@@ -120,39 +177,149 @@ impl Links {
         if planted("vouches-for-unheard-followers") { Duration::ZERO } else { now - oldest }
     }
 
-    /// This thread did not run for `span`, so answers may be waiting unread.
-    pub fn excuse(&mut self, span: Duration) {
-        for link in self.peers.values_mut() {
-            link.owed_since = link.owed_since.map(|since| since + span);
-            link.down_since = link.down_since.map(|since| since + span);
+    /// This thread woke so much later than it meant to.
+    pub fn note_own_delay(&mut self, now: Time, span: Duration, timing: &Timing) {
+        // A longer one is a pause of this process, and not the way of a busy machine.
+        if span <= timing.silence {
+            self.own_delays.note(now, span);
+        } else {
+            self.resumed = now;
         }
     }
 
-    pub fn suspects(&self, shard: ShardId, now: Time, timing: &Timing) -> bool {
-        self.peers.get(&shard).is_some_and(|link| link.is_suspect(now, timing))
+    /// This thread did not run for `span`, so answers may be waiting unread.
+    pub fn excuse(&mut self, span: Duration) {
+        for link in self.peers.values_mut() {
+            for since in [&mut link.owed_since, &mut link.down_since, &mut link.first_ping] {
+                *since = since.map(|since| since + span);
+            }
+        }
+    }
+
+    pub fn suspects(&self, shard: ShardId) -> bool {
+        self.peers.get(&shard).is_some_and(|link| link.is_given_up)
     }
 
     pub fn doubts(&self, shard: ShardId, now: Time, timing: &Timing) -> bool {
-        self.peers.get(&shard).is_some_and(|link| link.is_late(now, timing))
+        self.peers.get(&shard).is_some_and(|link| self.is_late(link, now, timing))
     }
 
     /// Whether some peer is late, but not yet given up. A failover may be about to start.
     pub fn in_doubt(&self, now: Time, timing: &Timing) -> bool {
         let is_recent = |link: &Link| link.owed_for(now) <= timing.silence * 2;
-        self.peers.values().any(|link| link.is_late(now, timing) && is_recent(link))
+        self.peers.values().any(|link| self.is_late(link, now, timing) && is_recent(link))
+    }
+
+    /// How long any peer may be silent. It grows when most of them are slow, as in an overload.
+    pub fn long_silence(&self, timing: &Timing) -> Duration {
+        (self.common_delay * 4).clamp(timing.silence, timing.patience())
+    }
+
+    /// The round trip to the shard, if it has just been so long that there must be a queue.
+    pub fn congestion(&self, shard: ShardId, now: Time, timing: &Timing) -> Option<Duration> {
+        let (measured, round_trip) = self.peers.get(&shard)?.round_trip?;
+        let round_trip = round_trip.min(timing.silence);
+        (round_trip > timing.tick() && now - measured < round_trip * 4).then_some(round_trip)
+    }
+
+    /// The longest that the shard has lately taken to answer, or could be expected to.
+    pub fn peak_delay(&self, shard: ShardId, now: Time) -> Duration {
+        self.peak_delay_of(self.peers.get(&shard), now)
+    }
+
+    fn peak_delay_of(&self, link: Option<&Link>, now: Time) -> Duration {
+        let own = self.own_delays.get(now).max(self.common_delay);
+        link.map_or(own, |link| link.delays.get(now).max(own))
+    }
+
+    fn short_silence(&self, link: &Link, now: Time, timing: &Timing) -> Duration {
+        timing.short_silence(self.peak_delay_of(Some(link), now))
+    }
+
+    fn is_late(&self, link: &Link, now: Time, timing: &Timing) -> bool {
+        let is_overdue = |since| {
+            now - since >= (self.short_silence(link, now, timing) / 2).min(timing.heartbeat)
+        };
+        link.down_since.is_some() || link.owed_since.is_some_and(is_overdue)
     }
 
     /// The copies must be ticked straight afterwards, so that they act on what is given up.
     pub fn tick(&mut self, now: Time, timing: &Timing, post: &mut Post) {
-        for (&shard, link) in &mut self.peers {
-            link.is_given_up = link.is_suspect(now, timing);
-            let owed = link.owed_for(now);
-            let pause = (owed / 8).clamp(timing.heartbeat, timing.silence);
-            let is_late = owed >= timing.retry() && now - link.pinged >= pause;
-            if is_late || (link.down_since.is_some() && !link.is_given_up) {
+        self.common_delay = self.median_delay(now);
+        let owing = self.peers.iter().filter(|(_, link)| link.owed_since.is_some());
+        for shard in owing.map(|(&shard, _)| shard).collect::<Vec<_>>() {
+            let is_silent = self.is_silent(shard, now, timing);
+            let short = self.short_silence(&self.peers[&shard], now, timing);
+            let link = self.peers.get_mut(&shard).expect("it was just listed");
+            link.is_given_up |= is_silent;
+            if link.needs_ping(now, short, timing) {
                 link.ping(now, shard, post);
             }
+            let (owed, is_undecided) = (link.owed_for(now), !link.is_given_up);
+            // One roll call serves all peers that had been quiet for a while when it was made. In an
+            // overload it convicts nobody, but shows that the idle peers are slow too.
+            let needs_roll_call = owed >= short / 2 && (now - self.roll_call) + short / 4 > owed;
+            if is_undecided && needs_roll_call {
+                self.call_the_roll(now, post);
+            }
         }
+    }
+
+    fn median_delay(&self, now: Time) -> Duration {
+        let connected = self.peers.values().filter(|link| link.is_connected);
+        let mut peaks: Vec<_> = connected.map(|link| link.delays.get(now)).collect();
+        let Some(last) = peaks.len().checked_sub(1) else { return Duration::ZERO };
+        *peaks.select_nth_unstable(last / 2).1
+    }
+
+    fn call_the_roll(&mut self, now: Time, post: &mut Post) {
+        self.roll_call = now;
+        for (&shard, link) in self.peers.iter_mut().filter(|(_, link)| link.is_in_touch()) {
+            link.ping(now, shard, post);
+        }
+    }
+
+    fn is_silent(&self, shard: ShardId, now: Time, timing: &Timing) -> bool {
+        let link = &self.peers[&shard];
+        let (owed, short) = (link.owed_for(now), self.short_silence(link, now, timing));
+        // A peer that is still talking may only have our question in a queue.
+        let silence = owed.min(now - link.heard);
+        let is_abnormal = match (link.is_connected, link.peer.is_follower) {
+            (true, _) => silence > short,
+            // A handshake takes several round trips, and TCP alone repairs its lost packets. That
+            // is worth waiting for if a copy would be dropped, but not for the sake of a standby.
+            (false, true) => false,
+            (false, false) => silence > short * 2,
+        };
+        // A follower asks after its primary only once a gateway has waited for some time already.
+        owed + timing.retry() > self.long_silence(timing)
+            || link.is_refusing
+            || link.down_since.is_some_and(|since| now - since >= timing.redial())
+            || (is_abnormal
+                && short < timing.silence
+                && now - self.roll_call < owed
+                && self.missed_roll_call(shard, short, timing))
+    }
+
+    /// Whether the shard's whole server has missed the last roll call, and a fair share of the
+    /// others have answered it as quickly as usual. With three racks, half of our peers can fall
+    /// silent together.
+    fn missed_roll_call(&self, shard: ShardId, short_silence: Duration, timing: &Timing) -> bool {
+        if planted("silence-needs-no-roll-call") {
+            return true;
+        }
+        let (mut asked, mut answered) = (0, 0);
+        for (other, link) in self.peers.iter().filter(|(_, link)| link.is_in_touch()) {
+            let has_answered = link.echoed >= self.roll_call;
+            let is_usual = |(_, took)| timing.short_silence(took) <= short_silence;
+            let is_quick = link.round_trip.is_some_and(is_usual);
+            if other.server != shard.server {
+                (asked, answered) = (asked + 1, answered + usize::from(has_answered && is_quick));
+            } else if has_answered {
+                return false;
+            }
+        }
+        answered > 0 && answered * 3 >= asked
     }
 }
 
@@ -163,7 +330,13 @@ impl Link {
             echoed: Time::default(),
             owed_since: None,
             down_since: None,
+            is_refusing: false,
+            is_connected: false,
+            heard: Time::default(),
             pinged: Time::default(),
+            first_ping: None,
+            delays: Peak::default(),
+            round_trip: None,
             is_given_up: false,
         }
     }
@@ -172,54 +345,25 @@ impl Link {
         self.owed_since.map_or(Duration::ZERO, |since| now - since)
     }
 
-    fn is_late(&self, now: Time, timing: &Timing) -> bool {
-        self.down_since.is_some() || self.owed_for(now) >= timing.heartbeat
+    /// Only these get a roll call, which must not set off a wave of handshakes.
+    fn is_in_touch(&self) -> bool {
+        self.is_connected && !self.is_given_up
     }
 
-    /// A follower asks after its primary only once a gateway has waited for one retry already.
-    fn is_suspect(&self, now: Time, timing: &Timing) -> bool {
-        self.owed_for(now) + timing.retry() > timing.silence
-            || self.down_since.is_some_and(|since| now - since >= timing.redial())
+    /// An answer may be waiting for a drive, but a ping is answered at once.
+    fn needs_ping(&self, now: Time, short_silence: Duration, timing: &Timing) -> bool {
+        let owed = self.owed_for(now);
+        let is_due = match self.first_ping {
+            None => owed >= (short_silence / 4).min(timing.retry()),
+            Some(_) => now - self.pinged >= (owed / 8).clamp(timing.heartbeat, timing.silence),
+        };
+        is_due || (self.down_since.is_some() && !self.is_given_up)
     }
 
     fn ping(&mut self, now: Time, shard: ShardId, post: &mut Post) {
         self.pinged = now;
         self.owed_since.get_or_insert(now);
+        self.first_ping.get_or_insert(now);
         post.send(Endpoint::Shard(shard), Some(self.peer.address), Message::ping(now));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use holdfast_map::ServerId;
-
-    use super::*;
-
-    fn at(millis: u64) -> Time {
-        Time(0) + Duration::from_millis(millis)
-    }
-
-    #[test]
-    fn a_liveness_proof_ages_with_an_unheard_follower_until_that_is_given_up() {
-        let [own, follower, primary] =
-            [0, 1, 2].map(|index| ShardId { server: ServerId(1), index });
-        let (timing, post) = (&Timing::default(), &mut Post::new(own));
-        let peer = |is_follower| Peer { address: ([127, 0, 0, 1], 1).into(), is_follower };
-        let mut links = Links::default();
-        links.watch(at(0), [(follower, peer(true)), (primary, peer(false))].into_iter().collect());
-
-        links.tick(at(5000), timing, post);
-        assert!(post.outgoing.is_empty(), "nobody owes an answer");
-        assert_eq!(links.vouch(at(5000), timing, post), Duration::from_secs(5));
-        let pinged: Vec<_> = post.outgoing.drain(..).map(|it| it.to).collect();
-        assert_eq!(pinged, [Endpoint::Shard(follower)]);
-
-        links.handle_answer(at(5100), follower, Some(at(5000)));
-        assert_eq!(links.vouch(at(5300), timing, post), Duration::from_millis(300));
-        // Its groups still serve until the tick.
-        assert!(links.suspects(follower, at(5710), timing));
-        assert_eq!(links.vouch(at(5710), timing, post), Duration::from_millis(710));
-        links.tick(at(5710), timing, post);
-        assert_eq!(links.vouch(at(5710), timing, post), Duration::ZERO);
     }
 }

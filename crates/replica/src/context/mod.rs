@@ -10,6 +10,7 @@ mod links;
 mod lookups;
 mod map_version;
 mod pace;
+mod peak;
 mod post;
 mod rare;
 mod room;
@@ -32,6 +33,7 @@ pub use self::pace::{Pace, Slot};
 pub use crowd::Crowd;
 pub use links::{Links, Peer};
 pub use lookups::{Asker, Found, Lookups, Purpose, before_volume, lost_among};
+pub use peak::Peak;
 pub use post::Post;
 pub use rare::{Rare, RarePaths};
 pub use room::Reservations;
@@ -46,6 +48,8 @@ pub struct Shared {
     pub timing: Timing,
     pub post: Post,
     pub links: Links,
+    /// How long the writes of all groups that are led from here have taken to become durable.
+    pub write_delays: Peak,
     pub crowd: Crowd,
     pub timings: Timings,
     pub receipts: ReceiptKey,
@@ -54,6 +58,10 @@ pub struct Shared {
 }
 
 impl Shared {
+    pub fn note_write_delay(&mut self, delay: Duration) {
+        self.write_delays.note(self.now, delay);
+    }
+
     /// A number that neither this process nor, in all likelihood, any other has used.
     pub fn nonce(&mut self) -> u64 {
         self.last_nonce = self.last_nonce.wrapping_add(1);
@@ -156,14 +164,42 @@ impl Context<'_> {
 
     /// Whether the server of this drive seems dead or cut off.
     pub fn suspects(&self, drive: DriveId) -> bool {
-        let Shared { links, now, timing, .. } = &*self.shared;
-        self.route.site(drive).is_none_or(|site| links.suspects(site.shard, *now, timing))
+        self.route.site(drive).is_none_or(|site| self.shared.links.suspects(site.shard))
     }
 
     /// Whether that server is late, and so may soon be a suspect.
     pub fn doubts(&self, drive: DriveId) -> bool {
         let Shared { links, now, timing, .. } = &*self.shared;
         self.route.site(drive).is_none_or(|site| links.doubts(site.shard, *now, timing))
+    }
+
+    /// Whether a drive that has kept a write waiting since `since`, after the other copies had
+    /// saved it, has gone silent. Its server must be answering, or the fault may be the network's.
+    pub fn is_drive_silent(&mut self, drive: DriveId, since: Time) -> bool {
+        let Shared { links, write_delays, now, timing, post, .. } = &mut *self.shared;
+        let Some(site) = self.route.site(drive) else { return false };
+        let peak = links.peak_delay(site.shard, *now).max(write_delays.get(*now));
+        let (since, limit) = (since.max(links.resumed), timing.short_silence(peak));
+        limit < timing.silence
+            && *now - since > limit / 2
+            && links.confirm(*now, site.shard, since + limit / 2, post)
+            && *now - since > limit
+    }
+
+    /// A turn for background work to fetch from `source`, and how many blocks it may ask for.
+    pub fn try_fetch(&mut self, source: Option<DriveId>) -> Option<(Slot, u16)> {
+        let Shared { links, now, timing, .. } = &*self.shared;
+        let site = source.and_then(|drive| self.route.site(drive));
+        let congestion = site.and_then(|site| links.congestion(site.shard, *now, timing));
+        self.local.pace.try_fetch(*now, congestion)
+    }
+
+    /// A fetch is slow. A ping shows whether that is the drive's doing or the network's.
+    pub fn measure_round_trip(&mut self, drive: DriveId) {
+        let Shared { links, now, post, .. } = &mut *self.shared;
+        if let Some(site) = self.route.site(drive) {
+            links.confirm(*now, site.shard, *now, post);
+        }
     }
 
     /// Whether this drive holds nothing of the group but what it takes as a witness.

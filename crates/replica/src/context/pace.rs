@@ -2,7 +2,8 @@
 //!
 //! Invariant: a drive that guests are using fetches one small piece at a time, so that is all that
 //! a commit can find in its way. Each step ends only when it is durable, so the drive's own speed
-//! sets the rate. Only a step that writes next to nothing ends sooner.
+//! sets the rate. Only a step that writes next to nothing ends sooner. Over a congested path, any
+//! drive fetches one small piece in every other round trip.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +24,8 @@ pub struct Pace {
     fetches: Slots,
     merges: Slots,
     busy_until: Time,
+    /// Until then, nothing more is fetched over a congested path.
+    yielding_until: Time,
 }
 
 #[derive(Default)]
@@ -52,14 +55,38 @@ impl Pace {
         self.pulls.try_take(PULLS)
     }
 
-    /// Also says for how many blocks of data it may ask.
-    pub fn try_fetch(&self, now: Time) -> Option<(Slot, u16)> {
+    /// Also says for how many blocks of data it may ask. `congestion` is the round trip to the
+    /// source, if that is long.
+    pub fn try_fetch(&mut self, now: Time, congestion: Option<Duration>) -> Option<(Slot, u16)> {
+        if congestion.is_some() && now < self.yielding_until {
+            return None;
+        }
+        let is_careful = self.is_busy(now) || congestion.is_some();
         let (limit, blocks) =
-            if self.is_busy(now) { (1, BUSY_FETCH_BLOCKS) } else { (PULLS, MAX_WRITE_BLOCKS) };
-        Some((self.fetches.try_take(limit)?, blocks))
+            if is_careful { (1, BUSY_FETCH_BLOCKS) } else { (PULLS, MAX_WRITE_BLOCKS) };
+        let turn = self.fetches.try_take(limit)?;
+        if let Some(round_trip) = congestion {
+            self.yielding_until = now + round_trip * 2;
+        }
+        Some((turn, blocks))
     }
 
     pub fn try_merge(&self, now: Time) -> Option<Slot> {
         self.merges.try_take(if self.is_busy(now) { BUSY_MERGES } else { IDLE_MERGES })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_congested_path_carries_one_small_fetch_in_every_other_round_trip() {
+        let (mut pace, round_trip) = (Pace::default(), Duration::from_millis(40));
+        let mut blocks = |now, congestion| pace.try_fetch(now, congestion).map(|(_, it)| it);
+        assert_eq!(blocks(Time(0), Some(round_trip)), Some(BUSY_FETCH_BLOCKS));
+        assert_eq!(blocks(Time(0) + round_trip, Some(round_trip)), None);
+        assert_eq!(blocks(Time(0) + round_trip, None), Some(MAX_WRITE_BLOCKS), "another source");
+        assert_eq!(blocks(Time(0) + round_trip * 2, Some(round_trip)), Some(BUSY_FETCH_BLOCKS));
     }
 }

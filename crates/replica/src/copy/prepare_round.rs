@@ -60,7 +60,7 @@ impl PrepareRound {
 
     /// Answers go stale, so a poll that leads nowhere is started afresh.
     pub fn is_stale(&self, cx: &Context) -> bool {
-        cx.now() - self.started > cx.timing().silence * 2
+        cx.now() - self.started > cx.shared.links.long_silence(cx.timing()) * 2
     }
 
     pub fn record(&mut self, answer: Answer) {
@@ -204,7 +204,7 @@ impl PrepareRound {
     }
 
     fn gives_up_on(&self, cx: &Context, drive: DriveId) -> bool {
-        let is_overdue = |since| cx.now() - since > cx.timing().silence;
+        let is_overdue = |since| cx.now() - since > cx.shared.links.long_silence(cx.timing());
         let gone = self.unavailable.contains(&drive)
             || cx.suspects(drive)
             || self.asked_since(cx, drive).is_some_and(is_overdue);

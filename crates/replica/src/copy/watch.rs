@@ -22,9 +22,9 @@ pub struct Watch {
     calm_until: Time,
     /// Since when the polls have found no primary.
     vacant_since: Option<Time>,
-    /// When a gateway began to say that it cannot hear the primary, and when the primary last
-    /// answered a poll.
-    complained: Option<Time>,
+    /// When gateways began to say that they cannot hear the primary, and when one last did.
+    complained: Option<(Time, Time)>,
+    /// When the primary last answered a poll.
     answered: Time,
     config_proposal: ConfigProposal,
     stall: Option<Stall>,
@@ -60,8 +60,10 @@ impl Watch {
         if unheard_for < timing.heartbeat * 2 || now < cx.local.patient_until {
             return;
         }
-        self.complained.take_if(|since| now - *since > unheard_for);
-        let since = *self.complained.get_or_insert(now);
+        // A gateway that noticed later must not restart the clock for one that is still waiting.
+        self.complained.take_if(|(_, last)| now - *last > unheard_for);
+        let since = self.complained.map_or(now, |(since, _)| since);
+        self.complained = Some((since, now));
         // One complaint proves nothing: the gateway may itself have been paused.
         let is_lasting = unheard_for > timing.silence && now - since > timing.heartbeat * 2;
         if !is_lasting || self.answered <= since || adrift {

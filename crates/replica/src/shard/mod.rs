@@ -46,6 +46,7 @@ impl Shard {
             timing: config.timing.clone(),
             post: Post::new(config.id),
             links: Links::default(),
+            write_delays: Default::default(),
             receipts: config.permits.for_saved_receipts(),
             rare: RarePaths::new(),
             crowd: Default::default(),
@@ -119,6 +120,9 @@ impl Shard {
 
     fn set_time(&mut self, now: Time) {
         let overslept = now - self.tick_at.max(self.shared.now);
+        if !overslept.is_zero() {
+            self.shared.links.note_own_delay(now, overslept, &self.shared.timing);
+        }
         if overslept > self.shared.timing.tick() * 2 {
             self.shared.links.excuse(overslept);
             self.drives.iter_mut().for_each(|drive| drive.excuse(overslept));
@@ -236,7 +240,7 @@ impl Node for Shard {
                 }
             }
             (Endpoint::Shard(shard), Message::Pong { sent }) => {
-                links.handle_answer(now, shard, Some(Time(sent)));
+                links.handle_pong(now, shard, Time(sent), timing);
             }
             (Endpoint::Lane(_), Message::Challenge { sent }) => {
                 let age = links.vouch(now, timing, post);
@@ -253,7 +257,7 @@ impl Node for Shard {
             }
             (Endpoint::Manager(_), Message::FromManager(message)) => self.handle_manager(message),
             (Endpoint::Shard(shard), Message::Peer(envelope)) => {
-                links.note_received(now, shard, &envelope.body);
+                links.note_received(now, shard, &envelope.body, timing);
                 links.handle_sign_of_life(now, shard, timing, post);
                 self.handle_peer(shard, envelope);
                 self.tick_soon();
@@ -299,7 +303,9 @@ impl Node for Shard {
         match peer {
             Endpoint::Manager(manager) => return self.managers.handle_down(manager),
             Endpoint::Shard(shard) => {
-                self.shared.links.handle_down(now, shard, &mut self.shared.post)
+                if self.shared.links.handle_down(now, shard, &mut self.shared.post) {
+                    self.tick_at = self.tick_at.min(now);
+                }
             }
             Endpoint::Lane(_) => {}
         }

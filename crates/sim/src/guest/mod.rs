@@ -50,6 +50,7 @@ pub struct Disk {
     pub has_gateway_stopped: bool,
     pub outage: Option<OutageId>,
     pub longest_wait: Duration,
+    pub answers: u64,
 }
 
 impl Disk {

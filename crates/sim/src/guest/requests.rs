@@ -179,6 +179,7 @@ impl World<'_> {
         {
             waits.push(self.now - at);
         }
+        disk.answers += 1;
         match result {
             Ok(Answer::Data(data)) => disk.history.returned(elapsed, op, &data),
             Ok(_) => {

@@ -111,6 +111,19 @@ impl Workload {
         }
     }
 
+    /// Single blocks in many objects, each of which must be durable before it is answered.
+    pub fn committing(dice: &mut Dice) -> Self {
+        Self {
+            regions: 32,
+            region_blocks: 8,
+            longest_blocks: 1,
+            mix: [(Kind::Write, 10), (Kind::Read, 2), (Kind::Zero, 0), (Kind::Flush, 2)],
+            fua: 1.0,
+            unaligned: 0.0,
+            ..Self::draw(dice)
+        }
+    }
+
     /// Short writes over many objects and about `blocks` blocks, which leave free space in crumbs.
     pub fn scattered(dice: &mut Dice, blocks: u64) -> Self {
         let region_blocks = dice.pick(&[16, 32]);

@@ -11,8 +11,19 @@ use crate::dice::millis;
 use crate::trace::trace;
 use crate::world::{Role, World};
 
-pub(super) const AFTER_A_KILL: Duration = millis(250);
-const AFTER_SILENCE: Duration = millis(1000);
+/// No seed may stall a guest for longer than `most`. A seed misses the `target` only by bad luck,
+/// such as a slow etcd, or a fault that comes in the middle of a change of primary.
+pub(super) struct Budget {
+    target: Duration,
+    pub most: Duration,
+}
+
+pub(super) const AFTER_A_KILL: Budget = Budget { target: millis(30), most: millis(100) };
+const AFTER_SILENCE: Budget = Budget { target: millis(150), most: millis(600) };
+/// A drive that stops while its group is peering gets the long silence, since a sync may be slow.
+const AFTER_A_DRIVE_STOPS: Budget = Budget { target: millis(150), most: millis(800) };
+/// A gateway's word moves a primary only after the long silence.
+const AFTER_A_COMPLAINT: Budget = Budget { target: millis(650), most: millis(1000) };
 
 impl World<'_> {
     /// The stall counts until the victim is back and counted, since rejoining can stall too.
@@ -46,21 +57,24 @@ impl World<'_> {
             }
             5 => {
                 self.afflict(slot, Faults::hung(), span);
-                ("drive hangs", AFTER_SILENCE)
+                ("drive hangs", AFTER_A_DRIVE_STOPS)
             }
             6 => {
                 self.partition_for(vec![server], self.machines_of(Role::Gateway), span);
-                ("server cut off from gateways only", AFTER_SILENCE)
+                ("server cut off from gateways only", AFTER_A_COMPLAINT)
             }
             _ => {
                 let delay = self.dice.span(millis(200), millis(2000));
                 self.afflict(slot, Faults::slow(delay), span);
-                ("drive turns slow", AFTER_SILENCE)
+                ("drive turns slow", AFTER_A_DRIVE_STOPS)
             }
         };
         trace!(self, "nemesis", "{fault}");
         self.calm()?;
-        self.check_stall(fault, budget)
+        if self.disks.iter().any(|disk| disk.longest_wait > budget.target) {
+            self.tally.add("judged", "stalls-over-their-target", 1);
+        }
+        self.check_stall(fault, budget.most)
     }
 
     /// Judges the longest wait since that was last reset.

@@ -6,6 +6,7 @@
 mod ambush;
 mod calm;
 mod churn;
+mod congestion;
 mod copies;
 mod dangers;
 mod disaster;
@@ -59,6 +60,7 @@ impl World<'_> {
             Profile::Busy => self.overload(),
             Profile::Limp => self.limp(),
             Profile::Endurance => self.endure(),
+            Profile::Congested => self.congest(),
             Profile::Snapshots => self.snapshot_storms(),
             Profile::Flushes => self.cut_under_load(Danger::FlushStorm),
             Profile::Compaction => self.cut_under_load(Danger::Compaction),
@@ -87,6 +89,7 @@ impl World<'_> {
         for _ in 0..self.scenario.load.volumes {
             let workload = match self.scenario.profile {
                 Profile::Busy => Workload::bulk(&mut self.dice, 1024),
+                Profile::Congested => Workload::committing(&mut self.dice),
                 Profile::Witness => self.workload_for_witnesses(),
                 Profile::Limp | Profile::Endurance => Workload::database(),
                 Profile::Flushes => Workload::flushing(&mut self.dice),

@@ -169,6 +169,7 @@ impl World<'_> {
             has_gateway_stopped: false,
             outage: None,
             longest_wait: Duration::ZERO,
+            answers: 0,
         });
         self.disks.len() - 1
     }

@@ -131,7 +131,7 @@ impl World<'_> {
         let server = self.dice.pick(&self.working_servers());
         self.kill_for(server, millis(2000));
         self.calm()?;
-        self.check_stall("server killed after moves", AFTER_A_KILL)
+        self.check_stall("server killed after moves", AFTER_A_KILL.most)
     }
 
     /// With both ends of a move counted, the other two copies vanish.

@@ -66,6 +66,7 @@ impl Lane {
             receipt: None,
             last_number: 0,
             has_news: false,
+            lateness: Default::default(),
             meter: Meter::default(),
             rare: Default::default(),
         };

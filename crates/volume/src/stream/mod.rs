@@ -5,6 +5,7 @@
 
 mod piece;
 mod pipeline;
+mod window;
 mod writes;
 
 use std::time::Duration;
@@ -133,12 +134,16 @@ impl Stream {
                 self.quiet_since = cx.now;
             }
             self.pipeline.dispatch(cx, channel);
-            self.wake_by(cx, cx.now + cx.config.timing.doubt);
+            self.wake_when_late(cx);
         }
     }
 
     fn wake_by(&mut self, cx: &mut Context, at: Time) {
         cx.timers.wake_by(at, Sleeper::Stream(self.key), &mut self.alarm);
+    }
+
+    fn wake_when_late(&mut self, cx: &mut Context) {
+        self.wake_by(cx, cx.now + cx.lateness.search_after(&cx.config.timing));
     }
 
     /// Ends the present stream, if there is one, and opens another if the primary can be reached.
@@ -159,7 +164,7 @@ impl Stream {
         let saved = cx.routes.group(self.id.group).saved;
         cx.outbox.ask(&site, self.id, Request::Open { saved, handed_over: self.handed_over });
         self.state = State::Opening { site, asked_at: cx.now };
-        self.wake_by(cx, cx.now + cx.config.timing.doubt);
+        self.wake_when_late(cx);
     }
 
     /// Goes ahead of the writes that need it. If it is lost, they are refused and the stream reopens.
@@ -292,7 +297,7 @@ impl Stream {
         self.quiet_since = cx.now;
         self.pipeline.resume(cx, channel, outstanding);
         if self.pipeline.oldest_sent_at().is_some() {
-            self.wake_by(cx, cx.now + cx.config.timing.doubt);
+            self.wake_when_late(cx);
         } else {
             (self.troubled_since, self.strikes) = (None, 0);
         }
@@ -313,7 +318,7 @@ impl Stream {
             }
             State::Open(_) => {
                 let Some(sent_at) = self.pipeline.oldest_sent_at() else { return };
-                if cx.now - sent_at >= timing.give_up * (1 << self.strikes) {
+                if cx.now - sent_at >= cx.lateness.give_up_after(&timing) * (1 << self.strikes) {
                     cx.rare.count(Rare::GaveUp);
                     self.strikes = (self.strikes + 1).min(MAX_STRIKES);
                     return self.reopen(cx);
@@ -321,9 +326,9 @@ impl Stream {
                 self.quiet_since
             }
         };
-        let trouble = cx.now - since;
-        if trouble < timing.doubt {
-            return self.wake_by(cx, since + timing.doubt);
+        let (trouble, search_after) = (cx.now - since, cx.lateness.search_after(&timing));
+        if trouble < search_after {
+            return self.wake_by(cx, since + search_after);
         }
         cx.routes.search(
             cx.now,

@@ -13,6 +13,7 @@ use holdfast_wire::stream::{Progress, Read, Request, WINDOW_BLOCKS};
 
 use super::Channel;
 use super::piece::{Contents, Piece, Work, overlap};
+use super::window::Window;
 use super::writes::{OutOfStep, Writes};
 use crate::Error;
 use crate::context::{Context, Rare};
@@ -38,6 +39,7 @@ pub struct Pipeline {
     /// Oldest first.
     readings: VecDeque<Reading>,
     reading_blocks: u32,
+    read_window: Window,
     last_read_id: u64,
     /// The block that was patched last, as that left it. A log with small records patches the same
     /// block again and again, and need not read it each time.
@@ -60,7 +62,7 @@ impl Pipeline {
     /// Prepares to start again on a new stream.
     pub fn rewind(&mut self) {
         self.writes.rewind();
-        self.reading_blocks = 0;
+        self.read_window.reopen(std::mem::take(&mut self.reading_blocks));
         self.readings.drain(..).rev().for_each(|reading| self.waiting.push_front(reading.piece));
     }
 
@@ -72,6 +74,7 @@ impl Pipeline {
     }
 
     pub fn dispatch(&mut self, cx: &mut Context, channel: &Channel) {
+        self.writes.review_window(cx.now);
         let mut passed = 0;
         while passed < self.waiting.len().min(MAX_OVERTAKEN) && self.writes.all_sent() {
             if self.must_wait(passed) || self.ask_parents(cx, passed) {
@@ -100,12 +103,12 @@ impl Pipeline {
     fn must_wait(&self, position: usize) -> bool {
         let piece = &self.waiting[position];
         let blocks = piece.window_blocks();
-        let can_read = self.reading_blocks + blocks <= WINDOW_BLOCKS;
+        let can_read = self.read_window.has_room(self.reading_blocks, blocks);
         // Nothing overtakes a piece of its own kind that lacks room, or large ones would starve.
         let yields_to = |earlier: &Piece| {
             let crowded_out = match earlier.work {
                 Work::Write { .. } => !self.writes.has_room(earlier.window_blocks()),
-                _ => self.reading_blocks + earlier.window_blocks() > WINDOW_BLOCKS,
+                _ => !self.read_window.has_room(self.reading_blocks, earlier.window_blocks()),
             };
             earlier.conflicts_with(piece) || (crowded_out && earlier.is_read() == piece.is_read())
         };
@@ -213,7 +216,10 @@ impl Pipeline {
                 return Err(OutOfStep);
             }
         }
-        let mut piece = self.readings.remove(position).expect("just found").piece;
+        let Reading { mut piece, sent_at, .. } =
+            self.readings.remove(position).expect("just found");
+        let times = (sent_at, cx.now);
+        self.read_window.note_answer(times, piece.window_blocks(), self.reading_blocks, false);
         self.reading_blocks -= piece.window_blocks();
         let (request, extent) = (piece.request, piece.extent);
         let parents = piece.beneath.as_ref().and_then(|it| it.sources.clone());

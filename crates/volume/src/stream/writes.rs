@@ -12,6 +12,7 @@ use holdfast_wire::stream::{ParentRelation, Request, WINDOW_BLOCKS, Write};
 
 use super::Channel;
 use super::piece::{Ack, Contents, overlap};
+use super::window::Window;
 use crate::Origin;
 use crate::context::{Context, Rare};
 use crate::retention::{Kept, Recovered};
@@ -40,6 +41,10 @@ pub struct Writes {
     /// ...and the first this many have been reported held on it.
     held: usize,
     window_blocks: u32,
+    /// Of those, the ones that the copies do not hold yet. Only they can be queued in the network,
+    /// so only they are under `window`.
+    unheld_blocks: u32,
+    window: Window,
     last_number: u64,
     refusals: u64,
     /// When a write last got further, or the primary began to owe one.
@@ -87,9 +92,11 @@ impl Writes {
 
     /// Forgets all that the last stream said.
     pub fn rewind(&mut self) {
+        self.window.reopen(self.unheld_blocks);
         *self = Self {
             queue: std::mem::take(&mut self.queue),
             is_heavy: self.is_heavy,
+            window: std::mem::take(&mut self.window),
             ..Self::default()
         };
     }
@@ -128,8 +135,16 @@ impl Writes {
         self.window_blocks
     }
 
+    pub fn review_window(&mut self, now: Time) {
+        if self.held < self.sent {
+            let times = (self.queue[self.held].sent_at, now);
+            self.window.note_waiting(times, self.unheld_blocks, self.is_heavy);
+        }
+    }
+
     pub fn has_room(&self, blocks: u32) -> bool {
         self.window_blocks + blocks <= WINDOW_BLOCKS
+            && self.window.has_room(self.unheld_blocks, blocks)
     }
 
     pub fn send(
@@ -153,6 +168,7 @@ impl Writes {
         self.sent += 1;
         self.last_number += 1;
         self.window_blocks += write.window_blocks();
+        self.unheld_blocks += write.window_blocks();
         assert!(self.window_blocks <= WINDOW_BLOCKS, "a stream's writes exceed its window");
         (write.number, write.sent_at) = (self.last_number, cx.now);
         let message = Write {
@@ -181,14 +197,17 @@ impl Writes {
             return Err(OutOfStep);
         }
         let before = (self.sent, self.held);
+        self.note_arrivals(cx.now, held.max(durable));
         let is_durable = |write: &&Unsaved| write.number <= durable;
         let count = self.queue.range(..self.sent).take_while(is_durable).count();
         if planted("released-newest-first") {
             self.queue.make_contiguous()[..count].reverse();
         }
         for write in self.queue.drain(..count) {
-            self.window_blocks -= write.window_blocks();
-            outstanding.share.note_durable(cx.now, write.sent_at, write.window_blocks());
+            let blocks = write.window_blocks();
+            self.window_blocks -= blocks;
+            cx.lateness.note_durable(cx.now - write.sent_at);
+            outstanding.share.note_durable(cx.now, write.sent_at, blocks);
             Self::settle(cx, outstanding, write.debt);
         }
         self.sent -= count;
@@ -205,6 +224,14 @@ impl Writes {
             self.moved_at = cx.now;
         }
         Ok(())
+    }
+
+    fn note_arrivals(&mut self, now: Time, through: u64) {
+        for write in self.queue.range(self.held..self.sent).take_while(|it| it.number <= through) {
+            let (times, blocks) = ((write.sent_at, now), write.window_blocks());
+            self.window.note_answer(times, blocks, self.unheld_blocks, self.is_heavy);
+            self.unheld_blocks -= blocks;
+        }
     }
 
     fn settle(cx: &mut Context, outstanding: &mut Outstanding, debt: Debt) {
@@ -245,6 +272,7 @@ impl Writes {
         }
         let extent = write.extent;
         self.window_blocks -= write.window_blocks();
+        self.unheld_blocks -= write.window_blocks();
         self.queue.remove(position);
         self.sent -= 1;
         self.refusals += 1;

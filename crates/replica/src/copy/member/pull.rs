@@ -392,7 +392,9 @@ impl Pull {
             && let Some(&source) = self.sources.last()
         {
             // A slow or silent source must not hold up the drive's other pulls.
-            turn.take_if(|_| cx.now() - *since >= cx.timing().tick());
+            if turn.take_if(|_| cx.now() - *since >= cx.timing().tick()).is_some() {
+                cx.measure_round_trip(source);
+            }
             let source = self.goal.asks(cx, position, source);
             asking.send_if_due(cx, position.epoch, source, || Query::Blocks {
                 object: self.object,
@@ -406,7 +408,8 @@ impl Pull {
 
     fn begin_asking(&self, cx: &mut Context) -> Step {
         let (turn, most_blocks) = match self.goal {
-            Goal::Sync { background: true, .. } => match cx.local.pace.try_fetch(cx.now()) {
+            Goal::Sync { background: true, .. } => match cx.try_fetch(self.sources.last().copied())
+            {
                 Some((turn, blocks)) => (Some(turn), blocks),
                 None => return Step::Between(None),
             },

@@ -153,7 +153,9 @@ impl Roster {
         if let Some(poll) = &mut self.poll {
             poll.tick(cx);
         }
-        let is_slow = |progress: &&FollowerProgress| progress.debt > cx.timing().silence;
+        let silent = silent_drive(cx, sequencer);
+        let most_debt = cx.shared.links.long_silence(cx.timing());
+        let is_slow = |it: &&FollowerProgress| it.debt > most_debt || silent == Some(it.drive);
         let slow: Vec<_> = sequencer.awaited().filter(is_slow).map(|it| it.drive).collect();
 
         if let Some((counted, why)) = self.better_count(cx, sequencer, &slow) {
@@ -298,6 +300,13 @@ fn without_excused(cx: &Context, sequencer: &Sequencer) -> Option<Vec<DriveId>> 
     let drives: Vec<_> = staying().map(|progress| progress.drive).collect();
     (record.suffices(&drives) && staying().all(|progress| progress.debt.is_zero()))
         .then_some(drives)
+}
+
+/// The copy that has stopped answering while the other two have saved a write promptly, if any.
+fn silent_drive(cx: &mut Context, sequencer: &Sequencer) -> Option<DriveId> {
+    let straggler = sequencer.straggler(cx.now())?;
+    cx.shared.note_write_delay(straggler.others_took);
+    cx.is_drive_silent(straggler.drive, straggler.others_done).then_some(straggler.drive)
 }
 
 /// How much later than the others a copy may be without counting as slow.

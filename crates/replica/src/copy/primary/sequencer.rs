@@ -71,6 +71,7 @@ struct InFlight {
 pub struct Straggler {
     pub drive: DriveId,
     pub others_took: Duration,
+    pub others_done: Time,
     pub waited: Duration,
 }
 
@@ -293,6 +294,7 @@ impl Sequencer {
         Some(Straggler {
             drive: progress.drive,
             others_took: others_done - oldest.sent,
+            others_done,
             waited: now - others_done,
         })
     }

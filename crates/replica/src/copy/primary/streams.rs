@@ -387,6 +387,7 @@ impl Streams {
             }
         }
         while let Some(origin) = sequencer.next_durable(cx) {
+            cx.shared.note_write_delay(sequencer.latency);
             if let Origin::Write { volume, stream, number, blocks, .. } = origin
                 && let Some(stream) = self.note_progress(volume, stream)
             {

@@ -1,0 +1,158 @@
+use holdfast_map::ServerId;
+
+use super::*;
+use crate::context::fixture::{self, A, B, C, Fixture};
+
+fn at(millis: u64) -> Time {
+    Time(0) + Duration::from_millis(millis)
+}
+
+#[test]
+fn a_liveness_proof_ages_with_an_unheard_follower_until_that_is_given_up() {
+    let [own, follower, primary] = [0, 1, 2].map(|index| ShardId { server: ServerId(1), index });
+    let (timing, post) = (&Timing::default(), &mut Post::new(own));
+    let peer = |is_follower| Peer { address: ([127, 0, 0, 1], 1).into(), is_follower };
+    let mut links = Links::default();
+    links.watch(at(0), [(follower, peer(true)), (primary, peer(false))].into_iter().collect());
+
+    links.tick(at(5000), timing, post);
+    assert!(post.outgoing.is_empty(), "nobody owes an answer");
+    assert_eq!(links.vouch(at(5000), timing, post), Duration::from_secs(5));
+    let pinged: Vec<_> = post.outgoing.drain(..).map(|it| it.to).collect();
+    assert_eq!(pinged, [Endpoint::Shard(follower)]);
+
+    links.handle_answer(at(5100), follower, Some(at(5000)), timing);
+    assert_eq!(links.vouch(at(5300), timing, post), Duration::from_millis(300));
+    // Its groups still serve until the tick.
+    assert!(!links.suspects(follower));
+    assert_eq!(links.vouch(at(5710), timing, post), Duration::from_millis(710));
+    links.tick(at(5710), timing, post);
+    assert_eq!(links.vouch(at(5710), timing, post), Duration::ZERO);
+}
+
+/// A shard with two followers on each of two other servers, all of which have just answered.
+struct Watcher {
+    links: Links,
+    post: Post,
+    now: u64,
+}
+
+const PEERS: [ShardId; 4] = [shard(2, 0), shard(2, 1), shard(3, 0), shard(3, 1)];
+const VICTIM: ShardId = PEERS[0];
+
+const fn shard(server: u64, index: u16) -> ShardId {
+    ShardId { server: ServerId(server), index }
+}
+
+impl Watcher {
+    fn new() -> Self {
+        let peer = || Peer { address: ([127, 0, 0, 1], 1).into(), is_follower: true };
+        let (mut links, now) = (Links::default(), 1000);
+        links.watch(at(0), PEERS.map(|shard| (shard, peer())).into_iter().collect());
+        PEERS.iter().for_each(|&it| links.handle_pong(at(now), it, at(now), &Timing::default()));
+        Self { links, post: Post::new(shard(1, 0)), now }
+    }
+
+    /// Pings the victim, and returns the milliseconds until it is given up. Only `answering` reply.
+    fn time_to_give_up(&mut self, answering: &[ShardId], is_talking: bool) -> u64 {
+        let (timing, began) = (&Timing::default(), self.now + 1);
+        self.links.confirm(at(began), VICTIM, at(began), &mut self.post);
+        while !self.links.suspects(VICTIM) {
+            self.now += 10;
+            let now = at(self.now);
+            if is_talking {
+                self.links.handle_sign_of_life(now, VICTIM, timing, &mut self.post);
+            }
+            self.links.tick(now, timing, &mut self.post);
+            for to in self.post.outgoing.drain(..).map(|ping| ping.to) {
+                let peer = answering.iter().find(|&&it| to == Endpoint::Shard(it));
+                peer.inspect(|&&it| self.links.handle_pong(now, it, now, timing));
+            }
+        }
+        self.now + 1 - began
+    }
+
+    /// The peers answer one ping after so many milliseconds.
+    fn delay(&mut self, peers: &[ShardId], millis: u64) {
+        let (sent, timing) = (at(self.now + 1), &Timing::default());
+        peers.iter().for_each(|&it| _ = self.links.confirm(sent, it, sent, &mut self.post));
+        self.now += 1 + millis;
+        peers.iter().for_each(|&it| self.links.handle_pong(at(self.now), it, sent, timing));
+    }
+}
+
+#[test]
+fn a_short_silence_counts_only_against_a_whole_server_while_others_answer() {
+    assert_eq!(Watcher::new().time_to_give_up(&PEERS[2..], false), 80);
+    assert_eq!(
+        Watcher::new().time_to_give_up(&[], false),
+        410,
+        "we may be the one that is cut off"
+    );
+    assert_eq!(Watcher::new().time_to_give_up(&PEERS[1..], false), 410, "its server is there");
+    assert_eq!(Watcher::new().time_to_give_up(&PEERS[2..], true), 410, "it is still talking");
+}
+
+#[test]
+fn measured_delays_lengthen_the_silence_until_they_are_forgotten() {
+    let after = |story: fn(&mut Watcher)| {
+        let mut watcher = Watcher::new();
+        story(&mut watcher);
+        watcher.time_to_give_up(&PEERS[2..], false)
+    };
+    assert_eq!(after(|it| it.delay(&[VICTIM], 30)), 250);
+    assert_eq!(after(|it| it.delay(&PEERS[1..], 30)), 250, "most are slow");
+    assert_eq!(after(|it| it.delay(&PEERS[3..], 30)), 80, "one other is slow");
+    assert_eq!(after(|it| it.delay(&PEERS, 300)), 1160, "all are very slow");
+    let oversleep = |it: &mut Watcher| {
+        it.links.note_own_delay(at(it.now), Duration::from_millis(30), &Timing::default());
+    };
+    assert_eq!(after(oversleep), 250);
+    let recover = |it: &mut Watcher| {
+        it.delay(&PEERS, 300);
+        it.now += 10_000;
+    };
+    assert_eq!(after(recover), 80);
+}
+
+#[test]
+fn the_first_slow_answers_to_a_roll_call_convict_nobody() {
+    let (Watcher { mut links, mut post, .. }, timing) = (Watcher::new(), &Timing::default());
+    links.confirm(at(1001), VICTIM, at(1001), &mut post);
+    links.tick(at(1041), timing, &mut post);
+    links.handle_pong(at(1080), PEERS[2], at(1041), timing);
+    links.tick(at(1081), timing, &mut post);
+    assert!(!links.suspects(VICTIM));
+}
+
+#[test]
+fn a_peer_that_refuses_the_redial_is_given_up_at_once() {
+    let (Watcher { mut links, mut post, now }, timing) = (Watcher::new(), &Timing::default());
+    for is_second in [false, true] {
+        assert_eq!(links.handle_down(at(now), VICTIM, &mut post), is_second);
+        links.tick(at(now), timing, &mut post);
+        assert_eq!(links.suspects(VICTIM), is_second);
+    }
+}
+
+#[test]
+fn a_drive_is_not_silent_for_our_own_pause_or_while_all_writes_are_slow() {
+    let is_silent = |story: fn(&mut Fixture)| {
+        let mut it = Fixture::new(fixture::record(&[A, B, C], &[]));
+        let since = it.shared.now;
+        story(&mut it);
+        it.pass(Duration::from_millis(50));
+        it.cx().is_drive_silent(B, since)
+    };
+    assert!(!is_silent(|_| {}));
+    assert!(is_silent(|it| it.pass(Duration::from_millis(30))));
+    assert!(!is_silent(|it| {
+        it.shared.note_write_delay(Duration::from_millis(20));
+        it.pass(Duration::from_millis(30));
+    }));
+    assert!(!is_silent(|it| {
+        let pause = Duration::from_secs(2);
+        it.pass(pause);
+        it.shared.links.note_own_delay(it.shared.now, pause, &Timing::default());
+    }));
+}

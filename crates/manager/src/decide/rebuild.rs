@@ -123,7 +123,9 @@ fn add_member<'a>(
         .or_else(|| placer.best_with_room(&taken, group.id))
         .or_else(|| placer.best_outside(&taken).filter(|_| is_stalled))?;
     // A copy that limps is better than one on a drive that is no fitter.
-    if group.on_probation.is_some() && view.map.duty(chosen.drive) != Duty::InService {
+    let only_limps = group.on_probation.is_some() && gone.iter().all(|it| view.is_up(it.drive));
+    let is_fitter = view.map.duty(chosen.drive) == Duty::InService;
+    if (only_limps && !is_fitter) || group.member(chosen.drive).is_some() {
         return None;
     }
     placer.take_for(chosen, group.id);

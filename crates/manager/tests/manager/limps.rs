@@ -201,6 +201,15 @@ fn a_brief_limp_during_a_drain_is_soon_forgotten() {
 }
 
 #[test]
+fn a_drive_that_is_replaced_during_its_servers_probation_is_rebuilt() {
+    let mut world = World::healthy(3, 6, 1);
+    run(&mut world, 8, &server0_limps);
+    world.servers[0].bays[0] = crate::server::Bay::blank(holdfast_block::DriveId(9));
+    run(&mut world, 50, &all_well);
+    assert!(world.status(0).healthy);
+}
+
+#[test]
 fn with_nowhere_else_to_go_a_limping_copy_stays_a_member() {
     let mut world = World::healthy(3, 3, 2);
     run(&mut world, GRACE_S + 25, &server0_limps);

@@ -267,10 +267,9 @@ impl Roster {
 fn testify(cx: &mut Context, progress: &FollowerProgress, by: Duration) {
     // A server that is prodded answers at once, however slow its drive. Until one of the two is
     // plainly at fault, neither is blamed.
-    let is_unheard =
-        |echo| cx.now() - Time(echo) > cx.timing().heartbeat * 2 + progress.drive_time();
+    let unheard_for = progress.ack.echo.map_or(by, |echo| cx.now() - Time(echo));
     let drive_time = progress.drive_time();
-    if drive_time > by / 2 || progress.ack.echo.is_some_and(is_unheard) {
+    if drive_time > by / 2 || unheard_for > cx.timing().heartbeat * 2 + drive_time {
         let measurement = Measurement { blocks: 0, took: by, drive_time, late_by: Some(by) };
         cx.shared.timings.note(cx.shared.now, progress.drive, measurement);
     }

@@ -175,7 +175,7 @@ It aimed at what was new: racks that go dark one by one, lone survivors, old ima
 snapshots and delete volumes, full drives, and the guides with a mistake in them. Clusters had three to five racks of two servers, and
 simulated drives in memory. The machines were overloaded, so no timing was judged.
 
-Between `1bc8a48` and `63c2c71` it played about 450 rounds and judged about five million requests. No read or snapshot that it
+Between `1bc8a48` and `63c2c71` it played about 400 rounds and judged about five million requests. No read or snapshot that it
 recorded had wrong data, and no process panicked. It found these:
 
 1. **`map rebuild` called an old map current.** For some seconds after etcd had been replaced beneath running managers, and even while
@@ -184,7 +184,7 @@ recorded had wrong data, and no process panicked. It found these:
 2. **A stale half of the drives confirmed an old map.** Half of the servers lose power, and guests go on without them. Then the site loses
    power, etcd is restored from a copy, and only the stale half returns. It holds half of all copies, which was enough, so managers acted on
    the old map. Once the other half was back and the map was rebuilt, half of the groups stalled for good although no drive had failed,
-   and `status` advised `accept-loss`. It happened in 3 of about 16 rounds of `other-half`, with three racks and with four.
+   and `status` advised `accept-loss`. It happened in 3 of 15 rounds of `other-half`, with three racks and with four.
 3. **A staggered cut and one dead server could need an operator.** With five racks, a group can lose two copies and both standbys to
    the first two racks that go dark. The survivor then recruited a new copy and served from two with no witness, although other drives were
    running. If either of the two did not return, the group stalled. It happened in 2 of 12 rounds of `staggered-cut --racks 5`.
@@ -200,7 +200,7 @@ recorded had wrong data, and no process panicked. It found these:
 | Caught by a stall | `no-witness-is-named`, `divergent-tail-kept` |
 | Missed, in runs of 45 s | `read-overtakes-write`, `store-trusts-payload`, `witness-not-awaited`, `map-may-go-backwards`, `vacated-before-durable` |
 
-The first version missed five more, and random load was the reason each time. A flush in an outage stalled anyway, behind some other
+The first version missed five more, mostly because random load hid them. A flush in an outage stalled anyway, behind some other
 write, so now an idle volume sends it. Writes seldom spanned two groups just as the gateway died, so now that story sends some that do.
 A guest read its disk in order and stopped at the first stalled group, so now it asks for all of it at once and a stale answer is heard.
 

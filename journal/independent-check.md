@@ -192,13 +192,22 @@ recorded had wrong data, and no process panicked. It found these:
    before it answered and the guest has not yet resent the write. And a rebuild of the map cannot do without a dark rack if a server of
    another rack had failed just before, because that rack can hold both a copy and the witness.
 
+The check was then repeated on the fixes.
+
+| Finding | Afterwards |
+|---|---|
+| 1 | Fixed in `bb50803`. It did not come back in 12 rounds of `etcd-old`. |
+| 2 | **Narrowed, but still there.** Since `bb50803`, exactly half of the copies is not enough. But two racks of four can hold 34 of 66. In 1 of 7 rounds of `other-half --racks 4` they confirmed a restored etcd, and a guest read 801 blocks that were older than flushed ones, with no error. That breaks promise 1. The groups stalled afterwards as before. The guide now says never to restore etcd from a copy. |
+| 3 | Fixed in `48fda6f`. It did not come back in 35 rounds with five racks. |
+| 4 | Both documents were corrected. |
+
 **The judge can fail.** `test_judge.py` has it reject doctored histories for every rule, and `planted-bugs` runs the check on 20 real bugs.
 
 | | Planted bugs |
 |---|---|
-| Caught by a wrong answer | `no-barrier-before-ack`, `retained-writes-not-resent`, `retained-writes-not-recovered`, `held-taken-for-durable`, `fua-ignored`, `flush-ignores-doubt`, `lone-survivor-answers-flushes`, `write-follows-unanswered-write`, `restarted-copy-votes-alone`, `primary-is-always-authority`, `merge-drops-data`, `trim-uncovers-ancestor`, `trim-uncovers-parent` |
+| Caught by a wrong answer | `no-barrier-before-ack`, `retained-writes-not-resent`, `retained-writes-not-recovered`, `held-taken-for-durable`, `fua-ignored`, `flush-ignores-doubt`, `lone-survivor-answers-flushes`, `write-follows-unanswered-write`, `restarted-copy-votes-alone`, `primary-is-always-authority`, `merge-drops-data`, `trim-uncovers-ancestor`, `trim-uncovers-parent`, `vacated-before-durable` |
 | Caught by a stall | `no-witness-is-named`, `divergent-tail-kept` |
-| Missed, in runs of 45 s | `read-overtakes-write`, `store-trusts-payload`, `witness-not-awaited`, `map-may-go-backwards`, `vacated-before-durable` |
+| Missed, in runs of 45 s and of two minutes | `read-overtakes-write`, `store-trusts-payload`, `witness-not-awaited`, `map-may-go-backwards` |
 
 The first version missed five more, mostly because random load hid them. A flush in an outage stalled anyway, behind some other
 write, so now an idle volume sends it. Writes seldom spanned two groups just as the gateway died, so now that story sends some that do.

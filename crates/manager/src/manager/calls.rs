@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use holdfast_block::{GroupId, Time};
 use holdfast_map::Endpoint;
+use holdfast_plant::planted;
 use holdfast_wire::Message;
+use holdfast_wire::catalog::Subject;
 
 use super::{Job, Manager};
 use crate::api::{CallId, Error, ErrorKind, PAGE_ITEMS, Request, Response, ScrubRound};
@@ -16,6 +18,7 @@ use crate::decide::{
     Step, affected, clones, loss, notices, revocations, snapshots, visits, volumes,
 };
 use crate::diagnosis;
+use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{Edit, Key, Locked, Mirror, Record, VolumeRecord, Window, shuffle};
 
@@ -58,6 +61,34 @@ impl Call {
                 None => map.lock_on_name(request.volume_changed()?),
             },
         }
+    }
+
+    /// A change that was still an intent when the map was confirmed may have been reported as done,
+    /// if etcd is a copy from the middle of it. So a question waits until it has taken effect again.
+    pub fn inherited_lock(&self, map: &Mirror, confirmed: Revision) -> Option<Locked> {
+        if planted("questions-overtake-inherited-intents") {
+            return None;
+        }
+        let is_inherited = |&Locked(it): &Locked| map.intent_version(it) <= Some(confirmed);
+        let lock = match &self.request {
+            _ if self.has_waited && self.shows_volumes() => None,
+            Request::Show { name } | Request::ListSnapshots { volume: name } => {
+                map.lock_on_name(name)
+            }
+            Request::ShowSnapshot { snapshot } => map.lock_on_name(&snapshot.volume),
+            Request::List { .. } | Request::ListAllSnapshots { .. } => {
+                let of_volumes = map.intents.keys().filter(|it| matches!(it, Subject::Volume(_)));
+                of_volumes.filter_map(|&it| map.lock_on(it)).find(is_inherited)
+            }
+            _ => None,
+        };
+        lock.filter(is_inherited)
+    }
+
+    /// An operator needs these while groups are stalled, so they wait only once.
+    fn shows_volumes(&self) -> bool {
+        use Request::{List, ListAllSnapshots, Show};
+        matches!(self.request, Show { .. } | List { .. } | ListAllSnapshots { .. })
     }
 
     /// The record, if the call must succeed even while no group serves. It then waits only once.
@@ -180,7 +211,7 @@ impl Manager {
     }
 
     pub(super) fn give_up_unsaved(&mut self, now: Time, mut call: Box<Call>) {
-        if call.briefly_awaited(&self.map).is_some() && !call.has_waited {
+        if (call.briefly_awaited(&self.map).is_some() || call.shows_volumes()) && !call.has_waited {
             call.has_waited = true;
             return self.begin(now, Job::Call(call));
         }

@@ -18,6 +18,7 @@ use super::{Job, Manager};
 use crate::api::{Error, ErrorKind, Problem};
 use crate::decide::confirmation::Tally;
 use crate::diagnosis;
+use crate::etcd::Revision;
 use crate::mirror::Refusal;
 
 /// A drive that still wants to enrol asks again long before this.
@@ -40,6 +41,8 @@ pub struct Confirmation {
     /// They count towards the confirmation, and are answered the moment that it is complete.
     enrolments: BTreeMap<DriveId, (Time, ShardId, Box<Enrolment>)>,
     count_at: Time,
+    /// The map's, when it was last confirmed.
+    pub revision: Revision,
     /// Since when nothing but the confirmation has been lacking.
     awaited_since: Option<Time>,
     /// Versions that the mirror lacked when they were lately shown to it, with when and by whom.
@@ -187,6 +190,7 @@ impl Manager {
 
     fn confirm(&mut self, now: Time) {
         self.session.confirm(&self.map);
+        self.confirmation.revision = self.map.revision;
         for (_, shard, enrolment) in std::mem::take(&mut self.confirmation.enrolments).into_values()
         {
             self.begin(now, Job::Enrol(shard, enrolment));

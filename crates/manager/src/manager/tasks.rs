@@ -109,7 +109,8 @@ impl Manager {
 
     fn lock_awaited_by(&self, task: &Task) -> Option<Locked> {
         let Job::Call(call) = &task.job else { return None };
-        call.lock_awaited(&self.map).filter(|_| task.current)
+        let inherited = || call.inherited_lock(&self.map, self.confirmation.revision);
+        call.lock_awaited(&self.map).or_else(inherited).filter(|_| task.current)
     }
 
     fn has_reached(&self, volume: VolumeId, (_, serial, _): visits::Proposal) -> bool {

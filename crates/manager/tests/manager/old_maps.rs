@@ -1,13 +1,14 @@
 //! An etcd that is old or has forked is noticed, however high its revision has been pushed.
 
 use holdfast_block::DriveId;
-use holdfast_manager::api::{ErrorKind, Request};
+use holdfast_manager::api::{ErrorKind, Request, SnapshotName};
 use holdfast_manager::etcd::{Change, Swap};
 use holdfast_map::Endpoint;
 use holdfast_wire::catalog::Saved;
 use holdfast_wire::control::{DriveState, GatewayInfo, ToManager};
 
 use crate::etcd::Etcd;
+use crate::intents::{assert_waits, snapshot};
 use crate::server::Bay;
 use crate::volumes::lane;
 use crate::world::{Seat, World, assert_says, create};
@@ -292,4 +293,21 @@ fn the_half_that_was_dark_cannot_confirm_the_map_that_it_remembers() {
     set_up(&mut world, |server| server >= 2);
     world.run(3);
     assert_all_refuse(&mut world, UNCONFIRMED);
+}
+
+/// Nothing shows whether the etcd that it was copied from went on to report the change as done.
+#[test]
+fn a_copy_from_the_middle_of_a_change_does_not_deny_that_change() {
+    let mut world = World::healthy(3, 3, 1);
+    let groups = world.volume(0, create("db", 1 << 30, 1)).groups;
+    world.catalogs.deaf_groups.extend(groups);
+    assert_waits(&mut world, snapshot("first"));
+    restart_managers(&mut world);
+    world.run(2);
+    let snapshot = SnapshotName { volume: "db".into(), name: "first".into() };
+    assert_waits(&mut world, Request::ShowSnapshot { snapshot });
+    assert!(world.call(0, Request::List { after: None }).is_ok(), "it waits only once");
+
+    world.catalogs.deaf_groups.clear();
+    assert_eq!(world.volume(0, Request::Show { name: "db".into() }).snapshots, 1);
 }

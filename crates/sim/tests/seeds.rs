@@ -107,6 +107,8 @@ fn every_rare_path_runs() {
     tally.merge(&run(Some(Profile::Disaster), 200..400));
     tally.merge(&run(Some(Profile::Loss), 100..160));
     tally.merge(&run(Some(Profile::Witness), 360..480));
+    // Only one ambush in fifty needs a delete to make room for a sync.
+    tally.merge(&run(Some(Profile::Ambush), 1500..1900));
     tally
         .counts
         .iter()

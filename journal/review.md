@@ -218,7 +218,8 @@ These had become weaker, or no longer worked. `30bfc62` restored them unless ano
 | `9b93cee`: the simulator reads the drives' images to count layers and objects | **Weaker**, because it passed over a drive or a group that it could not list. That now fails the seed. |
 | `9008819`, `582e222`, `bcf4344`, `0cf9784`, `1bc8a48`: two more ambushes and three more profiles, with the same number of seeds | **Weaker.** Each older ambush ran 81 times where it had run 93 times, and each older profile was drawn 7% less often. Both ranges have grown to make up for it. |
 | `1ee701a`: the drive is freed before a write whose refusal went missing is sent again | **Weaker**, because the drive that stays full was no longer tried. Both cases now are, and in that one the guest must be refused. |
-| `1bc8a48`: the fuzz target `backup` became `catalog` | **Weaker.** It called the managers as soon as the rebuild ended, before the drives had confirmed the map, so changes were turned away and never met the damaged records. Its one strict check, for the empty input, failed, but no test ran that input. "Fuzz the rebuilt map itself" makes it wait, and makes every target's test run the empty input. Its saved inputs and those of `disk` were made for the old formats, and have been renewed. |
+| `1bc8a48`: the fuzz target `backup` became `catalog` | **Weaker.** It called the managers as soon as the rebuild ended, before the drives had confirmed the map, so changes were turned away and never met the damaged records. Its one strict check, for the empty input, failed, but no test ran that input. `dcabbbf` makes it wait, and makes every target's test run the empty input. Its saved inputs, and those of `disk`, `frames` and `gateway`, were made for the old formats, and have been renewed. |
+| `95eca71`: `every_rare_path_runs` was not given more ambushes when witnesses made one path rarer | It **failed** whenever seeds shifted, since only about one of its seeds deleted a volume to make room for a sync. It now runs 400 ambushes as well. |
 | `scripts/fuzz`, older than this work | It started from only the last saved input of each target, because it wrote them all to one file. The same commit mends that. |
 | `1bc8a48`: the rack cut disaster was not edited | It **failed**, since it demanded empty drives at the end and the groups' catalogs now stay. `759dcc8` allows exactly the blocks of copies that hold a catalog and no volume. |
 | `9b93cee`: the simulator's three disasters were not edited | As strict, but nothing showed that their cuts met the new index. They now count that, and fail without it. In one run the cuts during compaction met 769 drives that were writing nodes and 31 that were reading them, the rack cuts met 12 and 9, and the flush storms met 36 checkpoints. |
@@ -251,6 +252,15 @@ These were found sound.
 | `19de759`, `83a83a6`, `1b46e78`: planted bugs that newer rules had hidden | As strict. No check was removed, and each bug has a test that catches it again. |
 | `4616fe2`: guests work until the rack cut's rebuild has finished | Stricter. |
 | `9eaacef`: a thirteenth plot against witnesses | As strict. The range of seeds grew with it. |
+| `97d9c83`: a lying drive's store may find a lost node only after it has been opened a second time | The old check was wrong for a node that no read needs. The new one demands that both blocks are as the lies left them, and allows it in about one store in 1,000. |
+| `066a9bf`: a unit test, and not the simulator, catches `unread-index-taken-for-empty` | As strict. The simulator had stopped catching it, because its stores have read their index before any trim. |
+| `9406cd5`, `7de687c`: two cluster tests share their steps with new ones | As strict. No step or check changed. |
+| `168c0cf`: the fleet's staggered cut fails as soon as its budget has passed | As strict. The budget is the same, and timers that are rounded only fire later. |
+| `9b23823`: every eighth round of the campaign begins with a limp | Stricter for the tests, which count rounds, since the old faults follow unchanged. A campaign of a fixed length now fits in fewer rounds. |
+| `e44b2e9`: the budgets for stalls, and the test of a liveness proof's age | Stricter. No budget rose, and most fell. The proof must have the same ages as before. |
+
+The excuse `answer-from-a-fork` was reviewed with the map, and is not judged here. The tests of limps are new, so they weaken
+nothing, but they run only twelve seeds of a profile in which some other seeds still fail.
 
 Three gaps remain. The simulator's stores have the shipped sizes of node and cache, so on its small drives they page only
 after a restart, and only the store's own tests evict nodes. The disasters on real processes do not report whether a cut met the index.

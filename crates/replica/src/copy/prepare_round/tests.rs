@@ -95,6 +95,9 @@ fn a_standby_becomes_a_witness_unless_it_is_resting_slow_excused_or_gone() {
         change(&mut it, &mut said);
         round.record(said);
         round.tick(&mut it.cx());
+        // If the standby is gone, this asks the copies again whether they are still there.
+        round.witnesses_for(&mut it.cx(), &[A, B], None, too_slow);
+        [A, B].into_iter().for_each(|drive| round.record(answer(drive)));
         round.witnesses_for(&mut it.cx(), &[A, B], None, too_slow).unwrap()
     };
     assert_eq!(choose(|_, _| {}, &[]), [W]);

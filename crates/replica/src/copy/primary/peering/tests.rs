@@ -41,6 +41,16 @@ impl Rig {
         assert_eq!(self.peering.handle_answer(self.it.shared.last_nonce, answer), None);
     }
 
+    /// The standby is silent, so nothing is proposed until these have shown that they are still there.
+    fn answer_again(&mut self, drives: &[DriveId]) {
+        assert_eq!(self.it.proposed(), None);
+        for &drive in drives {
+            let info = self.peering.answer(drive).info.clone();
+            self.answer(drive, info);
+        }
+        self.advance(Duration::ZERO);
+    }
+
     fn ack(&mut self, drive: DriveId, ready: bool) {
         self.serial += 1;
         let ack = Ack { serial: self.serial, ready, ..Ack::default() };
@@ -83,6 +93,7 @@ fn a_copy_is_late_once_it_has_taken_twice_as_long_as_the_others_and_the_silence_
             assert_eq!(rig.it.proposed(), None);
         }
         rig.advance(INSTANT);
+        rig.answer_again(&[A, B]);
         assert_eq!(rig.it.proposed(), Some((vec![A, B], vec![])));
     }
 }
@@ -131,6 +142,7 @@ fn a_recruit_that_takes_longer_than_the_silence_becomes_a_witness() {
     rig.advance(rig.it.shared.timing.silence);
     assert_eq!(rig.it.proposed(), None);
     assert!(matches!(rig.advance(2 * INSTANT), Outcome::Pending));
+    rig.answer_again(&[A]);
     assert_eq!(rig.it.proposed(), Some((vec![A], vec![C])));
 }
 

@@ -128,7 +128,7 @@ impl Recovered {
     }
 }
 
-fn shortened(mut sentences: impl Iterator<Item = String>) -> Vec<String> {
+pub(super) fn shortened(mut sentences: impl Iterator<Item = String>) -> Vec<String> {
     let mut listed: Vec<_> = sentences.by_ref().take(MOST_LISTED).collect();
     let more = sentences.inspect(|sentence| tracing::warn!("{sentence}")).count();
     listed.extend((more > 0).then(|| format!("The manager's log has {more} more.")));

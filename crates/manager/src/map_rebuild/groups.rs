@@ -1,6 +1,7 @@
 //! Each group's record, from the routes that its copies last acted on.
 //!
-//! Every route was once in etcd, so the one with the highest config is the best. The danger is a
+//! Every route was once in etcd, so the one with the highest config is the best, unless the group
+//! has [two histories](super::histories). The other danger is a
 //! still later config that only absent drives know of, in which they took writes that the others
 //! lack. A config serves only if a voter of the one before has noted it, which is what rules that out.
 //!
@@ -15,12 +16,16 @@ use holdfast_map::{GroupRecord, RackId, Route};
 use holdfast_plant::planted;
 use holdfast_wire::catalog::{CopyDescription, DriveDescription};
 
+use super::histories::{Copies, Fork, choose_route, last_served_in, newest_route};
+
 pub struct FoundGroup {
-    /// The newest that any copy has.
+    /// The newest of the history that served.
     pub route: Route,
     /// The copies whose catalogs are worth reading, best first.
     pub sources: Vec<DriveId>,
     pub is_certain: bool,
+    /// Of any copy's route. It is above `route`'s if another history was set aside.
+    pub highest_config: u32,
 }
 
 #[derive(Default)]
@@ -30,9 +35,9 @@ pub struct FoundGroups {
     pub absent: BTreeMap<DriveId, RackId>,
     /// Other groups that have the same numbers.
     pub rivals: BTreeMap<GroupId, GroupRecord>,
+    /// Groups that may have saved writes under two maps.
+    pub forks: BTreeMap<GroupId, Fork>,
 }
-
-type Copies<'a> = Vec<(DriveId, &'a CopyDescription)>;
 
 impl FoundGroups {
     /// `old_images` are drives that have started fewer times than they are known to have.
@@ -46,8 +51,12 @@ impl FoundGroups {
                 by_group.entry(copy.group).or_default().push((drive, copy));
             }
         }
-        let newest: Vec<_> =
-            by_group.values().filter_map(|copies| Some((newest_route(copies)?, copies))).collect();
+        let (mut newest, mut forks) = (Vec::new(), BTreeMap::new());
+        for (&id, copies) in &by_group {
+            let Some((route, fork)) = choose_route(copies, heard) else { continue };
+            newest.push((route, copies));
+            forks.extend(fork.map(|fork| (id, fork)));
+        }
         let members = newest.iter().flat_map(|(route, _)| &route.record.members);
         let absent: BTreeMap<_, _> = members
             .filter(|it| !heard.contains_key(&it.drive))
@@ -66,7 +75,7 @@ impl FoundGroups {
             newest.iter().map(|(route, copies)| (route.record.id, judge.group(route, copies)));
         let rivals = newest.iter().filter_map(|(route, copies)| judge.rival(&route.record, copies));
         let rivals = rivals.map(|rival| (rival.id, rival.clone())).collect();
-        Self { groups: groups.collect(), absent, rivals }
+        Self { groups: groups.collect(), absent, rivals, forks }
     }
 
     /// Groups are numbered from 0, so these must have been founded, though no copy was found.
@@ -78,16 +87,6 @@ impl FoundGroups {
     pub fn are_all_certain(&self) -> bool {
         !self.groups.is_empty() && self.groups.values().all(|group| group.is_certain)
     }
-}
-
-fn newest_route<'a>(copies: &Copies<'a>) -> Option<&'a Route> {
-    let routes = copies.iter().filter_map(|(_, copy)| {
-        copy.route.as_ref().filter(|route| route.record.id == copy.group && route.is_sound())
-    });
-    if planted("rebuild-takes-any-route") {
-        return routes.min_by_key(|route| route.freshness());
-    }
-    routes.max_by_key(|route| route.freshness())
 }
 
 /// Copies that the group has gone on without, and that have not heard of it.
@@ -121,7 +120,8 @@ impl Judge<'_> {
         let sources = drives(&|drive, copy| {
             copy.activated > Epoch::ZERO && (!is_certain || voters.contains(&drive))
         });
-        FoundGroup { route: route.clone(), sources, is_certain }
+        let highest_config = newest_route(copies).unwrap_or(route).record.config;
+        FoundGroup { route: route.clone(), sources, is_certain, highest_config }
     }
 
     /// A record that shares no drive with `newest`, and that voters in two racks still believe in.
@@ -151,8 +151,8 @@ impl Judge<'_> {
             return true;
         }
         // A copy that had no room to note its route still shows that there was a later one.
-        let been_in = |copy: &CopyDescription| copy.activated.max(copy.head.epoch).config;
-        if voters.is_empty() || copies.iter().any(|(_, copy)| been_in(copy) > record.config) {
+        if voters.is_empty() || copies.iter().any(|(_, copy)| last_served_in(copy) > record.config)
+        {
             return false;
         }
         // A drive without a copy may have erased it, unless the group has only just been founded.

@@ -13,6 +13,7 @@
 
 mod findings;
 mod groups;
+mod histories;
 mod recovery;
 mod refill;
 mod survey;

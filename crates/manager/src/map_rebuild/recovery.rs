@@ -15,6 +15,7 @@ use holdfast_plant::planted;
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::peer::Holder;
 
+use super::findings::shortened;
 use super::groups::{FoundGroup, FoundGroups};
 use super::survey::Survey;
 use crate::LONGEST_NAME;
@@ -69,11 +70,32 @@ impl Recovered {
         it.take_groups(view);
         it.take_revocations(view, survey);
         it.take_counters(view);
+        it.note_forks();
         it.note_rivals();
         if let Some(key) = find_unsound(&it.records) {
             it.fault = Some(format!("the record {key} that the drives hold cannot be right"));
         }
         it
+    }
+
+    /// Either choice would erase saved writes, so it is left to the operator.
+    fn note_forks(&mut self) {
+        let name = |id: &DriveId| {
+            self.drive(*id).map_or(id.to_string(), |it| format!("{}:{}", it.server, it.slot))
+        };
+        let mut lines = self.found.forks.iter().map(|(id, sides)| {
+            let [ours, theirs] =
+                sides.each_ref().map(|side| Vec::from_iter(side.iter().map(name)).join(", "));
+            format!("{id} has one history on {ours}, and another on {theirs}.")
+        });
+        let Some(first) = lines.next() else { return };
+        let lines = shortened([first].into_iter().chain(lines)).join("\n  ");
+        self.fault = Some(format!(
+            "some groups have served under two different maps, and each history may have saved \
+             writes that the other lacks.\n  {lines}\nDecide which history to keep, take out the \
+             drives of the other, and run the rebuild again. Read \"When a group has two \
+             histories\" in docs/guides/backup.md first"
+        ));
     }
 
     /// The drives cannot say which of two groups with one number is wanted, and the other's copies
@@ -232,8 +254,11 @@ impl Recovered {
             let mut record = group.route.record.clone();
             // A doubtful group keeps its config, so that a later one is noticed if it turns up.
             if group.is_certain {
-                record.config = record.config.saturating_add(CONFIGS_SKIPPED);
+                record.config = group.highest_config.saturating_add(CONFIGS_SKIPPED);
             } else {
+                if group.highest_config > record.config {
+                    record.config = group.highest_config.saturating_add(1);
+                }
                 self.doubtful.insert(id);
             }
             group.route.sites.iter().for_each(|site| self.note_absent_drive(view, site));

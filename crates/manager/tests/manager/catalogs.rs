@@ -17,6 +17,8 @@ pub struct Catalogs {
     pub deaf_groups: BTreeSet<GroupId>,
     /// These can read nothing of their catalogs.
     pub rotten_drives: BTreeSet<DriveId>,
+    /// These drives have noted later routes, but have not served since this config.
+    pub last_served: BTreeMap<DriveId, u32>,
 }
 
 impl Catalogs {
@@ -55,7 +57,10 @@ impl Catalogs {
             let copies = server.groups_on(drive).map(|route| CopyDescription {
                 group: route.record.id,
                 route: Some(route.clone()),
-                activated: Epoch { config: route.record.config, round: 1 },
+                activated: Epoch {
+                    config: *self.last_served.get(&drive).unwrap_or(&route.record.config),
+                    round: 1,
+                },
                 head: Default::default(),
                 outdated: false,
             });

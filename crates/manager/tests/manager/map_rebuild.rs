@@ -1,7 +1,8 @@
 //! The rules of a rebuild, each by itself. The simulator runs it against real drives.
 
+use holdfast_block::DriveId;
 use holdfast_manager::api::{MapRebuild, MapRebuildState as State, RebuildMap, Request, Response};
-use holdfast_map::Claim;
+use holdfast_map::{Claim, GroupRecord, Member, Proposal, Route, Site};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::{Fence, Holder};
@@ -291,4 +292,66 @@ fn a_rebuild_just_after_etcd_went_back_is_not_called_needless() {
     assert_eq!(first.state, State::Surveying);
     assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
     assert_eq!(names(&mut world), ["db"]);
+}
+
+/// The map is lost. Each server has one drive, and gets its own route of the first group.
+fn part_ways(routes: impl Fn(&Route, [DriveId; 3]) -> [Route; 3]) -> World {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", SIZE, 1));
+    lose_etcd_and_managers(&mut world);
+    let shared = world.servers[0].routes.values().next().unwrap().clone();
+    let drives = [0, 1, 2].map(|server| world.servers[server].bays[0].drive);
+    for (server, route) in world.servers.iter_mut().zip(routes(&shared, drives)) {
+        server.routes.insert(route.record.id, route);
+    }
+    world
+}
+
+fn counting(route: &Route, counted: &[DriveId], witnesses: &[DriveId]) -> Route {
+    let GroupRecord { id: group, config, .. } = route.record;
+    let (primary, counted, witnesses) = (counted[0], counted.into(), witnesses.into());
+    let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: true };
+    Route { record: route.record.after(&proposal).unwrap(), ..route.clone() }
+}
+
+/// The first drive was dropped. An old map then raised its config, but never went on without the others.
+#[test]
+fn a_group_with_two_histories_gets_the_one_that_served() {
+    let mut world = part_ways(|shared, [_, b, c]| {
+        let (mut idle, served) = (shared.clone(), counting(shared, &[b, c], &[]));
+        idle.record.config += 5;
+        [idle, served.clone(), served]
+    });
+    let dropped = world.servers[0].bays[0].drive;
+    let shared_config = world.servers[1].routes.values().next().unwrap().record.config - 1;
+    world.catalogs.last_served.insert(dropped, shared_config);
+    world.script.slow_catch_up = true;
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    assert!(!world.groups()[0].counts(dropped));
+}
+
+#[test]
+fn a_group_with_two_histories_that_both_served_is_left_to_the_operator() {
+    for (pairs_lead, survivors_lead) in [(0, 0), (3, 0), (0, 3)] {
+        let mut world = part_ways(|shared, [a, b, c]| {
+            let (mut grown, recruit) = (shared.clone(), DriveId(9999));
+            let rack = shared.record.member(a).unwrap().rack;
+            grown.record.members.push(Member::uncounted(recruit, rack));
+            grown.sites.push(Site { drive: recruit, ..shared.sites[0] });
+            let mut pair = counting(shared, &[a, b], &[]);
+            let mut survivor = counting(&grown, &[c], &[recruit]);
+            pair.record.config += pairs_lead;
+            survivor.record.config += survivors_lead;
+            [pair.clone(), pair, survivor]
+        });
+        let MapRebuild { state, detail, .. } =
+            rebuild(&mut world, 0, RebuildMap { accept_missing: true, ..APPLY });
+        assert!(state == State::Refused && world.etcd.entries.is_empty(), "{state:?}");
+        let named = ["g0 has one history", "server0:", "server1:", "server2:"];
+        assert!(named.iter().all(|it| detail.contains(it)), "{detail}");
+
+        world.servers[2].up = false;
+        world.run(5);
+        assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    }
 }

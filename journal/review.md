@@ -335,10 +335,11 @@ that takes one rack after another.
   between servers still carry no version.
 - If an old map is confirmed after all, by a majority that was dark or by an operator, a group can serve under two histories. The rebuild
   takes the route with the highest config and does not notice the other. The outside check saw groups stall after that, and we have not
-  found out why they stalled.
+  found out why they stalled. The rebuild [now notices](two-histories.md).
 - The simulator found one more, in 1 of 2,132 `lostmap` seeds, and it is not excused. etcd went back to a copy that had a snapshot's intent
   but not the transaction that ended it, and the power failed before any drive had noted that transaction. The map was rightly confirmed,
-  since the intent takes effect again, but for a moment `snapshot show` denied a snapshot that had been reported as taken.
+  since the intent takes effect again, but for a moment `snapshot show` denied a snapshot that had been reported as taken. Questions
+  [now wait](two-histories.md#a-copy-from-the-middle-of-a-change) for such an intent.
 - Two rebuilds into different etcds can have horizons that cover each other, if no drive ever heard of the first. Returning to that first
   etcd later might then go unnoticed.
 - If the second survey finds less than the one that the operator agreed to, `--accept-missing` goes on, and shows it only afterwards.

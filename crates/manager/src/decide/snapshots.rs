@@ -92,8 +92,10 @@ pub fn check_room(volume: &VolumeRecord) -> Result<(), Error> {
 /// `id` is the snapshot that was meant, once that is known.
 pub fn delete(map: &Mirror, name: &SnapshotName, id: &mut Option<u64>) -> Result<Step<()>, Error> {
     let found = find(map, name);
-    if id.is_some_and(|id| !found.as_ref().is_ok_and(|&found| id_of(found) == id)) {
-        return Ok(Step::Done(()));
+    if let Some(id) = *id
+        && !found.as_ref().is_ok_and(|&found| id_of(found) == id)
+    {
+        return volumes::deleted_already(name, was_ever_taken(map, name, id));
     }
     let (volume, snapshot) = found?;
     clones::check_unneeded(map, (volume, snapshot))?;
@@ -221,6 +223,15 @@ pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
         clones: readers().take(MOST_CLONES_NAMED).map(|it| it.spec.name.clone()).collect(),
         clone_count: readers().count(),
         exports: snapshot.exports.iter().filter_map(export).collect(),
+    }
+}
+
+/// Volumes and their layers are numbered in rising order, and a snapshot's id is made of both.
+fn was_ever_taken(map: &Mirror, name: &SnapshotName, id: u64) -> bool {
+    let (number, top) = ((id >> 32) as u32, id as u32);
+    match map.volume_named(&name.volume).filter(|volume| volume.spec.id.number() == number) {
+        Some(volume) => top < volume.spec.layer.0,
+        None => number <= map.last_volume.number(),
     }
 }
 

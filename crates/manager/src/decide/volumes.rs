@@ -5,6 +5,7 @@
 //! writes are durable.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{GatewayId, RateLimits, Visits, VolumeSpec};
@@ -225,8 +226,10 @@ pub fn release(map: &Mirror, id: VolumeId, serial: u64) -> Option<Edit> {
 
 /// `id` is the volume that was meant, once that is known.
 pub fn delete(map: &Mirror, name: &str, id: &mut Option<VolumeId>) -> Result<Step<()>, Error> {
-    if id.is_some_and(|id| map.volume_named(name).is_none_or(|volume| volume.spec.id != id)) {
-        return Ok(Step::Done(()));
+    if let Some(id) = *id
+        && map.volume_named(name).is_none_or(|volume| volume.spec.id != id)
+    {
+        return deleted_already(name, id <= map.last_volume);
     }
     let volume = find(map, name)?;
     check_detached(map, volume)?;
@@ -237,6 +240,20 @@ pub fn delete(map: &Mirror, name: &str, id: &mut Option<VolumeId>) -> Result<Ste
     let purge = Record::Purge(id, PurgeRecord::of(volume));
     // Full groups may be unable to serve until the purge has made room.
     Ok(Step::Edit(map.delete(Key::Volume(id)).and(map.put(purge)).saved(Saving::Afterwards)))
+}
+
+/// Answers a delete of something that is not in the map. An old map that the drives have not yet
+/// exposed also lacks whatever was made later, and must not report that as deleted.
+pub fn deleted_already(name: impl Display, was_ever_made: bool) -> Result<Step<()>, Error> {
+    if planted("old-map-reports-deletes") {
+        return Ok(Step::Done(()));
+    }
+    was_ever_made.then_some(Step::Done(())).ok_or_else(|| {
+        ErrorKind::Unavailable.because(format!(
+            "this map has never had {name} with that id, so either the id is wrong or the map is \
+             old; see `holdfast status`"
+        ))
+    })
 }
 
 pub fn check_detached(map: &Mirror, volume: &VolumeRecord) -> Result<(), Error> {

@@ -44,6 +44,24 @@ pub fn world_with(volume: &str) -> World {
     world
 }
 
+/// Saying that it is gone would be wrong: it comes back when the map is rebuilt.
+#[test]
+fn an_old_map_does_not_claim_to_have_deleted_what_it_never_had() {
+    let mut world = world_with("db");
+    let id = world.volume(0, Request::Show { name: "db".into() }).id;
+    let snapshot = |number: u32| Request::DeleteSnapshot {
+        snapshot: named("db@a"),
+        id: Some(u64::from(number) << 32),
+    };
+    let mut other = world_with("db");
+    let later = other.volume(0, create("later", SIZE, 2)).id;
+    let volume = Request::Delete { name: "later".into(), id: Some(later) };
+    for request in [snapshot(id.number()), snapshot(later.number()), volume] {
+        assert_eq!(world.call(0, request).unwrap_err().kind, ErrorKind::Unavailable);
+    }
+    run(&mut world, [take("db@a"), snapshot(id.number()), snapshot(id.number())]);
+}
+
 fn state(world: &mut World, name: &str) -> SnapshotState {
     match world.call(1, Request::ShowSnapshot { snapshot: named(name) }) {
         Ok(Response::Snapshot(snapshot)) => snapshot.state,

@@ -33,6 +33,9 @@ has not restarted. So the group's history is unbroken, and gateways still refuse
 - **It can have missed a drop, too.** After 16 rollbacks a volume's set of layers takes in the dropped ones, to stay short. One that the
   loss had brought back then hid a block that had been rewritten and merged down. The sets of such a volume are now left as they are.
 - **Flattening waited for ever** at a parent's lost block, so the parent could never be deleted. It now copies the loss.
+- **The copied loss looked like damage.** We told an accepted loss from damage by a special version, which the copy in the clone did
+  not keep. So scrubs tried to repair it, and a clone of that clone could never be flattened. The simulator found it. An accepted loss
+  is now a kind of content of its own, `Content::GivenUp`.
 - **Three drives that had each failed one flush looked like a lost group**, although a restart cures that. Neither decision is now
   offered or accepted while a counted drive is starting, hung, cut off, or failed while it was open.
 

@@ -24,6 +24,9 @@ pub enum Content {
     Data { checksum: Checksum, bytes: Bytes },
     /// Damaged. The version is that of the lost write, or an upper bound if that is lost too.
     Lost,
+    /// Lost for good, because an operator has accepted the loss. Unlike damage it is never repaired,
+    /// so nothing waits for that. It is stored only where a flatten has copied a parent's loss.
+    GivenUp,
 }
 
 impl Block {
@@ -32,13 +35,7 @@ impl Block {
     /// What a primary serves in place of a block whose loss an operator has accepted. The bound on
     /// its version is the start of the present epoch.
     pub fn given_up(epoch: Epoch) -> Self {
-        Self { version: epoch.at(0), content: Content::Lost }
-    }
-
-    /// Whether it is lost for good. A block that is merely damaged has the version of some write,
-    /// and may yet be repaired.
-    pub fn is_given_up(&self) -> bool {
-        self.version != Version::ZERO && *self == Self::given_up(self.version.epoch)
+        Self { version: epoch.at(0), content: Content::GivenUp }
     }
 }
 

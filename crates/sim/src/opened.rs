@@ -88,7 +88,7 @@ impl Opened {
 
     pub fn has_lost(&mut self, group: GroupId, extent: Extent) -> Result<bool, String> {
         let blocks = self.read(group, extent.object, extent.blocks())?;
-        Ok(blocks.iter().any(|block| matches!(block.content, Content::Lost)))
+        Ok(blocks.iter().any(|block| matches!(block.content, Content::Lost | Content::GivenUp)))
     }
 
     /// Ascending.
@@ -107,7 +107,7 @@ impl Opened {
                     Content::Absent => continue,
                     Content::Zero => Held::Zero(block.version),
                     Content::Data { checksum, .. } => Held::Data(block.version, checksum),
-                    Content::Lost => Held::Lost,
+                    Content::Lost | Content::GivenUp => Held::Lost,
                 };
                 contents.insert((object, index), held);
             }

@@ -93,7 +93,7 @@ pub enum ParentRelation {
     /// It is zeros, and a clone's parent may have data there.
     Covering,
     /// It copies a clone's parent into the layer beneath all the clone's own. That changes nothing
-    /// that anyone reads, so the layer may be sealed. Without a payload, it marks the blocks as lost.
+    /// that anyone reads, so the layer may be sealed. Without a payload, it marks them as given up.
     CopyUp,
 }
 

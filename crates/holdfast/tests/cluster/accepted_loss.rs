@@ -99,6 +99,24 @@ fn lost_blocks_are_errors_until_rewritten() -> Result<()> {
 }
 
 #[test]
+fn a_loss_that_one_flatten_copied_does_not_hold_up_the_next() -> Result<()> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    lose_the_newest_data(&mut cluster)?;
+    cluster.run("accept-loss --all --yes")?;
+    cluster.wait_healthy()?;
+    for (parent, clone) in [("image@gold", "child"), ("child@flat", "grandchild")] {
+        cluster.run(&format!("volume clone {parent} {clone}"))?;
+        let mut disk = open(&cluster, clone)?;
+        cluster.run(&format!("volume flatten {clone}"))?;
+        await_merge(&cluster, clone)?;
+        assert_eq!(json(&cluster, &format!("volume show {clone}"))?["parents"], json!([]));
+        expect_errors(&mut disk, &[0, MIB, 3 * MIB])?;
+        cluster.run(&format!("snapshot create {clone}@flat"))?;
+    }
+    cluster.finish()
+}
+
+#[test]
 fn old_data_can_be_salvaged_on_request() -> Result<()> {
     let mut cluster = Cluster::up(one_drive_each())?;
     lose_the_newest_data(&mut cluster)?;

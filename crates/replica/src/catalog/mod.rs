@@ -41,6 +41,6 @@ pub fn decode(block: &Block) -> Option<Vec<Fragment>> {
     match &block.content {
         Content::Data { bytes, .. } => postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok(),
         Content::Absent | Content::Zero => Some(Vec::new()),
-        Content::Lost => None,
+        Content::Lost | Content::GivenUp => None,
     }
 }

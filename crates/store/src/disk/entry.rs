@@ -133,6 +133,7 @@ enum StoredValue {
     Absent { last: u8 },
     Zero { last: u8 },
     Lost { last: u8 },
+    GivenUp { last: u8 },
 }
 
 impl Stored {
@@ -154,6 +155,7 @@ impl Stored {
             Value::Marker(Marker::Absent) => StoredValue::Absent { last },
             Value::Marker(Marker::Zero) => StoredValue::Zero { last },
             Value::Marker(Marker::Lost) => StoredValue::Lost { last },
+            Value::Marker(Marker::GivenUp) => StoredValue::GivenUp { last },
         };
         Self { key, value, version: slot.version }
     }
@@ -177,6 +179,7 @@ impl Stored {
             StoredValue::Absent { last } => (last, Slot::ABSENT),
             StoredValue::Zero { last } => (last, Slot::marked(Marker::Zero, version)),
             StoredValue::Lost { last } => (last, Slot::marked(Marker::Lost, version)),
+            StoredValue::GivenUp { last } => (last, Slot::marked(Marker::GivenUp, version)),
         };
         let is_in_order = after < Some(key) && first <= last && key < ALL_KEYS.end;
         is_in_order.then_some(Entry { object, first, last, slot })

@@ -28,6 +28,7 @@ pub enum Marker {
     Absent,
     Zero,
     Lost,
+    GivenUp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +80,7 @@ impl Slot {
             Value::Marker(Marker::Absent) => Content::Absent,
             Value::Marker(Marker::Zero) => Content::Zero,
             Value::Marker(Marker::Lost) => Content::Lost,
+            Value::Marker(Marker::GivenUp) => Content::GivenUp,
             Value::Data { checksum, .. } => Content::Data { checksum, bytes: bytes::Bytes::new() },
         };
         Block { version: self.version, content }

@@ -130,6 +130,7 @@ fn place(state: &mut State, change: Change) -> Action {
                     Content::Absent => Restored::Marker(Marker::Absent),
                     Content::Zero => Restored::Marker(Marker::Zero),
                     Content::Lost => Restored::Marker(Marker::Lost),
+                    Content::GivenUp => Restored::Marker(Marker::GivenUp),
                     Content::Data { checksum, bytes } => {
                         let address = place_blocks(state, stream, bytes)[0].start;
                         Restored::Data { address, checksum }

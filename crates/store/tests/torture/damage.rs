@@ -143,6 +143,7 @@ fn repair(rig: &mut Rig, found: &State) -> bool {
             Value::Absent => Content::Absent,
             Value::Zero => Content::Zero,
             Value::Lost => Content::Lost,
+            Value::GivenUp => Content::GivenUp,
             Value::Data { stamp } => {
                 let extent = Extent { object, first: index, count: 1 };
                 let Payload { checksums, bytes } = payload(extent, |_| stamp);

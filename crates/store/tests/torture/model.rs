@@ -27,6 +27,7 @@ pub enum Value {
     Zero,
     Data { stamp: u64 },
     Lost,
+    GivenUp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +44,7 @@ impl Cell {
             Content::Absent => Value::Absent,
             Content::Zero => Value::Zero,
             Content::Lost => Value::Lost,
+            Content::GivenUp => Value::GivenUp,
             Content::Data { bytes, .. } => data(bytes),
         };
         Self { version: block.version, value }

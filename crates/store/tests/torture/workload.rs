@@ -208,6 +208,7 @@ impl Workload {
         let blocks = extent.indices().step_by(stride).map(|index| {
             let content = match if erase { 0 } else { self.random.random_range(0..8) } {
                 0..2 => return (index, Block::ABSENT),
+                2 if index % 8 == 7 => Content::GivenUp,
                 2 => Content::Zero,
                 3 => Content::Lost,
                 _ => {

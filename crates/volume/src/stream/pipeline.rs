@@ -284,7 +284,7 @@ impl Pipeline {
         match base {
             Content::Data { bytes, .. } => patch.merge(Some(bytes)),
             Content::Absent | Content::Zero => patch.merge(None),
-            Content::Lost => {
+            Content::Lost | Content::GivenUp => {
                 return outstanding.requests.finish(cx, patch.request, Err(Error::Damaged));
             }
         }

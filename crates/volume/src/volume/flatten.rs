@@ -112,7 +112,7 @@ impl Volume {
     /// Writes what the parents hold of one object.
     pub(super) fn underlay(&mut self, cx: &mut Context, at: Extent, blocks: &[Block]) {
         let Some(copying) = &mut self.flattening else { return };
-        let is_damaged = blocks.iter().any(|it| it.content == Content::Lost && !it.is_given_up());
+        let is_damaged = blocks.iter().any(|it| it.content == Content::Lost);
         let pieces = copies(at, blocks);
         if is_damaged {
             let volume = &self.grant.volume.name;
@@ -139,7 +139,7 @@ fn copies(at: Extent, blocks: &[Block]) -> Vec<(Extent, Work)> {
     if planted("flatten-zeroes-lost-blocks") {
         return pieces;
     }
-    let lost = at.indices().zip(blocks).filter(|(_, block)| block.is_given_up());
+    let lost = at.indices().zip(blocks).filter(|(_, block)| block.content == Content::GivenUp);
     let lost: Vec<_> = lost.map(|(index, _)| index).collect();
     pieces.extend(lost.chunk_by(|a, b| a + 1 == *b).map(|run| {
         let extent = Extent { first: run[0], count: run.len() as u16, ..at };

@@ -276,7 +276,7 @@ impl Pending {
             (Gathered::Holes(holes), _) => {
                 holes[position] = matches!(content, Content::Absent | Content::Zero);
             }
-            (_, Content::Lost) if !planted("lost-block-reads-as-zeros") => {
+            (_, Content::Lost | Content::GivenUp) if !planted("lost-block-reads-as-zeros") => {
                 return Err(Error::Damaged);
             }
             (Gathered::Slice(slice), Content::Data { bytes, .. }) => {

@@ -470,7 +470,7 @@ fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, n
         (Some(payload), Need::Data { .. }) => Operation::Write { extent, payload },
         (None, Need::LossMarkers { .. }) => {
             cx.count(Rare::LossCopiedUp);
-            let blocks = extent.indices().map(|index| (index, Content::Lost)).collect();
+            let blocks = extent.indices().map(|index| (index, Content::GivenUp)).collect();
             Operation::Set { object: extent.object, blocks }
         }
         (None, Need::Markers { .. }) => Operation::Zero { extent },

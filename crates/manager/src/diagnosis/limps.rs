@@ -41,6 +41,7 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
             late_by_ms,
             per_mille,
             peers_per_mille,
+            relapses: noted.get(&limper).map_or(0, |limp| limp.relapses),
             action,
         });
     }

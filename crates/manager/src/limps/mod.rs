@@ -94,7 +94,13 @@ impl Limps {
 
     /// Those that have been late for long enough to act on, the gravest first.
     pub fn convicted(&self) -> impl Iterator<Item = &Finding> {
-        self.findings.iter().filter(|finding| finding.is_lasting)
+        self.findings.iter().filter(|it| it.is_lasting && !self.has_old_evidence(it.limper))
+    }
+
+    /// Whether evidence is still kept that has already been held against it in a probation. If an
+    /// operator has ended that probation, the same evidence must not begin another.
+    fn has_old_evidence(&self, limper: Limper) -> bool {
+        self.probation(limper).is_some_and(|it| self.round_ends <= it.clean_since + WINDOW + ROUND)
     }
 
     /// The present probation, or else the last.

@@ -190,6 +190,23 @@ fn what_keeps_limping_is_rebuilt_elsewhere_and_stays_empty_until_it_is_let_back(
 }
 
 #[test]
+fn what_is_let_back_is_judged_by_new_evidence_alone() {
+    let mut world = World::healthy(3, 6, 1);
+    let let_back =
+        Request::Undrain { place: Place { kind: PlaceKind::Server, name: "server0".into() } };
+    run(&mut world, 10, &server0_limps);
+    world.call(0, let_back.clone()).unwrap();
+    run(&mut world, 15, &all_well);
+    assert_eq!((blamed(&mut world), copies_out(&world)), (vec![], 0));
+
+    run(&mut world, 10, &server0_limps);
+    world.call(0, let_back).unwrap();
+    run(&mut world, 15, &server0_limps);
+    let copies = world.load(world.servers[0].bays[0].drive);
+    assert_eq!(copies_out(&world), copies, "it was not mended after all");
+}
+
+#[test]
 fn a_brief_limp_during_a_drain_is_soon_forgotten() {
     let mut world = World::healthy(3, 6, 1);
     run(&mut world, 8, &server0_limps);

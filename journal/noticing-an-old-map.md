@@ -64,3 +64,18 @@ not wholly random. JSON shows them as text, because JavaScript and older version
   managers from doing anything, just when an operator needs them. Exactly half is now enough.
 - `holdfast map confirm` overruled drives that were running, if it reached a manager in the second before their reports did. A test on real
   processes found this by chance.
+
+## A majority was not enough
+
+We assumed that drives holding most copies could not all be out of date, as in a quorum system. But nothing requires a majority in order
+to *serve*: two racks of four, or of five, go on well enough. The independent check darkened two racks of four, restored an old etcd, and
+started only those two. They held just over half of the copies, confirmed the map, and a guest read 801 blocks that were older than its flushes.
+
+| Option | |
+|---|---|
+| Serve only while most copies run | Two dark racks of three would stop a lone survivor, which we had just made to work. |
+| Wait for every drive | A power cut always leaves some drives dead. |
+| **Wait until the silent drives could not have served alone** | Chosen. They may be one rack, plus one drive or a tenth of all copies. |
+
+The price is that a site which returns with three of fifteen racks dark waits for an operator. By calculation, 8% of its groups would lack
+two copies then, and so three volumes in four would be stalled anyway.

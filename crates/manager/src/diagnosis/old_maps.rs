@@ -12,8 +12,8 @@ pub fn refused(refusal: &Refusal) -> Problem {
 pub fn unconfirmed(Tally { confirming, possible, .. }: Tally) -> Problem {
     let what = format!(
         "This manager changes nothing until the drives have confirmed that the map is current. The \
-         drives that have answered hold {confirming} of {possible} copies, and more than half are \
-         needed."
+         drives that have answered hold {confirming} of {possible} copies. More than half are \
+         needed, and nearly all outside any one dark rack."
     );
     let remedy = "Start the servers. If they are gone for good, and etcd has not been restored from \
                   a copy, run `holdfast map confirm`.";

@@ -295,6 +295,21 @@ fn the_half_that_was_dark_cannot_confirm_the_map_that_it_remembers() {
     assert_all_refuse(&mut world, UNCONFIRMED);
 }
 
+#[test]
+fn racks_that_were_dark_cannot_confirm_a_map_although_they_hold_most_copies() {
+    let mut world = World::healthy(5, 5, 3);
+    world.run(2);
+    let old = world.etcd.clone();
+    set_up(&mut world, |server| server < 2);
+    world.call(0, Request::Scrub).unwrap();
+    world.run(2);
+    world.etcd = old;
+    restart_managers(&mut world);
+    set_up(&mut world, |server| server >= 2);
+    world.run(3);
+    assert_all_refuse(&mut world, UNCONFIRMED);
+}
+
 /// Nothing shows whether the etcd that it was copied from went on to report the change as done.
 #[test]
 fn a_copy_from_the_middle_of_a_change_does_not_deny_that_change() {

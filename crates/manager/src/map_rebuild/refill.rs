@@ -202,10 +202,11 @@ impl Refill {
         let [Record::RevisionBase(base), ..] = versions else { unreachable!("that comes first") };
         let last = versions.into_iter().chain(recovered.records.remove(&MARKED));
         let last: Vec<_> = last.flat_map(|record| record.entries()).collect();
-        let puts: Vec<_> = recovered.into_records(base).flat_map(|it| it.entries()).collect();
-        let kept: BTreeSet<_> = puts.iter().chain(&last).map(|change| &change.key).collect();
+        let puts: Vec<_> = recovered.into_records(base).map(|it| it.entries()).collect();
+        let kept: BTreeSet<_> =
+            puts.iter().flatten().chain(&last).map(|change| &change.key).collect();
         let stale = keys.into_iter().filter(|key| !kept.contains(key));
-        let deletes: Vec<_> = stale.map(|key| Change { key, value: None }).collect();
+        let deletes: Vec<_> = stale.map(|key| vec![Change { key, value: None }]).collect();
         let swap = |writes| Swap { guards: guards.clone(), writes };
         self.unsent
             .extend(batches(deletes.into_iter().chain(puts)).into_iter().map(swap).map(Some));
@@ -213,15 +214,19 @@ impl Refill {
     }
 }
 
-fn batches(changes: impl Iterator<Item = Change>) -> Vec<Vec<Change>> {
+/// The keys of one record are never parted. A manager takes the newest of their revisions for the
+/// record's, and guards each later change by comparing that with the revision of the first key.
+fn batches(records: impl Iterator<Item = Vec<Change>>) -> Vec<Vec<Change>> {
     let (mut batches, mut bytes) = (Vec::<Vec<Change>>::new(), 0);
-    for change in changes {
-        bytes += change.size_bytes();
-        match batches.last_mut().filter(|it| it.len() < BATCH_CHANGES && bytes <= BATCH_BYTES) {
-            Some(batch) => batch.push(change),
+    for changes in records {
+        let size: usize = changes.iter().map(Change::size_bytes).sum();
+        bytes += size;
+        let has_room = |batch: &Vec<_>| batch.len() + changes.len() <= BATCH_CHANGES;
+        match batches.last_mut().filter(|it| has_room(it) && bytes <= BATCH_BYTES) {
+            Some(batch) => batch.extend(changes),
             None => {
-                bytes = change.size_bytes();
-                batches.push(vec![change]);
+                bytes = size;
+                batches.push(changes);
             }
         }
     }

@@ -1,7 +1,9 @@
 //! The rules of a rebuild, each by itself. The simulator runs it against real drives.
 
 use holdfast_block::DriveId;
-use holdfast_manager::api::{MapRebuild, MapRebuildState as State, RebuildMap, Request, Response};
+use holdfast_manager::api::{
+    MapRebuild, MapRebuildState as State, RebuildMap, Request, Response, SnapshotName,
+};
 use holdfast_map::{Claim, GroupRecord, Member, Proposal, Route, Site};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::notice::Serial;
@@ -353,5 +355,29 @@ fn a_group_with_two_histories_that_both_served_is_left_to_the_operator() {
         world.servers[2].up = false;
         world.run(5);
         assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    }
+}
+
+/// A rebuilt map is written in batches, and these volumes have enough keys for several.
+#[test]
+fn every_volume_with_snapshots_can_be_changed_after_a_rebuild() {
+    let mut world = World::healthy(3, 6, 2);
+    let mut volumes = Vec::new();
+    for number in 0..120 {
+        let volume = format!("db{number}");
+        world.volume(0, create(&volume, SIZE, number));
+        // With a page of snapshots it has two keys. A few have one, so that pairs start anywhere.
+        if number % 40 != 0 {
+            let snapshot = SnapshotName { volume: volume.clone(), name: "s".into() };
+            world.call(0, Request::CreateSnapshot { snapshot, token: None, unix_time: 0 }).unwrap();
+        }
+        volumes.push(volume);
+    }
+    lose_etcd_and_managers(&mut world);
+    assert_eq!(rebuild(&mut world, 1, APPLY).state, State::Done);
+    world.run_until_healthy(10);
+    for name in volumes {
+        let resized = world.volume(0, Request::Resize { name, size_bytes: 2 * SIZE });
+        assert_eq!(resized.size_bytes, 2 * SIZE);
     }
 }

@@ -34,6 +34,7 @@ pub mod synthetic;
 pub use config::Config;
 pub use diagnosis::some;
 use holdfast_map::COPIES;
+pub use limps::WINDOW as LIMP_WINDOW;
 pub use manager::Manager;
 pub use mirror::FORMAT as MAP_FORMAT;
 

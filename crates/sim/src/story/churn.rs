@@ -5,6 +5,7 @@
 
 use holdfast_block::OBJECT_BYTES;
 use holdfast_drive::sim::Image;
+use holdfast_manager::LIMP_WINDOW;
 use holdfast_manager::api::{Attach, NewVolume, Request, VolumeInfo, VolumeState};
 use holdfast_replica::route_notes;
 use holdfast_store::Store;
@@ -83,6 +84,7 @@ impl World<'_> {
         self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
         self.swap_image(slot, Image::blank(self.scenario.topology.drive_blocks / 2), millis(1));
         self.calm()?;
+        self.outlast_evidence_of_limps()?;
 
         // Leaders may still be handing back, but a copy that was dropped would be counted anew.
         let members = |world: &Self| world.groups().into_iter().flat_map(|it| it.members).collect();
@@ -113,6 +115,15 @@ impl World<'_> {
         self.calm()?;
         self.tally.add("judged", "a-refused-volume-started-later", 1);
         self.check_notes()
+    }
+
+    /// A drive that was slow in a storm can be left out for it some seconds after the storm.
+    fn outlast_evidence_of_limps(&mut self) -> Result<(), Failure> {
+        self.quiesce()?;
+        self.run_for(LIMP_WINDOW)?;
+        self.await_health()?;
+        self.nemesis.guests_rest = false;
+        Ok(())
     }
 
     /// A volume that is attached, and has no guest.

@@ -52,9 +52,6 @@ pub enum Excuse {
     /// A manager gave a refusal or a listing from a fork of etcd that lacks a finished change, and
     /// no word of that change had reached it, because the drives' messages were lost or late.
     AnswerFromAFork,
-    /// The storms made something limp three times or more, which earns it a probation that is longer
-    /// than the story waits. The operator let it back, as one does after mending it.
-    LetBack,
 }
 
 impl Excuse {
@@ -74,7 +71,6 @@ impl Excuse {
             Self::Deposed => "deposed",
             Self::Rivalled => "rivalled",
             Self::AnswerFromAFork => "answer-from-a-fork",
-            Self::LetBack => "let-back",
         }
     }
 
@@ -275,14 +271,6 @@ impl World<'_> {
         let was_given_up = disks.any(|disk| self.was_given_up(disk, extent));
         self.excuses.grant(Excuse::ErrorAfterAcceptedLoss, was_given_up)
             || self.excuses.lost_block(group, block)
-    }
-
-    /// Shorter probations must end by themselves, and so must all in the stories about limps.
-    pub fn excuses_probation(&mut self, limp: &api::LimpStatus) -> bool {
-        use api::LimpAction::{BeingRebuilt, OnProbation};
-        let is_long = limp.relapses >= 2 && matches!(limp.action, OnProbation | BeingRebuilt);
-        let is_about_limps = matches!(self.scenario.profile, Profile::Limp | Profile::Endurance);
-        self.excuses.grant(Excuse::LetBack, is_long && !is_about_limps)
     }
 
     pub fn excuses_unfinished_flatten(&mut self, disk: usize) -> bool {

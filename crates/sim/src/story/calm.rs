@@ -8,9 +8,7 @@ use std::fmt::Write;
 use holdfast_block::Time;
 use holdfast_drive::Drive;
 use holdfast_drive::sim::Image;
-use holdfast_manager::api::{
-    AcceptLoss, LimpKind, Place, PlaceKind, Request, Response, Severity, Status, TrustSurvivors,
-};
+use holdfast_manager::api::{AcceptLoss, Request, Response, Severity, Status, TrustSurvivors};
 use holdfast_map::GroupRecord;
 use holdfast_wire::control::{DriveReport, DriveState};
 
@@ -74,32 +72,11 @@ impl World<'_> {
     }
 
     pub(super) fn await_health(&mut self) -> Result<(), Failure> {
-        let (began, mut has_let_back) = (self.now, false);
+        let began = self.now;
         self.insist("the cluster does not become healthy", |world| {
-            let Some(status) = world.do_as_status_says(began)? else { return Ok(None) };
-            // Only once, so whatever is blamed again during the calm still fails the run.
-            if !has_let_back && world.now - began > millis(15_000) {
-                has_let_back = world.end_long_probations(&status)?;
-            }
-            Ok((status.healthy && status.purging_volumes == 0).then_some(()))
+            let status = world.do_as_status_says(began)?;
+            Ok(status.filter(|status| status.healthy && status.purging_volumes == 0).map(drop))
         })
-    }
-
-    /// Says whether there were any.
-    fn end_long_probations(&mut self, status: &Status) -> Result<bool, Failure> {
-        let mut any = false;
-        for limp in &status.limps {
-            let kind = match limp.kind {
-                LimpKind::Drive => PlaceKind::Drive,
-                LimpKind::Server => PlaceKind::Server,
-                LimpKind::Path => continue,
-            };
-            if self.excuses_probation(limp) {
-                self.call(Request::Undrain { place: Place { kind, name: limp.name.clone() } })?;
-                any = true;
-            }
-        }
-        Ok(any)
     }
 
     /// Gives the status, unless a drive has just been replaced.

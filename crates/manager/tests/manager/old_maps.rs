@@ -276,6 +276,20 @@ fn a_fork_does_not_take_the_other_sides_entry_for_its_own() {
     assert_eq!(world.managers[2].fork.as_ref().unwrap().version(), before);
 }
 
+/// The first two servers go on alone. Then etcd is taken back, and only the others are started.
+fn assert_that_the_others_cannot_confirm(world: &mut World) {
+    world.run(2);
+    let old = world.etcd.clone();
+    set_up(world, |server| server < 2);
+    world.call(0, Request::Scrub).unwrap();
+    world.run(2);
+    world.etcd = old;
+    restart_managers(world);
+    set_up(world, |server| server >= 2);
+    world.run(3);
+    assert_all_refuse(world, UNCONFIRMED);
+}
+
 #[test]
 fn the_half_that_was_dark_cannot_confirm_the_map_that_it_remembers() {
     let mut world = World::healthy(4, 4, 3);
@@ -283,31 +297,13 @@ fn the_half_that_was_dark_cannot_confirm_the_map_that_it_remembers() {
         world.servers[servers].iter().flat_map(|it| &it.bays).map(|it| world.load(it.drive)).sum()
     };
     assert_eq!(copies(&world, 0..2), copies(&world, 2..4));
-    world.run(2);
-    let old = world.etcd.clone();
-    set_up(&mut world, |server| server < 2);
-    world.call(0, Request::Scrub).unwrap();
-    world.run(2);
-    world.etcd = old;
-    restart_managers(&mut world);
-    set_up(&mut world, |server| server >= 2);
-    world.run(3);
-    assert_all_refuse(&mut world, UNCONFIRMED);
+    assert_that_the_others_cannot_confirm(&mut world);
 }
 
 #[test]
 fn racks_that_were_dark_cannot_confirm_a_map_although_they_hold_most_copies() {
     let mut world = World::healthy(5, 5, 3);
-    world.run(2);
-    let old = world.etcd.clone();
-    set_up(&mut world, |server| server < 2);
-    world.call(0, Request::Scrub).unwrap();
-    world.run(2);
-    world.etcd = old;
-    restart_managers(&mut world);
-    set_up(&mut world, |server| server >= 2);
-    world.run(3);
-    assert_all_refuse(&mut world, UNCONFIRMED);
+    assert_that_the_others_cannot_confirm(&mut world);
 }
 
 /// Nothing shows whether the etcd that it was copied from went on to report the change as done.

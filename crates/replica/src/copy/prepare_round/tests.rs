@@ -96,7 +96,8 @@ fn a_standby_becomes_a_witness_unless_it_is_resting_slow_excused_or_gone() {
         round.record(said);
         round.tick(&mut it.cx());
         // If the standby is gone, this asks the copies again whether they are still there.
-        round.witnesses_for(&mut it.cx(), &[A, B], None, too_slow);
+        let first = round.witnesses_for(&mut it.cx(), &[A, B], None, too_slow);
+        assert_eq!(first.is_none(), it.cx().suspects(W));
         [A, B].into_iter().for_each(|drive| round.record(answer(drive)));
         round.witnesses_for(&mut it.cx(), &[A, B], None, too_slow).unwrap()
     };

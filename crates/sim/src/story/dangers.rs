@@ -14,8 +14,6 @@ use crate::world::{MachineId, Role, World};
 const CUTS_PER_SEED: usize = 3;
 /// Far more than it takes to reach any of the states.
 const MOST_EVENTS: u64 = 500_000;
-/// Between two pauses of guests that wait for compaction.
-const BURST_EVENTS: u64 = MOST_EVENTS / 20;
 const NEVER_REACHED: &str = "the dangerous state was never reached";
 
 impl World<'_> {
@@ -29,12 +27,9 @@ impl World<'_> {
             let chance = self.dice.pick(&[1.0, 0.3, 0.1, 0.03]);
             self.nemesis.tripwire = Some(Tripwire { danger, victims, chance, then: None });
             let end = self.events + MOST_EVENTS;
-            let burst = if danger == Danger::Compaction { BURST_EVENTS } else { MOST_EVENTS };
-            while !self.trips_within(burst.min(end.saturating_sub(self.events)))?
-                && self.events < end
-            {
-                self.pause_guests()?;
-            }
+            self.nemesis.guests_rest = false;
+            self.rush_for(MOST_EVENTS);
+            self.run_until(PATIENCE * 10, |it| it.nemesis.tripwire.is_none() || it.events >= end)?;
             // Flushes that return too soon never pile up. A cut all the same shows the worse news.
             let missed = self.nemesis.tripwire.take().inspect(|wire| self.trip(wire));
             self.nemesis.guests_rest = true;
@@ -44,27 +39,6 @@ impl World<'_> {
             }
         }
         self.calm()
-    }
-
-    /// The guests rush meanwhile.
-    fn trips_within(&mut self, events: u64) -> Result<bool, Failure> {
-        let end = self.events + events;
-        self.nemesis.guests_rest = false;
-        self.rush_for(events);
-        self.run_until(PATIENCE * 10, |it| it.nemesis.tripwire.is_none() || it.events >= end)?;
-        Ok(self.nemesis.tripwire.is_none())
-    }
-
-    /// On a small drive, some workloads keep compaction from starting for as long as they never
-    /// let up. The power is not cut during the pause, so the cut still meets a full load.
-    fn pause_guests(&mut self) -> Result<(), Failure> {
-        let wire = self.nemesis.tripwire.take();
-        self.nemesis.guests_rest = true;
-        self.await_answers()?;
-        let pause = self.dice.span(millis(1), millis(200));
-        self.run_for(pause)?;
-        self.nemesis.tripwire = wire;
-        Ok(())
     }
 
     /// A drive is wiped, and the operator never stops while it is rebuilt. A rebuild that outruns

@@ -223,6 +223,9 @@ These had become weaker, or no longer worked. `30bfc62` restored them unless ano
 | `scripts/fuzz`, older than this work | It started from only the last saved input of each target, because it wrote them all to one file. The same commit mends that. |
 | `1bc8a48`: the rack cut disaster was not edited | It **failed**, since it demanded empty drives at the end and the groups' catalogs now stay. `759dcc8` allows exactly the blocks of copies that hold a catalog and no volume. |
 | `9b93cee`: the simulator's three disasters were not edited | As strict, but nothing showed that their cuts met the new index. They now count that, and fail without it. In one run the cuts during compaction met 769 drives that were writing nodes and 31 that were reading them, the rack cuts met 12 and 9, and the flush storms met 36 checkpoints. |
+| `de791d5`: three tests of peering let the copies answer a second time | Two are stricter. The third was **weaker**, because a round whose standby had answered no longer had to decide at once. `88005ee` asserts that again, and that the round waits otherwise. |
+| `7ab1124`: the simulated operator ended a third probation, with the excuse `let-back` | **Weaker**, and taken back by `628eb9c`. The limit of 60 s is indeed wrong for a probation of 80 s. But the excuse also forgave a conviction during the calm and a probation that would never end, and it trusted the managers' own count of relapses. Seeds 2030001592, 2035000798 and 2057002181 fail again. A strict replacement would extend the limit by just the probations that the storm had caused, and demand that they end unaided. |
+| `9ab0db2`: guests paused between bursts while a cut waited for compaction | **Weaker**, and taken back by `d023cb1`. It changed the workload of a failing test. On the smallest drives, compaction can fail to start for as long as guests never let up, and the pauses hid that. This is not mended, so seed 2033001987 and five others fail again. |
 
 These were found sound.
 
@@ -258,6 +261,12 @@ These were found sound.
 | `168c0cf`: the fleet's staggered cut fails as soon as its budget has passed | As strict. The budget is the same, and timers that are rounded only fire later. |
 | `9b23823`: every eighth round of the campaign begins with a limp | Stricter for the tests, which count rounds, since the old faults follow unchanged. A campaign of a fixed length now fits in fewer rounds. |
 | `e44b2e9`: the budgets for stalls, and the test of a liveness proof's age | Stricter. No budget rose, and most fell. The proof must have the same ages as before. |
+| `759dcc8`: the rack cut's drives may end with their catalogs | As strict. The old check was wrong, since catalogs stay. A copy with anything of a volume still fails, and the bytes must match exactly. Only the simulator limits the size of a catalog. |
+| `a5fcae2`: 400 more ambushes in `every_rare_path_runs`, and renewed inputs for two fuzzers | As strict. Every path must still run, and more seeds are checked. The script that renews the inputs starts from the old ones. |
+| `6585725`: blocks whose loss was accepted have a marker of their own | As strict. The simulator counts it as it counted a lost block, and the store's torture test now writes it too. |
+| `04405ac`, `94bc81d`, `00e0acb`, `4471dd1`: old maps, limpers that are let back, and a rebuild's batches | Stricter. They only add tests. |
+| `466f8bc`: the drives are overcrowded only after a storm's evidence of limps has lapsed | As strict. The old story blamed a refused volume for a drive that the storm had got left out. The members are compared as before, and the cluster must be healthy once more. |
+| `7cda41f`: two tests of old maps share their steps | As strict. No step or check changed. |
 
 The excuse `answer-from-a-fork` was reviewed with the map, and is not judged here. The tests of limps are new, so they weaken
 nothing, but they run only twelve seeds of a profile in which some other seeds still fail.

@@ -63,6 +63,48 @@ Two targets are missed. These are single runs on a virtual machine of 8 cores th
 - **Twelve drives on six cores** serve after 6.0 s, against 5. That includes the modelled drives' own copying. It was 7.2 s before the
   bitmap was classified a page at a time. A server gives its drives only four threads by default, so it would take half as long again.
 
+## Commits wait longer than they did
+
+**This is a regression, and it is not mended.** On a quiet machine, `holdfast bench --shape database --rate 5000` against a local cluster
+with aged drives of 2 GiB on tmpfs had a commit p99 of 1.24 ms at e33b3c0, before the paged index, and 3.4 ms at b12eaca. The p99 of reads
+rose from 0.66 to 1.9 ms. Much else changed between those commits. We found one cause, which may not be the whole.
+
+We logged every step of a checkpoint, and every long turn of a shard's thread, under the same load. The six shards together had about
+40 turns of more than 1 ms each second. Those that we read in the log mostly came about in two ways.
+
+- **The first step of a pass is not bounded by its units.** It merges the whole batch into the root and divides it among the children.
+  A database's log fills a batch with 4,096 entries, and that step then takes 0.8 to 1.1 ms, although it may have been allowed only 8
+  units. Opening a node is charged nothing for the number of its entries. The full-size benchmark does not show this, because its lone
+  writes end each batch at 256 objects, with about one entry each.
+- **A burst of writes is repaid at once.** A step does half of what the checkpoint owes, and one turn of the thread polls the store three
+  times. So one turn took steps of 64, 32 and 16 units and lasted 2.8 ms, just when the guest was busiest.
+
+Two other suspects made no difference that we could see. Compaction's sweep took up to three times as much processor time as folding, but
+in steps of about 60 µs, and the p99 was 3.7 ms with no sweep against 3.4 to 3.6 ms with one. Freezing the managers did not lower it either.
+
+We tried this change, and did not keep it:
+
+- `MAX_BATCH_ENTRIES` in `checkpoint/fold.rs` falls from 4,096 to 1,024.
+- In `CheckpointPace::turn`, a checkpoint that is in no hurry and owes fewer than 64 units takes steps of at most 8 units, at least 200 µs
+  apart. One that owes more goes on as before.
+
+In each run below, one cluster switched between the settings every two seconds. Each figure is the median of eight such periods.
+
+| Run | Turns over 1 ms in two seconds, before | With the change | Commit p99 before, ms | With the change |
+|---|--:|--:|--:|--:|
+| 1 | 58 | 16 | 7.0 | 6.0 |
+| 2 | 46 | 7 | 4.5 | 3.6 |
+| 3 | 46 | 8 | 5.6 | 4.0 |
+| 4 | 96 | 74 | 8.2 | 7.9 |
+
+These virtual machines of 8 cores were too noisy to settle the matter. The old build's own p99 on them wandered between 1.8 and 8 ms, and
+other work shared the machine for the first third of run 2. The change removes most of the long turns, but we could not show that it wins
+back most of the loss, and we did not measure it under a flood. It should be measured again on a quiet machine.
+
+The store's tests pass with it, apart from the hundred thousand cuts, which we did not run. The exception for a checkpoint that owes 64 units
+is needed. Without it, checkpoints fall behind, and the budget tests for small and for large writes both fail (0.562 requests for each
+block against a limit of 0.56, and 0.44 against 0.15). With the exception at 128 units the second still fails, so 64 was chosen by trial.
+
 ## What we got wrong
 
 - **The first benchmark flattered the design.** Its buffers began 90% full, most never overflowed, and a write seemed to cost 2.51

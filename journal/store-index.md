@@ -79,8 +79,9 @@ We logged every step of a checkpoint, and every long turn of a shard's thread, u
 - **A burst of writes is repaid at once.** A step does half of what the checkpoint owes, and one turn of the thread polls the store three
   times. So one turn took steps of 64, 32 and 16 units and lasted 2.8 ms, just when the guest was busiest.
 
-Two other suspects made no difference that we could see. Compaction's sweep took up to three times as much processor time as folding, but
-in steps of about 60 µs, and the p99 was 3.7 ms with no sweep against 3.4 to 3.6 ms with one. Freezing the managers did not lower it either.
+Two other suspects matter less. Compaction's sweep took up to three times as much processor time as folding, but
+in steps of about 60 µs, and the p99 was 3.7 ms with no sweep against 3.4 to 3.6 ms with one. Freezing the managers made no difference that we
+could see on the noisy machines described below, and on the quiet one it lowered the p99 only from 3.3 to 2.7 ms.
 
 We tried this change, and did not keep it:
 
@@ -97,12 +98,13 @@ In each run below, one cluster switched between the settings every two seconds. 
 | 3 | 46 | 8 | 5.6 | 4.0 |
 | 4 | 96 | 74 | 8.2 | 7.9 |
 
-These virtual machines of 8 cores were too noisy to settle the matter. The old build's own p99 on them wandered between 1.8 and 8 ms, and
+These virtual machines of 8 cores were too noisy to settle the matter. The old build's own p99 on them wandered between 1 and 8 ms, and
 other work shared the machine for the first third of run 2. The change removes most of the long turns, but we could not show that it wins
 back most of the loss, and we did not measure it under a flood. It should be measured again on a quiet machine.
 
-The store's tests pass with it, apart from the hundred thousand cuts, which we did not run. The exception for a checkpoint that owes 64 units
-is needed. Without it, checkpoints fall behind, and the budget tests for small and for large writes both fail (0.562 requests for each
+The tests of the store, the replica and the simulator pass with it, though we did not run the hundred thousand cuts. The exception for a
+checkpoint that owes 64 units is needed.
+Without it, checkpoints fall behind, and the budget tests for small and for large writes both fail (0.562 requests for each
 block against a limit of 0.56, and 0.44 against 0.15). With the exception at 128 units the second still fails, so 64 was chosen by trial.
 
 ## What we got wrong

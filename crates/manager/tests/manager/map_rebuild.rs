@@ -274,6 +274,7 @@ fn groups_that_new_drives_founded_in_the_empty_etcd_do_not_displace_the_real_one
     let refusal = rebuild(&mut world, 0, RebuildMap { accept_missing: true, ..APPLY });
     assert_eq!(refusal.state, State::Refused, "{:?}", world.groups());
     assert!(refusal.detail.contains("server0") && refusal.detail.contains("server3"));
+    assert!(refusal.detail.contains("Stop the servers that have new drives"), "{}", refusal.detail);
 
     world.servers[3..].iter_mut().for_each(|server| server.up = false);
     world.run(5);

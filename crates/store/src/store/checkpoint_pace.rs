@@ -20,11 +20,6 @@ const SHORTEST_SPREAD: u64 = 30_000;
 const GUEST_BLOCKS_PER_UNIT: u64 = 4;
 /// The longest between steps, however few changes come.
 const PAUSE: Duration = Duration::from_millis(8);
-/// The shortest between steps, unless the checkpoint is behind. One turn of the thread polls the
-/// store several times, and would otherwise take a step each time.
-const REST: Duration = Duration::from_micros(200);
-/// A checkpoint that owes so many units is falling behind.
-const BEHIND: u64 = 64;
 /// Units in a step. Commits wait for it, so it grows only when the checkpoint is falling behind.
 const FEWEST: u64 = 4;
 const USUAL_MOST: u64 = 8;
@@ -76,10 +71,8 @@ impl CheckpointPace {
         match self.owed / PARTS {
             _ if is_late(state) || state.journal.is_blocked() => Turn::Now(WHEN_LATE),
             owed if hurries || due >= HURRY_FROM => Turn::Now(IN_A_HURRY.max(owed / 2)),
-            _ if !self.is_paying => Turn::NotBefore(self.paid_at + PAUSE),
-            owed @ BEHIND.. => Turn::Now(owed / 2),
-            _ if now < self.paid_at + REST => Turn::NotBefore(self.paid_at + REST),
-            owed => Turn::Now(owed.min(USUAL_MOST)),
+            owed if self.is_paying => Turn::Now(owed.min(USUAL_MOST).max(owed / 2)),
+            _ => Turn::NotBefore(self.paid_at + PAUSE),
         }
     }
 

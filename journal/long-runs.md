@@ -80,3 +80,31 @@ with the directory itself: see [an index that pages](store-index.md).
 
 **`ambush --seed 110909734`, at 6ce5b28, is mended.** `accept-loss` was refused once for a stalled group. A group whose last writes are
 damaged reads them again now and then, and did not report its stall in that instant. It now does, and the ambush checks that.
+
+## After catalogs, witnesses, the paged index and limps
+
+While these were being built, eight-core virtual machines ran `holdfast simulate --seeds N.. --duration 240s`, or about that long, on
+one build after another. Each run of about 50,000 seeds found something that the suite's few thousand had not:
+
+- When only the way from a gateway to a server was cut, each group that moved away closed its streams. The gateway took that for an answer,
+  and began the wait of all the server's other groups again.
+- A dead drive kept its server's old address in its routes. Peers looked for the whole server there, and never invited its live drives back.
+- A standby that had been a member for a moment kept that group's fences for ever.
+- A returning copy waited for headroom that could not come, once its primary's drive had filled up too.
+- A rebuilt map could put a volume and its snapshots in different transactions, after which the volume could never be changed.
+
+The last run was on d023cb1: thirty machines, for ten minutes each. **353,090 seeds made 9,259,894 whole-cluster power cuts, and 20 seeds
+failed.** None returned wrong data. The aim is a million seeds with no failure, so these are open. Replay one with
+`holdfast simulate --seed N --trace` on that commit.
+
+| Seeds | What happens |
+|---|---|
+| 3090003790 | **A guest gets I/O errors**, which the checker counts against promise 1. etcd was taken back to just before a gateway's start, so the next start got a lower number than the groups' fences hold. [docs/old-maps.md](../docs/old-maps.md#what-is-left) describes the case. |
+| 3114009599, 3117004381 | The auditor finds that an epoch served before it was durable. Both follow a fork of etcd. It may be judging by the other side's record, but that is not proved. |
+| 3095004663 | A delete is refused because the volume is attached, after etcd was taken back. Not traced. |
+| 3091012512 | A command is never answered while three groups wait for an operator. A change to a volume needs its groups to serve. Not traced further. |
+| 3099004571 | `accept-loss` is refused for want of drives in two racks. Not traced. |
+| 3102009377, 3112002714 | A server that only gateways cannot reach stalls a guest for 1.1 and 1.4 s, against a budget of 1 s. |
+| 3103001206, and seven like it | Something is still on probation for limping when the story's 60 s run out. A third probation is longer than that by design. We ended such probations in the story, and took that back because it also forgave false convictions. |
+| 3103007532, 3092006388, 3094005012 | When one server loses packets, a healthy server or path is blamed as well. |
+| 3100005087 | The story never reaches its dangerous state. In six such seeds of an earlier build, compaction on the smallest drives copied almost nothing while guests never paused. We made the guests pause, and took that back because it hid the starvation. |

@@ -83,7 +83,7 @@ Two other suspects matter less. Compaction's sweep took up to three times as muc
 in steps of about 60 µs, and the p99 was 3.7 ms with no sweep against 3.4 to 3.6 ms with one. Freezing the managers made no difference that we
 could see on the noisy machines described below, and on the quiet one it lowered the p99 only from 3.3 to 2.7 ms.
 
-We tried this change, and did not keep it:
+We tried this change, in a1ca130 and dc1699a, and took it out again in ec888da until it has been timed on a quiet machine:
 
 - `MAX_BATCH_ENTRIES` in `checkpoint/fold.rs` falls from 4,096 to 1,024.
 - In `CheckpointPace::turn`, a checkpoint that is in no hurry and owes fewer than 64 units takes steps of at most 8 units, at least 200 µs

@@ -220,3 +220,15 @@ server that had failed.
 
 Separate machines, real power loss and real drives. Delayed or reordered packets between real processes. An etcd member
 losing its own disk cache. The 30 s budget for serving after a whole cluster's power returns.
+
+### On d023cb1
+
+The check was repeated on d023cb1, for 110 rounds and 1,172,391 requests. It saw promises 2 to 5 kept, and **promise 1 broken**.
+
+- **A rebuild of the map trusted a stale half of the drives.** Three of six servers were cut, and guests went on with the rest. Then
+  everything was cut, etcd was emptied, and only the first three were started. `map rebuild --yes` succeeded, and a guest read data older than
+  its flushes. The rebuild had taken "no drive says that these voters were away" for proof that they were not. It now refuses if drives in
+  two racks are absent and they are over a third of all that it knows of, or more than a few beside one dark rack. That has a unit test,
+  but the whole check has not been repeated since, and the rule is evidence and not proof.
+- **Open:** a drive that was 99% full stayed on probation for limping for over two minutes, while its neighbour in the rack was empty.
+- **Open:** on overloaded cores, healthy servers were left out as limping. Twice a later cut of three others left groups with no counted copy.

@@ -19,7 +19,7 @@ use crate::fleet::View;
 
 /// Beside one dark rack, silent drives may hold one in this many of all copies. That leaves room for
 /// the drives that die in a power cut, and for a second dark rack among fifteen.
-const FEW: usize = 10;
+pub const FEW: usize = 10;
 
 /// In copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -17,6 +17,7 @@ use holdfast_plant::planted;
 use holdfast_wire::catalog::{CopyDescription, DriveDescription};
 
 use super::histories::{Copies, Fork, choose_route, last_served_in, newest_route};
+use crate::decide::confirmation::FEW;
 
 pub struct FoundGroup {
     /// The newest of the history that served.
@@ -66,6 +67,7 @@ impl FoundGroups {
             heard,
             old_images,
             are_racks_absent: absent.values().collect::<BTreeSet<_>>().len() > 1,
+            are_many_absent: are_many_absent(&absent, heard.len()),
             were_away: newest
                 .iter()
                 .flat_map(|(route, copies)| dropped_unawares(route, copies))
@@ -89,6 +91,15 @@ impl FoundGroups {
     }
 }
 
+/// Whether over a third of the known drives are absent, or more than a few beside one dark rack.
+fn are_many_absent(absent: &BTreeMap<DriveId, RackId>, heard: usize) -> bool {
+    let mut by_rack = BTreeMap::<RackId, usize>::new();
+    absent.values().for_each(|&rack| *by_rack.entry(rack).or_default() += 1);
+    let elsewhere = absent.len() - by_rack.into_values().max().unwrap_or(0);
+    let known = heard + absent.len();
+    absent.len() * 3 > known || (elsewhere > 1 && elsewhere * FEW > known)
+}
+
 /// Copies that the group has gone on without, and that have not heard of it.
 fn dropped_unawares<'a>(newest: &'a Route, copies: &'a Copies) -> impl Iterator<Item = DriveId> {
     let thinks_it_counts = |drive, copy: &CopyDescription| {
@@ -104,6 +115,8 @@ struct Judge<'a> {
     old_images: &'a BTreeSet<DriveId>,
     /// Drives in two racks or more are absent, so they could have made up a group by themselves.
     are_racks_absent: bool,
+    /// So many that the drives which were heard may all have been away, with nobody here to say so.
+    are_many_absent: bool,
     were_away: BTreeSet<DriveId>,
 }
 
@@ -168,7 +181,7 @@ impl Judge<'_> {
         let was_any_present = voters.iter().any(|voter| !self.were_away.contains(voter));
         // As in peering, a witness can stand in for a second voter.
         let is_seconded = record.suffices(voters) || record.witnesses().any(has_spoken);
-        is_seconded && (!self.are_racks_absent || was_any_present)
+        is_seconded && (!self.are_racks_absent || (was_any_present && !self.are_many_absent))
     }
 }
 
@@ -262,6 +275,14 @@ mod tests {
         for ahead in [&activated, &written] {
             assert_eq!(judge(&[(1, &[ahead]), (2, &[&noted]), (3, &[&noted])]), (2, false));
         }
+    }
+
+    /// Drives 1, 2 and 4 went dark together, so none of them knows that the others went on.
+    #[test]
+    fn two_voters_are_not_enough_if_many_drives_in_two_racks_are_absent() {
+        let (ours, other) = (&copy(0, 2, [1, 2, 3], 0), &copy(1, 2, [2, 4, 5], 0));
+        assert!(!judge(&[(1, &[ours]), (2, &[ours, other]), (4, &[other])]).1);
+        assert!(judge(&[(1, &[ours]), (2, &[ours, other]), (4, &[other]), (5, &[other])]).1);
     }
 
     /// Drive 3 is absent, and could have gone on with drive 6.

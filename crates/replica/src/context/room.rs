@@ -29,6 +29,8 @@ const CRITICAL_PERCENT: u64 = 95;
 pub struct Reservations {
     outstanding: u64,
     pub groups: usize,
+    /// A primary has been told to refuse writes, and little room has come back since.
+    pub has_refused: bool,
     /// In the groups that this drive leads: the blocks that each volume has been allowed out of the
     /// copies' reserves, since they last had plenty of room.
     pub reserve_used: BTreeMap<GroupId, BTreeMap<VolumeId, u64>>,
@@ -49,6 +51,14 @@ impl Reservations {
         } else {
             Room::Full
         }
+    }
+
+    /// For status. A drive at rest gets a little room back, from idle groups and from its index. That
+    /// must not hide from the operator that guests were refused, and soon will be again.
+    pub fn is_full(&mut self, space: Space) -> bool {
+        self.has_refused &= self.spare(space) < reserve(space) + 3 * share_for_reserve(space);
+        // The room that a large write asks for is handed back once it has been refused.
+        self.has_refused || self.room_for(space, MAX_WRITE_BLOCKS.into()) == Room::Full
     }
 
     /// Sparse data and markers use up a drive's room before its blocks, so both count.

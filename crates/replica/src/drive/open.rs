@@ -15,8 +15,8 @@ use holdfast_wire::control::{
     self, CopyReport, CopyState, DriveCounters, DriveReport, DriveState, LeaseRequest, Orders,
     Stall,
 };
-use holdfast_wire::peer::{Body, Envelope, Room};
-use holdfast_wire::stream::{Closure, MAX_WRITE_BLOCKS, Reply, ToPrimary};
+use holdfast_wire::peer::{Body, Envelope};
+use holdfast_wire::stream::{Closure, Reply, ToPrimary};
 
 use super::copies::{Copies, Learned};
 use super::description;
@@ -296,6 +296,8 @@ impl OpenDrive {
     }
 
     pub fn report(&mut self, shared: &mut Shared) -> DriveReport {
+        let space = self.store().space();
+        let full = self.copies.local.reservations.is_full(space);
         let mut copies = Vec::new();
         self.copies.for_each(shared, |roles, cx| {
             copies.push(CopyReport {
@@ -316,7 +318,7 @@ impl OpenDrive {
         let is_member = |(route, _): &&(Route, _)| route.record.member(self.id()).is_some();
         let losses =
             self.copies.iter().filter(is_member).flat_map(|(route, roles)| roles.losses(route));
-        let (local, space) = (&self.copies.local, self.store().space());
+        let local = &self.copies.local;
         DriveReport {
             slot: self.enrolment.form.slot.clone(),
             drive: Some(local.id),
@@ -327,8 +329,7 @@ impl OpenDrive {
             },
             capacity_blocks: space.capacity,
             used_blocks: space.used,
-            // The room that a large write asks for is handed back once it has been refused.
-            full: local.reservations.room_for(space, MAX_WRITE_BLOCKS.into()) == Room::Full,
+            full,
             headroom: local.headroom(),
             copies,
             scrubbed_round: self.scrub.finished_round,

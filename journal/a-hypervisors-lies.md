@@ -1,7 +1,7 @@
 # Three lies that a hypervisor could tell
 
 A gateway runs on a tenant's hypervisor, so nothing that it says can be trusted. Reviews and the fuzzer found three things that
-servers took on its word. Each attack is now a test in `crates/fuzz/src/gateway/attacks.rs`, with a planted bug that restores it.
+servers took on its word. Each attack is now a test in `testing/fuzz/src/gateway/attacks.rs`, with a planted bug that restores it.
 
 ## "This group has lost my saved writes"
 

@@ -17,7 +17,7 @@ right faults follow within microseconds. Three things told us that this was not 
 | Ask the running stores what is durable | Not tried. It believes the code that is under test. |
 | **Open what each drive would hold after the worst cut** | Believes only the simulated drive and recovery. |
 
-`crates/sim/src/auditor` overhears messages. When a server says that a write or a fence is durable, that a version is settled, that an
+`testing/sim/src/auditor` overhears messages. When a server says that a write or a fence is durable, that a version is settled, that an
 epoch serves, or that it has activated one, the auditor drops every cached write from a private image of each drive concerned,
 recovers it, and looks. It draws no dice and makes no event, so a seed's run is the same with and without it.
 

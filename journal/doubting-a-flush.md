@@ -4,7 +4,7 @@
 
 Most flushes find nothing unsaved, and a fleet sends up to 8 million a second, so they must cost no message. Yet promise 5 says that
 flushes stall when too few copies are reachable. The gateway needs a local test for doubt which is never late and never starves a
-flush. These were argued on paper and pinned by the tests in `crates/volume/tests/lane/flushing.rs`.
+flush. These were argued on paper and pinned by the tests in `crates/core/gateway/tests/lane/flushing.rs`.
 
 ## What is judged, and when
 

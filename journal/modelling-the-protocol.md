@@ -17,7 +17,7 @@ Three things brought two peerings down to a few million:
   as silence does.
 - A message and its answer are one step. One from a dead primary needs no step, since it could have come before the death.
 
-| Search (`crates/model/tests/protocol.rs`) | States |
+| Search (`testing/model/tests/protocol.rs`) | States |
 |---|--:|
 | Two writes | 3,002,160 |
 | A drive returns empty or old | 1,978,054 |

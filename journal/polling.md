@@ -34,7 +34,7 @@ which is within the noise.
 **The price is real.** From about a thousand events a second, a thread uses a whole core. At 4,000 commits a second that was
 nearly five times the CPU, for half the median and no better p99. Where cores or power matter more, use `--poll 0s`.
 
-Two conditions keep it from doing harm (`crates/runtime/src/polling.rs`).
+Two conditions keep it from doing harm (`crates/process/runtime/src/polling.rs`).
 
 - **The thread's mean wait must be under the limit.** We gave up counting short waits before it shipped: the answers to one
   round of heartbeats arrive close together, and could have started an idle thread polling.
@@ -70,7 +70,7 @@ At 4,000 commits a second, nine cores were busy. A server of twelve drives would
 and with followers asleep the p99 at a light load is no better than with no polling at all. 500 µs looks good here, but it is
 at the edge of a cliff that moves with the drive, and commits on disk take longer than that. Shards keep 1 ms.
 
-**Lanes do know.** A lane keeps a mean wait for each of three cases (`crates/volume/src/lane/outlook.rs`): an answer is owed, a
+**Lanes do know.** A lane keeps a mean wait for each of three cases (`crates/core/gateway/src/lane/outlook.rs`): an answer is owed, a
 write has been answered and its flush should follow, or nothing is under way. For the last two it polls for half the limit.
 At 4,000 commits a second the gateway's CPU per write fell from 817 to 191 µs (with a quarter of the limit, and eight lanes).
 **The price is one wake-up at light loads**: p50 rose from 295 to 343 µs, and p99 from 659 to 915. At 20,000 a second, with the

@@ -3,7 +3,7 @@
 ## The problem
 
 Replication cannot save a write when all copies lose power together, so one store has to be right
-alone. Its tests (`crates/store/tests/torture`) were written from its public interface before its
+alone. Its tests (`crates/core/store/tests/torture`) were written from its public interface before its
 code was read. Only then was the code read, looking for trouble, and each suspicion made a test.
 
 ## The oracle

@@ -53,7 +53,7 @@ prefer to raise `--urgent-grace`. Managers have since learned to [wait for dark 
 
 ## The model
 
-`crates/model/src/witnesses` checks ten rules within six sets of bounds, of 0.3 to 2 million states each, and each rule has a test that fails
+`testing/model/src/witnesses` checks ten rules within six sets of bounds, of 0.3 to 2 million states each, and each rule has a test that fails
 without it. One larger search, of 19.7 million states with a lone survivor and three changes of the record, also passed. Leases, merges and
 room are left to the simulator's `witness` profile.
 

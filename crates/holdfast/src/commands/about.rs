@@ -34,7 +34,7 @@ pub fn formats() -> Result<()> {
         ("drive", holdfast_store::FORMAT_VERSION.into()),
         ("wire", holdfast_wire::PROTOCOL_VERSION.into()),
         ("map", holdfast_manager::MAP_FORMAT.into()),
-        ("retained-writes", holdfast_volume::RETENTION_FORMAT.into()),
+        ("retained-writes", holdfast_gateway::RETENTION_FORMAT.into()),
     ];
     print_table(formats.map(|(name, version)| [name.to_owned(), version.to_string()]))
 }

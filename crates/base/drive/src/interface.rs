@@ -1,0 +1,130 @@
+//! Invariant: every request gets exactly one completion, in any order, unless power or the
+//! process is lost. Addresses and lengths are in 4 KiB blocks, so nothing can be unaligned.
+
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+
+use holdfast_block::Time;
+
+use crate::Buffer;
+
+#[derive(Debug)]
+pub struct Request {
+    /// Returned in the completion. The drive gives it no meaning.
+    pub tag: u64,
+    pub operation: Operation,
+}
+
+#[derive(Debug)]
+pub enum Operation {
+    /// Fills `buffer` from `block` on.
+    Read { block: u64, buffer: Buffer },
+    /// Must not overlap any other request in flight. With `fua`, this write alone is durable when
+    /// it completes.
+    Write { block: u64, buffer: Buffer, fua: bool },
+    /// Makes durable the writes that completed before this was submitted.
+    Barrier,
+}
+
+impl Operation {
+    /// The blocks read or written; none for a barrier.
+    pub fn range(&self) -> Range<u64> {
+        match self {
+            Self::Read { block, buffer } | Self::Write { block, buffer, .. } => {
+                *block..block.saturating_add(buffer.blocks() as u64)
+            }
+            Self::Barrier => 0..0,
+        }
+    }
+
+    /// Whether it must make something durable.
+    pub(crate) fn syncs(&self) -> bool {
+        matches!(self, Self::Barrier | Self::Write { fua: true, .. })
+    }
+}
+
+impl Request {
+    /// Consumes the request, so that it cannot complete twice.
+    pub(crate) fn complete(self, result: Result<(), DriveError>) -> Completion {
+        let buffer = match self.operation {
+            Operation::Read { buffer, .. } | Operation::Write { buffer, .. } => buffer,
+            Operation::Barrier => Buffer::default(),
+        };
+        Completion { tag: self.tag, buffer, result }
+    }
+}
+
+#[derive(Debug)]
+pub struct Completion {
+    pub tag: u64,
+    /// The request's buffer; empty for a barrier.
+    pub buffer: Buffer,
+    pub result: Result<(), DriveError>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DriveError {
+    #[error("{}", std::io::Error::from_raw_os_error(*errno))]
+    Os { errno: i32 },
+    #[error("only {done} of {wanted} bytes were transferred")]
+    Short { done: usize, wanted: usize },
+    #[error("the request reaches past the end of the drive")]
+    OutOfRange,
+}
+
+impl DriveError {
+    /// What a drive says when it cannot do what was asked.
+    pub const IO: Self = Self::Os { errno: rustix::io::Errno::IO.raw_os_error() };
+}
+
+impl From<std::io::Error> for DriveError {
+    fn from(error: std::io::Error) -> Self {
+        error.raw_os_error().map_or(Self::IO, |errno| Self::Os { errno })
+    }
+}
+
+/// A way by which a barrier, or a write's FUA, reaches the kernel. Each has power-cut tests beneath
+/// it in `testing/campaign/tests/barriers`, which do not compile until a new one has its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Route {
+    /// An `Fsync` entry in the io_uring.
+    RingFsync,
+    /// A write in the io_uring with `RWF_DSYNC`.
+    RingDsync,
+    /// An `fdatasync` by the thread beside the ring.
+    Flusher,
+    /// An `fdatasync` by a thread of the pool.
+    Pool,
+    /// An `fdatasync` by the caller's own thread.
+    Inline,
+}
+
+/// A drive that never blocks its caller.
+pub trait Drive {
+    /// The capacity in blocks.
+    fn blocks(&self) -> u64;
+
+    /// Queues a request. It may not start until [`Drive::kick`].
+    fn submit(&mut self, now: Time, request: Request);
+
+    /// Starts everything queued, so that a batch costs one system call.
+    fn kick(&mut self) {}
+
+    /// A finished request, if there is one.
+    fn poll(&mut self, now: Time) -> Option<Completion>;
+
+    /// Becomes readable when `poll` may have something. Call `poll` until it returns `None`.
+    fn wake_fd(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+
+    /// How many barriers and FUA writes have been sent to the kernel by `route`.
+    fn syncs(&self, _route: Route) -> u64 {
+        0
+    }
+
+    /// When `poll` will have something without `wake_fd` saying so.
+    fn wake_at(&self) -> Option<Time> {
+        None
+    }
+}

@@ -1,0 +1,131 @@
+//! Streams that end, and primaries that change.
+
+use std::time::Duration;
+
+use holdfast_gateway::Request;
+use holdfast_map::{Endpoint, SavedReceipt};
+use holdfast_wire::stream::{self, Progress, Reply, ToLane};
+use holdfast_wire::{Message, Node};
+
+use crate::rig::*;
+
+#[test]
+fn unflushed_writes_survive_a_power_cut_of_the_storage() {
+    let mut rig = Rig::new();
+    for (block, byte) in [(0, 1), (1, 2), (0, 3)] {
+        assert_eq!(rig.ask(write(block, byte)), DONE);
+    }
+    let flush = rig.begin(Request::Flush);
+    rig.groups[0].cut_power();
+    rig.settle();
+    assert_eq!((rig.ask(read(0)), rig.ask(read(1))), (filled(3), filled(2)));
+    assert_eq!(rig.answer(flush), None);
+    rig.save();
+    assert_eq!(rig.answer(flush), DONE);
+}
+
+#[test]
+fn a_new_primary_is_found_within_milliseconds_and_without_a_manager() {
+    for (is_killed, milliseconds) in [(true, 2), (false, 51)] {
+        let mut rig = Rig::new();
+        rig.managers_up = false;
+        assert_eq!(rig.ask(write(0, 1)), DONE);
+        let old = Endpoint::Shard(rig.groups[0].shard());
+        rig.groups[0].fail_over();
+        if is_killed {
+            rig.lane.handle_link_down(rig.now, old);
+        }
+        let tags = [rig.begin(write(1, 2)), rig.begin(read(0))];
+        rig.pass(milliseconds);
+        assert_eq!(tags.map(|tag| rig.answer(tag)), [DONE, filled(1)]);
+    }
+}
+
+#[test]
+fn an_idle_stream_leaves_a_silent_primary_before_any_flush_stalls() {
+    let mut rig = Rig::new();
+    rig.groups[1].fail_over();
+    for _ in 0..300 {
+        rig.pass(10);
+        assert_eq!(rig.ask(Request::Flush), DONE);
+    }
+}
+
+/// Only the way to the server is cut. It closes streams as its other groups move away, one by one.
+#[test]
+fn a_closed_stream_does_not_show_that_its_server_hears_the_lane() {
+    let mut rig = Rig::new();
+    let (shard, mut stream) = (rig.groups[0].shard(), rig.groups[0].stream.unwrap());
+    rig.groups[0].frozen = true;
+    rig.begin(write(0, 1));
+    rig.pass(400);
+    stream.number += 1;
+    let closed = ToLane { stream, reply: Reply::Closed(stream::Closure::NotPrimary(None)) };
+    rig.lane.handle_message(rig.now, Endpoint::Shard(shard), Message::ToLane(closed));
+    rig.pass(200);
+    assert!(rig.complaint > Duration::from_millis(400), "{:?}", rig.complaint);
+}
+
+#[test]
+fn a_deposed_primary_is_not_believed() {
+    let mut rig = Rig::new();
+    let deposed = rig.groups[0].epoch;
+    rig.groups[0].cut_power();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.save();
+
+    rig.groups[0].cut_power();
+    let (current, saved) = (rig.groups[0].epoch, std::mem::take(&mut rig.groups[0].durable));
+    rig.groups[0].epoch = deposed;
+    let tag = rig.begin(read(0));
+    rig.pass(1000);
+    assert_eq!(rig.answer(tag), None);
+    (rig.groups[0].epoch, rig.groups[0].durable) = (current, saved);
+    rig.pass(1000);
+    assert_eq!(rig.answer(tag), filled(1));
+}
+
+#[test]
+fn a_report_from_an_earlier_stream_is_ignored() {
+    let mut rig = Rig::new();
+    let (stream, epoch) = (rig.groups[0].stream.unwrap(), rig.groups[0].epoch);
+    rig.groups[0].reply(Reply::Closed(stream::Closure::Reset));
+    rig.settle();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    let late = Progress {
+        epoch,
+        held: 1,
+        durable: 1,
+        refused: 0,
+        saved: SavedReceipt::NONE,
+        crowded: false,
+    };
+    rig.groups[0].outbox.push_back(ToLane { stream, reply: Reply::Progress(late) });
+    assert_eq!(rig.ask(Request::Flush), None);
+}
+
+#[test]
+fn a_lost_answer_is_asked_for_again_though_others_keep_coming() {
+    let mut rig = Rig::new();
+    let lost = rig.submit_as(CLIENT, read(0));
+    rig.collect();
+    rig.groups[0].inbox.clear();
+    for _ in 0..110 {
+        rig.pass(20);
+        assert_eq!(rig.ask(read(1)), filled(0));
+    }
+    assert_eq!(rig.answer(lost), filled(0));
+}
+
+#[test]
+fn a_new_stream_names_what_was_saved() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.save();
+    let mut saved = SavedReceipt::NONE;
+    saved.version = rig.groups[0].epoch.at(1);
+    rig.groups[0].cut_power();
+    rig.groups[0].frozen = true;
+    rig.settle();
+    assert_eq!(rig.groups[0].inbox[0].request, stream::Request::Open { saved, handed_over: false });
+}

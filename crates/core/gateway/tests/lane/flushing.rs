@@ -1,0 +1,165 @@
+//! When writes and flushes are answered, and when they are not.
+
+use std::time::Duration;
+
+use holdfast_gateway::{ClientId, Limits, Origin, Request};
+use holdfast_map::{CacheMode, Endpoint};
+use holdfast_wire::Node;
+
+use crate::rig::*;
+
+#[test]
+fn a_flush_waits_for_every_earlier_write_and_no_later_one() {
+    let mut rig = Rig::new();
+    assert_eq!((rig.ask(write(0, 1)), rig.ask(write(FAR, 2))), (DONE, DONE));
+    let flush = rig.begin(Request::Flush);
+    rig.groups[0].save();
+    assert_eq!(rig.answer(flush), None);
+    assert_eq!(rig.ask(write(0, 3)), DONE);
+    rig.groups[1].save();
+    assert_eq!(rig.answer(flush), DONE);
+}
+
+#[test]
+fn no_flush_consumes_the_work_of_another() {
+    let mut rig = Rig::new();
+    rig.lane.connect(ClientId(2), VOLUME, Origin::Local(GUEST)).unwrap();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    let flushes = [CLIENT, ClientId(2)].map(|client| rig.submit_as(client, Request::Flush));
+    assert_eq!(flushes.map(|flush| rig.answer(flush)), [None, None]);
+    rig.save();
+    assert_eq!(flushes.map(|flush| rig.answer(flush)), [DONE, DONE]);
+}
+
+#[test]
+fn a_clean_flush_sends_nothing_and_needs_no_manager() {
+    let mut rig = Rig::new();
+    rig.managers_up = false;
+    let messages = rig.messages;
+    for _ in 0..100 {
+        rig.pass(333);
+        assert_eq!(rig.ask(Request::Flush), DONE);
+    }
+    assert_eq!(rig.messages, messages);
+}
+
+#[test]
+fn fua_remote_and_write_through_writes_wait_until_durable() {
+    let mut rig = Rig::new();
+    rig.lane.connect(ClientId(2), VOLUME, Origin::Remote).unwrap();
+    let fua = rig.begin(Request::Write { offset: 0, data: vec![1; 4096].into(), fua: true });
+    let remote = rig.submit_as(ClientId(2), write(1, 2));
+    assert_eq!(rig.ask(write(2, 3)), DONE);
+    let remote_read = rig.submit_as(ClientId(2), read(2));
+    rig.change_grant(|grant| grant.volume.cache = CacheMode::WriteThrough);
+    let through = rig.begin(write(3, 4));
+    rig.groups[0].report();
+    let tags = [fua, remote, through, remote_read];
+    assert_eq!(tags.map(|tag| rig.answer(tag)), [None, None, None, None]);
+    rig.save();
+    assert_eq!(tags.map(|tag| rig.answer(tag)), [DONE, DONE, DONE, filled(3)]);
+}
+
+#[test]
+fn a_write_that_cannot_be_retained_waits_until_durable() {
+    let mut rig = Rig::new();
+    rig.host.set_full(true);
+    let tag = rig.begin(write(0, 1));
+    assert_eq!(rig.answer(tag), None);
+    rig.save();
+    assert_eq!(rig.answer(tag), DONE);
+    rig.host.set_full(false);
+    rig.pass(1000);
+    assert_eq!(rig.ask(write(0, 2)), DONE);
+}
+
+#[test]
+fn a_flush_stalls_on_silence() {
+    // What the followers' silence has used of promise 5's second, the primary's may not.
+    for followers_unheard in [0, 200, 550] {
+        let mut rig = Rig::new();
+        rig.proof_age = Duration::from_millis(followers_unheard);
+        for _ in 0..100 {
+            rig.pass(10);
+            assert_eq!(rig.ask(Request::Flush), DONE);
+        }
+        rig.groups[1].frozen = true;
+        rig.pass(901 - followers_unheard);
+        let flush = rig.begin(Request::Flush);
+        rig.pass(10_000);
+        assert_eq!(rig.answer(flush), None);
+        rig.groups[1].frozen = false;
+        rig.pass(600);
+        assert_eq!(rig.answer(flush), DONE);
+    }
+}
+
+#[test]
+fn a_flush_stalls_on_a_lost_link_an_ended_stream_or_an_unanswered_request() {
+    let troubles: [fn(&mut Rig); 3] = [
+        |rig| rig.lane.handle_link_down(rig.now, Endpoint::Shard(rig.groups[1].shard())),
+        |rig| rig.groups[1].cut_power(),
+        |rig| {
+            rig.begin(read(FAR));
+            rig.pass(50);
+        },
+    ];
+    for trouble in troubles {
+        let mut rig = Rig::new();
+        rig.groups[1].frozen = true;
+        trouble(&mut rig);
+        rig.settle();
+        let flush = rig.begin(Request::Flush);
+        assert_eq!(rig.answer(flush), None);
+        rig.groups[1].frozen = false;
+        rig.pass(20);
+        assert_eq!(rig.answer(flush), DONE);
+    }
+}
+
+#[test]
+fn answered_reads_do_not_excuse_a_write_that_is_stuck() {
+    let mut rig = Rig::new();
+    rig.begin(Request::Zero { offset: FAR * BLOCK, length: 4096, fua: true });
+    for _ in 0..6 {
+        rig.pass(10);
+        assert!(rig.ask(read(FAR + 1)).is_some());
+    }
+    let flush = rig.begin(Request::Flush);
+    assert_eq!(rig.answer(flush), None);
+    rig.groups[1].harden(1);
+    rig.groups[1].report();
+    rig.settle();
+    assert_eq!(rig.answer(flush), DONE);
+}
+
+#[test]
+fn a_busy_group_that_keeps_answering_holds_up_no_flush() {
+    let mut rig = Rig::new();
+    for block in FAR..FAR + 20 {
+        rig.begin(Request::Zero { offset: block * BLOCK, length: 4096, fua: true });
+    }
+    for _ in 0..19 {
+        rig.groups[1].harden(1);
+        rig.groups[1].report();
+        rig.pass(40);
+        assert_eq!(rig.ask(Request::Flush), DONE);
+    }
+}
+
+#[test]
+fn a_stalled_volume_stops_taking_requests_and_an_idle_one_gives_memory_back() {
+    let limits = Limits { volume_bytes: 4 << 20, ..Limits::default() };
+    let mut rig = Rig::with_limits(limits);
+    let mut writes = 0;
+    while rig.lane.has_room(CLIENT) {
+        rig.begin(write(writes, 1));
+        writes += 1;
+    }
+    assert_eq!(writes, 1024);
+    rig.save();
+    assert!(rig.lane.has_room(CLIENT) && rig.lane.is_drained());
+    assert!(rig.host.used_bytes() >= 4 << 20);
+    rig.pass(11_000);
+    assert_eq!(rig.host.used_bytes(), 64 << 10);
+}

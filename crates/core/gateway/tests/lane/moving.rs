@@ -1,0 +1,235 @@
+//! Handovers and visits, one step at a time. The simulator runs whole migrations.
+
+use holdfast_gateway::*;
+use holdfast_map::*;
+use holdfast_wire::relay::{self, Body, Question, QuestionId, Relay};
+use holdfast_wire::{Message, Node, stream};
+
+use crate::rig::*;
+
+const HERE: GatewayId = GatewayId(1);
+const THERE: GatewayId = GatewayId(2);
+
+fn step(rig: &Rig) -> Option<Move> {
+    rig.lane.report().volumes[0].step
+}
+
+fn change_visits(rig: &mut Rig, change: impl FnOnce(&mut Grant)) {
+    rig.change_grant(|grant| {
+        grant.visits.serial += 1;
+        change(grant);
+    });
+}
+
+fn ask_for_volume(rig: &mut Rig, reason: Reason) {
+    change_visits(rig, |grant| {
+        grant.visits.visitors = vec![Visitor { gateway: THERE, is_present: false, refused: None }];
+        grant.visits.handover = Some(Handover { to: THERE, reason, asker: Some(Asker(9)) });
+    });
+}
+
+fn hand_over(rig: &mut Rig, to: GatewayId) {
+    change_visits(rig, |grant| {
+        let (from, terms) = (if to == HERE { THERE } else { HERE }, &mut grant.visits.terms);
+        grant.generation += 1;
+        terms.previous = Some(std::mem::replace(&mut terms.current, grant.generation));
+        grant.visiting = (to == THERE).then_some(LaneId { gateway: THERE, index: 0 });
+        grant.visits.visitors = vec![Visitor { gateway: from, is_present: false, refused: None }];
+        grant.visits.handover = None;
+    });
+}
+
+fn relay_from(rig: &mut Rig, gateway: GatewayId, id: QuestionId, body: Body) {
+    let relay = Relay { peer: LaneId { gateway, index: 0 }, id, body, permit: None };
+    rig.lane.handle_message(rig.now, Endpoint::Shard(rig.groups[0].shard()), Message::Relay(relay));
+    rig.settle();
+}
+
+/// A visitor whose only guest has not had the volume.
+fn destination() -> Rig {
+    let mut rig = Rig::new();
+    ask_for_volume(&mut rig, Reason::Arrival);
+    hand_over(&mut rig, THERE);
+    rig.host.set_program(GUEST, Program::Other);
+    rig.lane.disconnect(CLIENT);
+    rig.connect();
+    rig
+}
+
+#[test]
+fn an_owner_yields_only_what_is_durable_even_after_a_restart() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    ask_for_volume(&mut rig, Reason::Arrival);
+    assert_eq!(step(&rig), None);
+    rig.restart();
+    assert_eq!(step(&rig), None);
+    rig.save();
+    assert_eq!(step(&rig), Some(Move::Yield));
+}
+
+#[test]
+fn a_write_at_the_owner_waits_and_calls_the_handover_off() {
+    let mut rig = Rig::new();
+    ask_for_volume(&mut rig, Reason::Arrival);
+    let (before, tag) = (rig.messages, rig.begin(write(0, 1)));
+    assert_eq!((rig.answer(tag), rig.messages, step(&rig)), (None, before, Some(Move::Keep)));
+    change_visits(&mut rig, |grant| grant.visits.handover = None);
+    assert_eq!(rig.answer(tag), DONE);
+}
+
+#[test]
+fn a_guest_that_has_not_reconnected_still_counts() {
+    let mut rig = Rig::new();
+    rig.kill();
+    ask_for_volume(&mut rig, Reason::Vacancy);
+    assert_eq!(step(&rig), Some(Move::Keep));
+    rig.host.end_guest(GUEST);
+    rig.pass(1100);
+    assert_eq!(step(&rig), Some(Move::Yield));
+
+    let mut rig = destination();
+    rig.kill();
+    rig.pass(700_000);
+    assert_eq!(step(&rig), Some(Move::Present));
+}
+
+#[test]
+fn a_guest_that_ends_before_it_reconnects_stops_counting_at_once() {
+    for reason in [Reason::Vacancy, Reason::Stranger] {
+        let mut rig = Rig::new();
+        rig.kill();
+        ask_for_volume(&mut rig, reason);
+        assert_eq!(step(&rig), Some(Move::Keep));
+        rig.host.end_guest(GUEST);
+        assert_eq!(step(&rig), Some(Move::Yield));
+    }
+}
+
+#[test]
+fn a_visit_lapses_ten_minutes_after_its_last_guest() {
+    let mut rig = destination();
+    rig.pass(700_000);
+    rig.lane.disconnect(CLIENT);
+    rig.pass(590_000);
+    assert_eq!(step(&rig), None);
+    rig.pass(20_000);
+    assert_eq!(step(&rig), Some(Move::Leave));
+}
+
+#[test]
+fn only_a_new_owner_that_knows_of_no_write_gives_the_volume_back() {
+    for (restarts, writes) in [(false, false), (true, false), (false, true)] {
+        let mut rig = destination();
+        hand_over(&mut rig, HERE);
+        rig.save();
+        if writes {
+            assert_eq!(rig.ask(write(0, 1)), DONE);
+        }
+        if restarts {
+            rig.restart();
+        }
+        rig.save();
+        ask_for_volume(&mut rig, Reason::Return);
+        assert_eq!(step(&rig), Some(if restarts || writes { Move::Keep } else { Move::Yield }));
+    }
+}
+
+#[test]
+fn only_a_handover_lets_the_groups_skip_the_lease() {
+    let is_handed_over = |rig: &Rig| {
+        let last = rig.groups[0].inbox.back().map(|it| &it.request);
+        let Some(&stream::Request::Open { handed_over, .. }) = last else { panic!("{last:?}") };
+        handed_over
+    };
+    let mut rig = destination();
+    rig.groups[0].frozen = true;
+    hand_over(&mut rig, HERE);
+    assert!(is_handed_over(&rig));
+    change_visits(&mut rig, |grant| {
+        grant.generation += 1;
+        grant.visits.terms =
+            Terms { first: grant.generation, current: grant.generation, previous: None };
+    });
+    assert!(!is_handed_over(&rig));
+}
+
+#[test]
+fn a_forced_attach_does_not_let_a_superseded_guest_back_in() {
+    let mut rig = Rig::new();
+    ask_for_volume(&mut rig, Reason::Arrival);
+    hand_over(&mut rig, THERE);
+    change_visits(&mut rig, |grant| {
+        (grant.generation, grant.visiting) = (3, None);
+        grant.visits.terms = Terms { first: 3, current: 3, previous: None };
+    });
+    assert_eq!(rig.ask(write(0, 1)), Some(Err(Error::Superseded)));
+}
+
+#[test]
+fn a_visitors_flush_waits_for_the_owner() {
+    let mut rig = destination();
+    let tag = rig.begin(Request::Flush);
+    rig.pass(3000);
+    assert_eq!(rig.answer(tag), None);
+    let id = rig.relayed[0].id;
+    relay_from(
+        &mut rig,
+        THERE,
+        QuestionId { start: id.start + 1, ..id },
+        Body::Answer(relay::Answer::Flushed),
+    );
+    assert_eq!(rig.answer(tag), None);
+    relay_from(&mut rig, THERE, id, Body::Answer(relay::Answer::Flushed));
+    assert_eq!(rig.answer(tag), DONE);
+}
+
+#[test]
+fn an_owner_answers_only_its_visitors_and_only_until_it_is_asked_to_yield() {
+    let mut rig = Rig::new();
+    let answers = |rig: &mut Rig, gateway| {
+        let id = QuestionId { volume: VOLUME, start: 1, number: 1 };
+        relay_from(rig, gateway, id, Body::Question(Question::Read { offset: 0, length: 512 }));
+        rig.relayed.pop().is_some()
+    };
+    ask_for_volume(&mut rig, Reason::Arrival);
+    assert!(!answers(&mut rig, THERE));
+    change_visits(&mut rig, |grant| grant.visits.handover = None);
+    assert!(answers(&mut rig, THERE) && !answers(&mut rig, GatewayId(3)));
+}
+
+#[test]
+fn a_guest_that_connects_during_a_handover_is_still_new_after_it() {
+    let (mut rig, client) = (Rig::new(), ClientId(2));
+    ask_for_volume(&mut rig, Reason::Arrival);
+    rig.lane.connect(client, VOLUME, Origin::Local(GuestId(78))).unwrap();
+    hand_over(&mut rig, THERE);
+    rig.submit_as(client, write(0, 1));
+    assert!(matches!(step(&rig), Some(Move::Ask(Handover { reason: Reason::Arrival, .. }))));
+}
+
+#[test]
+fn a_visitor_takes_the_volume_only_for_a_guest_that_is_still_there() {
+    for is_rebooted in [false, true] {
+        let mut rig = destination();
+        rig.begin(write(0, 1));
+        let Some(Move::Ask(asked)) = step(&rig) else { panic!("it does not ask") };
+        change_visits(&mut rig, |grant| grant.visits.handover = Some(asked));
+        assert_eq!(step(&rig), None);
+        if is_rebooted {
+            rig.host = Default::default();
+            rig.kill();
+        }
+        change_visits(&mut rig, |grant| grant.visits.is_yielded = true);
+        assert_eq!(step(&rig), Some(if is_rebooted { Move::Withdraw } else { Move::Take }));
+    }
+}
+
+#[test]
+fn a_disk_that_is_plugged_into_a_migrated_guest_is_not_arriving() {
+    let (mut rig, client, guest) = (destination(), ClientId(2), GuestId(78));
+    rig.host.set_hot_plugged(guest);
+    rig.lane.connect(client, VOLUME, Origin::Local(guest)).unwrap();
+    rig.submit_as(client, write(0, 1));
+    assert!(matches!(step(&rig), Some(Move::Ask(Handover { reason: Reason::Vacancy, .. }))));
+}

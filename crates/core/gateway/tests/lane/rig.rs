@@ -1,0 +1,310 @@
+//! One lane, one volume on two groups, and a clock that moves only when told to.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::{BLOCK_BYTES, ChecksumKey, GroupId, LayerId, Time, VolumeId};
+use holdfast_gateway::*;
+use holdfast_map::*;
+use holdfast_wire::control::{FromManager, GatewayInfo, ToManager, VolumeState};
+use holdfast_wire::relay::Relay;
+use holdfast_wire::stream::{self, Reply, ToLane};
+use holdfast_wire::{Message, Node, Outgoing};
+
+use crate::primary::Primary;
+
+const WRITER: WriterId = WriterId(1);
+pub const VOLUME: VolumeId = VolumeId(5);
+pub const CLIENT: ClientId = ClientId(1);
+pub const GUEST: GuestId = GuestId(77);
+pub const BLOCK: u64 = BLOCK_BYTES as u64;
+/// The first block that belongs to the second group.
+pub const FAR: u64 = 256;
+const MANAGER: Endpoint = Endpoint::Manager(ManagerId(0));
+
+pub struct Rig {
+    pub proof_age: Duration,
+    pub lane: Lane,
+    pub host: SimulatedHost,
+    pub now: Time,
+    pub groups: [Primary; 2],
+    pub grant: Option<Grant>,
+    pub revision: u64,
+    pub managers_up: bool,
+    /// Messages other than pings that the lane has sent to shards.
+    pub messages: u64,
+    /// Reports that the lane has sent to the managers.
+    pub reports: u64,
+    pub answers: BTreeMap<u64, Result<Answer, Error>>,
+    /// While this is set, answers get no further than the gateway's own buffers.
+    pub undelivered: Option<Vec<Receipt>>,
+    pub relayed: Vec<Relay>,
+    /// How long the lane last said that a primary had been silent.
+    pub complaint: Duration,
+    limits: Limits,
+    starts: u64,
+    last_tag: u64,
+}
+
+pub fn key() -> ChecksumKey {
+    ChecksumKey::new([9; 32])
+}
+
+fn start_lane(now: Time, host: &SimulatedHost, limits: Limits, entropy: u64) -> Lane {
+    let config = Config {
+        id: LaneId { gateway: GatewayId(1), index: 0 },
+        gateway: GatewayInfo {
+            name: "here".into(),
+            host: 1,
+            lanes: 1,
+            uri_template: String::new(),
+        },
+        key: key(),
+        managers: vec![ManagerId(0)],
+        timing: Timing::default(),
+        limits,
+        entropy,
+    };
+    Lane::new(now, config, Box::new(host.clone()))
+}
+
+pub fn write(block: u64, byte: u8) -> Request {
+    Request::Write { offset: block * BLOCK, data: vec![byte; BLOCK_BYTES].into(), fua: false }
+}
+
+/// Of the first group's last block, and of block [`FAR`].
+pub fn across_groups(byte: u8) -> Request {
+    let data = vec![byte; 2 * BLOCK_BYTES].into();
+    Request::Write { offset: (FAR - 1) * BLOCK, data, fua: false }
+}
+
+pub fn read(block: u64) -> Request {
+    Request::Read { offset: block * BLOCK, length: BLOCK as u32 }
+}
+
+pub fn filled(byte: u8) -> Option<Result<Answer, Error>> {
+    Some(Ok(Answer::Data(vec![byte; BLOCK_BYTES].into())))
+}
+
+pub const DONE: Option<Result<Answer, Error>> = Some(Ok(Answer::Done));
+
+impl Rig {
+    pub fn new() -> Self {
+        Self::with_limits(Limits::default())
+    }
+
+    pub fn with_limits(limits: Limits) -> Self {
+        let (host, now) = (SimulatedHost::default(), Time(1_000_000_000));
+        let volume = VolumeSpec {
+            id: VOLUME,
+            name: "db".into(),
+            size_bytes: 128 << 20,
+            groups: vec![GroupId(0), GroupId(1)],
+            layer: LayerId(0),
+            below: Default::default(),
+            cache: CacheMode::WriteBack,
+            limits: RateLimits::default(),
+        };
+        let mut rig = Self {
+            proof_age: Duration::ZERO,
+            lane: start_lane(now, &host, limits, 0),
+            host,
+            now,
+            groups: [0, 1].map(|group| Primary::new(key(), group)),
+            grant: Some(Grant {
+                volume,
+                generation: 1,
+                releasing: false,
+                backing: Default::default(),
+                visiting: None,
+                visits: Default::default(),
+            }),
+            revision: 10,
+            managers_up: true,
+            messages: 0,
+            reports: 0,
+            answers: BTreeMap::new(),
+            undelivered: None,
+            complaint: Duration::ZERO,
+            relayed: Vec::new(),
+            limits,
+            starts: 0,
+            last_tag: 0,
+        };
+        rig.connect();
+        rig
+    }
+
+    pub fn connect(&mut self) {
+        self.settle();
+        self.lane.connect(CLIENT, VOLUME, Origin::Local(GUEST)).unwrap();
+    }
+
+    /// Replaces the lane with that of a new process, which has yet to hear from anyone. Returns the old one.
+    pub fn kill(&mut self) -> Lane {
+        self.host.revive();
+        self.starts += 1;
+        let lane = start_lane(self.now, &self.host, self.limits, self.starts);
+        std::mem::replace(&mut self.lane, lane)
+    }
+
+    pub fn restart(&mut self) {
+        self.kill();
+        self.connect();
+    }
+
+    pub fn change_grant(&mut self, change: impl FnOnce(&mut Grant)) {
+        change(self.grant.as_mut().unwrap());
+        self.revision += 1;
+        self.push_grants(self.revision, self.grant.clone());
+        self.settle();
+    }
+
+    pub fn push_grants(&mut self, revision: u64, grant: Option<Grant>) {
+        self.push_grants_at(MapVersion { revision, writer: WRITER }, grant);
+    }
+
+    /// From a map that has only ever had this version's writer.
+    pub fn push_grants_at(&mut self, version: MapVersion, grant: Option<Grant>) {
+        let routes = self.groups.iter().map(|group| group.route.clone()).collect();
+        // The rig's primaries check none, but a lane relays only to the peers that its permit names.
+        let permits = grant.iter().map(|Grant { volume, visits, .. }| {
+            let (gateway, groups) = (GatewayId(0), volume.groups.clone());
+            let peers = visits.visitors.iter().map(|it| it.gateway).collect();
+            let permit = Permit { gateway, volume: volume.id, groups, right: Right::Visit, peers };
+            (volume.id, PermitKey::new([7; 32]).sign(permit))
+        });
+        let permits = permits.collect();
+        self.hear_manager(FromManager::Grants {
+            receipt: PermitKey::new([7; 32]).receipt(version),
+            versions: VersionVector { horizon: 0, latest: vec![version] },
+            grants: Vec::from_iter(grant),
+            permits,
+            routes,
+        });
+    }
+
+    pub fn hear_manager(&mut self, message: FromManager) {
+        self.lane.handle_message(self.now, MANAGER, Message::FromManager(message));
+    }
+
+    pub fn state(&self) -> VolumeState {
+        self.lane.report().volumes[0].state.clone()
+    }
+
+    /// Returns the request's tag, and lets nothing else happen.
+    pub fn submit_as(&mut self, client: ClientId, request: Request) -> u64 {
+        self.last_tag += 1;
+        self.lane.submit(self.now, client, self.last_tag, request);
+        self.last_tag
+    }
+
+    pub fn begin(&mut self, request: Request) -> u64 {
+        let tag = self.submit_as(CLIENT, request);
+        self.settle();
+        tag
+    }
+
+    /// `None` if it has not been answered by the time that all is quiet.
+    pub fn answer(&mut self, tag: u64) -> Option<Result<Answer, Error>> {
+        self.settle();
+        self.answers.remove(&tag)
+    }
+
+    pub fn ask(&mut self, request: Request) -> Option<Result<Answer, Error>> {
+        let tag = self.begin(request);
+        self.answer(tag)
+    }
+
+    pub fn save(&mut self) {
+        self.groups.iter_mut().for_each(Primary::save);
+        self.settle();
+    }
+
+    pub fn pass(&mut self, milliseconds: u64) {
+        let end = self.now + Duration::from_millis(milliseconds);
+        self.settle();
+        while self.now < end {
+            self.now = self.lane.wake_at().map_or(end, |at| at.min(end)).max(self.now);
+            self.settle();
+        }
+    }
+
+    /// Passes messages until none is left.
+    pub fn settle(&mut self) {
+        let mut busy = true;
+        while std::mem::take(&mut busy) | self.collect() {
+            for group in 0..self.groups.len() {
+                busy |= !self.groups[group].frozen && self.groups[group].step();
+                busy |= self.deliver(group);
+            }
+        }
+    }
+
+    pub fn deliver(&mut self, group: usize) -> bool {
+        let from = Endpoint::Shard(self.groups[group].shard());
+        let Some(reply) = self.groups[group].outbox.pop_front() else { return false };
+        self.lane.handle_message(self.now, from, Message::ToLane(reply));
+        true
+    }
+
+    /// Takes what the lane has to say, unless it was killed before it could.
+    pub fn collect(&mut self) -> bool {
+        self.lane.advance(self.now);
+        let mut spoke = false;
+        while !self.host.is_killed()
+            && let Some(outgoing) = self.lane.poll_message()
+        {
+            self.carry(outgoing);
+            spoke = true;
+        }
+        while !self.host.is_killed()
+            && let Some(Completion { tag, result, receipt, .. }) = self.lane.poll_completion()
+        {
+            assert!(self.answers.insert(tag, result).is_none());
+            match &mut self.undelivered {
+                Some(receipts) => receipts.extend(receipt),
+                None => receipt.into_iter().for_each(|it| self.lane.confirm_delivery(it)),
+            }
+            spoke = true;
+        }
+        spoke
+    }
+
+    fn carry(&mut self, Outgoing { to, message, .. }: Outgoing) {
+        let leads = |group: &Primary| Endpoint::Shard(group.shard()) == to;
+        self.reports += u64::from(matches!(message, Message::ToManager(ToManager::LaneReport(_))));
+        match message {
+            Message::Ping { sent } if self.groups.iter().any(|g| leads(g) && !g.frozen) => {
+                self.lane.handle_message(self.now, to, Message::Pong { sent });
+            }
+            Message::Relay(relay) => self.relayed.push(relay),
+            Message::Challenge { sent } if self.groups.iter().any(|g| leads(g) && !g.frozen) => {
+                let age = self.proof_age;
+                self.lane.handle_message(self.now, to, Message::LivenessProof { sent, age });
+            }
+            Message::ToPrimary(message) => {
+                self.messages += 1;
+                let group = &mut self.groups[message.stream.group.0 as usize];
+                if let stream::Request::Locate { unheard_for, .. } = message.request {
+                    self.complaint = unheard_for;
+                    let reply = Reply::Located(Box::new(group.route.clone()));
+                    let located = Message::ToLane(ToLane { stream: message.stream, reply });
+                    self.lane.handle_message(self.now, to, located);
+                } else if leads(group) {
+                    group.inbox.push_back(message);
+                }
+            }
+            Message::ToManager(ToManager::StartLane { nonce, .. }) if self.managers_up => {
+                let (start, revision) = (self.starts + 1, self.revision);
+                self.hear_manager(FromManager::LaneStarted { nonce, start, revision });
+            }
+            Message::ToManager(ToManager::LaneReport(report))
+                if self.managers_up && report.revision < self.revision =>
+            {
+                self.push_grants(self.revision, self.grant.clone());
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Rate limits, and floods that make way for other tenants.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use holdfast_block::LayerId;
+use holdfast_gateway::{Answer, Fairness, Limits, Request};
+use holdfast_map::RateLimits;
+
+use crate::rig::*;
+
+fn limit(rig: &mut Rig, iops: u64, bytes_per_second: u64) {
+    let [iops, bytes_per_second] = [iops, bytes_per_second].map(NonZeroU64::new);
+    rig.change_grant(|grant| grant.volume.limits = RateLimits { iops, bytes_per_second });
+}
+
+/// How many requests get through in a second, if up to 20 are offered each millisecond.
+fn taken_in_a_second(rig: &mut Rig, request: &Request) -> u32 {
+    let mut taken = 0;
+    for _ in 0..1000 {
+        for _ in 0..20 {
+            if rig.lane.has_room(CLIENT) {
+                assert!(matches!(rig.ask(request.clone()), Some(Ok(_))));
+                taken += 1;
+            }
+        }
+        rig.save();
+        rig.pass(1);
+    }
+    taken
+}
+
+#[test]
+fn limits_hold_after_a_bounded_burst_and_change_at_once() {
+    let mut rig = Rig::new();
+    limit(&mut rig, 1000, 0);
+    rig.pass(5000);
+    assert!((1090..=1101).contains(&taken_in_a_second(&mut rig, &write(0, 1))));
+    assert!((999..=1001).contains(&taken_in_a_second(&mut rig, &read(0))));
+
+    limit(&mut rig, 1000, 1 << 20);
+    taken_in_a_second(&mut rig, &write(0, 1));
+    assert!((255..=257).contains(&taken_in_a_second(&mut rig, &write(0, 1))));
+
+    rig.begin(Request::Read { offset: 0, length: 8 << 20 });
+    rig.pass(7000);
+    assert!(!rig.lane.has_room(CLIENT));
+    limit(&mut rig, 0, 0);
+    assert_eq!(taken_in_a_second(&mut rig, &read(0)), 20_000);
+}
+
+#[test]
+fn flushes_are_not_counted() {
+    let mut rig = Rig::new();
+    limit(&mut rig, 10, 0);
+    assert_eq!(taken_in_a_second(&mut rig, &Request::Flush), 20_000);
+}
+
+/// Offers 256 writes each round to drives that take `pause` milliseconds for so many writes.
+/// Returns how many the last round got in flight.
+fn flood(rig: &mut Rig, rounds: u32, pause: impl Fn(u64) -> u64) -> u64 {
+    let mut in_flight = 0;
+    for _ in 0..rounds {
+        for block in 0..256 {
+            if rig.lane.has_room(CLIENT) {
+                rig.submit_as(CLIENT, write(block * 2, 1));
+            }
+        }
+        rig.settle();
+        in_flight = rig.groups.iter().map(|group| group.volatile.len() as u64).sum();
+        rig.pass(pause(in_flight));
+        rig.save();
+    }
+    in_flight
+}
+
+/// These tests' drives are too slow for a flood to exceed the usual assured rate.
+fn stingy() -> Rig {
+    let fairness =
+        Fairness { assured_block_gap: Duration::from_micros(250), ..Fairness::default() };
+    Rig::with_limits(Limits { fairness, ..Limits::default() })
+}
+
+fn crowd(rig: &mut Rig, is_crowded: bool) {
+    rig.groups[0].crowded = is_crowded;
+}
+
+fn queueing(writes: u64) -> u64 {
+    writes.div_ceil(8)
+}
+
+#[test]
+fn a_flood_makes_way_only_while_others_are_served() {
+    let floor = u64::from(Fairness::default().floor_blocks);
+    let mut rig = stingy();
+    assert_eq!(flood(&mut rig, 10, queueing), 256);
+    assert!(rig.groups[0].last_was_heavy);
+    crowd(&mut rig, true);
+    assert!((floor..=24).contains(&flood(&mut rig, 200, queueing)));
+    crowd(&mut rig, false);
+    assert_eq!(flood(&mut rig, 40, queueing), 256);
+
+    rig.pass(1000);
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    assert!(!rig.groups[0].last_was_heavy);
+}
+
+#[test]
+fn a_flood_is_still_one_on_its_next_stream() {
+    let mut rig = stingy();
+    flood(&mut rig, 10, queueing);
+    rig.groups[0].cut_power();
+    rig.groups[0].last_was_heavy = false;
+    rig.begin(write(0, 1));
+    assert!(rig.groups[0].last_was_heavy);
+}
+
+#[test]
+fn a_flood_that_delays_nobody_keeps_its_depth() {
+    let mut rig = stingy();
+    crowd(&mut rig, true);
+    assert_eq!(flood(&mut rig, 200, |_| 3), 256);
+}
+
+#[test]
+fn a_deep_queue_within_the_assured_rate_is_never_held_back() {
+    let mut rig = Rig::new();
+    crowd(&mut rig, true);
+    assert_eq!(flood(&mut rig, 50, |writes| writes.div_ceil(4)), 256);
+    assert!(rig.groups[0].last_was_heavy);
+}
+
+#[test]
+fn a_busy_committer_is_no_flood() {
+    let mut rig = stingy();
+    crowd(&mut rig, true);
+    for _ in 0..100 {
+        for block in 0..64 {
+            assert_eq!(rig.ask(write(block, 1)), DONE);
+            rig.submit_as(CLIENT, Request::Flush);
+        }
+        rig.pass(queueing(64));
+        rig.save();
+        assert!(!rig.groups[0].last_was_heavy);
+    }
+}
+
+#[test]
+fn a_burst_is_not_a_flood() {
+    let mut rig = stingy();
+    crowd(&mut rig, true);
+    for _ in 0..5 {
+        assert_eq!(flood(&mut rig, 4, |_| 10), 256);
+        rig.pass(500);
+    }
+}
+
+#[test]
+fn held_back_writes_keep_their_place_before_reads_and_snapshots() {
+    let mut rig = stingy();
+    crowd(&mut rig, true);
+    flood(&mut rig, 50, queueing);
+    rig.save();
+    let data = vec![7; 200 * BLOCK as usize].into();
+    let long = rig.begin(Request::Write { offset: 0, data, fua: false });
+    let last = rig.begin(read(199));
+    rig.change_grant(|grant| {
+        (grant.volume.layer, grant.volume.below) = (LayerId(1), [LayerId(0)].into_iter().collect());
+    });
+    let mut saves = 0;
+    while rig.lane.report().volumes[0].vacated_below == LayerId(0) {
+        rig.save();
+        saves += 1;
+    }
+    assert!(saves > 4, "the write was never held back");
+    assert_eq!((rig.answer(long), rig.answer(last)), (Some(Ok(Answer::Done)), filled(7)));
+    assert!(rig.groups[0].volatile.is_empty());
+}

@@ -1,0 +1,229 @@
+//! Volumes and clients coming and going.
+//!
+//! Invariant: a volume has sockets and clients here exactly while the lane has it attached, and
+//! never more than [`MAX_CONNECTIONS`] clients.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use holdfast_block::{Time, VolumeId};
+use holdfast_gateway::{Event, Origin};
+use holdfast_map::VolumeSpec;
+use holdfast_nbd::server::Export;
+use holdfast_vhost::Closer;
+use holdfast_wire::notice::{Refusal, Refusals};
+use mio::net::UnixStream;
+use mio::{Interest, Token};
+
+use super::{DOOR, LaneThread, MAX_CONNECTIONS, client};
+use crate::gateway::connection::Connection;
+use crate::gateway::directory::Frontend;
+use crate::gateway::remote::Knock;
+use crate::gateway::{guest_process, translate};
+
+/// From sysexits.h. The systemd unit does not restart a gateway that ends with it.
+const EX_CONFIG: i32 = 78;
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Exported {
+    pub export: Export,
+    /// Its vhost-user devices too.
+    pub connections: BTreeSet<Token>,
+    pub closer: Closer,
+    listeners: Vec<Token>,
+}
+
+enum Arrival {
+    Nbd(Box<Connection>),
+    VhostUser(UnixStream, VolumeId),
+    Refused(Refusal),
+}
+
+/// Trying again would take the volumes whenever the other machine is silent for a few seconds.
+fn yield_to_twin() -> ! {
+    tracing::error!(
+        "a gateway of this name is already running on another machine, or with another \
+         --retain-dir. If this machine is a clone, give it a name and a credential of its own"
+    );
+    std::process::exit(EX_CONFIG);
+}
+
+impl LaneThread {
+    pub(super) fn new_token(&mut self) -> Token {
+        self.last_token.0 += 1;
+        self.last_token
+    }
+
+    pub(super) fn follow_volumes(&mut self) {
+        while let Some(event) = self.lane.poll_event() {
+            match event {
+                Event::NameTaken => yield_to_twin(),
+                Event::Attached(spec) => self.export(&spec),
+                Event::Grown(spec) => self.grow(&spec),
+                // Its connections have kept their places among those to read.
+                Event::Unthrottled(_) => {}
+                Event::Baselines { volume, names } => {
+                    let export =
+                        &mut self.volumes.get_mut(&volume).expect("it was attached").export;
+                    export.contexts = translate::contexts(&names);
+                    self.shared.directory.update(volume, export);
+                }
+                Event::Detached { volume, name } => {
+                    self.shared.directory.withdraw(volume, &name);
+                    let exported = self.volumes.remove(&volume).expect("it was attached");
+                    exported.connections.into_iter().for_each(|token| self.close(token));
+                    exported.listeners.iter().for_each(|token| drop(self.listeners.remove(token)));
+                }
+            }
+        }
+        if !self.has_started && self.lane.knows_its_volumes() {
+            self.has_started = true;
+            self.shared.directory.lane_has_started();
+        }
+    }
+
+    fn export(&mut self, spec: &VolumeSpec) {
+        let mut listeners = Vec::new();
+        let published = Frontend::ALL.into_iter().try_for_each(|frontend| {
+            let (token, mut listener) =
+                (self.new_token(), self.shared.directory.publish(spec, frontend)?);
+            self.reactor.registry().register(&mut listener, token, Interest::READABLE)?;
+            self.listeners.insert(token, (spec.id, frontend, listener));
+            listeners.push(token);
+            io::Result::Ok(())
+        });
+        match published {
+            Ok(()) => tracing::info!(volume = spec.name, "attached"),
+            Err(error) => {
+                let why = format!(
+                    "the gateway cannot make its socket ({error}). Put that right and restart it"
+                );
+                tracing::error!(volume = spec.name, "{why}");
+                self.lane.report_fault(spec.id, why);
+            }
+        }
+        let export = translate::export(spec);
+        let (connections, closer) = Default::default();
+        let exported = Exported { export, connections, closer, listeners };
+        self.volumes.insert(spec.id, exported);
+    }
+
+    fn grow(&mut self, spec: &VolumeSpec) {
+        let exported = self.volumes.get_mut(&spec.id).expect("it was attached");
+        exported.export.size = spec.size_bytes;
+        self.shared.directory.update(spec.id, &exported.export);
+        for token in &exported.connections {
+            match self.connections.get_mut(token) {
+                Some(connection) => connection.grow(spec.size_bytes),
+                None => self.devices.grow(*token, spec.size_bytes),
+            }
+        }
+    }
+
+    /// A listener that is left with clients, or fails, is tried again on the next turn.
+    pub(super) fn accept_clients(&mut self) {
+        for token in std::mem::take(&mut self.to_accept) {
+            let is_empty = (0..MAX_CONNECTIONS).find_map(|_| match self.accept(token) {
+                Ok(Arrival::Nbd(connection)) => {
+                    self.admit(*connection);
+                    None
+                }
+                Ok(Arrival::VhostUser(socket, volume)) => {
+                    self.admit_device(socket, volume);
+                    None
+                }
+                Ok(Arrival::Refused(refusal)) => {
+                    self.reactor.report(refusal);
+                    None
+                }
+                Err(error) => Some(error.kind() == io::ErrorKind::WouldBlock),
+            });
+            if is_empty != Some(true) {
+                self.to_accept.insert(token);
+            }
+        }
+    }
+
+    fn accept(&mut self, token: Token) -> io::Result<Arrival> {
+        let nobody = || io::Error::from(io::ErrorKind::WouldBlock);
+        let nbd = |connection| Arrival::Nbd(Box::new(connection));
+        match token {
+            DOOR => Ok(match self.door.try_recv().map_err(|_| nobody())? {
+                Knock::Client(connection) => Arrival::Nbd(connection),
+                Knock::Refused(refusal) => Arrival::Refused(refusal),
+            }),
+            _ => {
+                let (volume, frontend, listener) = self.listeners.get(&token).ok_or_else(nobody)?;
+                if matches!(frontend, Frontend::VhostUser)
+                    && self.volumes[volume].closer.is_backed_up()
+                {
+                    return Err(io::ErrorKind::ResourceBusy.into());
+                }
+                let (socket, _) = listener.accept()?;
+                Ok(match frontend {
+                    Frontend::VhostUser => Arrival::VhostUser(socket, *volume),
+                    Frontend::Nbd => {
+                        let origin = Origin::Local(guest_process::at_far_end(&socket));
+                        nbd(Connection::new(socket, origin, *volume))
+                    }
+                })
+            }
+        }
+    }
+
+    fn admit(&mut self, mut connection: Connection) {
+        let token = self.new_token();
+        let admitted = connection
+            .register(self.reactor.registry(), token)
+            .and_then(|()| self.join(token, connection.volume, connection.origin));
+        if let Err(error) = admitted {
+            return tracing::warn!("turning an NBD client away: {error}");
+        }
+        if connection.client.is_some() {
+            self.review_at.get_or_insert_default();
+        }
+        self.connections.insert(token, connection);
+        self.list_for_work(token);
+    }
+
+    pub(super) fn join(
+        &mut self,
+        token: Token,
+        volume: VolumeId,
+        origin: Origin,
+    ) -> io::Result<()> {
+        let exported = self.volumes.get(&volume).ok_or(io::ErrorKind::NotFound)?;
+        // Over TCP, a client that has gone looks just like one that has only finished sending.
+        let is_suspect = |old: &&Token| {
+            self.connections.get(old).is_some_and(|old| old.half_closed && old.origin == origin)
+        };
+        for old in exported.connections.iter().filter(is_suspect).copied().collect::<Vec<_>>() {
+            self.close(old);
+        }
+        let exported = self.volumes.get_mut(&volume).expect("just seen");
+        if exported.connections.len() >= MAX_CONNECTIONS {
+            let name = &exported.export.name;
+            return Err(io::Error::other(format!("{name} has {MAX_CONNECTIONS} clients already")));
+        }
+        self.lane.connect(client(token), volume, origin).map_err(io::Error::other)?;
+        exported.connections.insert(token);
+        Ok(())
+    }
+
+    pub(super) fn review_certificates(&mut self, now: Time) {
+        let trust = self.shared.keyring.trust();
+        let clients =
+            self.connections.iter().filter_map(|(&token, it)| Some((token, it.client.as_ref()?)));
+        let verdicts: Vec<_> =
+            clients.map(|(token, it)| (token, trust.still_accepts(it))).collect();
+        self.review_at = (!verdicts.is_empty()).then_some(now + REVIEW_EVERY);
+        let mut refusals = Refusals::default();
+        for (token, why) in verdicts.into_iter().filter_map(|(token, it)| Some((token, it.err()?)))
+        {
+            self.close(token);
+            let noted = refusals.note(now, why.culprit(), "to keep an NBD connection", why);
+            noted.into_iter().for_each(|refusal| self.reactor.report(refusal));
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! One lane's loop: servers' replies in, guests' answers out, guests' requests in, messages out.
+//!
+//! Invariant: nothing more is taken from a client that has hung up. Its unread requests would
+//! otherwise land on top of what it writes after reconnecting.
+
+mod admission;
+mod devices;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{io, mem};
+
+use holdfast_block::{Time, VolumeId};
+use holdfast_gateway::{ClientId, Lane};
+use holdfast_plant::planted;
+use holdfast_wire::Node;
+use mio::Token;
+use mio::net::UnixListener;
+use rustc_hash::FxHashMap;
+
+use self::admission::Exported;
+use self::devices::Devices;
+use super::Shared;
+use super::connection::{Connection, Pause};
+use super::directory::Frontend;
+use super::remote::Knock;
+use crate::metrics::{Board, LaneFigures};
+use crate::{Reactor, now};
+
+pub const DOOR: Token = Token(0);
+/// For one volume.
+pub const MAX_CONNECTIONS: usize = 256;
+/// How long a stopping lane waits for its writes to become durable.
+const STOP_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct LaneThread {
+    lane: Lane,
+    reactor: Reactor,
+    shared: Arc<Shared>,
+    door: mpsc::Receiver<Knock>,
+    has_started: bool,
+    volumes: FxHashMap<VolumeId, Exported>,
+    listeners: FxHashMap<Token, (VolumeId, Frontend, UnixListener)>,
+    /// Listeners that may have clients waiting.
+    to_accept: BTreeSet<Token>,
+    /// When to look again whether the certificates of TCP clients still hold, if there are any.
+    review_at: Option<Time>,
+    /// A connection's token is also its [`ClientId`], and is never used again.
+    connections: FxHashMap<Token, Connection>,
+    devices: Devices,
+    last_token: Token,
+    /// Connections and devices alike.
+    to_read: VecDeque<Token>,
+    to_write: Vec<Token>,
+    /// Token, and whether the client has stopped sending and has stopped listening.
+    signals: Vec<(Token, bool, bool)>,
+}
+
+fn client(token: Token) -> ClientId {
+    ClientId(token.0 as u64)
+}
+
+impl LaneThread {
+    pub fn new(
+        lane: Lane,
+        reactor: Reactor,
+        shared: Arc<Shared>,
+        door: mpsc::Receiver<Knock>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            devices: Devices::new(reactor.registry().try_clone()?),
+            lane,
+            reactor,
+            shared,
+            door,
+            has_started: false,
+            volumes: FxHashMap::default(),
+            listeners: FxHashMap::default(),
+            to_accept: BTreeSet::new(),
+            review_at: None,
+            connections: FxHashMap::default(),
+            last_token: DOOR,
+            to_read: VecDeque::new(),
+            to_write: Vec::new(),
+            signals: Vec::new(),
+        })
+    }
+
+    pub fn run(mut self, mut board: Board<LaneFigures>) -> io::Result<()> {
+        while !self.shared.stopping.load(Ordering::Relaxed) {
+            let can_read = self.to_read.iter().any(|&token| self.lane.has_room(client(token)));
+            self.listen(if can_read { Some(Time(0)) } else { self.lane.wake_at() })?;
+            self.accept_clients();
+            self.read_requests();
+            self.speak();
+            board.pin_if_due(self.lane.now(), || LaneFigures::of(&self.lane));
+        }
+        let deadline = now() + STOP_PATIENCE;
+        let is_done = |this: &Self| {
+            this.lane.is_drained() && !this.connections.values().any(Connection::has_output)
+        };
+        while !is_done(&self) && now() < deadline {
+            self.listen(self.lane.wake_at().into_iter().chain([deadline]).min())?;
+            self.speak();
+        }
+        self.lane.close();
+        Ok(())
+    }
+
+    /// Waits, hears the servers, and answers the guests at once, so that they can be working while
+    /// the lane reads their requests.
+    fn listen(&mut self, wake_at: Option<Time>) -> io::Result<()> {
+        let wake_at = wake_at.into_iter().chain(self.devices.retry_at).min();
+        self.reactor.expect(self.lane.outlook());
+        let now = self.reactor.wait_watching(wake_at, &mut self.devices)?;
+        self.reactor.deliver(now, &mut self.lane);
+        let mut signals = mem::take(&mut self.signals);
+        let events = self.reactor.events();
+        signals.extend(events.map(|e| (e.token(), e.is_read_closed(), e.is_write_closed())));
+        for (token, half_closed, closed) in signals.drain(..) {
+            match self.connections.get_mut(&token) {
+                Some(_) if closed && !planted("hung-up-client-obeyed") => self.close(token),
+                Some(connection) => {
+                    connection.half_closed |= half_closed;
+                    connection.handle_readable();
+                    self.list_for_work(token);
+                }
+                None if self.devices.handle_event(token, half_closed || closed, now) => {}
+                None => drop(self.to_accept.insert(token)),
+            }
+        }
+        self.signals = signals;
+        self.write_answers();
+        self.attend_devices(now);
+        self.follow_volumes();
+        if self.review_at.is_some_and(|at| now >= at) {
+            self.review_certificates(now);
+        }
+        Ok(())
+    }
+
+    fn speak(&mut self) {
+        self.lane.advance(now());
+        self.reactor.dispatch(&mut self.lane);
+        self.write_answers();
+        // The answers may have started requests.
+        self.reactor.dispatch(&mut self.lane);
+    }
+
+    fn list_for_work(&mut self, token: Token) {
+        let Some(connection) = self.connections.get_mut(&token) else { return };
+        if connection.has_backlog() && !mem::replace(&mut connection.listed_to_read, true) {
+            self.to_read.push_back(token);
+        }
+        if connection.has_output() && !mem::replace(&mut connection.listed_to_write, true) {
+            self.to_write.push(token);
+        }
+    }
+
+    /// Gives each listed connection one turn. One that finds no room keeps its place, so that it is
+    /// first when there is some.
+    fn read_requests(&mut self) {
+        let mut passed = 0;
+        for _ in 0..self.to_read.len() {
+            let token = self.to_read[passed];
+            if self.lane.has_room(client(token)) {
+                self.to_read.remove(passed);
+                self.take_turn(token);
+            } else {
+                passed += 1;
+            }
+        }
+    }
+
+    fn take_turn(&mut self, token: Token) {
+        let Some(connection) = self.connections.get_mut(&token) else {
+            return self.take_device_turn(token);
+        };
+        let exports = &self.volumes[&connection.volume].export;
+        let pause = connection.take_turn(&mut self.lane, client(token), exports);
+        connection.listed_to_read = matches!(pause, Ok(Pause::Unfinished));
+        if connection.listed_to_read {
+            self.to_read.push_back(token);
+        }
+        if connection.has_output() && !mem::replace(&mut connection.listed_to_write, true) {
+            self.to_write.push(token);
+        }
+        match pause {
+            Ok(_) if connection.is_finished() => self.close(token),
+            Ok(_) => {}
+            Err(error) => self.abandon(token, &error),
+        }
+    }
+
+    /// A delivered answer lets other requests start, and some of those are answered at once.
+    fn write_answers(&mut self) {
+        self.take_completions();
+        self.write_to_clients();
+        while self.take_completions() {
+            self.write_to_clients();
+        }
+    }
+
+    /// Returns whether there were any.
+    fn take_completions(&mut self) -> bool {
+        let mut any = false;
+        while let Some(completion) = self.lane.poll_completion() {
+            any = true;
+            let (token, receipt) = (Token(completion.client.0 as usize), completion.receipt);
+            let Some(connection) = self.connections.get_mut(&token) else {
+                self.devices.answer(token, completion);
+                receipt.into_iter().for_each(|it| self.lane.confirm_delivery(it));
+                continue;
+            };
+            if let Some((tag, next)) = connection.answer(completion) {
+                self.lane.submit(now(), client(token), tag, next);
+            }
+            if !mem::replace(&mut connection.listed_to_write, true) {
+                self.to_write.push(token);
+            }
+        }
+        any
+    }
+
+    /// One write to each connection that has something to be told.
+    fn write_to_clients(&mut self) {
+        self.notify_devices();
+        let mut to_write = mem::take(&mut self.to_write);
+        for token in to_write.drain(..) {
+            let Some(connection) = self.connections.get_mut(&token) else { continue };
+            connection.listed_to_write = false;
+            let written = connection.write(self.reactor.registry(), token);
+            connection.confirm_deliveries(&mut self.lane);
+            match written {
+                Err(error) => self.abandon(token, &error),
+                Ok(()) if connection.is_finished() => self.close(token),
+                Ok(()) if connection.has_backlog() && !connection.listed_to_read => {
+                    connection.listed_to_read = true;
+                    self.to_read.push_back(token);
+                }
+                Ok(()) => {}
+            }
+        }
+        self.to_write = to_write;
+    }
+
+    fn abandon(&mut self, token: Token, error: &io::Error) {
+        if error.kind() == io::ErrorKind::Other {
+            let volume = &self.volumes[&self.connections[&token].volume].export.name;
+            tracing::warn!(volume, "closing an NBD connection: {error}");
+        }
+        self.close(token);
+    }
+
+    fn close(&mut self, token: Token) {
+        self.lane.disconnect(client(token));
+        let volume = self.connections.remove(&token).map(|connection| connection.volume);
+        let volume = volume.or_else(|| self.devices.remove(token));
+        if let Some(exported) = volume.and_then(|id| self.volumes.get_mut(&id)) {
+            exported.connections.remove(&token);
+        }
+    }
+}

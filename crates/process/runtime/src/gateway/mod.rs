@@ -1,0 +1,226 @@
+//! The gateway process: one thread for each lane, with NBD and vhost-user-blk in front.
+//! docs/gateway.md explains it.
+//!
+//! Invariant: a guest's request is read, sent on and answered by one thread, which takes no lock
+//! to do so. Lanes share only the directory of sockets, when volumes come and go.
+
+mod connection;
+mod directory;
+mod guest_process;
+mod lane_thread;
+mod mapped_region;
+mod no_descriptors;
+mod remote;
+mod shared_host;
+mod succession;
+mod translate;
+
+use std::convert::Infallible;
+use std::fs::{File, TryLockError};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{io, process};
+
+use holdfast_gateway::{Lane, Limits, Timing};
+use holdfast_map::{Endpoint, GatewayId, LaneId};
+use holdfast_trust::{Keyring, Role};
+use holdfast_wire::control::GatewayInfo;
+use mio::Waker;
+
+use self::directory::Directory;
+pub use self::directory::volume_at;
+use self::lane_thread::LaneThread;
+use self::remote::Knock;
+pub use self::remote::NbdAccess;
+use self::shared_host::SharedHost;
+use crate::http_server::HttpServer;
+use crate::tls::Task;
+use crate::{ClusterFile, Reactor, entropy, listen, metrics, now};
+
+/// A killed predecessor keeps its locks until the kernel has torn it down.
+const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct GatewayConfig {
+    pub name: String,
+    /// At least one.
+    pub lanes: u16,
+    /// How long a busy thread looks for more work before it sleeps.
+    pub poll: Duration,
+    pub socket_dir: PathBuf,
+    /// For writes that are acknowledged and not yet durable. It should be on a tmpfs.
+    pub retain_dir: PathBuf,
+    /// Where to offer the volumes over TCP as well, write-through.
+    pub nbd_listen: Option<SocketAddr>,
+    pub nbd_access: NbdAccess,
+    pub metrics_listen: Option<SocketAddr>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error("cannot use {path}; check that it is a directory that this user may write")]
+    Directory { path: PathBuf, source: io::Error },
+    #[error("{0} belongs to another user, who could tamper with it; remove it or choose another")]
+    NotOurs(PathBuf),
+    #[error("another gateway is using {0}; stop it, or give this one directories of its own")]
+    InUse(PathBuf),
+    #[error("cannot listen for NBD on {address}; choose another address")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error(transparent)]
+    Metrics(io::Error),
+    #[error(transparent)]
+    Credential(#[from] holdfast_trust::Error),
+    #[error("cannot start a lane; check the limits on threads and open files")]
+    Lane(#[from] io::Error),
+}
+
+impl GatewayError {
+    fn at(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |source| Self::Directory { path: path.to_owned(), source }
+    }
+}
+
+/// What the lanes share.
+struct Shared {
+    directory: Directory,
+    keyring: Arc<Keyring>,
+    /// One for each lane.
+    doors: Vec<Door>,
+    stopping: AtomicBool,
+}
+
+/// The way to a lane for a TCP client, whose volume is known only after its handshake.
+struct Door {
+    arrivals: mpsc::SyncSender<Knock>,
+    waker: Waker,
+}
+
+pub struct Gateway {
+    shared: Arc<Shared>,
+    host: SharedHost,
+    threads: Vec<JoinHandle<()>>,
+    _remote: Option<Task>,
+    _metrics: Option<HttpServer>,
+}
+
+impl Gateway {
+    /// Returns at once. Guests of the last process can connect already, and wait for their volumes.
+    pub fn start(cluster: &ClusterFile, config: GatewayConfig) -> Result<Self, GatewayError> {
+        let keyring = cluster.keyring(Role::Hypervisor, &config.name)?;
+        let limits = Limits::default();
+        let host = SharedHost::open(&config.retain_dir, cluster.id, limits.retained_bytes)?;
+        let directory = Directory::open(&config.socket_dir, config.lanes)?;
+        let listen =
+            |address| listen(address).map_err(|source| GatewayError::Listen { address, source });
+        let tcp = config.nbd_listen.map(listen).transpose()?;
+
+        let gateway = GatewayId::named(&config.name);
+        let uri_template = directory.uri_template();
+        let info = GatewayInfo {
+            name: config.name,
+            host: host.identity,
+            lanes: config.lanes,
+            uri_template,
+        };
+        let (mut doors, mut lanes) = (Vec::new(), Vec::new());
+        for id in (0..config.lanes).map(|index| LaneId { gateway, index }) {
+            let mut reactor = Reactor::new(Endpoint::Lane(id), cluster, &keyring, None)?;
+            reactor.poll_for(config.poll);
+            let (arrivals, door) = mpsc::sync_channel(lane_thread::MAX_CONNECTIONS);
+            doors
+                .push(Door { arrivals, waker: Waker::new(reactor.registry(), lane_thread::DOOR)? });
+            lanes.push((id, reactor, door));
+        }
+        let shared = Arc::new(Shared {
+            directory,
+            keyring: keyring.clone(),
+            doors,
+            stopping: AtomicBool::new(false),
+        });
+        let _remote =
+            tcp.map(|tcp| remote::offer(tcp, config.nbd_access, shared.clone())).transpose()?;
+
+        let (metrics, boards) = metrics::serve(config.metrics_listen, &keyring, lanes.len())
+            .map_err(GatewayError::Metrics)?;
+        let mut threads = Vec::new();
+        for ((id, reactor, door), board) in lanes.into_iter().zip(boards) {
+            let config = holdfast_gateway::Config {
+                id,
+                gateway: info.clone(),
+                key: cluster.checksum_key(),
+                managers: cluster.manager_ids(),
+                timing: Timing::default(),
+                limits,
+                entropy: entropy(),
+            };
+            let (shared, host) = (shared.clone(), host.clone());
+            let run = move || {
+                let lane = Lane::new(now(), config, Box::new(host));
+                let thread = LaneThread::new(lane, reactor, shared, door);
+                if let Err(error) = thread.and_then(|thread| thread.run(board)) {
+                    tracing::error!("lane {} cannot go on: {error}. Restart the gateway", id.index);
+                    process::exit(1);
+                }
+            };
+            threads.push(thread::Builder::new().name(format!("lane-{}", id.index)).spawn(run)?);
+        }
+        tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri_template);
+        Ok(Self { shared, host, threads, _remote, _metrics: metrics })
+    }
+
+    /// Takes no more requests, and gives those in progress a moment to finish. Writes that are
+    /// still not durable then stay retained for the next process, just as after a kill.
+    pub fn stop(mut self) -> io::Result<()> {
+        self.stop_lanes()?;
+        self.shared.directory.close();
+        self.host.close();
+        Ok(())
+    }
+
+    /// Stops likewise, and becomes `program`, with the same arguments.
+    pub fn replace_with(mut self, program: &Path) -> io::Result<Infallible> {
+        self.stop_lanes()?;
+        let mut sockets = self.shared.directory.take_nbd_sockets();
+        sockets.retain(|_| !holdfast_plant::planted("reload-closes-sockets"));
+        Err(succession::exec(program, &sockets))
+    }
+
+    fn stop_lanes(&mut self) -> io::Result<()> {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+        self.shared.doors.iter().try_for_each(|door| door.waker.wake())?;
+        for thread in self.threads.drain(..) {
+            thread.join().map_err(|_| io::Error::other("a lane panicked"))?;
+        }
+        Ok(())
+    }
+}
+
+/// Locks `dir` for one purpose, until the file is closed or the process dies.
+fn lock(dir: &Path, file_name: &str) -> Result<File, GatewayError> {
+    let file = File::create(dir.join(file_name)).map_err(GatewayError::at(dir))?;
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                thread::sleep(Duration::from_millis(5));
+            }
+            Err(TryLockError::WouldBlock) => return Err(GatewayError::InUse(dir.to_owned())),
+            Err(TryLockError::Error(error)) => return Err(GatewayError::at(dir)(error)),
+        }
+    }
+}
+
+/// Makes a directory in a place where anyone may have made it first, such as `/dev/shm`.
+fn make_own_dir(dir: &Path, mode: u32) -> Result<(), GatewayError> {
+    use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+    let made = std::fs::DirBuilder::new().recursive(true).mode(mode).create(dir);
+    let owner = made.and_then(|()| dir.symlink_metadata()).map_err(GatewayError::at(dir))?.uid();
+    if owner != 0 && owner != rustix::process::geteuid().as_raw() {
+        return Err(GatewayError::NotOurs(dir.to_owned()));
+    }
+    Ok(())
+}

@@ -1,0 +1,208 @@
+//! NBD over TCP, up to the moment when a client has chosen its volume.
+//!
+//! Invariant: a lane gets only clients whose certificate names that volume, and until then a client
+//! costs no lane anything and learns of no other volume.
+
+use std::cell::Cell;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use holdfast_block::VolumeId;
+use holdfast_gateway::Origin;
+use holdfast_nbd::server::{Event, Export, Exports, Limits, Session};
+use holdfast_plant::planted;
+use holdfast_trust::{Anonymous, Certificate, Distrust, Role, distrust_in};
+use holdfast_wire::notice::{Culprit, Refusal, Refusals};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::Shared;
+use super::connection::Connection;
+use crate::now;
+use crate::tls::{self, Task, TlsStream};
+
+const NEGOTIATION_LIMIT: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum NbdAccess {
+    Certificates,
+    /// Anyone may open any volume.
+    Plain,
+}
+
+/// What comes to a lane's door.
+pub(super) enum Knock {
+    Client(Box<Connection>),
+    /// For the managers, to whom only lanes are connected.
+    Refused(Refusal),
+}
+
+struct Remote {
+    shared: Arc<Shared>,
+    access: NbdAccess,
+    refusals: Mutex<Refusals>,
+}
+
+pub(super) fn offer(
+    listener: std::net::TcpListener,
+    access: NbdAccess,
+    shared: Arc<Shared>,
+) -> io::Result<Task> {
+    let remote = Arc::new(Remote { shared, access, refusals: Mutex::default() });
+    tls::answer(listener, move |stream, from| {
+        let remote = remote.clone();
+        async move {
+            if let Err(error) = remote.greet(stream, from).await {
+                tracing::debug!("dropped the NBD client at {from}: {error}");
+            }
+        }
+    })
+}
+
+impl Remote {
+    async fn greet(&self, stream: TcpStream, from: SocketAddr) -> io::Result<()> {
+        stream.set_nodelay(true)?;
+        rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+        // Until every lane has started, a client would be told that its volume does not exist.
+        while !self.shared.directory.is_complete() {
+            sleep(LOOK_EVERY).await;
+        }
+        let connection = match self.access {
+            NbdAccess::Plain => timeout(NEGOTIATION_LIMIT, self.greet_anyone(stream)).await,
+            NbdAccess::Certificates => {
+                timeout(NEGOTIATION_LIMIT, self.greet_in_tls(stream, from)).await
+            }
+        }??;
+        self.knock(connection.volume.number() as usize, Knock::Client(Box::new(connection)))
+    }
+
+    async fn greet_anyone(&self, mut stream: TcpStream) -> io::Result<Connection> {
+        let mut session = Session::new(Limits::default());
+        let mut visible = Visible { shared: &self.shared, client: None, was_denied: false };
+        let volume = visible.negotiate(&mut stream, &mut session).await?;
+        let volume = volume.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let socket = mio::net::TcpStream::from_std(stream.into_std()?);
+        Ok(Connection::resume(socket, session, Origin::Remote, volume))
+    }
+
+    async fn greet_in_tls(
+        &self,
+        mut stream: TcpStream,
+        from: SocketAddr,
+    ) -> io::Result<Connection> {
+        let mut session = Session::requiring_tls(Limits::default());
+        let mut visible = Visible { shared: &self.shared, client: None, was_denied: false };
+        let prelude = visible.negotiate(&mut stream, &mut session).await;
+        if prelude.is_err() || !session.awaits_tls() || session.resume_in_tls().is_err() {
+            return Err(self.refuse(from, Culprit::Stranger, "it does not use TLS"));
+        }
+        let distrust = |why: Distrust| self.refuse(from, why.culprit(), &why.to_string());
+        let acceptor = TlsAcceptor::from(self.shared.keyring.trust().answering(Anonymous::Refused));
+        let accepted = acceptor.accept(stream).await;
+        let mut stream = accepted.map_err(|error| distrust_in(&error).map_or(error, distrust))?;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        let client = Certificate::first_of(&chain).map_err(distrust)?;
+        if !matches!(client.identity.role, Role::NbdClient | Role::Admin) {
+            return Err(distrust(Distrust::Misused(client.identity)));
+        }
+
+        visible.client = Some(&client);
+        let volume = visible.negotiate(&mut stream, &mut session).await;
+        if visible.was_denied {
+            let who = Culprit::Named(client.identity.to_string());
+            self.refuse(from, who, "the volume is not granted to it");
+        }
+        let volume = volume?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let (socket, tls) = stream.into_inner();
+        let socket = TlsStream::new(mio::net::TcpStream::from_std(socket.into_std()?), tls.into());
+        let mut connection = Connection::resume(socket, session, Origin::Remote, volume);
+        connection.client = Some(client);
+        Ok(connection)
+    }
+
+    fn refuse(&self, from: SocketAddr, who: Culprit, why: &str) -> io::Error {
+        let mut refusals = self.refusals.lock().expect("a panic ends the process");
+        if let Some(refusal) = refusals.note(now(), who, format_args!("NBD to {from}"), why) {
+            self.knock(0, Knock::Refused(refusal)).ok();
+        }
+        io::Error::other(why.to_owned())
+    }
+
+    fn knock(&self, lane: usize, knock: Knock) -> io::Result<()> {
+        let door = &self.shared.doors[lane % self.shared.doors.len()];
+        door.arrivals.try_send(knock).map_err(|_| io::ErrorKind::ResourceBusy)?;
+        door.waker.wake()
+    }
+}
+
+/// The volumes that one client may know of.
+struct Visible<'a> {
+    shared: &'a Shared,
+    client: Option<&'a Certificate>,
+    was_denied: bool,
+}
+
+impl Visible<'_> {
+    /// `None` if the client has given up, or has asked for TLS.
+    async fn negotiate(
+        &mut self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        session: &mut Session,
+    ) -> io::Result<Option<VolumeId>> {
+        loop {
+            let event = {
+                let asked = Asked(self, Cell::new(false));
+                let event = session.poll(&asked);
+                self.was_denied |= asked.1.get();
+                event.map_err(io::Error::other)?
+            };
+            if let Some(Event::Opened(export)) = event {
+                return Ok(self.id_of(&export.name));
+            }
+            let (was_saturated, mut output) = (session.is_saturated(), Vec::new());
+            session.write_to(&mut output)?;
+            stream.write_all(&output).await?;
+            stream.flush().await?;
+            if session.awaits_tls() || session.is_finished() {
+                return Ok(None);
+            }
+            if !was_saturated {
+                match stream.read(session.input_room()).await? {
+                    0 => return Ok(None),
+                    bytes => session.received(bytes),
+                }
+            }
+        }
+    }
+
+    fn id_of(&self, name: &str) -> Option<VolumeId> {
+        let is_granted = |id: &VolumeId| {
+            self.client.is_none_or(|it| it.identity.role == Role::Admin || it.volumes.contains(id))
+        };
+        self.shared
+            .directory
+            .id_of(name)
+            .filter(|id| is_granted(id) || planted("nbd-opens-any-volume"))
+    }
+}
+
+/// Remembers whether a volume was asked for in vain.
+struct Asked<'a>(&'a Visible<'a>, Cell<bool>);
+
+impl Exports for Asked<'_> {
+    fn find(&self, name: &str) -> Option<Export> {
+        let found = self.0.id_of(name).and_then(|_| self.0.shared.directory.find(name));
+        self.1.set(self.1.get() || found.is_none());
+        found
+    }
+
+    fn names(&self) -> Vec<String> {
+        let names = self.0.shared.directory.names().into_iter();
+        names.filter(|name| self.0.id_of(name).is_some()).collect()
+    }
+}

@@ -1,0 +1,104 @@
+//! Between NBD's words and the volume core's.
+//!
+//! Invariant: no error is passed on as one that invites the client to reconnect and try again.
+
+use holdfast_gateway::{Answer, Error, Request, Span};
+use holdfast_map::VolumeSpec;
+use holdfast_nbd::server::{Export, Segment, Session, Ticket};
+use holdfast_nbd::{BASE_ALLOCATION, Command, DIRTY_BITMAP, Errno, Extent};
+
+/// An NBD request that the lane is working on.
+pub struct Unanswered {
+    ticket: Ticket,
+    /// Block status asks the lane about one of the selected contexts after another.
+    survey: Option<Box<Survey>>,
+}
+
+struct Survey {
+    offset: u64,
+    length: u32,
+    lists: Vec<Vec<Extent>>,
+}
+
+impl Survey {
+    fn next(&self, session: &Session) -> Option<Request> {
+        let Self { offset, length, .. } = *self;
+        Some(match session.contexts().get(self.lists.len())?.strip_prefix(DIRTY_BITMAP) {
+            Some(since) => Request::Changes { offset, length, since: since.to_owned() },
+            None => Request::Status { offset, length },
+        })
+    }
+
+    fn add(&mut self, session: &Session, spans: Vec<Span>) {
+        let is_bitmap = session.contexts()[self.lists.len()].starts_with(DIRTY_BITMAP);
+        let extent = |Span { length, hole }| match (is_bitmap, hole) {
+            (true, _) => Extent { length, flags: if hole { 0 } else { Extent::DIRTY } },
+            (false, true) => Extent::hole(length),
+            (false, false) => Extent::data(length),
+        };
+        self.lists.push(spans.into_iter().map(extent).collect());
+    }
+}
+
+pub fn export(volume: &VolumeSpec) -> Export {
+    Export { read_only: volume.is_export(), ..Export::new(&volume.name, volume.size_bytes) }
+}
+
+/// What block status can answer, for an export that can be compared with these snapshots.
+pub fn contexts(baselines: &[String]) -> Vec<String> {
+    let bitmaps = baselines.iter().map(|name| format!("{DIRTY_BITMAP}{name}"));
+    [BASE_ALLOCATION.to_owned()].into_iter().chain(bitmaps).collect()
+}
+
+pub fn request(session: &Session, command: Command, ticket: Ticket) -> (Unanswered, Request) {
+    let mut survey = None;
+    let request = match command {
+        Command::Read { offset, length } => Request::Read { offset, length },
+        Command::Write { offset, data, fua } => Request::Write { offset, data, fua },
+        Command::Flush => Request::Flush,
+        // The stores never overwrite in place, so keeping a zeroed range allocated would not spare
+        // a later write from running out of space.
+        Command::Trim { offset, length, fua }
+        | Command::WriteZeroes { offset, length, fua, no_hole: _ } => {
+            Request::Zero { offset, length, fua }
+        }
+        Command::BlockStatus { offset, length } => survey
+            .insert(Box::new(Survey { offset, length, lists: Vec::new() }))
+            .next(session)
+            .expect("the session refuses block status without a context"),
+    };
+    (Unanswered { ticket, survey }, request)
+}
+
+/// Answers the client, or returns what the lane must be asked first.
+pub fn reply(
+    session: &mut Session,
+    Unanswered { ticket, survey }: Unanswered,
+    result: Result<Answer, Error>,
+) -> Option<(Unanswered, Request)> {
+    match result {
+        Ok(Answer::Done) => session.reply_done(ticket),
+        Ok(Answer::Data(data)) => session.reply_data(ticket, &[Segment::Data(data)]),
+        Ok(Answer::Status(spans)) => {
+            let mut survey = survey.expect("only block status is answered with spans");
+            survey.add(session, spans);
+            match survey.next(session) {
+                Some(next) => return Some((Unanswered { ticket, survey: Some(survey) }, next)),
+                None => session.reply_extents(ticket, &survey.lists),
+            }
+        }
+        Err(error) => session.reply_error(ticket, errno(error), &error.to_string()),
+    }
+    None
+}
+
+fn errno(error: Error) -> Errno {
+    match error {
+        Error::Malformed | Error::OutOfRange | Error::NoBaseline => Errno::Invalid,
+        Error::NoSpace => Errno::NoSpace,
+        Error::ReadOnly => Errno::Permission,
+        Error::Damaged | Error::Releasing | Error::Revoked | Error::Barred | Error::Superseded => {
+            Errno::Io
+        }
+    }
+}

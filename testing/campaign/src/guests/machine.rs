@@ -1,0 +1,157 @@
+//! A Linux guest under QEMU, and a shell in it. `testing/campaign/guest` is the other end.
+//!
+//! Invariant: QEMU ends when the [`Machine`] is dropped or this process dies, and no answer is
+//! waited for without limit.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use serde_json::json;
+use tempfile::TempDir;
+
+use super::Monitor;
+use crate::shell::Running;
+use crate::{Cluster, eventually};
+
+/// The processor is emulated, so a guest needs more patience than anything else.
+const LONGEST_COMMAND: Duration = Duration::from_secs(900);
+const QEMU_LOG: &str = "logs/qemu.log";
+
+/// The folder that `scripts/build-guest` fills.
+#[derive(Clone, Debug)]
+pub struct Image(PathBuf);
+
+impl Image {
+    /// Looks in the target folder that `program` was built in.
+    pub fn beside(program: &Path) -> Result<Self> {
+        let mut folders = program.ancestors().map(|folder| folder.join("guest"));
+        let found = folders.find(|folder| folder.join("stamp").exists());
+        found.map(Self).context("there is no guest to boot; scripts/setup builds one")
+    }
+
+    pub fn kernel_and_initramfs(&self) -> [PathBuf; 2] {
+        ["vmlinuz", "initramfs"].map(|name| self.0.join(name))
+    }
+
+    /// A raw disk that boots by itself, and then says that it is ready on its first serial port.
+    pub fn bootable_disk(&self) -> PathBuf {
+        self.0.join("boot.img")
+    }
+}
+
+pub struct Machine {
+    qemu: Running,
+    shell: BufReader<UnixStream>,
+    monitor: Monitor,
+    sockets: TempDir,
+}
+
+impl Machine {
+    /// `devices` are further arguments for QEMU.
+    pub fn boot(image: &Image, cluster: &Cluster, devices: &[String]) -> Result<Self> {
+        let mut machine = Self::start(image, cluster, devices)?;
+        machine.answer().with_context(|| qemu_said(cluster)).context("the guest did not boot")?;
+        Ok(machine)
+    }
+
+    /// Gives a machine that waits for a guest, and the address to migrate one to.
+    pub fn receive(image: &Image, cluster: &Cluster, devices: &[String]) -> Result<(Self, String)> {
+        let mut machine = Self::start(
+            image,
+            cluster,
+            &[devices, &["-incoming".into(), "defer".into()]].concat(),
+        )?;
+        let uri = format!("unix:{}", machine.sockets.path().join("incoming").display());
+        machine.monitor.call("migrate-incoming", json!({"uri": uri}))?;
+        Ok((machine, uri))
+    }
+
+    fn start(image: &Image, cluster: &Cluster, devices: &[String]) -> Result<Self> {
+        // A socket's path must be short, which the cluster's need not be.
+        let sockets = tempfile::tempdir_in("/tmp")?;
+        let [shell, monitor] = ["shell", "monitor"].map(|name| sockets.path().join(name));
+        let listeners = [UnixListener::bind(&shell)?, UnixListener::bind(&monitor)?];
+        let log = File::options().create(true).append(true).open(cluster.dir().join(QEMU_LOG))?;
+        let port = |name: &str, path: PathBuf| {
+            let path = path.to_string_lossy().replace(',', ",,");
+            let file = format!("file,id={name},path={path},append=on");
+            ["-chardev".into(), file, "-serial".into(), format!("chardev:{name}")]
+        };
+
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig", "KILL", "qemu-system-x86_64"]);
+        command.args("-accel tcg -M q35 -m 512 -nodefaults -display none -no-reboot".split(' '));
+        let [kernel, initramfs] = image.kernel_and_initramfs();
+        command.arg("-kernel").arg(kernel).arg("-initrd").arg(initramfs);
+        // On a busy host the kernel's test of its timer fails for no fault of the timer's.
+        command.args(["-append", "console=ttyS0 quiet panic=-1 no_timer_check"]);
+        command.args(port("console", cluster.dir().join("logs/guest.log")));
+        command.arg("-serial").arg(format!("unix:{}", shell.display()));
+        command.arg("-qmp").arg(format!("unix:{}", monitor.display()));
+        command.args(port("outbox", Self::outbox(cluster))).args(devices);
+        let mut qemu = Running::start(command.stderr(log))?;
+
+        let [shell, monitor] = listeners.map(|listener| {
+            listener.set_nonblocking(true)?;
+            let connection = eventually("QEMU to start", || {
+                Ok(if qemu.has_ended()? { Some(None) } else { Some(Some(listener.accept()?.0)) })
+            });
+            connection?.with_context(|| qemu_said(cluster))
+        });
+        let (shell, monitor) =
+            (shell?, Monitor::open(monitor?).with_context(|| qemu_said(cluster))?);
+        shell.set_read_timeout(Some(LONGEST_COMMAND))?;
+        Ok(Self { qemu, shell: BufReader::new(shell), monitor, sockets })
+    }
+
+    pub fn monitor(&mut self) -> &mut Monitor {
+        &mut self.monitor
+    }
+
+    /// Has QEMU close its disks in good order, as a migration's source does.
+    pub fn quit(&mut self) -> Result<()> {
+        self.monitor.send("quit", json!({}))?;
+        eventually("QEMU to end", || Ok(self.qemu.has_ended()?.then_some(())))
+    }
+
+    /// The file that collects what this cluster's guests write to their third serial port.
+    pub fn outbox(cluster: &Cluster) -> PathBuf {
+        cluster.dir().join("outbox")
+    }
+
+    /// Runs one line of shell that must succeed, and gives its output.
+    pub fn run(&mut self, command: &str) -> Result<String> {
+        writeln!(self.shell.get_mut(), "{command}")?;
+        self.answer().with_context(|| format!("in the guest, `{command}` failed"))
+    }
+
+    /// As a power cut would. Once this returns, nothing more reaches the outbox.
+    pub fn kill(&mut self) -> Result<()> {
+        self.qemu.signal(Signal::KILL)?;
+        eventually("QEMU to end", || Ok(self.qemu.has_ended()?.then_some(())))
+    }
+
+    fn answer(&mut self) -> Result<String> {
+        let mut output = String::new();
+        loop {
+            let mut line = String::new();
+            let length = self.shell.read_line(&mut line).with_context(|| output.clone())?;
+            ensure!(length > 0, "the guest has stopped; see logs/guest.log. {output}");
+            if let Some(status) = line.trim().strip_prefix("@done ") {
+                ensure!(status == "0", "status {status}: {}", output.trim());
+                return Ok(output.trim().into());
+            }
+            output.push_str(&line);
+        }
+    }
+}
+
+fn qemu_said(cluster: &Cluster) -> String {
+    format!("QEMU said: {}", fs::read_to_string(cluster.dir().join(QEMU_LOG)).unwrap_or_default())
+}

@@ -1,0 +1,394 @@
+//! Everything that the simulator forgives, and when.
+//!
+//! Invariant: an error, a stall or a skipped check is forgiven only here. Each excuse covers just
+//! the blocks and the time that its cause explains, each use is counted, and a campaign fails if an
+//! excuse is used in more seeds than its cap allows, because then it may be hiding a bug.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{GroupId, OBJECT_BYTES, Time, VolumeId};
+use holdfast_checker::{BLOCK, Extent, Request};
+use holdfast_gateway::Error;
+use holdfast_manager::api;
+use holdfast_map::MapVersion;
+use holdfast_wire::Message;
+use holdfast_wire::control::ToManager;
+
+use crate::Profile;
+use crate::guest::Circumstances;
+use crate::world::{Core, Pid, World};
+
+/// What even the smallest drive keeps back: one resend, each block of it with a new map.
+const RESERVE_BLOCKS: u64 = 3 * holdfast_wire::stream::MAX_WRITE_BLOCKS as u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Excuse {
+    /// A request failed on a block that is lost, or that lies in an exposed group.
+    ErrorOnLostBlock,
+    /// The same, for a block that was in a group when an operator accepted the loss of that group.
+    ErrorAfterAcceptedLoss,
+    /// The copies of an exposed group hold a block as lost.
+    BlockLost,
+    /// A clone cannot be flattened, because one of its blocks cannot be read.
+    FlattenBlocked,
+    /// An exposed group waited for an operator.
+    OperatorNeeded,
+    /// A drive that the nemesis had harmed went offline.
+    DriveFailed,
+    /// The auditor passed over a harmed drive, which may have lost anything.
+    DriveNotAudited,
+    /// A group forgot a fence together with the rest of an accepted loss.
+    FenceForgotten,
+    /// A guest got ENOSPC while another guest's data filled the drives.
+    DrivesFilled,
+    /// A guest got ENOSPC on drives so small that the ordinary volumes fill one.
+    DrivesTooSmall,
+    /// The same, and so deleting the volume that filled the drives did not bring space back.
+    NoSpaceAfterDelete,
+    /// A guest got errors once its volume had been taken from it.
+    Deposed,
+    /// A guest was refused in favour of another process of the same virtual machine.
+    Rivalled,
+    /// A manager gave a refusal or a listing from a fork of etcd that lacks a finished change, and
+    /// no word of that change had reached it, because the drives' messages were lost or late.
+    AnswerFromAFork,
+}
+
+impl Excuse {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::ErrorOnLostBlock => "error-on-lost-block",
+            Self::ErrorAfterAcceptedLoss => "error-after-accepted-loss",
+            Self::BlockLost => "block-lost",
+            Self::FlattenBlocked => "flatten-blocked",
+            Self::OperatorNeeded => "operator-needed",
+            Self::DriveFailed => "drive-failed",
+            Self::DriveNotAudited => "drive-not-audited",
+            Self::FenceForgotten => "fence-forgotten",
+            Self::DrivesFilled => "drives-filled",
+            Self::DrivesTooSmall => "drives-too-small",
+            Self::NoSpaceAfterDelete => "no-space-after-a-delete",
+            Self::Deposed => "deposed",
+            Self::Rivalled => "rivalled",
+            Self::AnswerFromAFork => "answer-from-a-fork",
+        }
+    }
+
+    /// The percentage of a profile's seeds that may use it. Each is well above what was
+    /// measured in 12,000 seeds, or 100 where the profile's own story brings the excuse about.
+    fn cap_percent(self, profile: Profile) -> u64 {
+        use {Excuse::*, Profile::*};
+        match (self, profile) {
+            (ErrorOnLostBlock, Disaster) => 25,
+            (BlockLost, Disaster) => 10,
+            (ErrorOnLostBlock | BlockLost, Loss) => 30,
+            // One of its twelve plots rots every block of two copies.
+            (ErrorOnLostBlock | BlockLost, Witness) => 10,
+            (FlattenBlocked, Loss) => 8,
+            (ErrorAfterAcceptedLoss, Disaster | Loss) => 60,
+            (ErrorAfterAcceptedLoss, Ambush) => 14,
+            (ErrorOnLostBlock | BlockLost, Ambush) => 4,
+            (OperatorNeeded, Disaster | Loss) => 60,
+            (OperatorNeeded, Ambush) => 14,
+            (OperatorNeeded | DriveFailed, _) => 4,
+            (DriveNotAudited, Disaster | Loss | Rebuild) => 100,
+            (DriveNotAudited, _) => 85,
+            (DrivesFilled, Full) | (Rivalled, Migrations) => 100,
+            (AnswerFromAFork, LostMap) => 2,
+            (Rivalled, LostMap) => 15,
+            (DrivesFilled, Ambush) => 12,
+            (Deposed, Snapshots | LostMap | Loss | Rebuild | Churn | Discards | Full) => 100,
+            (Deposed, _) => 75,
+            _ => 1,
+        }
+    }
+}
+
+/// What one run has to go by.
+#[derive(Default)]
+pub struct Excuses {
+    /// Groups that, since the last calm, have had a harmed member and not two other voters. Only
+    /// they may lose a block or need an operator.
+    exposed: BTreeSet<GroupId>,
+    /// The slots whose drives have been harmed since the last calm.
+    harmed_slots: BTreeSet<usize>,
+    /// The blocks that the drives held as lost at the last calm, by their numbers in their volumes.
+    lost: LostBlocks,
+    /// Each group whose loss was accepted, with each volume that existed then.
+    pub given_up: BTreeSet<(GroupId, VolumeId)>,
+    /// A guest has filled the drives on purpose, and its volume is still there.
+    pub has_filled_drives: bool,
+    /// Maps that had a change when the operator was told of it, during the present fork.
+    promised: BTreeSet<MapVersion>,
+    /// The versions that drives' words of saved entries have brought to each life of each manager
+    /// during the present fork, and when each first arrived.
+    shown: BTreeMap<(Pid, u32), BTreeMap<MapVersion, Time>>,
+    pub used: BTreeMap<Excuse, u64>,
+}
+
+pub type LostBlocks = BTreeSet<(VolumeId, u64)>;
+
+impl Excuses {
+    pub fn note_exposed(&mut self, group: GroupId) {
+        self.exposed.insert(group);
+    }
+
+    pub fn note_harmed(&mut self, slot: usize) {
+        self.harmed_slots.insert(slot);
+    }
+
+    /// The operator has ended a fork, and rebuilt the map if that was needed.
+    pub fn note_current_map(&mut self) {
+        self.promised.clear();
+        self.shown.clear();
+    }
+
+    pub fn has_exposed_groups(&self) -> bool {
+        !self.exposed.is_empty()
+    }
+
+    /// The cluster has been scrubbed and its copies found identical, so every check applies again.
+    /// All that remains of the harm is the blocks that were lost.
+    pub fn note_calm(&mut self, lost: LostBlocks) {
+        self.exposed.clear();
+        self.harmed_slots.clear();
+        self.lost = lost;
+    }
+
+    fn grant(&mut self, excuse: Excuse, applies: bool) -> bool {
+        if applies {
+            *self.used.entry(excuse).or_default() += 1;
+        }
+        applies
+    }
+
+    pub fn lost_block(&mut self, group: GroupId, block: (VolumeId, u64)) -> bool {
+        self.lost.contains(&block) || self.grant(Excuse::BlockLost, self.exposed.contains(&group))
+    }
+
+    /// For data that was written since the last calm, which no earlier loss explains.
+    pub fn lost_write(&mut self, group: GroupId) -> bool {
+        self.grant(Excuse::BlockLost, self.exposed.contains(&group))
+    }
+
+    pub fn need_of_operator(&mut self, group: GroupId) -> bool {
+        self.grant(Excuse::OperatorNeeded, self.exposed.contains(&group))
+    }
+
+    /// Whether the map may have to be rebuilt with `--accept-missing`.
+    pub fn rebuild_without_drives(&mut self) -> bool {
+        self.grant(Excuse::OperatorNeeded, self.has_exposed_groups())
+    }
+
+    pub fn failed_drive(&mut self, slot: usize) -> bool {
+        self.grant(Excuse::DriveFailed, self.harmed_slots.contains(&slot))
+    }
+
+    pub fn unaudited_drive(&mut self, slot: usize) -> bool {
+        self.grant(Excuse::DriveNotAudited, self.harmed_slots.contains(&slot))
+    }
+
+    pub fn forgotten_fence(&mut self, has_accepted_loss: bool) -> bool {
+        self.grant(Excuse::FenceForgotten, has_accepted_loss)
+    }
+}
+
+impl World<'_> {
+    pub fn note_shown(&mut self, pid: Pid, message: &Message) {
+        let Message::ToManager(ToManager::Saved(saved)) = message else { return };
+        if self.etcd.fork.is_none() {
+            return;
+        }
+        let shown = self.excuses.shown.entry((pid, self.processes[pid].life)).or_default();
+        for version in saved.iter().filter_map(|it| it.map_version) {
+            shown.entry(version).or_insert(self.now);
+        }
+    }
+
+    /// A change that is reported as made is never excused.
+    pub fn excuses_answer(
+        &mut self,
+        (pid, asked_at): (Pid, Time),
+        request: &api::Request,
+        answer: &Result<api::Response, api::Error>,
+    ) -> bool {
+        use api::Request::{List, ListSnapshots, Show, ShowSnapshot, Status};
+        let (process, excuses) = (&self.processes[pid], &mut self.excuses);
+        let Some(Core::Manager(manager)) = &process.core else { return false };
+        match (request, answer) {
+            (Status { .. }, _) => false,
+            (_, Err(error)) if error.kind == api::ErrorKind::Unavailable => false,
+            (Show { .. } | ShowSnapshot { .. } | List { .. } | ListSnapshots { .. }, _)
+            | (_, Err(_)) => {
+                let is_behind = excuses.promised.iter().any(|&it| !manager.has_version(it));
+                let mut shown = excuses.shown.get(&(pid, process.life)).into_iter().flatten();
+                let was_told = shown.any(|(&it, &at)| at < asked_at && !manager.has_version(it));
+                excuses.grant(Excuse::AnswerFromAFork, is_behind && !was_told)
+            }
+            (_, Ok(_)) => {
+                excuses.promised.extend(manager.map_version().filter(|_| self.etcd.fork.is_some()));
+                false
+            }
+        }
+    }
+
+    /// Whether anything that has happened explains why a guest's request got this error.
+    pub fn excuses_guest_error(
+        &mut self,
+        guest: Circumstances,
+        request: Request,
+        error: Error,
+    ) -> bool {
+        let Circumstances { disk, deposed, is_forced_out, is_rivalled } = guest;
+        match error {
+            Error::NoSpace => self.excuses_no_space(),
+            Error::Damaged => {
+                // A clone that was taken from its gateway no longer keeps its parents from being deleted.
+                let has_lost_parents = deposed && !self.disks[disk].info.parents.is_empty();
+                request.extent().is_some_and(|extent| self.excuses_damage(disk, extent))
+                    || self.excuses.grant(Excuse::Deposed, has_lost_parents)
+            }
+            Error::Revoked => self.excuses.grant(Excuse::Deposed, deposed || is_forced_out),
+            Error::Barred => self.excuses.grant(Excuse::Deposed, deposed),
+            Error::Superseded => self.excuses.grant(Excuse::Rivalled, is_rivalled),
+            Error::Malformed
+            | Error::OutOfRange
+            | Error::ReadOnly
+            | Error::NoBaseline
+            | Error::Releasing => false,
+        }
+    }
+
+    pub fn excuses_damage(&mut self, disk: usize, extent: Extent) -> bool {
+        self.excuses.grant(Excuse::ErrorAfterAcceptedLoss, self.was_given_up(disk, extent))
+            || self.excuses.grant(Excuse::ErrorOnLostBlock, self.may_have_lost(disk, extent))
+    }
+
+    /// Flattening marks a clone's block as lost if its parent's was given up.
+    pub fn excuses_lost_block(&mut self, group: GroupId, block: (VolumeId, u64)) -> bool {
+        let extent = Extent { offset: block.1 * BLOCK, length: BLOCK };
+        let mut disks = (0..self.disks.len()).filter(|&it| self.disks[it].info.id == block.0);
+        let was_given_up = disks.any(|disk| self.was_given_up(disk, extent));
+        self.excuses.grant(Excuse::ErrorAfterAcceptedLoss, was_given_up)
+            || self.excuses.lost_block(group, block)
+    }
+
+    pub fn excuses_unfinished_flatten(&mut self, disk: usize) -> bool {
+        self.excuses.grant(Excuse::FlattenBlocked, self.may_be_damaged(disk))
+    }
+
+    fn excuses_no_space(&mut self) -> bool {
+        self.excuses.grant(Excuse::DrivesFilled, self.excuses.has_filled_drives)
+            || self.excuses_small_drives(Excuse::DrivesTooSmall)
+    }
+
+    /// On the smallest drives, the volumes that stay can be too much by themselves.
+    pub fn excuses_small_drives(&mut self, excuse: Excuse) -> bool {
+        if self.scenario.topology.drive_blocks > 1024 {
+            return false;
+        }
+        let survivors = self.disks.iter().filter(|disk| !disk.deleted);
+        let regions: Vec<_> = survivors.flat_map(|disk| disk.workload.regions()).collect();
+        let data: u64 = regions.iter().map(|region| region.length / BLOCK).sum();
+        let fill_a_drive = self.drive_reports().iter().any(|(_, drive)| {
+            // The groups' standing credits take a sixteenth.
+            let kept_back = RESERVE_BLOCKS + drive.capacity_blocks / 16;
+            drive.used_blocks <= data && drive.used_blocks + kept_back > drive.capacity_blocks
+        });
+        self.excuses.grant(excuse, fill_a_drive)
+    }
+
+    /// Whether any block of the disk may be unreadable.
+    pub fn may_be_damaged(&self, disk: usize) -> bool {
+        self.may_have_lost(disk, Extent { offset: 0, length: self.disks[disk].info.size_bytes })
+    }
+
+    /// Whether the disk, or a snapshot that it rests on, may have lost the last copy of a block here.
+    fn may_have_lost(&self, disk: usize, extent: Extent) -> bool {
+        let (first, last) = (extent.offset, extent.offset + extent.length.max(1) - 1);
+        self.stripes_under(disk, extent).any(|(group, volume)| {
+            let blocks = (volume, first / BLOCK)..=(volume, last / BLOCK);
+            self.excuses.lost.range(blocks).next().is_some()
+                || self.excuses.exposed.contains(&group)
+        })
+    }
+
+    fn was_given_up(&self, disk: usize, extent: Extent) -> bool {
+        self.stripes_under(disk, extent).any(|stripe| self.excuses.given_up.contains(&stripe))
+    }
+
+    /// The groups that hold this extent of the disk, and of the snapshots that it rests on.
+    fn stripes_under(
+        &self,
+        disk: usize,
+        Extent { offset, length }: Extent,
+    ) -> impl Iterator<Item = (GroupId, VolumeId)> {
+        let (first, last) = (offset as usize, (offset + length.max(1) - 1) as usize);
+        let parents = self.disks[disk].ancestors.iter().map(|&it| self.archive.snapshots[it].disk);
+        parents.chain([disk]).map(|disk| &self.disks[disk].info).flat_map(move |info| {
+            let objects = (first / OBJECT_BYTES..=last / OBJECT_BYTES).take(info.groups.len());
+            objects.map(|index| (info.groups[index % info.groups.len()], info.id))
+        })
+    }
+}
+
+/// In how many of a campaign's seeds each excuse was used.
+#[derive(Clone, Debug, Default)]
+pub struct ExcuseRates {
+    seeds: BTreeMap<Profile, u64>,
+    using: BTreeMap<(Excuse, Profile), u64>,
+}
+
+impl ExcuseRates {
+    pub fn add(&mut self, profile: Profile, used: &[Excuse]) {
+        *self.seeds.entry(profile).or_default() += 1;
+        used.iter().for_each(|&excuse| *self.using.entry((excuse, profile)).or_default() += 1);
+    }
+
+    /// One line for each excuse and profile.
+    pub fn lines(&self) -> Vec<String> {
+        self.using.keys().map(|&key| self.describe(key)).collect()
+    }
+
+    /// The lines that are over their caps by more than chance explains: three standard deviations.
+    pub fn over_their_caps(&self) -> Vec<String> {
+        let is_over = |&(&(excuse, profile), &using): &(&(Excuse, Profile), &u64)| {
+            let allowed = (self.seeds[&profile] * excuse.cap_percent(profile)).div_ceil(100);
+            using > allowed + 3 * allowed.isqrt()
+        };
+        self.using.iter().filter(is_over).map(|(&key, _)| self.describe(key)).collect()
+    }
+
+    fn describe(&self, (excuse, profile): (Excuse, Profile)) -> String {
+        let (using, seeds) = (self.using[&(excuse, profile)], self.seeds[&profile]);
+        let (name, cap) = (excuse.name(), excuse.cap_percent(profile));
+        format!("{name} excused {using} of {seeds} {profile} seeds (cap {cap}%)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_excuse_that_is_used_too_often_fails_the_campaign() {
+        let mut rates = ExcuseRates::default();
+        (0..400).for_each(|_| rates.add(Profile::Busy, &[]));
+        (0..4).for_each(|_| rates.add(Profile::Busy, &[Excuse::BlockLost]));
+        assert_eq!(rates.over_their_caps(), [""; 0]);
+        (0..10).for_each(|_| rates.add(Profile::Busy, &[Excuse::BlockLost]));
+        assert_eq!(rates.over_their_caps(), ["block-lost excused 14 of 414 busy seeds (cap 1%)"]);
+    }
+
+    #[test]
+    fn a_calm_leaves_only_the_lost_blocks_excused() {
+        let (mut excuses, group, volume) = (Excuses::default(), GroupId(0), VolumeId(1));
+        excuses.note_exposed(group);
+        excuses.note_harmed(2);
+        assert!(excuses.lost_block(group, (volume, 7)) && excuses.failed_drive(2));
+        excuses.note_calm([(volume, 7)].into());
+        assert!(excuses.lost_block(group, (volume, 7)));
+        assert!(!excuses.lost_block(group, (volume, 8)) && !excuses.need_of_operator(group));
+        assert!(!excuses.failed_drive(2) && !excuses.unaudited_drive(2));
+    }
+}

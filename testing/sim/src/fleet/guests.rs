@@ -1,0 +1,128 @@
+//! One guest for each volume, with one request at a time.
+//!
+//! Invariant: every request and answer goes into the guest's history, errors included.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use holdfast_block::{Time, VolumeId};
+use holdfast_checker::{BLOCK, ConnectionId, History, OpId, Request};
+use holdfast_gateway::{self as volume, Answer, ClientId, Completion, GuestId, Lane, Origin};
+
+use crate::dice::{Dice, millis};
+
+/// One block in each of as many objects, so in every group of the volume.
+const PLACES: usize = 16;
+const OBJECT_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mood {
+    Resting,
+    /// Flushes with nothing to save. A few a second cost as many messages as one every 5 ms.
+    Flushing,
+    /// Those, and some reads and commits.
+    Working,
+    ReadingBack,
+}
+
+pub struct Guest {
+    pub volume: VolumeId,
+    pub history: History,
+    pub due: Time,
+    /// Its next request is a write, whatever its mood.
+    pub must_write: bool,
+    /// When its last answered flush was sent.
+    pub flushed: Time,
+    pub longest_wait: Duration,
+    pub errors: u64,
+    client: ClientId,
+    connection: ConnectionId,
+    unanswered: Option<(OpId, Request, Time)>,
+    is_dirty: bool,
+    written: BTreeSet<u64>,
+}
+
+impl Guest {
+    /// `client` is its place among its lane's guests.
+    pub fn connect(lane: &mut Lane, client: ClientId, volume: VolumeId) -> Self {
+        let origin = Origin::Local(GuestId(volume.number().into()));
+        lane.connect(client, volume, origin).expect("the lane has just attached it");
+        let mut history = History::new(volume.to_string(), volume.number().into());
+        Self {
+            connection: history.connect(),
+            volume,
+            history,
+            due: Time(0),
+            must_write: false,
+            flushed: Time(0),
+            longest_wait: Duration::ZERO,
+            errors: 0,
+            client,
+            unanswered: None,
+            is_dirty: false,
+            written: BTreeSet::new(),
+        }
+    }
+
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.unanswered.map(|(.., since)| since)
+    }
+
+    pub fn has_read_all_back(&self) -> bool {
+        self.written.is_empty() && self.unanswered.is_none()
+    }
+
+    /// Returns when it next wants to send something.
+    pub fn act(&mut self, now: Time, mood: Mood, lane: &mut Lane, dice: &mut Dice) -> Option<Time> {
+        if self.unanswered.is_some() || mood == Mood::Resting {
+            return None;
+        }
+        if now < self.due {
+            return Some(self.due);
+        }
+        let (place, kind) = (dice.below(PLACES) as u64 * OBJECT_BYTES, dice.below(16));
+        let request = match mood {
+            Mood::ReadingBack => Request::read(self.written.pop_first()?, BLOCK),
+            _ if self.is_dirty => Request::Flush,
+            _ if std::mem::take(&mut self.must_write) => Request::write(place, BLOCK),
+            Mood::Working if kind == 0 => Request::write(place, BLOCK),
+            Mood::Working if kind == 1 => {
+                Request::read(self.written.range(place..).next().map_or(place, |&it| it), BLOCK)
+            }
+            _ => Request::Flush,
+        };
+        let op = self.history.send(now - Time(0), self.connection, request);
+        let translated = match request {
+            Request::Read(it) => volume::Request::Read { offset: it.offset, length: BLOCK as u32 },
+            Request::Write { extent, fua } => {
+                let mut data = vec![0; BLOCK as usize];
+                self.history.fill(op, &mut data);
+                self.written.insert(extent.offset);
+                volume::Request::Write { offset: extent.offset, data: data.into(), fua }
+            }
+            _ => volume::Request::Flush,
+        };
+        self.unanswered = Some((op, request, now));
+        lane.submit(now, self.client, 0, translated);
+        None
+    }
+
+    pub fn handle(&mut self, now: Time, mood: Mood, done: Completion, dice: &mut Dice) {
+        let (op, request, since) = self.unanswered.take().expect("answered only once");
+        self.longest_wait = self.longest_wait.max(now - since);
+        match done.result {
+            Ok(Answer::Data(data)) => self.history.returned(now - Time(0), op, &data),
+            Ok(_) => self.history.succeeded(now - Time(0), op),
+            Err(_) => {
+                self.errors += 1;
+                self.history.failed(now - Time(0), op);
+            }
+        }
+        if request == Request::Flush {
+            self.flushed = since;
+        }
+        self.is_dirty = request.modifies();
+        let is_hurried = self.is_dirty || mood == Mood::ReadingBack;
+        self.due = if is_hurried { now } else { now + millis(dice.within(100..=500)) };
+    }
+}

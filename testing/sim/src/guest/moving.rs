@@ -1,0 +1,108 @@
+//! Guests that share a disk with another process: the ends of a migration, and mistakes.
+//!
+//! Invariant: once one process's write has succeeded, no process that wrote before it reads or
+//! writes the disk again.
+
+use holdfast_checker::Request;
+use holdfast_gateway::GuestId;
+
+use super::{Disk, Guest};
+use crate::dice::Dice;
+use crate::world::{Core, MachineId, Pid, World};
+
+/// What a guest's process is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Running,
+    /// A migration's destination, which only reads.
+    Incoming,
+    /// It sends nothing of its own accord.
+    Stopped,
+    /// A migration's source afterwards, which only flushes.
+    Left,
+    /// It runs, though another does too.
+    Rival,
+}
+
+impl Part {
+    /// What it sends when a running guest would send `usual`.
+    pub(super) fn adapt(self, usual: Request, disk: &Disk, dice: &mut Dice) -> Request {
+        match (self, usual.extent()) {
+            (Self::Left, _) => Request::Flush,
+            (Self::Incoming, Some(extent)) if disk.touched.is_empty() => Request::Read(extent),
+            (Self::Incoming, Some(_)) => Request::Read(dice.pick(&disk.touched)),
+            _ => usual,
+        }
+    }
+}
+
+impl Disk {
+    pub(super) fn note_writer(&mut self, guest: GuestId) {
+        if !self.writers.contains(&guest) {
+            self.writers.push(guest);
+        }
+    }
+
+    pub(super) fn has_superseded(&self, guest: GuestId) -> bool {
+        self.writers.contains(&guest) && self.writers.last() != Some(&guest)
+    }
+}
+
+impl World<'_> {
+    pub fn lane_of(&self, disk: usize, host: MachineId) -> Pid {
+        let lanes = &self.machines[host].pids;
+        lanes.start + usize::from(self.disks[disk].info.id.lane_among(lanes.len() as u16))
+    }
+
+    /// Of the lane's grant, if it is running and has one.
+    pub fn generation_at(&self, pid: Pid, disk: usize) -> Option<u64> {
+        let Some(Core::Lane(lane)) = &self.processes[pid].core else { return None };
+        let mut reports = lane.report().volumes.into_iter();
+        Some(reports.find(|it| it.volume == self.disks[disk].info.id)?.generation)
+    }
+
+    pub fn guest_mut(&mut self, id: GuestId) -> Option<&mut Guest> {
+        self.processes.iter_mut().flat_map(|process| &mut process.guests).find(|it| it.id == id)
+    }
+
+    /// Returns whether the guest is still there.
+    pub fn cast(&mut self, id: GuestId, part: Part) -> bool {
+        let Some(guest) = self.guest_mut(id) else { return false };
+        guest.part = part;
+        guest.may_be_refused |= part == Part::Rival;
+        self.prod_guests();
+        true
+    }
+
+    pub fn tell(&mut self, id: GuestId, requests: impl IntoIterator<Item = Request>) {
+        if let Some(guest) = self.guest_mut(id) {
+            guest.backlog.extend(requests);
+        }
+        self.prod_guests();
+    }
+
+    /// The host has lost power. A disk whose unflushed writes it may have held keeps one guest, which
+    /// boots again; any other only loses the processes that were there.
+    pub(super) fn bury_movers(&mut self, host: MachineId) {
+        for number in 0..self.disks.len() {
+            let Disk { remote, host: Some(home), also_at, .. } = self.disks[number] else {
+                continue;
+            };
+            let guests_at = |host| self.processes[self.lane_of(number, host)].guests.iter();
+            let ids_at = |host| guests_at(host).filter(|it| it.disk == number).map(|it| it.id);
+            let (here, at_home): (Vec<_>, Vec<_>) =
+                (ids_at(host).collect(), ids_at(home).collect());
+            if remote {
+            } else if home == host {
+                self.stop_guests(|it| it.disk == number && !it.deposed && !here.contains(&it.id));
+                here.into_iter().for_each(|id| _ = self.cast(id, Part::Running));
+            } else if also_at == Some(host) {
+                self.stop_guests(|it| it.disk == number);
+                self.disks[number].history.guest_died();
+                at_home.first().inspect(|_| _ = self.add_guest(number, home, Part::Running));
+            } else {
+                self.stop_guests(|it| !it.deposed && here.contains(&it.id));
+            }
+        }
+    }
+}

@@ -144,7 +144,7 @@ impl Original {
                 }
             }
             let store = Server::open(image, false).expect("the forgery is believed").store;
-            assert_eq!(store.note(group(sequence), sequence).map(|it| it[0]), Some(b'!'));
+            assert_eq!(store.metadata_value(group(sequence), sequence).map(|it| it[0]), Some(b'!'));
         }
     }
 
@@ -195,7 +195,7 @@ impl Server {
         let extent = Extent { object, first: (sequence * 37 % 250) as u16, count: 2 };
         let version = Epoch { config: 1, round: 1 }.at(sequence);
         let change = match sequence % 12 {
-            2 => Change::Note { name: sequence, value: Some(note(sequence).into()) },
+            2 => Change::Metadata { name: sequence, value: Some(note(sequence).into()) },
             4 => Change::Delete { volume: VolumeId(1) },
             5 | 8 => Change::Zero { extent, version },
             7 => {
@@ -219,7 +219,7 @@ impl Server {
     fn read_everything(&mut self) -> usize {
         let mut count = 0;
         for group in self.store.groups() {
-            self.store.notes(group).for_each(drop);
+            self.store.metadata(group).for_each(drop);
             let newer_than = Version::ZERO;
             self.store.list(List { token: 0, group, after: None, newer_than, limit: 100 });
             // A listing may have to wait for the index to be read.

@@ -14,7 +14,7 @@ mod drive;
 mod shard;
 
 pub use config::{Config, Timing};
-pub use copy::notes::activated;
-pub use copy::route_notes::count as route_notes;
+pub use copy::metadata::activated;
+pub use copy::saved_routes::count as route_rows;
 pub use drive::Activity;
 pub use shard::{Bay, Shard};

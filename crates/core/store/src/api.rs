@@ -49,17 +49,17 @@ pub enum Change {
     Delete {
         volume: VolumeId,
     },
-    /// Sets or removes a small value, of at most [`MAX_NOTE_BYTES`], that the caller keeps with the
+    /// Sets or removes a small value, of at most [`MAX_METADATA_BYTES`], that the caller keeps with the
     /// group. A group may have thousands.
-    Note {
+    Metadata {
         name: u64,
         value: Option<Bytes>,
     },
-    /// Removes the group's objects, notes and head.
+    /// Removes the group's objects, metadata and head.
     DropGroup,
 }
 
-pub const MAX_NOTE_BYTES: usize = 96;
+pub const MAX_METADATA_BYTES: usize = 96;
 
 /// A submitted change's place in the store's order. Meaningless after a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

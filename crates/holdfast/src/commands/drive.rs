@@ -197,7 +197,10 @@ fn print_summary(summary: &Summary) {
     let memory = summary.peak_memory_bytes.map_or("?".into(), format_size);
     println!("opened    in {:.2}s, with {memory} of memory", summary.open_seconds);
     for group in &summary.groups {
-        println!("group     g{} at {}, {} notes", group.group, group.head, group.notes);
+        println!(
+            "group     g{} at {}, {} rows of metadata",
+            group.group, group.head, group.metadata_rows
+        );
     }
 }
 

@@ -36,7 +36,7 @@ pub struct Summary {
 pub struct GroupSummary {
     pub group: u32,
     pub head: String,
-    pub notes: usize,
+    pub metadata_rows: usize,
 }
 
 /// Writes an empty store. Without `force`, only onto a blank drive.
@@ -106,7 +106,7 @@ fn summarise(store: &Store, started: Instant) -> Summary {
     let groups = store.groups().into_iter().map(|group| GroupSummary {
         group: group.0,
         head: format!("{:?}", store.head(group)),
-        notes: store.notes(group).count(),
+        metadata_rows: store.metadata(group).count(),
     });
     Summary {
         drive: store.identity().drive.to_string(),

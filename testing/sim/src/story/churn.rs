@@ -7,7 +7,7 @@ use holdfast_block::OBJECT_BYTES;
 use holdfast_drive::sim::Image;
 use holdfast_manager::LIMP_WINDOW;
 use holdfast_manager::api::{Attach, NewVolume, Request, VolumeInfo, VolumeState};
-use holdfast_replica::route_notes;
+use holdfast_replica::route_rows;
 use holdfast_store::Store;
 
 use crate::Failure;
@@ -17,8 +17,8 @@ use crate::world::{Role, World};
 
 const MOST_GUESTS: usize = 4;
 /// The ledger, the lineage, and the gap above the last volume.
-const FIXED_NOTES: usize = 3;
-/// Far more than the small drive has notes for. A volume has one in each of its groups.
+const FIXED_ROWS: usize = 3;
+/// Far more than the small drive has room for. A volume has a row of metadata in each of its groups.
 const MOST_FENCES: usize = 1200;
 /// Enough to have tried the groups in which the small drive only follows.
 const REFUSALS_IN_A_ROW: usize = 6;
@@ -38,7 +38,7 @@ impl World<'_> {
             }
         }
         self.calm()?;
-        self.check_notes()?;
+        self.check_metadata()?;
         if self.dice.chance(0.3) { self.overcrowd() } else { Ok(()) }
     }
 
@@ -58,7 +58,7 @@ impl World<'_> {
         self.delete_volume(disk)
     }
 
-    fn check_notes(&mut self) -> Result<(), Failure> {
+    fn check_metadata(&mut self) -> Result<(), Failure> {
         // An accepted loss can bring back a fence whose delete the managers have forgotten.
         if self.tally.count("operator", "accept-loss") > 0 {
             return Ok(());
@@ -67,10 +67,10 @@ impl World<'_> {
             let is_here = |&disk: &usize| self.disks[disk].info.groups.contains(&group);
             let live = self.live_disks().into_iter().filter(is_here).count();
             let beside_route =
-                |store: &Store| store.notes(group).count() - route_notes(store, group);
-            let notes = self.stores().map(beside_route).max().unwrap_or(0);
-            if notes > FIXED_NOTES + 2 * live {
-                let details = format!("{group} has {notes} notes for {live} volumes");
+                |store: &Store| store.metadata(group).count() - route_rows(store, group);
+            let rows = self.stores().map(beside_route).max().unwrap_or(0);
+            if rows > FIXED_ROWS + 2 * live {
+                let details = format!("{group} has {rows} rows of metadata for {live} volumes");
                 return Err(self.failure("deleted volumes' fences remain", details));
             }
         }
@@ -114,7 +114,7 @@ impl World<'_> {
         self.remove_filler(refused)?;
         self.calm()?;
         self.tally.add("judged", "a-refused-volume-started-later", 1);
-        self.check_notes()
+        self.check_metadata()
     }
 
     /// A drive that was slow in a storm can be left out for it some seconds after the storm.

@@ -78,7 +78,7 @@ impl World<'_> {
                 }
             }
         }
-        // A drive also keeps notes of its own, under numbers that no group has.
+        // A drive also keeps metadata of its own, under numbers that no group has.
         let exists = |group| records.iter().any(|record| record.id == group);
         if let Some((group, drive)) = copies.keys().find(|(group, _)| exists(*group)) {
             let details = format!("{drive} still holds {group}");

@@ -8,12 +8,12 @@ use holdfast_plant::planted;
 use holdfast_store::{Entry, Store};
 
 use super::Local;
-use crate::copy::notes::{self, OF_THE_DRIVE};
+use crate::copy::metadata::{self, OF_THE_DRIVE};
 
 const MAP_VERSIONS: u64 = 1;
 
 pub fn stored_map_versions(store: &Store) -> KnownVersions {
-    notes::load(store, OF_THE_DRIVE, MAP_VERSIONS).unwrap_or_default()
+    metadata::load(store, OF_THE_DRIVE, MAP_VERSIONS).unwrap_or_default()
 }
 
 impl Local {
@@ -39,7 +39,7 @@ impl Local {
         if known == self.map_versions {
             return;
         }
-        let change = notes::set(MAP_VERSIONS, &known);
+        let change = metadata::set(MAP_VERSIONS, &known);
         // After a refusal, the next report shows that it is behind.
         if self.store.submit(Entry { group: OF_THE_DRIVE, change, head: None }).is_ok() {
             self.map_versions = known;

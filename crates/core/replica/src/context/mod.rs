@@ -119,7 +119,7 @@ impl Local {
     }
 
     pub fn room_for_fences(&self) -> FenceRoom {
-        self.reservations.room_for_fences(self.store.notes_free())
+        self.reservations.room_for_fences(self.store.metadata_free())
     }
 
     pub fn has_room_to_witness(&self, now: Time) -> bool {

@@ -47,7 +47,7 @@ rare_paths! {
     FencePulled "fence pulled",
     GapPulled "delete found by a sync",
     FencesJoined "deleted volumes' fences joined",
-    VolumeRefused "volume refused for lack of notes",
+    VolumeRefused "volume refused for lack of room for metadata",
     CreditsHandedBack "unused room handed back",
     BlockRepaired "block repaired",
     BlockUnrepairable "block unrepairable",

@@ -15,10 +15,10 @@ use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 /// The most that one group may have on its way to this drive: 4 MiB.
 const MAX_WINDOW_BLOCKS: u64 = 1024;
-/// Kept for the notes that peering needs.
-const SPARE_NOTES: u64 = 32;
-/// Deleting a volume that a group has never heard of can take a note.
-const NOTES_FOR_DELETES: u64 = 32;
+/// Rows kept for the metadata that peering needs.
+const SPARE_ROWS: u64 = 32;
+/// Deleting a volume that a group has never heard of can take a row.
+const ROWS_FOR_DELETES: u64 = 32;
 const FULLEST_WITNESS_PERCENT: u64 = 85;
 
 /// Managers plan copies up to 90% of a drive, so these apply only if guests have added data since.
@@ -93,11 +93,11 @@ impl Reservations {
     }
 
     /// Each group may add a few more after it has been told of the last room.
-    pub fn room_for_fences(&self, notes_free: u64) -> FenceRoom {
+    pub fn room_for_fences(&self, metadata_free: u64) -> FenceRoom {
         let on_their_way = (self.groups * FenceRoom::AT_ONCE) as u64;
-        match notes_free.saturating_sub(SPARE_NOTES + on_their_way) {
+        match metadata_free.saturating_sub(SPARE_ROWS + on_their_way) {
             0 => FenceRoom::Full,
-            left if left <= NOTES_FOR_DELETES => FenceRoom::OnlyForDeletes,
+            left if left <= ROWS_FOR_DELETES => FenceRoom::OnlyForDeletes,
             _ => FenceRoom::Plenty,
         }
     }

@@ -5,12 +5,12 @@
 //! a member here too, though it follows only while it is a witness.
 
 mod config_proposal;
-pub mod fence_notes;
 mod member;
-pub mod notes;
+pub mod metadata;
 mod prepare_round;
 mod primary;
-pub mod route_notes;
+pub mod saved_fences;
+pub mod saved_routes;
 mod second;
 mod standby;
 mod votes;

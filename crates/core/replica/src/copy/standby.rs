@@ -57,7 +57,7 @@ mod tests {
 
     use super::*;
     use crate::context::fixture::{A, B, C, Fixture, record};
-    use crate::copy::fence_notes;
+    use crate::copy::saved_fences;
 
     /// It was a new member for a moment, and had pulled only the fences.
     #[test]
@@ -66,7 +66,7 @@ mod tests {
             (Fixture::new(record(&[A, B, C], &[])), Standby::default());
         standby.tick(&mut fixture.cx());
         assert!(standby.poll.is_none());
-        fence_notes::set(&mut fixture.cx(), VolumeId(1), Some(Fence::default()), None).unwrap();
+        saved_fences::set(&mut fixture.cx(), VolumeId(1), Some(Fence::default()), None).unwrap();
         standby.tick(&mut fixture.cx());
         assert!(standby.poll.is_some());
     }

@@ -13,8 +13,8 @@ use holdfast_store::{Change, Entry};
 
 use super::stability::Stability;
 use crate::context::{Context, Local, Rare, Shared};
-use crate::copy::notes::HardState;
-use crate::copy::{Roles, route_notes};
+use crate::copy::metadata::HardState;
+use crate::copy::{Roles, saved_routes};
 
 pub struct Copies {
     pub local: Local,
@@ -140,7 +140,7 @@ impl Copies {
             self.local.resting_until = self.stability.handle_drop(shared.now, &shared.timing);
         }
         // After a refusal the copy describes itself as newer than its route, which a rebuild notices.
-        let _ = route_notes::save(&mut self.local.store, route);
+        let _ = saved_routes::save(&mut self.local.store, route);
         let cx = &mut Context { shared, local: &mut self.local, route };
         let is_new_config =
             old.as_ref().is_none_or(|(old, _)| old.record.config != route.record.config);

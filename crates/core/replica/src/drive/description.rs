@@ -9,13 +9,13 @@ use holdfast_wire::catalog::{CatalogPart, CopyDescription, DriveDescription};
 use holdfast_wire::control::Enrolment;
 
 use crate::catalog;
-use crate::copy::notes::HardState;
-use crate::copy::{fence_notes, route_notes};
+use crate::copy::metadata::HardState;
+use crate::copy::{saved_fences, saved_routes};
 
 pub fn of_drive(store: &Store, enrolment: Enrolment) -> DriveDescription {
     let describe = |&group: &GroupId| {
         let HardState { activated, outdated, .. } = HardState::load(store, group);
-        let (route, head) = (route_notes::load(store, group), store.head(group));
+        let (route, head) = (saved_routes::load(store, group), store.head(group));
         CopyDescription { group, route, activated, head, outdated }
     };
     DriveDescription { copies: enrolment.groups.iter().map(describe).collect(), enrolment }
@@ -31,6 +31,10 @@ pub fn of_catalog(store: &Store, group: GroupId, blocks: &[Block]) -> CatalogPar
         is_damaged: is_erased || decoded.contains(&None),
         fragments: decoded.into_iter().flatten().flatten().collect(),
         is_last,
-        fences: if is_last { fence_notes::after(store, group, None).collect() } else { Vec::new() },
+        fences: if is_last {
+            saved_fences::after(store, group, None).collect()
+        } else {
+            Vec::new()
+        },
     }
 }

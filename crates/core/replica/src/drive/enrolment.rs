@@ -14,8 +14,8 @@ use holdfast_store::{Entry, Refusal, Store, Ticket};
 use holdfast_wire::control::{self, ToManager};
 
 use crate::context::{Rare, Shared, stored_map_versions};
-use crate::copy::fence_notes;
-use crate::copy::notes::{HardState, OF_THE_DRIVE};
+use crate::copy::metadata::{HardState, OF_THE_DRIVE};
+use crate::copy::saved_fences;
 
 pub struct Enrolment {
     /// The parts of the request that never change.
@@ -93,7 +93,7 @@ impl Enrolment {
                 let mut groups: BTreeSet<_> = store.groups().into_iter().collect();
                 groups.remove(&OF_THE_DRIVE);
                 for &group in groups.union(&with_terms) {
-                    fence_notes::finish_purges(store, group)?;
+                    saved_fences::finish_purges(store, group)?;
                     let hard_state = HardState::load(store, group);
                     if is_outdated
                         && (hard_state != HardState::default() || with_terms.contains(&group))

@@ -13,7 +13,7 @@ use holdfast_store::Entry;
 
 use super::copies::Copies;
 use crate::context::{Found, Purpose, Shared, lost_among};
-use crate::copy::notes;
+use crate::copy::metadata;
 
 const BOOKMARK: u64 = 0;
 const STEP_BLOCKS: u16 = 64;
@@ -46,8 +46,8 @@ struct Place {
 
 impl Scrub {
     pub fn load(shared: &Shared, copies: &Copies) -> Self {
-        let (round, group) =
-            notes::load(&copies.local.store, notes::OF_THE_DRIVE, BOOKMARK).unwrap_or_default();
+        let (round, group) = metadata::load(&copies.local.store, metadata::OF_THE_DRIVE, BOOKMARK)
+            .unwrap_or_default();
         let place = Place { group, ..Place::default() };
         let next_at = shared.now + leisurely_pause(shared, copies);
         Self {
@@ -155,9 +155,10 @@ impl Scrub {
     }
 
     fn save(&self, copies: &mut Copies) {
-        let change = notes::set(BOOKMARK, &(self.finished_round, self.place.group));
+        let change = metadata::set(BOOKMARK, &(self.finished_round, self.place.group));
         // Without its bookmark, the scrub only repeats some work.
-        let _ = copies.local.store.submit(Entry { group: notes::OF_THE_DRIVE, change, head: None });
+        let _ =
+            copies.local.store.submit(Entry { group: metadata::OF_THE_DRIVE, change, head: None });
     }
 }
 

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::entry::growth_bytes;
 use super::slot::{Marker, Slot};
-use crate::MAX_NOTE_BYTES;
+use crate::MAX_METADATA_BYTES;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record {
@@ -37,7 +37,7 @@ pub enum Action {
     Delete {
         volume: VolumeId,
     },
-    Note {
+    Metadata {
         name: u64,
         value: Option<Bytes>,
     },
@@ -103,7 +103,9 @@ impl Action {
                 blocks.is_sorted_by(|before, after| before.0 < after.0)
                     && blocks.iter().all(|block| block.0 < OBJECT_BLOCKS)
             }
-            Self::Note { value, .. } => value.as_ref().is_none_or(|v| v.len() <= MAX_NOTE_BYTES),
+            Self::Metadata { value, .. } => {
+                value.as_ref().is_none_or(|v| v.len() <= MAX_METADATA_BYTES)
+            }
             Self::Delete { .. } | Self::DropGroup | Self::Erase { .. } => true,
         }
     }

@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::DiskVersion;
 use super::entry::Prefix;
-use crate::MAX_NOTE_BYTES;
+use crate::MAX_METADATA_BYTES;
 
 pub trait Row: Copy + FromBytes + IntoBytes + Immutable + KnownLayout + Unaligned {
     type Key: Copy + Ord;
@@ -113,7 +113,7 @@ pub struct MetadataRow {
     named: u8,
     name: U64,
     length: u8,
-    value: [u8; MAX_NOTE_BYTES],
+    value: [u8; MAX_METADATA_BYTES],
 }
 
 impl MetadataRow {
@@ -130,7 +130,7 @@ impl MetadataRow {
     }
 
     pub fn value(&self) -> Bytes {
-        Bytes::copy_from_slice(&self.value[..usize::from(self.length).min(MAX_NOTE_BYTES)])
+        Bytes::copy_from_slice(&self.value[..usize::from(self.length).min(MAX_METADATA_BYTES)])
     }
 
     pub fn of_head(group: GroupId, head: Version) -> Self {

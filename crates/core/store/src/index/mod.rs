@@ -42,7 +42,7 @@ impl Index {
             Record::Entry { group, head, action } => (*group, *head, action),
             Record::Starts(starts) => return self.starts = *starts,
         };
-        self.object_changes += u64::from(!matches!(action, Action::Note { .. }));
+        self.object_changes += u64::from(!matches!(action, Action::Metadata { .. }));
         self.active.growth_bytes += action.growth_bytes();
         match action {
             Action::Restore { blocks, .. } if blocks.is_empty() => {}
@@ -59,7 +59,7 @@ impl Index {
                 self.active.insert(self.id(group, *object).map(whole).as_slice());
             }
             Action::Delete { volume } => self.volumes.delete(group, *volume),
-            Action::Note { name, value } => {
+            Action::Metadata { name, value } => {
                 self.metadata.set(group, *name, value.as_deref());
                 self.active.weight += 1;
             }

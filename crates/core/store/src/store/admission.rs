@@ -15,7 +15,7 @@ use crate::disk::entry::growth_bytes;
 use crate::disk::record::{Action, Record, Restored, Run, Runs};
 use crate::disk::slot::Marker;
 use crate::space::{LARGE_WRITE_BLOCKS, Stream};
-use crate::{Change, Entry, MAX_NOTE_BYTES, Refusal, Ticket};
+use crate::{Change, Entry, MAX_METADATA_BYTES, Refusal, Ticket};
 
 pub fn admit(state: &mut State, room: &mut Room, entry: Entry) -> Result<Ticket, Refusal> {
     let Entry { group, change, head } = entry;
@@ -56,7 +56,9 @@ fn is_valid(key: &ChecksumKey, change: &Change) -> bool {
             blocks.is_sorted_by(|before, after| before.0 < after.0)
                 && blocks.iter().all(|block| block.0 < OBJECT_BLOCKS && is_intact(block))
         }
-        Change::Note { value, .. } => value.as_ref().is_none_or(|v| v.len() <= MAX_NOTE_BYTES),
+        Change::Metadata { value, .. } => {
+            value.as_ref().is_none_or(|v| v.len() <= MAX_METADATA_BYTES)
+        }
         Change::Delete { .. } | Change::DropGroup => true,
     }
 }
@@ -104,7 +106,7 @@ pub fn metadata_free(state: &State) -> u64 {
 
 fn metadata_fits(state: &State, group: GroupId, change: &Change, head: Option<Version>) -> bool {
     let (metadata, limit) = (&state.index.metadata, state.superblock.layout.max_metadata);
-    if let Change::Note { name, value: Some(_) } = change
+    if let Change::Metadata { name, value: Some(_) } = change
         && metadata.value(group, *name).is_none()
     {
         return metadata_free(state) > 0;
@@ -142,7 +144,7 @@ fn place(state: &mut State, change: Change) -> Action {
         }
         Change::Zero { extent, version } => Action::Zero { extent, version },
         Change::Delete { volume } => Action::Delete { volume },
-        Change::Note { name, value } => Action::Note { name, value },
+        Change::Metadata { name, value } => Action::Metadata { name, value },
         Change::DropGroup => Action::DropGroup,
     }
 }

@@ -183,16 +183,16 @@ impl Store {
         self.state.index.metadata.head(group)
     }
 
-    pub fn note(&self, group: GroupId, name: u64) -> Option<&Bytes> {
+    pub fn metadata_value(&self, group: GroupId, name: u64) -> Option<&Bytes> {
         self.state.index.metadata.value(group, name)
     }
 
     /// Ascending by name.
-    pub fn notes(&self, group: GroupId) -> impl Iterator<Item = (u64, &Bytes)> {
-        self.notes_among(group, 0..=u64::MAX)
+    pub fn metadata(&self, group: GroupId) -> impl Iterator<Item = (u64, &Bytes)> {
+        self.metadata_among(group, 0..=u64::MAX)
     }
 
-    pub fn notes_among(
+    pub fn metadata_among(
         &self,
         group: GroupId,
         names: RangeInclusive<u64>,
@@ -200,8 +200,8 @@ impl Store {
         self.state.index.metadata.among(group, names)
     }
 
-    /// This many more notes will be accepted. Each group's head counts as one.
-    pub fn notes_free(&self) -> u64 {
+    /// This many more rows of metadata will be accepted. Each group's head takes one.
+    pub fn metadata_free(&self) -> u64 {
         admission::metadata_free(&self.state)
     }
 

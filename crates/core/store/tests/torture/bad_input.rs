@@ -7,7 +7,7 @@ use holdfast_block::{BLOCK_BYTES, Block, ClusterId, Content, Extent, GroupId, Vo
 use holdfast_drive::sim::Image;
 use holdfast_drive::{Drive, blocking};
 use holdfast_store::{
-    Change, Entry, FORMAT_VERSION, Format, MAX_NOTE_BYTES, OpenError, OpenOptions, Recovery,
+    Change, Entry, FORMAT_VERSION, Format, MAX_METADATA_BYTES, OpenError, OpenOptions, Recovery,
     Refusal,
 };
 
@@ -174,7 +174,7 @@ fn malformed_changes_are_refused() {
         Change::Restore { object, blocks: vec![(2, zero()), (1, zero())] },
         Change::Restore { object, blocks: vec![(1, zero()), (1, zero())] },
         Change::Restore { object, blocks: vec![(0, Block { version, content: no_bytes })] },
-        Change::Note { name: 0, value: Some(vec![0; MAX_NOTE_BYTES + 1].into()) },
+        Change::Metadata { name: 0, value: Some(vec![0; MAX_METADATA_BYTES + 1].into()) },
     ];
     expect_invalid(changes.map(|change| (GROUP, change)));
 }

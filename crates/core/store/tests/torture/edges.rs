@@ -46,7 +46,7 @@ fn a_lost_superblock_is_not_taken_for_a_torn_one() {
     let mut rig = Rig::small(1);
     for sequence in 1..=1500 {
         let value = Some(vec![sequence as u8; 90].into());
-        rig.submit(change(Change::Note { name: 0, value }, sequence)).unwrap();
+        rig.submit(change(Change::Metadata { name: 0, value }, sequence)).unwrap();
     }
     rig.run_until(|rig| rig.history.unacknowledged() == 0);
     assert_eq!(rig.store().stats().journal_blocks, 0);
@@ -77,7 +77,7 @@ fn overwritten_front(stamp: u64) -> Rig {
     let mut rig = Rig::small(1);
     rig.commit(Step::Starts(7));
     rig.settle();
-    rig.commit(change(Change::Note { name: 0, value: Some("acknowledged".into()) }, 1));
+    rig.commit(change(Change::Metadata { name: 0, value: Some("acknowledged".into()) }, 1));
     rig.power_cut();
     let mut image = rig.drive.image().clone();
     (0..256).for_each(|block| image.set_block(block, &pattern(stamp)));
@@ -113,8 +113,8 @@ fn floods_without_data_are_refused_before_anything_overflows() {
             let object = ObjectKey { volume: VolumeId(n.into()), ..object(0) };
             (GroupId(1), zero(Extent { object, first: 0, count: 1 }))
         },
-        |n| (GroupId(n), Change::Note { name: 0, value: None }),
-        |n| (GroupId(1), Change::Note { name: n.into(), value: Some(vec![1; 96].into()) }),
+        |n| (GroupId(n), Change::Metadata { name: 0, value: None }),
+        |n| (GroupId(1), Change::Metadata { name: n.into(), value: Some(vec![1; 96].into()) }),
         |n| (GroupId(1), zero(Extent { object: object(n), first: 0, count: 256 })),
         |n| (GroupId(1), zero(Extent { object: object(n), first: 127, count: 2 })),
     ];
@@ -196,7 +196,7 @@ fn a_checkpoint_frees_nothing_for_a_deletion_after_its_cut() {
     rig.submit(write(object(0), 4, 1, 2)).unwrap();
     for sequence in 3..1500 {
         let value = Some(vec![sequence as u8; 90].into());
-        rig.submit(change(Change::Note { name: 0, value }, sequence)).unwrap();
+        rig.submit(change(Change::Metadata { name: 0, value }, sequence)).unwrap();
     }
     let checkpoints = rig.store().stats().checkpoints;
     rig.run_until(|rig| rig.store().activity().checkpoint);

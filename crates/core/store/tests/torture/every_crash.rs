@@ -87,7 +87,7 @@ fn every_kind_of_change_and_a_checkpoint() {
     let extent = Extent { object: object(0), first: 1, count: 2 };
     let script = [
         Start(write(object(0), 0, 2, 1)),
-        Start(change(Change::Note { name: 1, value: Some(Bytes::from("note")) }, 2)),
+        Start(change(Change::Metadata { name: 1, value: Some(Bytes::from("note")) }, 2)),
         Checkpoint,
         Start(change(Change::Zero { extent, version: version(3) }, 3)),
         Start(change(Change::Restore { object: object(0), blocks: vec![(0, Block::ABSENT)] }, 4)),

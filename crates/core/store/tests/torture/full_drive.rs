@@ -87,7 +87,10 @@ fn a_full_drive_checkpoints_deletes_and_comes_back() {
             let checkpoints = rig.store().stats().checkpoints;
             for _ in 0..150 {
                 let sequence = filler.tick();
-                rig.commit(change(Change::Note { name: 0, value: Some("epoch".into()) }, sequence));
+                rig.commit(change(
+                    Change::Metadata { name: 0, value: Some("epoch".into()) },
+                    sequence,
+                ));
                 rig.commit(Step::Starts(sequence));
             }
             assert!(rig.store().stats().checkpoints > checkpoints);

@@ -53,7 +53,7 @@ fn fuzzed_images_never_panic() {
 fn the_store_believes_a_forgery() {
     for is_checkpointed in [false, true] {
         let mut rig = Rig::small(0);
-        rig.commit(change(Change::Note { name: 0, value: Some("genuine".into()) }, 1));
+        rig.commit(change(Change::Metadata { name: 0, value: Some("genuine".into()) }, 1));
         if is_checkpointed {
             rig.settle();
         }
@@ -68,7 +68,7 @@ fn the_store_believes_a_forgery() {
         forge(&mut image, &plan, block, bytes);
         let mut rig = Rig::on(image, 0);
         rig.open(false).unwrap();
-        assert_eq!(rig.store().note(GROUP, 0).unwrap(), "forgery");
+        assert_eq!(rig.store().metadata_value(GROUP, 0).unwrap(), "forgery");
     }
 }
 
@@ -188,7 +188,7 @@ fn exercise(mut rig: Rig, salvage: bool, tally: &mut Tally) {
     let (mut store, Rig { mut drive, mut now, .. }) = (rig.take_store(), rig);
     let groups = store.groups();
     for (token, &group) in (0..).zip(&groups) {
-        store.notes(group).for_each(drop);
+        store.metadata(group).for_each(drop);
         store.list(List { token, group, after: None, newer_than: Version::ZERO, limit: 1000 });
     }
     // A listing may have to wait for the index to be read.

@@ -248,7 +248,7 @@ fn overwritten_blocks_come_back_though_metadata_goes_on_changing() {
     rig.settle();
     rig.commit(write(object(0), 7, 1, 2));
     for sequence in 3..200 {
-        rig.commit(change(Change::Note { name: 0, value: None }, sequence));
+        rig.commit(change(Change::Metadata { name: 0, value: None }, sequence));
         rig.now = rig.now + Duration::from_millis(50);
     }
     assert_eq!(rig.store().space().used, 2 * u64::from(OBJECT_BLOCKS));

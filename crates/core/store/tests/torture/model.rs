@@ -81,7 +81,7 @@ pub enum Step {
 pub struct State {
     pub starts: u64,
     pub heads: BTreeMap<GroupId, Version>,
-    pub notes: BTreeMap<(GroupId, u64), Bytes>,
+    pub metadata: BTreeMap<(GroupId, u64), Bytes>,
     /// No object is empty, and no cell is absent.
     pub objects: BTreeMap<Place, BTreeMap<u16, Cell>>,
 }
@@ -138,13 +138,13 @@ impl State {
             Change::Delete { volume } => {
                 self.objects.retain(|(owner, key), _| (*owner, key.volume) != (group, *volume));
             }
-            Change::Note { name, value: Some(value) } => {
-                self.notes.insert((group, *name), value.clone());
+            Change::Metadata { name, value: Some(value) } => {
+                self.metadata.insert((group, *name), value.clone());
             }
-            Change::Note { name, value: None } => drop(self.notes.remove(&(group, *name))),
+            Change::Metadata { name, value: None } => drop(self.metadata.remove(&(group, *name))),
             Change::DropGroup => {
                 self.heads.remove(&group);
-                self.notes.retain(|(owner, _), _| *owner != group);
+                self.metadata.retain(|(owner, _), _| *owner != group);
                 self.objects.retain(|(owner, _), _| *owner != group);
             }
         }
@@ -157,8 +157,8 @@ impl State {
             let show = |state: &Self| format!("starts {} and {:?}", state.starts, state.heads);
             return Some(format!("expected {}, found {}", show(self), show(found)));
         }
-        if self.notes != found.notes {
-            return Some("the notes differ".into());
+        if self.metadata != found.metadata {
+            return Some("the metadata differs".into());
         }
         if self.objects == found.objects {
             return None;

@@ -15,10 +15,10 @@ use crate::rig::{KEY, Rig, SMALL, identity};
 use crate::workload::{change, object, write};
 
 /// Submits changes that take about a twentieth of a journal block each.
-fn submit_notes(rig: &mut Rig, sequences: std::ops::Range<u64>) {
+fn submit_metadata(rig: &mut Rig, sequences: std::ops::Range<u64>) {
     for sequence in sequences {
         let value = Some(vec![sequence as u8; 90].into());
-        rig.submit(change(Change::Note { name: 0, value }, sequence)).unwrap();
+        rig.submit(change(Change::Metadata { name: 0, value }, sequence)).unwrap();
     }
 }
 
@@ -35,7 +35,7 @@ fn a_frame_may_be_split_anywhere_by_the_end_of_the_ring() {
     let ring = rig.store().layout().journal.clone();
     let mut splits = BTreeSet::new();
     for frame in 0..200 {
-        submit_notes(&mut rig, 100 * frame + 1..100 * frame + 20 + frame * frame % 59);
+        submit_metadata(&mut rig, 100 * frame + 1..100 * frame + 20 + frame * frame % 59);
         while rig.start_one() {}
         let writes: Vec<_> = rig.drive.in_flight().map(|it| it.range()).collect();
         assert!(!writes.iter().any(|it| it.start < ring.end && it.end > ring.end));
@@ -53,10 +53,10 @@ fn a_frame_may_be_split_anywhere_by_the_end_of_the_ring() {
 #[test]
 fn a_frame_that_waits_just_beyond_a_checkpoints_cut_is_still_written() {
     let mut rig = Rig::small(1);
-    submit_notes(&mut rig, 1..1500);
+    submit_metadata(&mut rig, 1..1500);
     while rig.start_one() {}
     assert!(rig.store().activity().checkpoint);
-    submit_notes(&mut rig, 1500..1501);
+    submit_metadata(&mut rig, 1500..1501);
     while rig.start_one() {}
     assert_eq!(rig.store().stats().journal_blocks, 0);
     expect_all_that_is_acknowledged_to_be_durable(&mut rig);
@@ -190,7 +190,7 @@ fn a_long_journal_is_read_three_windows_ahead_and_an_empty_one_only_once() {
         };
         let mut rig = Rig::formatted(1, 300 * SMALL, large);
         for sequence in 1..=commits {
-            submit_notes(&mut rig, sequence..sequence + 1);
+            submit_metadata(&mut rig, sequence..sequence + 1);
             rig.run_until(|rig| rig.history.unacknowledged() == 0);
         }
         assert_eq!(rig.store().stats().checkpoints, 0);
@@ -210,7 +210,7 @@ fn a_long_journal_is_read_three_windows_ahead_and_an_empty_one_only_once() {
 #[test]
 fn a_page_is_taken_from_its_second_copy_and_named_if_both_are_damaged() {
     let mut rig = Rig::small(1);
-    submit_notes(&mut rig, 77..78);
+    submit_metadata(&mut rig, 77..78);
     rig.settle();
     let journal = rig.store().layout().journal.clone();
     let mut image = rig.drive.image().clone();

@@ -8,7 +8,7 @@ use holdfast_block::{
     Block, BlockSet, Content, Epoch, Extent, GroupId, LayerId, OBJECT_BLOCKS, ObjectKey, Payload,
     Version, VolumeId,
 };
-use holdfast_store::{Change, Entry, MAX_NOTE_BYTES};
+use holdfast_store::{Change, Entry, MAX_METADATA_BYTES};
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -50,7 +50,7 @@ enum Kind {
     Zero,
     Restore,
     Delete,
-    Note,
+    Metadata,
     DropGroup,
     Starts,
 }
@@ -60,7 +60,7 @@ const USUAL_WEIGHTS: [(Kind, u32); 7] = [
     (Kind::Zero, 30),
     (Kind::Restore, 30),
     (Kind::Delete, 3),
-    (Kind::Note, 30),
+    (Kind::Metadata, 30),
     (Kind::DropGroup, 1),
     (Kind::Starts, 3),
 ];
@@ -183,11 +183,11 @@ impl Workload {
                 Change::Restore { object, blocks }
             }
             Kind::Delete => Change::Delete { volume: object.volume },
-            Kind::Note => {
-                let length = pick(&mut self.random, &[0, 8, 50, MAX_NOTE_BYTES]);
+            Kind::Metadata => {
+                let length = pick(&mut self.random, &[0, 8, 50, MAX_METADATA_BYTES]);
                 let value = Bytes::copy_from_slice(&pattern(self.sequence)[..length]);
                 let name = self.random.random_range(0..self.note_names).wrapping_sub(1);
-                Change::Note { name, value: self.random.random_bool(0.8).then_some(value) }
+                Change::Metadata { name, value: self.random.random_bool(0.8).then_some(value) }
             }
         };
         let head = match self.random.random_range(0..10) {

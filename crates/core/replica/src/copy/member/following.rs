@@ -18,8 +18,8 @@ use super::damage::Damage;
 use super::pull::{Goal, Position, Pull};
 use super::sync::Sync;
 use crate::context::{Context, Found, Rare};
-use crate::copy::fence_notes;
-use crate::copy::notes::{self, HardState};
+use crate::copy::metadata::{self, HardState};
+use crate::copy::saved_fences;
 
 /// After a restart, peering compares the objects written in about this long.
 const SAVE_SETTLED_EVERY: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ const SHORT_OF_ROOM_FOR: u32 = 128;
 
 /// What a copy knows of its past, across epochs.
 pub struct History {
-    /// `settled` here runs ahead of the note in the store.
+    /// `settled` here runs ahead of the metadata in the store.
     pub hard_state: HardState,
     pub unbroken: bool,
     pub caught_up_in: Epoch,
@@ -195,7 +195,7 @@ impl Following {
                 self.credits.wanted = self.credits.wanted.max(wanted);
                 if self.unflushed.is_empty() {
                     self.credits.take_back(cx, spent);
-                    // No write may come for the note to ride with, and after a restart it is the
+                    // No write may come for the metadata to ride with, and after a restart it is the
                     // only proof that the last ones were reported durable.
                     if self.is_ready()
                         && history.hard_state != HardState::load(&cx.local.store, cx.group())
@@ -216,7 +216,7 @@ impl Following {
                     cx.submit(history.hard_state.as_change(), None)?;
                 }
                 self.ack_due |= report_held;
-                // Riding with a write, the note costs no barrier of its own.
+                // Riding with a write, the metadata costs no barrier of its own.
                 if self.is_ready() && cx.now() >= history.save_at {
                     history.save_at = cx.now() + SAVE_SETTLED_EVERY;
                     cx.submit(history.hard_state.as_change(), None)?;
@@ -261,15 +261,15 @@ impl Following {
         assert!(sequence > self.position.held, "an operation is applied only once");
         let version = self.position.epoch.at(sequence);
         let ticket = if let Operation::Fence { volume, fence } = operation {
-            let ticket = fence_notes::set(cx, volume, Some(fence), Some(version))?;
-            damage.retain_volumes(|volume| !fence_notes::is_deleted(cx, volume));
+            let ticket = saved_fences::set(cx, volume, Some(fence), Some(version))?;
+            damage.retain_volumes(|volume| !saved_fences::is_deleted(cx, volume));
             ticket
         } else {
             let mut change = change_for(operation, version);
             if let Some((object, blocks)) = blocks_of(&change) {
                 // A sync can bring a delete ahead of the volume's last writes.
-                if fence_notes::is_deleted(cx, object.volume) {
-                    change = notes::nothing();
+                if saved_fences::is_deleted(cx, object.volume) {
+                    change = metadata::nothing();
                 }
                 damage.overwritten(object, blocks);
                 self.pulls().for_each(|pull| pull.touch(object, blocks));
@@ -345,7 +345,7 @@ impl Following {
             }
             let ticket = self.seal(cx, history)?;
             (self.stage, history.sealed) = (Stage::Sealing(ticket), Some(ticket));
-            damage.retain_volumes(|volume| !fence_notes::is_deleted(cx, volume));
+            damage.retain_volumes(|volume| !saved_fences::is_deleted(cx, volume));
             damage.try_again();
         }
         if !self.ack.source_is_damaged && self.pulls().any(|pull| pull.source_is_damaged()) {
@@ -390,7 +390,7 @@ impl Following {
             history.unbroken = true;
         }
         let head = if held == 0 { self.lineage.last() } else { epoch.at(held) };
-        cx.submit(notes::set_lineage(&self.lineage), None)?;
+        cx.submit(metadata::set_lineage(&self.lineage), None)?;
         cx.submit(history.hard_state.as_change(), Some(head))
     }
 
@@ -421,12 +421,12 @@ impl Following {
     pub fn purge_early(&mut self, cx: &mut Context, volume: VolumeId) -> Result<(), Broken> {
         let holds_up_group = matches!(&self.stage, Stage::Syncing(sync) if !sync.is_background());
         if holds_up_group
-            && !fence_notes::is_deleted(cx, volume)
+            && !saved_fences::is_deleted(cx, volume)
             && !planted("sync-waits-for-a-delete")
         {
             cx.count(Rare::PurgedEarly);
             let fence = Fence { holder: Holder::Nobody(Gap::of(volume)), ..Fence::default() };
-            match fence_notes::set(cx, volume, Some(fence), None) {
+            match saved_fences::set(cx, volume, Some(fence), None) {
                 // The volume has no fence here, so there is no room to be had from it.
                 Err(Refusal::Full) => {}
                 outcome => drop(outcome?),
@@ -472,7 +472,7 @@ fn change_for(operation: Operation, version: Version) -> Change {
             let blocks = BlockSet::ALL.iter().map(|index| (index, Block::ABSENT)).collect();
             Change::Restore { object, blocks }
         }
-        Operation::Nothing | Operation::Fence { .. } => notes::nothing(),
+        Operation::Nothing | Operation::Fence { .. } => metadata::nothing(),
     }
 }
 

@@ -18,7 +18,7 @@ use holdfast_wire::peer::{Body, Order, Pulled, Query, ReplicaInfo, SourceKind};
 
 pub use self::damage::Damage;
 use self::following::{Broken, Following, History};
-use super::notes::{self, HardState};
+use super::metadata::{self, HardState};
 use super::votes;
 use crate::context::{Asker, Context, Found, Purpose, Rare};
 
@@ -261,7 +261,7 @@ impl Member {
             promised: self.promised,
             activated: hard_state.activated,
             head: store.head(group),
-            lineage: notes::lineage(store, group),
+            lineage: metadata::lineage(store, group),
             settled: if is_void { Version::ZERO } else { hard_state.settled },
             pruned_through: hard_state.pruned_through,
             outdated: hard_state.outdated,

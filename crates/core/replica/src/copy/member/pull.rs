@@ -17,7 +17,7 @@ use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::damage::Damage;
 use crate::context::{Context, Purpose, Rare, Slot};
-use crate::copy::{fence_notes, other_counted};
+use crate::copy::{other_counted, saved_fences};
 
 /// An object with no more data than this costs a drive less than the barrier after it.
 const LIGHT_BLOCKS: usize = 4;
@@ -329,7 +329,7 @@ impl Pull {
         cx: &mut Context,
         blocks: Vec<(u16, Block)>,
     ) -> Result<Option<Ticket>, Refusal> {
-        if blocks.is_empty() || fence_notes::is_deleted(cx, self.object.volume) {
+        if blocks.is_empty() || saved_fences::is_deleted(cx, self.object.volume) {
             return Ok(None);
         }
         let has_data = |block: &Block| matches!(block.content, Content::Data { .. });

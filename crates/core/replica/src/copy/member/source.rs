@@ -9,7 +9,7 @@ use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::damage::Damage;
 use crate::context::{Asker, Context, Found, Purpose, lost_among};
-use crate::copy::fence_notes;
+use crate::copy::saved_fences;
 
 const PAGE_FENCES: usize = 2048;
 
@@ -18,7 +18,7 @@ pub fn answer(cx: &mut Context, asker: Asker, query: Query) {
     match query {
         Query::Fences { after } => {
             let fences: Vec<_> =
-                fence_notes::after(&cx.local.store, group, after).take(PAGE_FENCES).collect();
+                saved_fences::after(&cx.local.store, group, after).take(PAGE_FENCES).collect();
             send(cx, asker, Pulled::Fences { more: fences.len() == PAGE_FENCES, fences });
         }
         Query::Objects { after, newer_than } => {

@@ -16,8 +16,8 @@ use holdfast_wire::peer::{Fence, Follow, Pulled, Query, Room};
 use super::damage::Damage;
 use super::pull::{Asking, Goal, Position, Pull};
 use crate::context::{Context, Purpose, Rare, Slot, before_volume};
-use crate::copy::fence_notes;
-use crate::copy::notes::HardState;
+use crate::copy::metadata::HardState;
+use crate::copy::saved_fences;
 
 /// Objects compared at once while guests wait.
 const URGENT_PULLS: usize = 16;
@@ -269,10 +269,10 @@ impl Sync {
 fn adopt_gaps(cx: &mut Context, theirs: &[(VolumeId, Fence)]) -> Result<(), Refusal> {
     for &(volume, fence) in theirs {
         let Some(gap) = fence.holder.gap() else { continue };
-        let known = fence_notes::get(cx, volume).and_then(|own| own.holder.gap());
+        let known = saved_fences::get(cx, volume).and_then(|own| own.holder.gap());
         if known.is_none_or(|known| known.join(gap) != Some(known)) && !planted("gaps-not-pulled") {
             cx.count(Rare::GapPulled);
-            fence_notes::set(cx, volume, Some(fence), None)?;
+            saved_fences::set(cx, volume, Some(fence), None)?;
         }
     }
     Ok(())
@@ -285,7 +285,7 @@ fn adopt_newer_fences(
 ) -> Result<(), Refusal> {
     adopt_gaps(cx, theirs)?;
     for &(volume, fence) in theirs.iter().filter(|(_, fence)| fence.version > floor) {
-        fence_notes::set(cx, volume, Some(fence), None)?;
+        saved_fences::set(cx, volume, Some(fence), None)?;
     }
     Ok(())
 }
@@ -304,7 +304,7 @@ fn adopt_fences(
     adopt_gaps(cx, theirs)?;
     let is_alive = |&(_, fence): &(VolumeId, Fence)| !fence.holder.is_nobody();
     let theirs: BTreeMap<_, _> = theirs.iter().copied().filter(is_alive).collect();
-    let own: BTreeMap<_, _> = fence_notes::after(&cx.local.store, cx.group(), after)
+    let own: BTreeMap<_, _> = saved_fences::after(&cx.local.store, cx.group(), after)
         .take_while(|&(volume, _)| through.is_none_or(|last| volume <= last))
         .filter(is_alive)
         .collect();
@@ -315,9 +315,9 @@ fn adopt_fences(
             own.version.epoch == position.epoch && Some(own.version) > theirs.map(|it| it.version)
         });
         let is_coming = theirs.is_some_and(|theirs| !position.has_passed(theirs.version));
-        if own != theirs && !is_live && !is_coming && !fence_notes::is_deleted(cx, volume) {
+        if own != theirs && !is_live && !is_coming && !saved_fences::is_deleted(cx, volume) {
             cx.count(Rare::FencePulled);
-            fence_notes::set(cx, volume, theirs, None)?;
+            saved_fences::set(cx, volume, theirs, None)?;
         }
     }
     Ok(())

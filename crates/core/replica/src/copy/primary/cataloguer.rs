@@ -13,8 +13,8 @@ use holdfast_wire::peer::{Operation, Room};
 use super::sequencer::{Origin, Sequencer};
 use crate::catalog::{self, Packing};
 use crate::context::{Context, Purpose, lost_among};
-use crate::copy::fence_notes;
 use crate::copy::member::Damage;
+use crate::copy::saved_fences;
 
 const MOST_WAITING_BYTES: usize = 4 << 20;
 /// A catalog of fewer blocks than this takes new subjects even on a full drive.
@@ -127,7 +127,7 @@ impl Cataloguer {
         let blocks = self.packing.block_count();
         self.sweep_after = self.sweep_after.saturating_sub(self.waiting.len());
         if self.sweep_after == 0 {
-            self.packing.forget_deleted(|volume| fence_notes::is_deleted(cx, volume));
+            self.packing.forget_deleted(|volume| saved_fences::is_deleted(cx, volume));
             self.sweep_after = blocks;
         }
         // A full drive's reserve may be used to change or delete a volume, but not to add more.

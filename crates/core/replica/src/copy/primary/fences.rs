@@ -12,7 +12,7 @@ use holdfast_wire::peer::{Fence, FenceRoom, Gap, Holder, Operation};
 
 use super::sequencer::{Origin, Sequencer};
 use crate::context::Context;
-use crate::copy::fence_notes;
+use crate::copy::saved_fences;
 
 #[derive(Default)]
 pub struct Fences {
@@ -30,14 +30,14 @@ impl Fences {
         if planted("lone-survivor-trusts-its-tail") {
             return Self::default();
         }
-        let stored = fence_notes::after(&cx.local.store, cx.group(), None);
+        let stored = saved_fences::after(&cx.local.store, cx.group(), None);
         Self { live: stored.filter(|(_, it)| it.version > settled).collect(), ..Self::default() }
     }
 
     pub fn get(&self, cx: &Context, volume: VolumeId) -> Fence {
         let covers = |it: &&Fence| it.holder.gap().is_some_and(|gap| gap.contains(volume));
         let numbered = self.live.get(&volume).or_else(|| self.deleted.values().find(covers));
-        numbered.copied().or_else(|| fence_notes::get(cx, volume)).unwrap_or_default()
+        numbered.copied().or_else(|| saved_fences::get(cx, volume)).unwrap_or_default()
     }
 
     pub fn is_durable(&self, sequencer: &Sequencer, volume: VolumeId) -> bool {
@@ -93,7 +93,7 @@ impl Fences {
         if !gap.contains(volume) {
             return Gap::of(volume);
         }
-        let stored = fence_notes::within(&cx.local.store, cx.group(), gap);
+        let stored = saved_fences::within(&cx.local.store, cx.group(), gap);
         let stored = stored.filter(|(_, it)| !it.holder.is_nobody()).map(|(id, _)| id);
         let numbered = self.live.range(gap.first..=gap.last).map(|(&id, _)| id);
         for other in stored.chain(numbered).filter(|id| !self.deleted.contains_key(id)) {

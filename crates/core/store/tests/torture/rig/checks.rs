@@ -97,9 +97,9 @@ impl Rig {
             let store = self.store.as_ref().unwrap();
             let head = Some(store.head(group)).filter(|head| *head != Version::ZERO);
             self.surveyed.heads.extend(head.map(|head| (group, head)));
-            for (name, value) in store.notes(group) {
-                assert_eq!(store.note(group, name), Some(value));
-                self.surveyed.notes.insert((group, name), value.clone());
+            for (name, value) in store.metadata(group) {
+                assert_eq!(store.metadata_value(group, name), Some(value));
+                self.surveyed.metadata.insert((group, name), value.clone());
             }
             listed.extend(self.list_all(group).into_iter().map(|key| (group, key)));
         }

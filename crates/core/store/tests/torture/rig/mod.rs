@@ -262,8 +262,8 @@ impl Rig {
                 let data = blocks.iter().filter(|(_, b)| matches!(b.content, Content::Data { .. }));
                 data.count() as u64 > room || room == 0
             }
-            Change::Note { name, value } => {
-                value.is_some() && !state.notes.contains_key(&(entry.group, *name))
+            Change::Metadata { name, value } => {
+                value.is_some() && !state.metadata.contains_key(&(entry.group, *name))
             }
             Change::Delete { .. } | Change::DropGroup => false,
         }

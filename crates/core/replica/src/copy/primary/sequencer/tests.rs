@@ -210,7 +210,7 @@ fn an_object_may_be_held_from_when_its_write_is_numbered_until_the_store_says_ot
         [2, 0].map(|from| top_layer(&mut rig, from)),
         [Peek::Layer(LayerId(1)), Peek::Nothing]
     );
-    let nothing = holdfast_store::Change::Note { name: 0, value: None };
+    let nothing = holdfast_store::Change::Metadata { name: 0, value: None };
     rig.it.cx().submit(nothing, Some(EPOCH.at(1))).unwrap();
     assert_eq!(top_layer(&mut rig, 2), Peek::Nothing);
 }

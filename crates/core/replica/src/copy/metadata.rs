@@ -1,6 +1,6 @@
 //! What a copy keeps in its store beside the data. docs/protocol.md lists it.
 //!
-//! Invariant: notes share the journal's order with the data, so a note that survives a crash is
+//! Invariant: metadata shares the journal's order with the data, so a value that survives a crash is
 //! true of the data that survives with it.
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use holdfast_wire::peer::Lineage;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The group under which a drive keeps the notes that belong to none of its copies.
+/// The group under which a drive keeps the metadata that belongs to none of its copies.
 pub const OF_THE_DRIVE: GroupId = GroupId(u32::MAX - 1);
 
 const HARD_STATE: u64 = 0;
@@ -22,7 +22,7 @@ pub const ROUTE: u64 = 1 << 48;
 /// Plus a volume's id.
 pub const FENCE: u64 = 1 << 62;
 
-/// The first byte of every note.
+/// The first byte of every value.
 const FORMAT: u8 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,19 +62,19 @@ pub fn set_lineage(lineage: &Lineage) -> Change {
 
 /// A change that only carries a new head.
 pub fn nothing() -> Change {
-    Change::Note { name: NOTHING, value: None }
+    Change::Metadata { name: NOTHING, value: None }
 }
 
 pub fn load<T: DeserializeOwned>(store: &Store, group: GroupId, name: u64) -> Option<T> {
-    decode(store.note(group, name)?)
+    decode(store.metadata_value(group, name)?)
 }
 
 pub fn set(name: u64, value: &impl Serialize) -> Change {
-    Change::Note { name, value: Some(encode(value)) }
+    Change::Metadata { name, value: Some(encode(value)) }
 }
 
 pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT]).expect("notes are plain values").into()
+    postcard::to_extend(value, vec![FORMAT]).expect("metadata is made of plain values").into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {

@@ -1,7 +1,7 @@
 //! The route that a copy last acted on, from which a lost map gets the group's record back.
 //!
 //! Invariant: it is journaled before anything that the copy does in that config, so a copy that has
-//! activated an epoch can say who its members were. A route takes several notes, and the last one's
+//! activated an epoch can say who its members were. A route takes several rows, and the last one's
 //! are removed only behind all of the next one's, so a cut leaves at least one route whole.
 
 use std::collections::BTreeMap;
@@ -10,24 +10,25 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use holdfast_block::GroupId;
 use holdfast_map::Route;
-use holdfast_store::{Change, Entry, MAX_NOTE_BYTES, Refusal, Store};
+use holdfast_store::{Change, Entry, MAX_METADATA_BYTES, Refusal, Store};
 
-use super::notes::{self, ROUTE};
+use super::metadata::{self, ROUTE};
 
 const PARTS_PER_CONFIG: u64 = 1 << 8;
 const NAMES: RangeInclusive<u64> = ROUTE..=ROUTE + (PARTS_PER_CONFIG << 32);
 
 pub fn load(store: &Store, group: GroupId) -> Option<Route> {
     let mut by_config = BTreeMap::<u64, Vec<u8>>::new();
-    for (name, bytes) in store.notes_among(group, NAMES) {
+    for (name, bytes) in store.metadata_among(group, NAMES) {
         by_config.entry(name / PARTS_PER_CONFIG).or_default().extend_from_slice(bytes);
     }
-    by_config.values().rev().find_map(|bytes| notes::decode(bytes))
+    by_config.values().rev().find_map(|bytes| metadata::decode(bytes))
 }
 
-/// How many notes the copy's route needs.
+/// How many rows of metadata the copy's route needs.
 pub fn count(store: &Store, group: GroupId) -> usize {
-    load(store, group).map_or(0, |route| notes::encode(&route).len().div_ceil(MAX_NOTE_BYTES))
+    load(store, group)
+        .map_or(0, |route| metadata::encode(&route).len().div_ceil(MAX_METADATA_BYTES))
 }
 
 /// A standby keeps none unless it is a witness, because the group does not depend on it.
@@ -38,14 +39,16 @@ pub fn save(store: &mut Store, route: &Route) -> Result<(), Refusal> {
         return Ok(());
     }
     let is_kept = record.member(me).is_some() || record.awaits(me);
-    let bytes = if is_kept { notes::encode(route) } else { Bytes::new() };
+    let bytes = if is_kept { metadata::encode(route) } else { Bytes::new() };
     let first = ROUTE + u64::from(config) * PARTS_PER_CONFIG;
-    let parts = bytes.chunks(MAX_NOTE_BYTES).map(Bytes::copy_from_slice);
+    let parts = bytes.chunks(MAX_METADATA_BYTES).map(Bytes::copy_from_slice);
     let mut changes: Vec<_> = (first..).zip(parts.map(Some)).collect();
     let written = first..first + changes.len() as u64;
-    let old = store.notes_among(group, NAMES).filter(|(name, _)| !written.contains(name));
+    let old = store.metadata_among(group, NAMES).filter(|(name, _)| !written.contains(name));
     changes.extend(old.map(|(name, _)| (name, None)));
     changes.into_iter().try_for_each(|(name, value)| {
-        store.submit(Entry { group, change: Change::Note { name, value }, head: None }).map(drop)
+        store
+            .submit(Entry { group, change: Change::Metadata { name, value }, head: None })
+            .map(drop)
     })
 }

@@ -1,16 +1,16 @@
 //! The fences that a copy keeps: one for each live volume, and one for each gap between them.
 //!
-//! Invariant: a volume in a gap is deleted for good. The gap's note is written before anything in
-//! it is removed, and once that is done, which a start completes, it is the only note in the gap.
-//! So the notes next to a volume's id tell whether it is deleted, and deletes add up to no more
-//! notes than there are live volumes, plus one.
+//! Invariant: a volume in a gap is deleted for good. The gap's row is written before anything in
+//! it is removed, and once that is done, which a start completes, it is the only row in the gap.
+//! So the rows next to a volume's id tell whether it is deleted, and deletes add up to no more
+//! rows than there are live volumes, plus one.
 
 use holdfast_block::{GroupId, Version, VolumeId};
 use holdfast_plant::planted;
 use holdfast_store::{Change, Entry, Refusal, Store, Ticket};
 use holdfast_wire::peer::{Fence, FenceRoom, Gap, Holder};
 
-use super::notes::{self, FENCE};
+use super::metadata::{self, FENCE};
 use crate::context::{Context, Rare};
 
 const EVERY_ID: Gap = Gap { first: VolumeId(0), last: VolumeId::MAX };
@@ -18,7 +18,7 @@ const EVERY_ID: Gap = Gap { first: VolumeId(0), last: VolumeId::MAX };
 /// The volume's own, or that of the gap that it lies in.
 pub fn get(cx: &Context, volume: VolumeId) -> Option<Fence> {
     let (store, group) = (&cx.local.store, cx.group());
-    notes::load(store, group, name(volume))
+    metadata::load(store, group, name(volume))
         .or_else(|| gap_around(store, group, volume).map(|(_, fence)| fence))
 }
 
@@ -45,8 +45,8 @@ pub fn within(
     group: GroupId,
     ids: Gap,
 ) -> impl DoubleEndedIterator<Item = (VolumeId, Fence)> {
-    let found = store.notes_among(group, name(ids.first)..=name(ids.last));
-    found.filter_map(|(name, bytes)| Some((VolumeId(name - FENCE), notes::decode(bytes)?)))
+    let found = store.metadata_among(group, name(ids.first)..=name(ids.last));
+    found.filter_map(|(name, bytes)| Some((VolumeId(name - FENCE), metadata::decode(bytes)?)))
 }
 
 /// Sets or removes a fence. One that deletes volumes also drops their data.
@@ -59,26 +59,26 @@ pub fn set(
     match fence.and_then(|fence| fence.holder.gap()) {
         Some(gap) if gap.contains(volume) => add_gap(cx, gap, head),
         Some(_) => Err(Refusal::Invalid),
-        None if is_deleted(cx, volume) => cx.submit(notes::nothing(), head),
+        None if is_deleted(cx, volume) => cx.submit(metadata::nothing(), head),
         None => match fence {
             Some(fence) => put(cx, volume, fence, head),
-            None => cx.submit(Change::Note { name: name(volume), value: None }, head),
+            None => cx.submit(Change::Metadata { name: name(volume), value: None }, head),
         },
     }
 }
 
-/// A copy that writes do not wait for holds up nobody, so it leaves the last notes to the others.
+/// A copy that writes do not wait for holds up nobody, so it leaves the last rows to the others.
 fn put(
     cx: &mut Context,
     volume: VolumeId,
     fence: Fence,
     head: Option<Version>,
 ) -> Result<Ticket, Refusal> {
-    let is_new = cx.local.store.note(cx.group(), name(volume)).is_none();
+    let is_new = cx.local.store.metadata_value(cx.group(), name(volume)).is_none();
     if is_new && !cx.route.record.awaits(cx.me()) && cx.local.room_for_fences() == FenceRoom::Full {
         return Err(Refusal::Full);
     }
-    cx.submit(notes::set(name(volume), &fence), head)
+    cx.submit(metadata::set(name(volume), &fence), head)
 }
 
 fn add_gap(cx: &mut Context, gap: Gap, head: Option<Version>) -> Result<Ticket, Refusal> {
@@ -119,7 +119,7 @@ fn remains(store: &Store, group: GroupId, kept_under: VolumeId, gap: Gap) -> Vec
         .take_while(|&volume| gap.contains(volume) && !planted("delete-keeps-data"))
         .map(|volume| Change::Delete { volume });
     let others = within(store, group, gap).filter(|&(volume, _)| volume != kept_under);
-    deletes.chain(others.map(|(it, _)| Change::Note { name: name(it), value: None })).collect()
+    deletes.chain(others.map(|(it, _)| Change::Metadata { name: name(it), value: None })).collect()
 }
 
 fn gap_around(store: &Store, group: GroupId, volume: VolumeId) -> Option<(VolumeId, Fence)> {

@@ -2,6 +2,9 @@
 
 One file for each key decision: the problem, what was tried, what was chosen, and what we got wrong.
 
+Older entries run experiments as `holdfast simulate`, `holdfast campaign` and so on, which is right for the commits that they name.
+Those commands are now in `holdfast-lab`.
+
 ## The job
 
 - [The main job, and how it is measured](main-job.md)

@@ -5,7 +5,7 @@
 
 mod commands;
 mod config;
-mod listing;
+pub mod listing;
 pub mod units;
 
 use std::ffi::OsString;
@@ -34,7 +34,7 @@ pub struct Cli {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum LogFormat {
+pub enum LogFormat {
     Text,
     /// One object on each line.
     Json,
@@ -63,7 +63,8 @@ fn run() -> anyhow::Result<()> {
     cli.command.run(cli.cluster.as_deref())
 }
 
-fn start_logging(format: LogFormat) {
+/// Sends logs to stderr.
+pub fn start_logging(format: LogFormat) {
     let filter = EnvFilter::try_from_env("HOLDFAST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     match format {

@@ -1,4 +1,4 @@
-//! A share of the seeds. `holdfast simulate` runs as many more as there is time for.
+//! A share of the seeds. `holdfast-lab simulate` runs as many more as there is time for.
 
 use std::hash::{DefaultHasher, Hasher};
 use std::ops::Range;
@@ -11,7 +11,7 @@ fn run(profile: Option<Profile>, seeds: Range<u64>) -> Tally {
     if let Some(outcome) = summary.failed.first() {
         let failure = outcome.failure.as_ref().expect("it failed");
         let replay =
-            format!("holdfast simulate --profile {} --seed {}", outcome.profile, outcome.seed);
+            format!("holdfast-lab simulate --profile {} --seed {}", outcome.profile, outcome.seed);
         panic!("{}\n{}\nReplay it with `{replay} --trace`.", failure.kind, failure.details);
     }
     assert_eq!(summary.excuses.over_their_caps(), [""; 0], "an excuse may be hiding a bug");

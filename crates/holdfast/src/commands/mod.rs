@@ -2,29 +2,20 @@
 
 mod about;
 mod bench;
-mod campaign;
 mod credential;
-mod disaster;
 mod drive;
-mod figures;
-mod fleet;
 mod gateway;
-mod guests;
 mod hypervisor;
 mod init;
-mod large_map;
 mod libvirt_hook;
 mod local;
 mod loss;
 mod manager;
 mod map;
-mod migrations;
 mod places;
 mod pull_test;
 mod repair;
 mod server;
-mod simulate;
-mod simulate_fleet;
 mod snapshot;
 mod status;
 mod top;
@@ -104,24 +95,6 @@ pub enum Command {
     Bench(bench::Args),
     /// Load NBD disks, record every answer, and judge the record against the five promises.
     Verify(verify::Verify),
-    /// Break a throwaway cluster in ways drawn from a seed, under verified load.
-    Campaign(campaign::Campaign),
-    /// Cut a throwaway cluster's power in a flush storm, in compaction or in a rebuild.
-    Disaster(disaster::Disaster),
-    /// Cut a throwaway cluster's power under PostgreSQL in a real virtual machine.
-    Guests(guests::Guests),
-    /// Migrate a real virtual machine back and forth on a throwaway cluster, while things fail.
-    Migrations(migrations::Migrations),
-    /// Time how long guests wait when a drive, server or rack of a throwaway cluster fails.
-    Stall(campaign::Stall),
-    /// Run 300 servers and 40,000 volumes on this machine, and time the managers and etcd.
-    Fleet(fleet::Fleet),
-    /// Give a small cluster 40,000 volumes of 100 snapshots, cut its power, and time the managers.
-    LargeMap(large_map::LargeMap),
-    /// Run whole clusters through faults in virtual time, each from one seed.
-    Simulate(simulate::Simulate),
-    /// Count what idling and power cuts cost a fleet of hundreds of servers, in virtual time.
-    SimulateFleet(simulate_fleet::SimulateFleet),
     /// Print the versions of the formats. Releases that agree on them can run side by side.
     Formats,
     /// Print the HTTP API's OpenAPI document.
@@ -165,16 +138,7 @@ impl Command {
             Self::Drive(drive) => drive.run(cluster),
             Self::Bench(args) => bench::run(args, cluster),
             Self::Verify(verify) => verify.run(),
-            Self::Campaign(campaign) => campaign.run(),
-            Self::Disaster(disaster) => disaster.run(),
-            Self::Guests(guests) => guests.run(),
-            Self::Migrations(migrations) => migrations.run(),
             Self::LibvirtHook(hook) => hook.run(cluster),
-            Self::Stall(stall) => stall.run(),
-            Self::Fleet(fleet) => fleet.run(),
-            Self::LargeMap(benchmark) => benchmark.run(),
-            Self::Simulate(simulate) => simulate.run(),
-            Self::SimulateFleet(simulate) => simulate.run(),
         }
     }
 }

@@ -6,11 +6,9 @@
 mod accepted_loss;
 mod api;
 mod bad_input;
-mod campaign;
 mod clones;
 mod control_plane;
 mod corruption;
-mod disasters;
 mod failover;
 mod flushes;
 mod gateway;

@@ -99,7 +99,7 @@ fn servers_in_maintenance_hand_over_and_are_not_rebuilt() -> Result<()> {
     load.conclude(cluster).map(drop)
 }
 
-/// `holdfast fleet` is a measurement. This only shows that it works.
+/// `holdfast-lab fleet` is a measurement. This only shows that it works.
 #[test]
 fn a_small_fleet_keeps_its_samples() -> Result<()> {
     let (spec, servers_patience) = (spec_with("--gateways=2"), Duration::ZERO);

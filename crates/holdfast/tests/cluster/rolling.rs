@@ -1,4 +1,4 @@
-//! Planned restarts. `holdfast stall --failure rolling-restart` times them.
+//! Planned restarts. `holdfast-lab stall --failure rolling-restart` times them.
 
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,4 +1,4 @@
-//! `holdfast fleet`. Invariant: it prints every figure before it fails for any of them.
+//! `holdfast-lab fleet`. Invariant: it prints every figure before it fails for any of them.
 
 use std::path::PathBuf;
 
@@ -7,8 +7,8 @@ use clap::value_parser;
 use holdfast_campaign::Spec;
 use holdfast_campaign::fleet::{self, Plan, Report};
 
-use super::figures::{self, Figure};
-use crate::units::parse_size;
+use crate::figures::{self, Figure};
+use holdfast::units::parse_size;
 
 #[derive(clap::Args)]
 pub struct Fleet {
@@ -64,7 +64,7 @@ impl Fleet {
             drives_per_server: self.drives_per_server,
             drive_bytes: self.drive_size,
             options: options.map(String::from).collect(),
-            ..Spec::new(std::env::current_exe()?)
+            ..Spec::new(crate::product()?)
         };
         let report = fleet::run(&Plan {
             spec,

@@ -1,4 +1,4 @@
-//! `holdfast large-map`. Invariant: it prints every figure before it fails for any of them.
+//! `holdfast-lab large-map`. Invariant: it prints every figure before it fails for any of them.
 
 use std::path::PathBuf;
 
@@ -7,7 +7,7 @@ use clap::value_parser;
 use holdfast_campaign::Spec;
 use holdfast_campaign::large_map::{self, Plan, Report};
 
-use super::figures::{self, Figure};
+use crate::figures::{self, Figure};
 
 #[derive(clap::Args)]
 pub struct LargeMap {
@@ -41,7 +41,7 @@ impl LargeMap {
                 parent: self.dir,
                 drives_per_server: 4,
                 drive_bytes: 1 << 30,
-                ..Spec::new(std::env::current_exe()?)
+                ..Spec::new(crate::product()?)
             },
             volumes: self.volumes as usize,
             snapshots: self.snapshots.into(),

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use crate::listing::{print_json, print_table};
+use holdfast::listing::{print_json, print_table};
 
 /// A name, a value, and the most that it may be.
 pub type Figure = (&'static str, f64, Option<f64>);

@@ -4,12 +4,12 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 
-use crate::support::is_root;
+use rustix::process::geteuid;
 
 fn campaign(arguments: &str) -> Result<()> {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_holdfast"));
+    let mut command = Command::new(env!("CARGO_BIN_EXE_holdfast-lab"));
     command.args(["campaign", "--duration", "1h", "--volumes", "3", "--rate", "1000"]);
-    command.args(arguments.split(' ')).args((!is_root()).then_some("--no-partitions"));
+    command.args(arguments.split(' ')).args((!geteuid().is_root()).then_some("--no-partitions"));
     ensure!(command.status()?.success(), "{command:?} failed");
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! `holdfast simulate`.
+//! `holdfast-lab simulate`.
 //!
 //! Invariant: it succeeds only if no seed failed, and for each one that did it prints the command
 //! that replays it.
@@ -125,7 +125,7 @@ impl Simulate {
             outcomes.sort_by_key(|outcome| outcome.tally.virtual_time);
             let seeds: Vec<_> = outcomes.iter().take(12).map(|outcome| outcome.seed).collect();
             writeln!(out, "\nFAILED in {} seeds, such as {seeds:?}: {kind}", outcomes.len())?;
-            writeln!(out, "  holdfast simulate{profile} --seed {} --trace", seeds[0])?;
+            writeln!(out, "  holdfast-lab simulate{profile} --seed {} --trace", seeds[0])?;
             for line in outcomes[0].failure.iter().flat_map(|failure| failure.details.lines()) {
                 writeln!(out, "  {line}")?;
             }

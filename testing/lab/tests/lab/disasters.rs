@@ -5,7 +5,7 @@ use std::process::Command;
 use anyhow::{Result, ensure};
 
 fn disaster(arguments: &str) -> Result<()> {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_holdfast"));
+    let mut command = Command::new(env!("CARGO_BIN_EXE_holdfast-lab"));
     command.arg("disaster").args(arguments.split(' '));
     ensure!(command.status()?.success(), "{command:?} failed");
     Ok(())

@@ -1,4 +1,4 @@
-//! `holdfast migrations`.
+//! `holdfast-lab migrations`.
 //!
 //! Invariant: it makes a throwaway cluster of its own, and never touches the one that is named.
 
@@ -9,7 +9,7 @@ use holdfast_campaign::Spec;
 use holdfast_campaign::guests::migrations::{self, Migration, Plan, Trouble};
 use holdfast_campaign::guests::{Frontend, Image};
 
-use crate::listing::print_json;
+use holdfast::listing::print_json;
 
 #[derive(Args)]
 pub struct Migrations {
@@ -59,7 +59,7 @@ enum Kind {
 
 impl Migrations {
     pub fn run(self) -> anyhow::Result<()> {
-        let program = std::env::current_exe()?;
+        let program = crate::product()?;
         let troubles = self.troubles.iter().map(|kind| match kind {
             Kind::None => Trouble::None,
             Kind::Server => Trouble::Server,

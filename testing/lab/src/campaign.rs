@@ -1,4 +1,4 @@
-//! `holdfast campaign` and `holdfast stall`.
+//! `holdfast-lab campaign` and `holdfast-lab stall`.
 //!
 //! Invariant: each makes a throwaway cluster of its own, and never touches the one that is named.
 
@@ -12,7 +12,7 @@ use holdfast_campaign::stall::{self, Failure};
 use holdfast_campaign::{Drives, Spec, campaign};
 use holdfast_verify::Workload;
 
-use crate::units::parse_size;
+use holdfast::units::parse_size;
 
 #[derive(Args)]
 pub struct Campaign {
@@ -112,7 +112,7 @@ impl Shape {
     fn spec(self, drives: Drives, namespaces: bool) -> anyhow::Result<Spec> {
         let Self { dir, racks, servers_per_rack, drives_per_server, drive_size, options } = self;
         Ok(Spec {
-            program: std::env::current_exe()?,
+            program: crate::product()?,
             parent: dir.unwrap_or_else(std::env::temp_dir),
             racks,
             servers_per_rack,

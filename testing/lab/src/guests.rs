@@ -1,4 +1,4 @@
-//! `holdfast guests`.
+//! `holdfast-lab guests`.
 //!
 //! Invariant: it makes a throwaway cluster of its own, and never touches the one that is named.
 
@@ -8,7 +8,7 @@ use clap::{Args, ValueEnum, value_parser};
 use holdfast_campaign::Spec;
 use holdfast_campaign::guests::{self, Cut, Frontend, Image, Plan};
 
-use crate::listing::print_json;
+use holdfast::listing::print_json;
 
 #[derive(Args)]
 pub struct Guests {
@@ -46,7 +46,7 @@ enum Kind {
 
 impl Guests {
     pub fn run(self) -> anyhow::Result<()> {
-        let program = std::env::current_exe()?;
+        let program = crate::product()?;
         let kinds = self.kinds.iter().map(|kind| match kind {
             Kind::Server => Cut::Server,
             Kind::Gateway => Cut::Gateway,

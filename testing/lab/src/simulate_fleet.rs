@@ -1,4 +1,4 @@
-//! `holdfast simulate-fleet`. Invariant: it succeeds only if every promise and budget was kept.
+//! `holdfast-lab simulate-fleet`. Invariant: it succeeds only if every promise and budget was kept.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! `holdfast disaster`.
+//! `holdfast-lab disaster`.
 //!
 //! Invariant: it makes a throwaway cluster of its own, and never touches the one that is named.
 
@@ -8,8 +8,8 @@ use clap::{Args, Subcommand, value_parser};
 use holdfast_campaign::Spec;
 use holdfast_campaign::disaster::{self, Ballast, Plan};
 
-use crate::listing::print_json;
-use crate::units::parse_size;
+use holdfast::listing::print_json;
+use holdfast::units::parse_size;
 
 const OBJECT_BYTES: u64 = 1 << 20;
 
@@ -57,7 +57,7 @@ enum Kind {
 impl Disaster {
     pub fn run(self) -> anyhow::Result<()> {
         let parent = self.dir.unwrap_or_else(std::env::temp_dir);
-        let spec = Spec { parent, drive_bytes: 512 << 20, ..Spec::new(std::env::current_exe()?) };
+        let spec = Spec { parent, drive_bytes: 512 << 20, ..Spec::new(crate::product()?) };
         let plan = |spec| Plan { spec, seed: self.seed, rounds: self.rounds };
         let report = match self.kind {
             Kind::FlushStorm => disaster::flush_storm(&plan(spec)),

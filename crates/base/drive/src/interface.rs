@@ -24,15 +24,20 @@ pub enum Operation {
     Write { block: u64, buffer: Buffer, fua: bool },
     /// Makes durable the writes that completed before this was submitted.
     Barrier,
+    /// Tells the drive that these blocks are not needed. From its submission until a block is
+    /// written again, the block may read as anything, and a power cut may change what. Must not
+    /// overlap any other request in flight.
+    Discard { block: u64, blocks: u64 },
 }
 
 impl Operation {
-    /// The blocks read or written; none for a barrier.
+    /// The blocks read, written or discarded; none for a barrier.
     pub fn range(&self) -> Range<u64> {
         match self {
             Self::Read { block, buffer } | Self::Write { block, buffer, .. } => {
                 *block..block.saturating_add(buffer.blocks() as u64)
             }
+            Self::Discard { block, blocks } => *block..block.saturating_add(*blocks),
             Self::Barrier => 0..0,
         }
     }
@@ -48,7 +53,7 @@ impl Request {
     pub(crate) fn complete(self, result: Result<(), DriveError>) -> Completion {
         let buffer = match self.operation {
             Operation::Read { buffer, .. } | Operation::Write { buffer, .. } => buffer,
-            Operation::Barrier => Buffer::default(),
+            Operation::Barrier | Operation::Discard { .. } => Buffer::default(),
         };
         Completion { tag: self.tag, buffer, result }
     }
@@ -57,7 +62,7 @@ impl Request {
 #[derive(Debug)]
 pub struct Completion {
     pub tag: u64,
-    /// The request's buffer; empty for a barrier.
+    /// The request's buffer; empty for a barrier or a discard.
     pub buffer: Buffer,
     pub result: Result<(), DriveError>,
 }
@@ -70,6 +75,8 @@ pub enum DriveError {
     Short { done: usize, wanted: usize },
     #[error("the request reaches past the end of the drive")]
     OutOfRange,
+    #[error("the drive does not take discards")]
+    CannotDiscard,
 }
 
 impl DriveError {

@@ -1,4 +1,4 @@
-//! What a drive is: read, write, barrier.
+//! What a drive is: read, write, barrier, discard.
 //!
 //! Invariant: a completed write is not a durable one. Only a barrier makes writes durable, and
 //! only those that completed before it was submitted.

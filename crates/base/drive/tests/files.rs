@@ -380,3 +380,31 @@ fn a_partition_that_straddles_physical_sectors_or_a_disk_that_is_in_use_is_refus
     drop(partition);
     open(disk.path(), Kind::File).unwrap();
 }
+
+#[test]
+fn a_file_refuses_discards_and_keeps_its_blocks() {
+    each_engine(|_, drive| {
+        let now = &mut Time(0);
+        execute(drive, now, write(0, 7, false)).unwrap();
+        let outcome = execute(drive, now, Operation::Discard { block: 0, blocks: 64 });
+        assert_eq!(outcome.unwrap_err(), DriveError::CannotDiscard);
+        assert_eq!(execute(drive, now, read(0, 1)).unwrap()[..], [7; BLOCK_BYTES]);
+    });
+}
+
+/// A loop device punches a hole in its file, which then reads as zeros.
+#[test]
+fn a_device_discards_exactly_the_blocks_named() {
+    let (_directory, path) = drive_file(Kind::File);
+    let Some(disk) = LoopDevice::attach(&path) else { return };
+    for kind in [Kind::File, Kind::Threads] {
+        let (drive, now) = (&mut *open(disk.path(), kind).unwrap(), &mut Time(0));
+        let buffer = Buffer::copy_of(&[7; 8 * BLOCK_BYTES]);
+        execute(drive, now, Operation::Write { block: 0, buffer, fua: true }).unwrap();
+        execute(drive, now, Operation::Discard { block: 2, blocks: 3 }).unwrap();
+        let expected = [7, 7, 0, 0, 0, 7, 7, 7].map(|byte| [byte; BLOCK_BYTES]);
+        assert!(execute(drive, now, read(0, 8)).unwrap()[..] == *expected.as_flattened());
+        let beyond = Operation::Discard { block: BLOCKS - 1, blocks: 2 };
+        assert_eq!(execute(drive, now, beyond).unwrap_err(), DriveError::OutOfRange);
+    }
+}

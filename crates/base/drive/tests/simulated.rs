@@ -253,3 +253,54 @@ fn a_huge_drive_is_sparse_and_rolls_back() {
     rig.drive.restore(snapshot);
     assert_eq!(rig.run(read(blocks - 1)).unwrap()[0], 1);
 }
+
+#[test]
+fn a_discard_leaves_old_data_zeros_or_ones_and_a_cut_may_undo_it() {
+    let (mut seen, mut was_undone) = (BTreeSet::new(), false);
+    for seed in 0..200 {
+        let mut rig = Rig::new(seed, Sector::Bytes4096);
+        rig.run_all([0, 1, 2].map(|block| write(block, 7, true)));
+        rig.run_all([Operation::Discard { block: 1, blocks: 1 }]);
+        let [_, discarded, _] = first_bytes(rig.drive.image());
+        seen.insert(discarded);
+        rig.drive.power_cut();
+        let [before, after_the_cut, after] = first_bytes(rig.drive.image());
+        assert_eq!([before, after], [7, 7], "a discard harmed its neighbours");
+        was_undone |= discarded != 7 && after_the_cut == 7;
+    }
+    assert_eq!((Vec::from_iter(seen), was_undone), (vec![0, 7, 0xFF], true));
+}
+
+#[test]
+fn a_discard_in_flight_may_land_at_a_cut_or_a_kill() {
+    let crashes: [fn(&mut SimDrive); 2] = [|drive| _ = drive.power_cut(), SimDrive::kill];
+    for crash in crashes {
+        let lands = |seed| {
+            let mut rig = Rig::new(seed, Sector::Bytes4096);
+            rig.run_all([write(0, 7, true)]);
+            rig.start(Operation::Discard { block: 0, blocks: 1 });
+            assert_eq!(rig.drive.volatile().addresses(), [0]);
+            crash(&mut rig.drive);
+            first_bytes(rig.drive.image()) == [0]
+        };
+        assert!((0..100).any(lands));
+    }
+}
+
+#[test]
+fn a_discard_cannot_harm_a_later_durable_write() {
+    let discard = || Operation::Discard { block: 0, blocks: 1 };
+    let fua = outcomes(|rig| rig.run_all([write(0, 7, false), discard(), write(0, 8, true)]));
+    let flushed = outcomes(|rig| {
+        rig.run_all([write(0, 7, false), discard(), write(0, 8, false), Operation::Barrier]);
+    });
+    assert_eq!([fua, flushed], [[[8]], [[8]]]);
+}
+
+#[test]
+#[should_panic(expected = "overlaps a request in flight")]
+fn a_write_may_not_race_a_discard() {
+    let mut rig = Rig::new(0, Sector::Bytes4096);
+    rig.start(Operation::Discard { block: 0, blocks: 8 });
+    rig.start(write(5, 1, false));
+}

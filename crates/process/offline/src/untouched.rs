@@ -43,7 +43,7 @@ impl Drive for Untouched<'_> {
                 self.written.extend((block..).zip(blocks));
                 buffer
             }
-            Operation::Barrier => Buffer::default(),
+            Operation::Barrier | Operation::Discard { .. } => Buffer::default(),
         };
         self.completions.push_back(Completion { tag, buffer, result: Ok(()) });
     }

@@ -3,6 +3,7 @@
 //! Invariant: every barrier reaches the kernel as an fdatasync of its own, whatever the drive says
 //! about its cache, and a failed one is reported and never retried.
 
+mod discarder;
 mod flusher;
 mod inline;
 mod ring;
@@ -14,7 +15,7 @@ use std::path::Path;
 use rustix::fs::{Advice, fadvise, fstatfs};
 
 use crate::Drive;
-use crate::access::{self, AccessError};
+use crate::access::{self, AccessError, Locked};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const FUSE_MAGIC: u64 = 0x6573_5546;
@@ -34,6 +35,22 @@ pub enum Engine {
 pub fn open(path: &Path, engine: Option<Engine>) -> Result<Box<dyn Drive + Send>, AccessError> {
     let failed = AccessError::during("set up", path);
     let locked = access::lock(path)?;
+    // A file takes no discards. Punching a hole in it would stall the writes beside it, and make
+    // the next commit to that place wait for the file system's journal.
+    let device = locked.is_device.then(|| locked.file.try_clone()).transpose().map_err(&failed)?;
+    let engine = start_engine(path, locked, engine)?;
+    Ok(match device {
+        Some(device) => Box::new(discarder::Discarder::start(engine, device).map_err(failed)?),
+        None => engine,
+    })
+}
+
+fn start_engine(
+    path: &Path,
+    locked: Locked,
+    engine: Option<Engine>,
+) -> Result<Box<dyn Drive + Send>, AccessError> {
+    let failed = AccessError::during("set up", path);
     // A device node lives on a tmpfs itself, which says nothing about the device.
     let file_system = match locked.is_device {
         true => None,

@@ -210,6 +210,8 @@ impl Drive for Ring {
         self.now = now;
         if request.operation.range().end > self.drive.blocks {
             self.settled.push_back(request.complete(Err(DriveError::OutOfRange)));
+        } else if matches!(request.operation, Operation::Discard { .. }) {
+            self.settled.push_back(request.complete(Err(DriveError::CannotDiscard)));
         } else if let Some(index) = self.free.pop() {
             self.start(index, request);
         } else if matches!(request.operation, Operation::Barrier) {

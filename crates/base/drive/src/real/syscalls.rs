@@ -24,6 +24,7 @@ pub(super) fn perform(drive: &Locked, mut request: Request) -> Completion {
                 .and_then(|()| if *fua { sync(file) } else { Ok(()) })
         }
         Operation::Barrier => sync(file),
+        Operation::Discard { .. } => Err(DriveError::CannotDiscard),
     };
     request.complete(result)
 }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, Time};
@@ -36,6 +37,8 @@ type Due = (Time, u32, u64);
 
 /// Stands for a write in the count of requests at a block.
 const WRITING: u32 = u32::MAX;
+/// A discard takes as long as so many writes, one after another.
+const DISCARD_IN_WRITES: u32 = 20;
 
 /// A drive with a volatile cache, which completes requests out of order and fails on request.
 pub struct SimDrive<M = Memory> {
@@ -135,7 +138,7 @@ impl<M: Medium> SimDrive<M> {
     }
 
     fn claim(&mut self, operation: &Operation) {
-        let writing = matches!(operation, Operation::Write { .. });
+        let writing = matches!(operation, Operation::Write { .. } | Operation::Discard { .. });
         for block in operation.range() {
             let users = self.busy.entry(block).or_default();
             assert!(
@@ -170,6 +173,7 @@ impl<M: Medium> SimDrive<M> {
             Operation::Read { .. } => latency.read.draw(random),
             Operation::Write { fua: false, .. } => latency.write.draw(random),
             Operation::Write { .. } => latency.write.draw(random) + latency.barrier.draw(random),
+            Operation::Discard { .. } => latency.write.draw(random) * DISCARD_IN_WRITES,
             Operation::Barrier => {
                 latency.barrier.draw(random)
                     + Duration::from_micros(self.faults.barrier_delay_micros)
@@ -242,6 +246,29 @@ impl<M: Medium> SimDrive<M> {
         Ok(self.medium.write(block, buffer, fua)?)
     }
 
+    fn discard(&mut self, blocks: Range<u64>) -> Result<(), DriveError> {
+        self.counters.discards += 1;
+        self.erase(blocks)?;
+        if self.happens(self.faults.write_error) { Err(DriveError::IO) } else { Ok(()) }
+    }
+
+    /// What a discard does. It goes through the cache as a write of zeros or of ones, to all, some
+    /// or none of the blocks, so a power cut can undo or tear it. Blank blocks stay blank, which
+    /// keeps large drives cheap to simulate.
+    pub(super) fn erase(&mut self, blocks: Range<u64>) -> io::Result<()> {
+        let filling = [if self.random.random() { 0 } else { 0xFF }; BLOCK_BYTES];
+        let share = [0.0, 0.5, 1.0, 1.0][self.random.random_range(0..4)];
+        let mut before = [0; BLOCK_BYTES];
+        for block in blocks {
+            self.medium.read(block, &mut before)?;
+            if before != [0; BLOCK_BYTES] && before != filling && self.happens(share) {
+                self.counters.blocks_erased += 1;
+                self.medium.write(block, &filling, false)?;
+            }
+        }
+        Ok(())
+    }
+
     fn barrier(&mut self, mark: u64) -> Result<(), DriveError> {
         self.counters.barriers += 1;
         if self.happens(self.faults.barrier_error) {
@@ -282,6 +309,7 @@ impl<M: Medium> Drive for SimDrive<M> {
             Operation::Read { block, buffer } => self.read(*block, buffer),
             Operation::Write { block, buffer, fua } => self.write(*block, buffer, *fua),
             Operation::Barrier => self.barrier(mark),
+            discard @ Operation::Discard { .. } => self.discard(discard.range()),
         };
         Some(request.complete(result))
     }

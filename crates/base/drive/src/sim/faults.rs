@@ -13,7 +13,7 @@ use super::CutReport;
 pub struct Faults {
     /// A read fails, though it might work next time.
     pub read_error: f64,
-    /// A write fails, after any number of its blocks were written.
+    /// A write fails, after any number of its blocks were written. So does a discard.
     pub write_error: f64,
     /// A barrier fails and loses part of the cache. The next one may succeed all the same.
     pub barrier_error: f64,
@@ -56,8 +56,11 @@ pub struct Counters {
     pub reads: u64,
     pub writes: u64,
     pub barriers: u64,
+    pub discards: u64,
     pub blocks_read: u64,
     pub blocks_written: u64,
+    /// Blocks whose contents a discard changed.
+    pub blocks_erased: u64,
     /// Requests that a later one overtook.
     pub reordered: u64,
     pub delayed: u64,

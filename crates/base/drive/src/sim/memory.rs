@@ -89,7 +89,7 @@ impl SimDrive {
         self.medium = Memory { image, cache: VecDeque::new(), flushed: 0 };
     }
 
-    /// Each write that is cached or in flight is kept, dropped or torn, and its blocks may be left
+    /// Each write or discard that is cached or in flight is kept, dropped or torn, and its blocks may be left
     /// unreadable. Nothing in flight completes. The drive is usable again at once, with the same
     /// [`Faults`](super::Faults).
     pub fn power_cut(&mut self) -> CutReport {
@@ -99,6 +99,8 @@ impl SimDrive {
         for operation in self.abandon_requests() {
             if let Operation::Write { block, buffer, .. } = operation {
                 self.medium.write(block, &buffer, false).expect(INFALLIBLE);
+            } else if let Operation::Discard { .. } = operation {
+                self.erase(operation.range()).expect(INFALLIBLE);
             }
         }
         self.counters.power_cuts += 1;
@@ -116,6 +118,8 @@ impl SimDrive {
                 };
                 self.medium.write(block, &buffer[..blocks * BLOCK_BYTES], false).expect(INFALLIBLE);
                 self.counters.landed_after_kill += u64::from(blocks > 0);
+            } else if let Operation::Discard { .. } = operation {
+                self.erase(operation.range()).expect(INFALLIBLE);
             }
         }
         self.counters.kills += 1;
@@ -138,6 +142,11 @@ impl SimDrive {
         for operation in self.in_flight() {
             if let Operation::Write { block, buffer, .. } = operation {
                 medium.write(*block, buffer, false).expect(INFALLIBLE);
+            } else if let Operation::Discard { .. } = operation {
+                let is_written = |block: &u64| self.image().page(*block) != Page::default();
+                for block in operation.range().filter(is_written) {
+                    medium.write(block, &[0; BLOCK_BYTES], false).expect(INFALLIBLE);
+                }
             }
         }
         let Memory { image: mut durable, cache, .. } = medium;

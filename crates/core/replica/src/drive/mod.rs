@@ -200,7 +200,10 @@ impl Drive {
         if let Stage::Open(open) = &mut self.stage {
             count(open.counters(), &request.operation);
         }
-        self.in_flight.push_back((request.tag, now));
+        // Nothing waits for a discard, so a slow one does not make the drive count as hung.
+        if !matches!(request.operation, Operation::Discard { .. }) {
+            self.in_flight.push_back((request.tag, now));
+        }
         Some(request)
     }
 
@@ -250,5 +253,6 @@ fn count(counters: &mut DriveCounters, operation: &Operation) {
         Operation::Read { .. } => &mut counters.reads,
         Operation::Write { .. } => &mut counters.writes,
         Operation::Barrier => &mut counters.barriers,
+        Operation::Discard { .. } => return,
     } += 1;
 }

@@ -16,6 +16,7 @@ use super::aged::{Aged, DATA};
 const READ: Duration = Duration::from_micros(80);
 const WRITE: Duration = Duration::from_micros(25);
 const BARRIER: Duration = Duration::from_micros(10);
+const DISCARD: Duration = Duration::from_millis(1);
 /// 3 GB a second.
 const PER_BLOCK: Duration = Duration::from_nanos(1365);
 
@@ -44,7 +45,9 @@ impl ModelDrive {
 
     pub fn submit(&mut self, now: Time, Request { tag, operation }: Request) {
         let blocks = operation.range();
-        self.busy_until = self.busy_until.max(now) + PER_BLOCK * blocks.clone().count() as u32;
+        let is_transfer = !matches!(operation, Operation::Discard { .. });
+        let transferred = if is_transfer { blocks.clone().count() } else { 0 };
+        self.busy_until = self.busy_until.max(now) + PER_BLOCK * transferred as u32;
         let (buffer, latency) = match operation {
             Operation::Read { mut buffer, .. } => {
                 blocks.enumerate().for_each(|(n, address)| self.read(address, buffer.block_mut(n)));
@@ -55,6 +58,7 @@ impl ModelDrive {
                 (buffer, WRITE)
             }
             Operation::Barrier => (Default::default(), BARRIER),
+            Operation::Discard { .. } => (Default::default(), DISCARD),
         };
         self.in_flight
             .insert((self.busy_until + latency, tag), Completion { tag, buffer, result: Ok(()) });

@@ -5,6 +5,7 @@
 
 mod activity;
 mod cache;
+mod evidence;
 mod faults;
 mod listing;
 mod network;
@@ -84,6 +85,14 @@ pub struct Cluster {
     _down: Cleanup,
     caches: BTreeMap<PathBuf, Cache>,
     network: Option<Network>,
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if !self.dir.join("passed").exists() {
+            evidence::print_logs(&self.dir);
+        }
+    }
 }
 
 impl Cluster {

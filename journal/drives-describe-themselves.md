@@ -7,7 +7,7 @@ restored ([restoring-the-map.md](restoring-the-map.md)). Outside tests showed th
 second, four restores in six were refused, and at 40,000 volumes of 60 snapshots no backup could be taken at all. Intact drives were then
 useless. A copy that is made after the fact always has a moment in which it is behind, so no faster follower could mend that.
 
-[docs/map.md](../docs/map.md) describes what replaced it. These are the choices behind it. Only the chosen design was built; the figures
+[docs/design/map.md](../docs/design/map.md) describes what replaced it. These are the choices behind it. Only the chosen design was built; the figures
 for the others are arithmetic, not measurements.
 
 ## Keeping guests from depending on what the drives lack

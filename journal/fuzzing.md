@@ -2,7 +2,7 @@
 
 Guests, QEMU and hypervisors are not trusted, overflow checks are on, and a panic ends a process that other tenants need. The random
 tests that we had know nothing of coverage, and none let a gateway with genuine permits say whatever it liked.
-[docs/testing.md](../docs/testing.md#fuzzing) describes the targets.
+[docs/design/testing.md](../docs/design/testing.md#fuzzing) describes the targets.
 
 ## How
 
@@ -31,7 +31,7 @@ tests that we had know nothing of coverage, and none let a gateway with genuine 
 | Target | Defect | Now |
 |---|---|---|
 | `gateway` | A visitor or owner that reports 2^32 - 1 clients overflows a sum, and so kills any manager that lists the volume. | The sum saturates. |
-| `gateway` | A gateway can claim that a group has lost writes, and status calls the group stalled. | Not fixed: only the gateway can know. [Security](../docs/security.md#the-threat-model) owns up to it, and the target excuses that alarm. Other tenants must still be served. |
+| `gateway` | A gateway can claim that a group has lost writes, and status calls the group stalled. | Not fixed: only the gateway can know. [Security](../docs/operating/security.md#the-threat-model) owns up to it, and the target excuses that alarm. Other tenants must still be served. |
 | `backup` | A backup whose group names a drive that it lacks is restored, and then kills the manager. | A restore checks references and counters first. |
 | `disk` | A forged page makes every census find more maps lost, so the store rewrites them for ever. | The drive fails after 64 in a row. |
 | `disk` | A forged image leaves no free block for a map, and an assertion ends the server. | That drive fails alone. |

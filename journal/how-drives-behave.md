@@ -5,7 +5,7 @@
 All three copies of a block can lose power in the same instant, so each drive's write path has to be
 right alone. Before writing one we needed to know what a drive really promises. We have pulled no
 plugs ourselves: what follows comes from the NVMe specifications, the Linux block layer, published
-studies and other storage systems' bug histories. `docs/drives.md` has the resulting contract.
+studies and other storage systems' bug histories. `docs/design/drives.md` has the resulting contract.
 
 ## What we learned
 

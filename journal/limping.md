@@ -7,7 +7,7 @@ A commit waits for all three copies, and a flush for all 16 of its volume's grou
 said "Healthy". A server that was slow enough to be dropped did no better. It came back as soon as it had caught up, it held its groups
 back through its credits while it did so, and it went on leading the groups that it led.
 
-[docs/limping.md](../docs/limping.md) describes what we built, and has the measurements.
+[docs/operating/limping.md](../docs/operating/limping.md) describes what we built, and has the measurements.
 
 ## Who judges
 

@@ -36,7 +36,7 @@ unrelated error, before any had written a log; all three looked wiped, and the c
 stamped only once it has a log.
 
 What escapes: a copy taken since the member's last start, restored after it was killed behind `holdfast local`'s back. And
-on many machines the procedure is the operator's ([install.md](../docs/install.md)).
+on many machines the procedure is the operator's ([install.md](../docs/operating/install.md)).
 
 ## etcd is not quite idle
 

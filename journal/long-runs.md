@@ -27,7 +27,7 @@ model showed to be unsafe passed 3,000 seeds ([commit-trade-offs.md](commit-trad
 ## Seven machines
 
 Six virtual machines of two cores were servers in three racks, each with two 1 GiB drive files on the real drive path. Three of them
-also ran etcd and a manager, installed as in [docs/install.md](../docs/install.md). A seventh ran the gateway and
+also ran etcd and a manager, installed as in [docs/operating/install.md](../docs/operating/install.md). A seventh ran the gateway and
 
 ```
 holdfast verify URI1 ... URI6 --duration 235s --rate 1500
@@ -99,7 +99,7 @@ failed.** None returned wrong data. The aim is a million seeds with no failure, 
 
 | Seeds | What happens |
 |---|---|
-| 3090003790 | **A guest gets I/O errors**, which the checker counts against promise 1. etcd was taken back to just before a gateway's start, so the next start got a lower number than the groups' fences hold. [docs/old-maps.md](../docs/old-maps.md#what-is-left) describes the case. |
+| 3090003790 | **A guest gets I/O errors**, which the checker counts against promise 1. etcd was taken back to just before a gateway's start, so the next start got a lower number than the groups' fences hold. [docs/design/old-maps.md](../docs/design/old-maps.md#what-is-left) describes the case. |
 | 3114009599, 3117004381 | The auditor finds that an epoch served before it was durable. Both follow a fork of etcd. It may be judging by the other side's record, but that is not proved. |
 | 3095004663 | A delete is refused because the volume is attached, after etcd was taken back. Not traced. |
 | 3091012512 | A command is never answered while three groups wait for an operator. A change to a volume needs its groups to serve. Not traced further. |

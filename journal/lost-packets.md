@@ -51,7 +51,7 @@ We ship probes, and use the socket option where there is one. With either short 
 We expected probes alone to be enough. They repair a single loss, but not the loss of the retransmission. `ss -ti` showed why: by then
 the congestion window is one packet, so the kernel will not send our next probe, and the connection stands still for 200 ms. Sending
 probes in pairs, to open the window, did not help. No unprivileged call that we know of gets past the window. So on an old kernel,
-p99.9 under loss needs the route metric, and [docs/transport.md](../docs/transport.md#lost-packets) tells operators so.
+p99.9 under loss needs the route metric, and [docs/design/transport.md](../docs/design/transport.md#lost-packets) tells operators so.
 
 A lost SYN is repeated only after a second, whatever the timer. So a dial starts a second attempt after 20 ms.
 

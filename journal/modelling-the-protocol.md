@@ -3,7 +3,7 @@
 ## The problem
 
 The group protocol is our own. Its promises are in memory, its rounds are chosen without etcd, and a copy keeps its vote
-in the middle of a sync. Each is argued in docs/protocol.md, and arguments of that kind have been wrong before.
+in the middle of a sync. Each is argued in docs/design/protocol.md, and arguments of that kind have been wrong before.
 
 ## Making it small enough
 

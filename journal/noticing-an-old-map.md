@@ -9,7 +9,7 @@ flushed volume had vanished, and the next new volume was given its id and read a
 compared with the map at all.
 
 There were three faults: evidence that could be overtaken, managers that acted before they had heard any evidence, and ids that were
-unique only as long as the map remembered them. [docs/old-maps.md](../docs/old-maps.md) describes what replaced them.
+unique only as long as the map remembered them. [docs/design/old-maps.md](../docs/design/old-maps.md) describes what replaced them.
 
 ## The evidence
 

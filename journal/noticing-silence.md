@@ -12,7 +12,7 @@ so that the busiest machine we could imagine would not be dropped. A healthy ser
 **An accrual detector**, as in Cassandra, fits a distribution to regular heartbeats. We have [none](heartbeats-on-demand.md), and the delays
 that matter are rare pauses, which a mean and a variance do not predict. Not built.
 
-**A limit from the longest recent delay, and a second opinion.** We built this. [docs/protocol.md](../docs/protocol.md#noticing-silence)
+**A limit from the longest recent delay, and a second opinion.** We built this. [docs/design/protocol.md](../docs/design/protocol.md#noticing-silence)
 has the rules. The limit is eight times the longest delay seen lately, so a machine that has been 60 ms late in the last few seconds is
 treated just as before. The second opinion is a roll call of the shard's other peers. It rules out the three innocent explanations:
 

@@ -36,7 +36,7 @@ not serve, and kept running its copies' roles. It now fails, with a message that
   may be one device by two paths.
 - **A cut in a first format** could leave garbage in a superblock's place, which looks like somebody else's data. A format now
   begins with a mark, just beyond the blocks that a blank drive must have zero. Trusting "only one odd block" was rejected, since
-  that is what a RAID member or a partition table looks like. [The format](../docs/on-disk-format.md) has the order.
+  that is what a RAID member or a partition table looks like. [The format](../docs/design/on-disk-format.md) has the order.
 
 ## Limits that remain
 
@@ -103,7 +103,7 @@ give a wrong answer. Most of its findings need a hostile hypervisor.
 | etcd is lost with all managers, a gateway has restarted, and the operator starts an empty etcd as the guide says. If the gateway reached a new manager before any server did, it was told that it had no volumes, and discarded its guests' unflushed writes. | Fixed: a map without groups starts no lane. `map::an_empty_etcd_starts_no_gateway...` shows the manager's half. The same race with an *old copy* of etcd's data is **open**. |
 | An owner's and a visitor's counts of clients were added as they came. Past 32 bits, every manager that described the volume panicked. A failure's text, of any length and with any escapes, went into every status. | Fixed. `visits::no_report_from_a_gateway_spoils_the_managers_answers`. |
 | A permit bounded an object's index but not its group, so each of 16 groups would take the whole volume. | Fixed. `security::hostile` tries it. |
-| A migration's source stays a visitor until it says otherwise. It can read on, and a claim that a guest has arrived is always yielded to. The threat model said that the next attach ends a former holder's rights. | `holdfast volume dismiss` ends it, but nothing does unasked. [The threat model](../docs/security.md#the-threat-model) says so. |
+| A migration's source stays a visitor until it says otherwise. It can read on, and a claim that a guest has arrived is always yielded to. The threat model said that the next attach ends a former holder's rights. | `holdfast volume dismiss` ends it, but nothing does unasked. [The threat model](../docs/operating/security.md#the-threat-model) says so. |
 | If one end of a move within a rack is written off and then returns, the two are no longer tied. Should the other two copies then go, the group serves from one rack. | Fixed. The record names each member's rack, and the counted copies must span two. That rule replaced the special case for moves. |
 | Any write can call itself a resend, and so use the reserve. | Fixed since: [each volume gets a share](a-hypervisors-lies.md). |
 | A gateway can name another's volume as stalled in `top` and the dashboard. Nothing is decided from that. | Left. |
@@ -340,7 +340,7 @@ that takes one rack after another.
 
 - A group that was rebuilt in doubt keeps its config, so that a later one is noticed when it turns up. But managers go on raising that
   config, for instance to add a member, and so can overtake the evidence. The guide promised a refusal, and now says what to do instead.
-- On a live fork, two commands on one volume can both succeed. [old-maps.md](../docs/old-maps.md#what-is-left) states this limit. Routes
+- On a live fork, two commands on one volume can both succeed. [old-maps.md](../docs/design/old-maps.md#what-is-left) states this limit. Routes
   between servers still carry no version.
 - If an old map is confirmed after all, by a majority that was dark or by an operator, a group can serve under two histories. The rebuild
   takes the route with the highest config and does not notice the other. The outside check saw groups stall after that, and we have not

@@ -19,7 +19,7 @@ The seal in each group is still needed. A gateway that was detached by force doe
 would go on writing into the snapshot. Reads had to be refused too: after a rollback drops its layer,
 such a gateway would have been shown older data.
 
-**Measured** with `scripts/bench-snapshots`: see [docs/snapshots.md](../docs/snapshots.md#what-they-cost).
+**Measured** with `scripts/bench-snapshots`: see [docs/operating/snapshots.md](../docs/operating/snapshots.md#what-they-cost).
 It loads a volume with snapshots and one without at the same time, because on a shared machine the
 noise between two runs was far larger than the effect. The snapshots are taken after the fill and
 under load. Filling afterwards would put every block in the top layer, and flatter the reads.

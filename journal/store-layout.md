@@ -7,7 +7,7 @@ first two of the questions left open below.
 
 A commit must cost one barrier and as little else as possible, on a drive that is 80% full and has been overwritten for years.
 Uniform 4 KiB writes may cost at most 3.5 device bytes each. A 15 TB drive must start in 5 s within 128 MB of RAM per TB, which
-rules out a per-block index in memory. [The format](../docs/on-disk-format.md) says what we built; this says why.
+rules out a per-block index in memory. [The format](../docs/design/on-disk-format.md) says what we built; this says why.
 
 ## Should a batch's record sit beside its data?
 

@@ -1,7 +1,7 @@
 # Trusting no hypervisor, and what TLS costs
 
 With one shared secret, any hypervisor could do anything that a server or a manager could. A hosting company must assume
-that a guest will one day break out of one. [docs/security.md](../docs/security.md) is the result; this is why.
+that a guest will one day break out of one. [docs/operating/security.md](../docs/operating/security.md) is the result; this is why.
 
 ## Choices
 

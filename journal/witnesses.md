@@ -9,7 +9,7 @@ Two scripts on real processes showed it.
 - Two of a group's drives died while the third kept running. It was proven, and yet answered no read until it had been copied whole,
   which takes half an hour at real size.
 
-Both need a drive that holds every write since some point, and nothing before it. [protocol.md](../docs/protocol.md#witnesses) has the
+Both need a drive that holds every write since some point, and nothing before it. [protocol.md](../docs/design/protocol.md#witnesses) has the
 rules. The alternatives below were ruled out by argument or in the model, and were not built.
 
 ## Choices

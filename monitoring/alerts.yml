@@ -1,4 +1,4 @@
-# Prometheus alert rules for Holdfast. docs/monitoring.md says how to load them.
+# Prometheus alert rules for Holdfast. docs/operating/monitoring.md says how to load them.
 # `critical` means that guests are stalled or getting errors, or soon will be.
 # Scrape every Holdfast process in a job named `holdfast`.
 groups:

@@ -16,7 +16,7 @@ use indicatif::ProgressBar;
 
 #[derive(Args)]
 #[command(
-    after_help = "With no limit given, it runs seeds 0..100. docs/simulator.md explains the output."
+    after_help = "With no limit given, it runs seeds 0..100. docs/design/simulator.md explains the output."
 )]
 pub struct Simulate {
     /// Run this one seed.

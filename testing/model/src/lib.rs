@@ -1,4 +1,4 @@
-//! The group protocol of docs/protocol.md, checked in every interleaving at small bounds.
+//! The group protocol of docs/design/protocol.md, checked in every interleaving at small bounds.
 //!
 //! Invariant: the model shares no code with the implementation, so it judges the rules themselves.
 //! The simulator judges the code.

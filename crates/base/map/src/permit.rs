@@ -1,7 +1,7 @@
 //! A manager's word, which a gateway shows to servers, of what it may do with one volume.
 //!
 //! Invariant: only managers and servers have the key, and a server needs nothing else to judge a
-//! permit, so it works while managers are away. docs/security.md says what it leaves open.
+//! permit, so it works while managers are away. docs/operating/security.md says what it leaves open.
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-//! Who else has a volume open, for a live migration. docs/migration.md explains it.
+//! Who else has a volume open, for a live migration. docs/design/migration.md explains it.
 //!
 //! Invariant: `serial` rises with every change and never falls, not even across attachments, so it
 //! names one state for ever.

@@ -1,4 +1,4 @@
-//! Who is who: the authority, credentials, revocations and TLS settings. docs/security.md explains
+//! Who is who: the authority, credentials, revocations and TLS settings. docs/operating/security.md explains
 //! them.
 //!
 //! Invariant: every way in, whether the wire, the API or NBD, is judged by [`Trust::judge`].

@@ -30,7 +30,10 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, as docs/security.md says")]
+    #[allow(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, as docs/operating/security.md says"
+    )]
     let provider = ring::default_provider();
     Arc::new(CryptoProvider { cipher_suites, ..provider })
 });

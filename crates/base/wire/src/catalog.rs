@@ -1,4 +1,4 @@
-//! What drives hold of the map, and how a manager reads it back. docs/map.md explains it.
+//! What drives hold of the map, and how a manager reads it back. docs/design/map.md explains it.
 //!
 //! Invariant: one version of one subject always has the same bytes, and a higher version replaces
 //! every lower one. So entries may be stored in any number of groups, and collected in any order.

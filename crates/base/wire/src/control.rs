@@ -149,7 +149,7 @@ pub struct Purge {
     pub gap: Gap,
 }
 
-/// Brings a group up to date with a volume's layers. docs/snapshots.md explains them.
+/// Brings a group up to date with a volume's layers. docs/operating/snapshots.md explains them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LayerTask {
     pub volume: VolumeId,

@@ -1,4 +1,4 @@
-//! Messages as bytes on one connection. docs/transport.md gives the layout.
+//! Messages as bytes on one connection. docs/design/transport.md gives the layout.
 //!
 //! Invariant: a frame is accepted only at its own position in its own direction of the connection
 //! that it was sealed for, and a claimed length costs little memory until its bytes have arrived.

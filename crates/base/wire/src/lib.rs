@@ -1,4 +1,4 @@
-//! Versioned, checksummed messages between Holdfast's processes. docs/protocol.md explains them.
+//! Versioned, checksummed messages between Holdfast's processes. docs/design/protocol.md explains them.
 //!
 //! Invariant: safety never depends on delivery. Any message may be lost, delayed or repeated.
 

@@ -1,5 +1,5 @@
 //! What transports tell each other, unseen by the cores: chiefly news about credentials and reports
-//! for the audit log, which docs/security.md explains.
+//! for the audit log, which docs/operating/security.md explains.
 //!
 //! Invariant: nobody can make a process report refusals without bound.
 

@@ -1,4 +1,4 @@
-//! The gateway's core: order, retain, flush, resend. docs/gateway.md argues it.
+//! The gateway's core: order, retain, flush, resend. docs/design/gateway.md argues it.
 //!
 //! Invariant: a write that a guest was told is done is either durable on every counted copy, or in
 //! memory that dies only with that guest. No guest reads a write of which neither is true.

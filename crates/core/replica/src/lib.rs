@@ -1,4 +1,4 @@
-//! Primary-copy groups: replicate, peer, catch up, scrub. docs/protocol.md argues the protocol.
+//! Primary-copy groups: replicate, peer, catch up, scrub. docs/design/protocol.md argues the protocol.
 //!
 //! Invariant: a write is reported durable only when every counted copy has durably flushed it.
 //!

@@ -6,7 +6,7 @@
 //!
 //! A write goes to free blocks, and a record of it to the `journal`; one barrier covers both. Until
 //! a `checkpoint` folds it into the `tree`, a `reader` finds it in an overlay in the `index`.
-//! `compaction` keeps free `space` in long runs. docs/on-disk-format.md argues each crash case.
+//! `compaction` keeps free `space` in long runs. docs/design/on-disk-format.md argues each crash case.
 
 mod api;
 mod audit;

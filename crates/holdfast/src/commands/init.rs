@@ -50,7 +50,7 @@ impl Init {
         file.etcd.issue_certificate(&self.dir, hosts).context("cannot write etcd's certificate")?;
         println!("{}", path.display());
         eprintln!(
-            "Issue the other credentials with `holdfast credential issue`. docs/security.md says \
+            "Issue the other credentials with `holdfast credential issue`. docs/operating/security.md says \
              which file goes to which machine.\nKeep a copy of this directory somewhere safe: the \
              drives cannot be read without it."
         );

@@ -1,6 +1,6 @@
 //! Volumes as QEMU and libvirt see them.
 //!
-//! Invariant: it knows a volume only by its NBD URI. `docs/hypervisors.md` explains the settings.
+//! Invariant: it knows a volume only by its NBD URI. `docs/operating/hypervisors.md` explains the settings.
 
 mod disk;
 mod domain;

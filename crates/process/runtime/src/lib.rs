@@ -1,4 +1,4 @@
-//! Real sockets, clocks and files around the cores. docs/transport.md explains the connections.
+//! Real sockets, clocks and files around the cores. docs/design/transport.md explains the connections.
 //!
 //! Invariant: nothing here decides anything about data. It carries messages, completions and time
 //! to the same cores that the simulator runs.

@@ -1,4 +1,4 @@
-//! The rules about witnesses (docs/protocol.md), checked in every interleaving at small bounds.
+//! The rules about witnesses (docs/design/protocol.md), checked in every interleaving at small bounds.
 //!
 //! Invariant: this model shares no code with the implementation, so it judges the rules themselves.
 //!

@@ -1,4 +1,4 @@
-//! How long requests take. The classes follow published figures (`docs/drives.md`).
+//! How long requests take. The classes follow published figures (`docs/design/drives.md`).
 //!
 //! Invariant: each request's latency is drawn apart from the others', so completions reorder.
 

@@ -3,7 +3,7 @@
 //! Invariant: all that it does follows from its seed and the calls made on it.
 //!
 //! [`SimDrive`] decides when requests complete and which go wrong. A [`Medium`] under it holds the
-//! contents and remembers which of them are still volatile. `docs/drives.md` has the reasons.
+//! contents and remembers which of them are still volatile. `docs/design/drives.md` has the reasons.
 
 mod cut;
 mod drive;

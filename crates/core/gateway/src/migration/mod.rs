@@ -1,4 +1,4 @@
-//! The parts of a live migration, which `lane/moving.rs` puts together. docs/migration.md argues it.
+//! The parts of a live migration, which `lane/moving.rs` puts together. docs/design/migration.md argues it.
 //!
 //! Invariant: nothing here holds a write that a guest was told is done.
 

@@ -1,4 +1,4 @@
-//! Visitors and handovers. docs/migration.md explains them.
+//! Visitors and handovers. docs/design/migration.md explains them.
 //!
 //! Invariant: a move applies only to the state that its gateway saw, and a visitor gets the volume
 //! only by taking it after the owner has yielded.

@@ -1,4 +1,4 @@
-//! Making a current map from what the drives hold. docs/map.md explains it.
+//! Making a current map from what the drives hold. docs/design/map.md explains it.
 //!
 //! Invariant: nothing is written to etcd until every drive that is needed has been read, unless an
 //! operator has chosen to go on without them. Nothing is ever written to a drive.

@@ -1,4 +1,4 @@
-//! Changes on their way to the drives. docs/map.md explains them.
+//! Changes on their way to the drives. docs/design/map.md explains them.
 //!
 //! Invariant: a record that guests depend on changes in etcd only after its new value is durable in
 //! the catalogs of enough groups. Until then the change waits in an [`Intent`], which locks the

@@ -1,5 +1,5 @@
 //! The gateway process: one thread for each lane, with NBD and vhost-user-blk in front.
-//! docs/gateway.md explains it.
+//! docs/design/gateway.md explains it.
 //!
 //! Invariant: a guest's request is read, sent on and answered by one thread, which takes no lock
 //! to do so. Lanes share only the directory of sockets, when volumes come and go.

@@ -16,7 +16,7 @@ use super::inbox::Sender;
 const INTRODUCTION: &str = "Any manager answers. A change returns once etcd has it, without \
     waiting for a gateway. After a timeout or a 503 it may or may not have happened: repeat it, at \
     any manager. Where a request takes a random `token` or an `id`, that is what makes a repeat \
-    safe, so always send one. docs/security.md says which roles may ask what.";
+    safe, so always send one. docs/operating/security.md says which roles may ask what.";
 
 pub struct Routes {
     pub router: Router<Sender>,

@@ -1,4 +1,4 @@
-//! Prometheus metrics. docs/monitoring.md lists them.
+//! Prometheus metrics. docs/operating/monitoring.md lists them.
 //!
 //! Invariant: a scrape never makes a working thread wait. Each thread pins a copy of its figures to
 //! a board every so often, and the scraper's thread reads only those copies.

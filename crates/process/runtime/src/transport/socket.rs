@@ -52,7 +52,7 @@ pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     sockopt::set_tcp_user_timeout(stream, UNACKNOWLEDGED_LIMIT_MS)?;
     sockopt::set_tcp_keepidle(stream, KEEPALIVE_AFTER)?;
     sockopt::set_tcp_keepintvl(stream, Duration::from_secs(1))?;
-    // Kernels before 6.15 refuse this. docs/transport.md says what that costs, and what to do there.
+    // Kernels before 6.15 refuse this. docs/design/transport.md says what that costs, and what to do there.
     set_option(stream, TCP_RTO_MIN_US, LEAST_RETRANSMISSION_TIMEOUT_US).ok();
     Ok(sockopt::set_socket_keepalive(stream, true)?)
 }

@@ -1,5 +1,5 @@
 //! Starting an epoch: collect promises, choose the history, and make it durable on every counted
-//! copy. docs/protocol.md numbers the steps.
+//! copy. docs/design/protocol.md numbers the steps.
 //!
 //! Invariant: only [`Outcome::Activated`] lets a group serve, and it needs every counted copy of a
 //! closed vote to have durably activated this epoch, and every witness to be following it.

@@ -131,7 +131,10 @@ impl Lane {
             self.cx.meter.close_window(now, |id| {
                 self.volumes.contains_key(&id) || self.visits.contains_key(&id)
             });
-            self.volumes.values_mut().for_each(|volume| volume.reclaim(&self.cx));
+            for (&id, volume) in &mut self.volumes {
+                volume.reclaim(&self.cx);
+                volume.log_stall(now, self.parked.of(id).count());
+            }
             self.forget_ended_residents();
             let behind = self.volumes.iter().filter(|(_, volume)| volume.has_set_aside());
             for id in behind.map(|(&id, _)| id).collect::<BTreeSet<_>>() {

@@ -366,6 +366,10 @@ impl Stream {
             )
     }
 
+    pub fn troubled_since(&self) -> Option<Time> {
+        self.troubled_since
+    }
+
     pub fn is_open(&self) -> bool {
         matches!(self.state, State::Open(Channel { is_read_only: false, .. }))
     }

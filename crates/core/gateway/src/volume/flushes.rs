@@ -58,6 +58,10 @@ impl Flushes {
         self.0.drain(..).for_each(|flush| flush.caller.answer(cx, Err(error)));
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn used_bytes(&self) -> usize {
         self.0.len() * FLUSH_BYTES
     }

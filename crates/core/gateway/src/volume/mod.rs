@@ -10,6 +10,7 @@ mod layers;
 mod requests;
 mod share;
 mod split;
+mod stall;
 mod throttle;
 
 use std::collections::VecDeque;
@@ -59,6 +60,8 @@ pub struct Volume {
     flushes: Flushes,
     failure: Option<String>,
     used_at: Time,
+    /// As the log last said.
+    is_stalled: bool,
     beneath: Option<Arc<Beneath>>,
     vacated_below: LayerId,
     /// An export's reads that wait for a newer grant.
@@ -115,6 +118,7 @@ impl Volume {
             flushes: Flushes::default(),
             failure: None,
             used_at: cx.now,
+            is_stalled: false,
         }
     }
 

@@ -25,7 +25,7 @@ const TIMER_SLACK: Duration = Duration::from_micros(50);
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Prelude {
     None,
-    Spin(Duration),
+    SpinUntil(Time),
     /// Sleep through events for this long, so that they gather and nobody pays for a wake-up.
     Nap(Duration),
 }
@@ -37,6 +37,8 @@ pub(crate) struct Polling {
     /// For answers, for flushes and for other requests.
     mean_waits: [Duration; 3],
     turn_began: Time,
+    /// Since the work that the last event brought was done. A timer does not end a wait.
+    waiting_since: Option<Time>,
     cores: usize,
     load: Option<File>,
     has_spare_cores: bool,
@@ -55,10 +57,12 @@ impl Polling {
             has_spare_cores: false,
             counted_at: Time(0),
             turn_began: Time(0),
+            waiting_since: None,
         }
     }
 
     pub fn prelude(&mut self, now: Time) -> Prelude {
+        let since = *self.waiting_since.get_or_insert(now);
         if let Outlook::Flood(turn) = self.outlook {
             let rest = turn.checked_sub(now - self.turn_began + TIMER_SLACK);
             return rest.map_or(Prelude::None, Prelude::Nap);
@@ -68,14 +72,22 @@ impl Polling {
             self.counted_at = now;
             self.has_spare_cores = self.runnable().is_some_and(|it| leaves_room(it, self.cores));
         }
-        if self.has_spare_cores { Prelude::Spin(allowance) } else { Prelude::None }
+        if self.has_spare_cores { Prelude::SpinUntil(since + allowance) } else { Prelude::None }
     }
 
     pub fn begin_turn(&mut self, now: Time) {
         self.turn_began = now;
     }
 
-    pub fn record_wait(&mut self, waited: Duration) {
+    /// Call it when something has come from outside. The thread's own timers are no sign of load:
+    /// a few follow each message, and would cut one long wait into several that look short.
+    pub fn end_wait(&mut self, now: Time) {
+        if let Some(since) = self.waiting_since.take() {
+            self.record_wait(now - since);
+        }
+    }
+
+    fn record_wait(&mut self, waited: Duration) {
         let Some((kind, allowance)) = self.kind() else { return };
         let waited = waited.min(allowance.saturating_mul(LONGEST_WAIT_COUNTED));
         let mean = &mut self.mean_waits[kind];
@@ -127,6 +139,19 @@ mod tests {
             (0..8).for_each(|_| polling.record_wait(Duration::ZERO));
             assert!(round < 3 || polling.allowance().is_none());
         }
+    }
+
+    #[test]
+    fn timers_between_rare_messages_do_not_pass_for_load() {
+        let (mut polling, mut now) = (Polling::new(LIMIT), Time(0));
+        for _message in 0..100 {
+            for _timer in 0..4 {
+                polling.prelude(now);
+                now = now + LIMIT / 2;
+            }
+            polling.end_wait(now);
+        }
+        assert!(polling.allowance().is_none());
     }
 
     #[test]

@@ -106,7 +106,7 @@ impl Reactor {
             deadline.map(|deadline| self.alarm.ring_by(deadline)).transpose()?;
             let has_work = match self.polling.prelude(began) {
                 Prelude::None => false,
-                Prelude::Spin(allowance) => self.spin(began + allowance, watched)?,
+                Prelude::SpinUntil(until) => self.spin(until, watched)?,
                 Prelude::Nap(nap) => {
                     std::thread::sleep(deadline.map_or(nap, |deadline| nap.min(deadline - began)));
                     self.look(watched)?
@@ -116,7 +116,9 @@ impl Reactor {
                 self.collect_events((!watched.may_sleep()).then_some(Duration::ZERO))?;
             }
             let ended = now();
-            self.polling.record_wait(ended - began);
+            if self.events.iter().any(|event| event.token() != ALARM) || watched.has_work() {
+                self.polling.end_wait(ended);
+            }
             self.polling.begin_turn(ended);
         }
         for event in &self.events {

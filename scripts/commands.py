@@ -12,7 +12,7 @@ def spawn(command):
 def finish(process):
     out, err = process.communicate()
     if process.returncode:
-        raise SystemExit(f"{process.args} failed:\n{err}")
+        raise SystemExit(f"{process.args[:8]} failed:\n{err}")
     return out.strip()
 
 
@@ -26,4 +26,6 @@ def fio(uris, *options):
 
 
 def flood_rate(text):
-    return round(json.loads(text[text.index("{") :])["jobs"][0]["write"]["bw_bytes"] / 2**20)
+    """In MiB/s, of reads and writes together."""
+    job = json.loads(text[text.index("{") :])["jobs"][0]
+    return round((job["read"]["bw_bytes"] + job["write"]["bw_bytes"]) / 2**20)

@@ -20,6 +20,6 @@ pub use files::{Error, write_private};
 pub use holdfast_wire::notice::Serial;
 pub use identity::{Identity, Role};
 pub use keyring::Keyring;
-pub use tls::{Anonymous, Chain, distrust_in};
+pub use tls::{Anonymous, Chain, PROVIDER, distrust_in};
 pub use token::Token;
 pub use trust::{Distrust, Trust};

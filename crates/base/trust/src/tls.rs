@@ -23,7 +23,8 @@ use crate::{Distrust, Role, Trust};
 /// A certificate, and the endorsements of its authority.
 pub type Chain = Vec<CertificateDer<'static>>;
 
-pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+/// The ciphers that every connection uses.
+pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     // The fastest comes first.
     let cipher_suites = vec![
         cipher_suite::TLS13_AES_128_GCM_SHA256,

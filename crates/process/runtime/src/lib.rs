@@ -22,5 +22,5 @@ pub use clock::now;
 pub use cluster_file::{ClusterFile, ClusterFileError, EtcdAccess, ManagerAddress, Secrets};
 pub use daemon::{Termination, Wish, become_daemon, entropy};
 pub use reactor::{FIRST_RESERVED_TOKEN, Reactor, Watched};
-pub use tls::Encryption;
+pub use tls::{Encryption, TlsStream};
 pub use transport::{Incoming, listen};

@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::{AbortHandle, JoinSet};
 
-pub(crate) use self::stream::TlsStream;
+pub use self::stream::TlsStream;
 
 /// Beyond this the oldest caller is dropped, so that idle strangers cannot lock peers out.
 const MAX_CALLERS: usize = 2048;

@@ -13,7 +13,7 @@ use rustix::buffer::spare_capacity;
 /// The most that one system call moves, either way. An idle connection touches little of it.
 const BATCH_BYTES: usize = 128 << 10;
 
-pub(crate) struct TlsStream {
+pub struct TlsStream {
     socket: TcpStream,
     tls: rustls::Connection,
     /// rustls would read the socket 4 KiB at a time.

@@ -1,0 +1,92 @@
+//! The floor: an NBD server that pays for a commit's messages, TLS and drive flushes, and for nothing
+//! else. `scripts/bench-commits` offers it the same load as Holdfast.
+//!
+//! ```text
+//! guest -unix-> gateway -TLS-> primary -TLS-> two followers
+//! ```
+//!
+//! Each server appends a write to a ring on one of its drives, and answers after a barrier. There are
+//! no checksums, no journal and no index, so what is on the drives could never be found again: the
+//! gateway keeps the volumes in its memory, and a read goes to a drive only to take the time.
+//! Threads sleep and never poll.
+//!
+//! Invariant: a write is answered only after three barriers that cover it, so a flush is always empty.
+
+mod gateway;
+mod link;
+mod server;
+
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
+
+use clap::Parser;
+use holdfast_drive::Kind;
+
+use crate::gateway::Gateway;
+use crate::link::Authority;
+use crate::server::Server;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SERVERS: usize = 3;
+/// In the gateway and in each server, as Holdfast has by default.
+const MOST_THREADS: usize = 4;
+/// More than the longest NBD write.
+const DRIVE_BYTES: u64 = 64 << 20;
+
+/// Prints the volumes' URI, with an n in curly braces for their number, and serves until it is killed.
+#[derive(Parser)]
+struct Args {
+    /// An empty folder, for the drives' files and the volumes' sockets.
+    dir: PathBuf,
+    /// In each of the three servers.
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    drives: u16,
+    volumes: usize,
+    /// Each volume takes this much memory.
+    volume_mib: usize,
+}
+
+fn main() -> anyhow::Result<()> {
+    let Args { dir, drives, volumes, volume_mib } = Args::parse();
+    let (authority, threads) = (Authority::new()?, MOST_THREADS.min(drives.into()));
+    let (ended, endings) = mpsc::channel();
+    // A thread talks only to the threads of the same number in the gateway and the other servers.
+    for number in 0..threads {
+        let mut servers = Vec::new();
+        for server in 0..SERVERS {
+            let open = |drive| {
+                let path = dir.join(format!("drive-{server}-{drive}"));
+                holdfast_drive::create(&path, DRIVE_BYTES, Kind::File)?;
+                holdfast_drive::open(&path, Kind::File)
+            };
+            let own = (number..drives.into()).step_by(threads).map(open);
+            servers.push(Server::new(own.collect::<Result<_, _>>()?)?);
+        }
+        let mut gateway = Gateway::new()?;
+        for server in 0..SERVERS {
+            let (near, far) = authority.connect()?;
+            gateway.links.add(near)?;
+            servers[server].links.add(far)?;
+            for earlier in 0..server {
+                let (near, far) = authority.connect()?;
+                servers[server].links.add(near)?;
+                servers[earlier].links.add(far)?;
+            }
+        }
+        for volume in (number..volumes).step_by(threads) {
+            gateway.add_volume(&dir.join(format!("{volume}.sock")), volume_mib << 20)?;
+        }
+        for server in servers {
+            let ended = ended.clone();
+            thread::spawn(move || ended.send(server.run()));
+        }
+        let ended = ended.clone();
+        thread::spawn(move || ended.send(gateway.run()));
+    }
+    println!("nbd+unix:///?socket={}/{{n}}.sock", dir.display());
+    let Err(error) = endings.recv()?;
+    Err(error)
+}

@@ -15,7 +15,7 @@ use holdfast_wire::traffic::{Traffic, Waits};
 use self::events::Events;
 use self::rebuild::Progress;
 use crate::api::{Activity, BusyVolume, Rebuild, Sample};
-use crate::decide::volumes;
+use crate::decide::lookup;
 use crate::fleet::View;
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -78,7 +78,7 @@ fn busiest(view: View) -> Vec<BusyVolume> {
         let volume = view.map.volumes.get(&traffic.volume)?;
         Some(BusyVolume {
             name: volume.spec.name.clone(),
-            gateway: volumes::gateway_name(view.map, volume).to_owned(),
+            gateway: lookup::gateway_name(view.map, volume).to_owned(),
             per_second: traffic.per_second,
             commit_p99_us: traffic.commit_p99.map(micros),
             stalled_ms: traffic.stalled_for.map(millis),

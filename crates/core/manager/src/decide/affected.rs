@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_plant::planted;
 
-use super::{Step, volumes};
+use super::{Step, layers, lookup};
 use crate::api::{Affected, Error};
 use crate::mirror::{Mirror, VolumeRecord};
 
@@ -38,10 +38,10 @@ pub fn losses(map: &Mirror, volume: &VolumeRecord) -> BTreeSet<(GroupId, u32)> {
 
 /// Stops naming the volume and its snapshots for the losses so far. It changes no read.
 pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>, Error> {
-    let volume = volumes::find(map, name)?;
+    let volume = lookup::volume(map, name)?;
     let mut next = volume.clone();
     next.history.dismissed_losses = losses(map, volume);
-    Ok(volumes::change(map, volume, next))
+    Ok(layers::change(map, volume, next))
 }
 
 /// Each group that the volume reads from, with the volume whose blocks it reads there.

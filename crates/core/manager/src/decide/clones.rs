@@ -4,12 +4,10 @@
 //! that makes a clone also rewrites each such snapshot's volume, so a rival delete fails its compare.
 
 use holdfast_block::{LayerId, Layers, VolumeId};
-use holdfast_map::Source;
 use holdfast_plant::planted;
 use holdfast_wire::control::Parents;
 
-use super::snapshots::{self, Found};
-use super::{Step, affected, layers, volumes};
+use super::{Step, affected, checks, layers, lookup, volumes};
 use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
 use crate::fleet::View;
 use crate::mirror::{Edit, Mirror, Record, VolumeRecord};
@@ -28,7 +26,7 @@ pub fn create<'a>(
     if let Some(made) = volumes::made_before(map, &new.name, token)? {
         return Ok(Step::Done(made));
     }
-    let (parent, snapshot) = snapshots::find_ready(map, of)?;
+    let (parent, snapshot) = lookup::ready_snapshot(map, of)?;
     if parent.history.parents.len() >= MOST_PARENTS {
         return Err(ErrorKind::Conflict.because(format!(
             "{0} already reads through {MOST_PARENTS} other volumes; run `holdfast volume flatten \
@@ -47,47 +45,10 @@ pub fn create<'a>(
     clone.history.parents = parent.sources(snapshot).collect();
 
     let mut edit = map.put(Record::LastVolume(clone.spec.id));
-    for (volume, _) in clone.history.parents.iter().filter_map(|it| snapshot_at(map, it)) {
+    for (volume, _) in clone.history.parents.iter().filter_map(|it| lookup::snapshot_at(map, it)) {
         edit = edit.and(map.put(Record::Volume(Box::new(volume.clone()))));
     }
     Ok(Step::Edit(edit.and(layers::save(map, clone))))
-}
-
-pub fn snapshot_at<'a>(map: &'a Mirror, source: &Source) -> Option<Found<'a>> {
-    let volume = map.volumes.get(&source.volume)?;
-    Some((volume, volume.history.snapshot_at(source.layers.highest()?)?))
-}
-
-/// The clones that read the snapshot.
-pub fn of<'a>(
-    map: &'a Mirror,
-    (volume, snapshot): Found,
-) -> impl Iterator<Item = &'a VolumeRecord> {
-    map.readers_of((volume.spec.id, snapshot.top())).filter_map(|id| map.volumes.get(&id))
-}
-
-pub fn check_unneeded(map: &Mirror, (volume, snapshot): Found) -> Result<(), Error> {
-    let name = format!("{}@{}", volume.spec.name, snapshot.name);
-    let mut clones = of(map, (volume, snapshot)).filter(|_| !planted("parent-deleted-under-clone"));
-    if let Some(first) = clones.next() {
-        let others = match clones.count() {
-            0 => String::new(),
-            count => format!(" and {count} more"),
-        };
-        return Err(ErrorKind::Conflict.because(format!(
-            "{name} is needed by the clone {}{others}; delete each, or make it independent with \
-             `holdfast volume flatten`",
-            first.spec.name
-        )));
-    }
-    // Until its groups have shut it out, a deleted clone's old gateway could still read through it.
-    if map.readers_of((volume.spec.id, snapshot.top())).any(|id| map.purges.contains_key(&id)) {
-        let why = format!(
-            "a clone of {name} is still being deleted; see `holdfast status`, and try again"
-        );
-        return Err(ErrorKind::Unavailable.because(why));
-    }
-    Ok(())
 }
 
 /// `layer` remembers the writing layer that this request found, so that it leaves only that one.
@@ -96,14 +57,14 @@ pub fn flatten<'a>(
     name: &str,
     layer: &mut Option<u64>,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
-    let volume = volumes::find(map, name)?;
+    let volume = lookup::volume(map, name)?;
     let mut next = volume.clone();
     next.history.flattening = !next.history.parents.is_empty();
     if *layer.get_or_insert(volume.spec.layer.0.into()) == u64::from(volume.spec.layer.0) {
-        snapshots::check_room(volume)?;
+        checks::check_room_for_a_layer(volume)?;
         layers::absorb_writing_layer(map, &mut next);
     }
-    Ok(volumes::change(map, volume, next))
+    Ok(layers::change(map, volume, next))
 }
 
 /// Whether a gateway's word takes the flattening a step further.

@@ -10,6 +10,7 @@ use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use holdfast_plant::planted;
 use holdfast_wire::control::{LayerMerge, LayerTask};
 
+use super::Step;
 use crate::mirror::{Edit, Mirror, PendingLayerTask, Record, Saving, VolumeRecord};
 
 /// Every rollback leaves a gap in the layers that a volume reads, and every read names those. Beyond
@@ -168,4 +169,13 @@ pub fn layer_tasks_done(
     let is_any_finished = volume.history.errands().count() < old.history.errands().count();
     let edit = (volume != *old).then(|| save(map, volume))?;
     Some(if is_any_finished { edit } else { edit.saved(Saving::Never) })
+}
+
+/// Saves the volume only if it differs from what the map has.
+pub fn change<'a>(
+    map: &Mirror,
+    old: &'a VolumeRecord,
+    new: VolumeRecord,
+) -> Step<&'a VolumeRecord> {
+    if *old == new { Step::Done(old) } else { Step::Edit(save(map, new)) }
 }

@@ -5,11 +5,13 @@
 
 pub mod affected;
 pub mod balance;
+mod checks;
 pub mod clones;
 pub mod confirmation;
 pub mod founding;
 pub mod layers;
 pub mod limps;
+pub mod lookup;
 pub mod loss;
 pub mod notices;
 pub mod outages;

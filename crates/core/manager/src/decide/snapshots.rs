@@ -6,7 +6,8 @@
 use holdfast_block::VolumeId;
 use holdfast_plant::planted;
 
-use super::{Step, clones, layers, volumes};
+use super::lookup::Found;
+use super::{Step, checks, layers, lookup, volumes};
 use crate::api::{
     Error, ErrorKind, ExportInfo, PAGE_ITEMS, SnapshotInfo, SnapshotName, SnapshotState,
 };
@@ -15,8 +16,6 @@ use crate::mirror::{Mirror, Record, Snapshot, VolumeRecord};
 
 /// A volume and all its pages are deleted in one transaction, which etcd limits to 128 keys.
 const MOST_SNAPSHOTS: usize = 1000;
-/// Layers that wait to be merged or dropped count too, so that the record stays bounded.
-const MOST_LAYERS: usize = 4 * MOST_SNAPSHOTS;
 /// Of the layers that a volume reads. Each branch that a rollback left, and a snapshot keeps, adds one.
 const MOST_RUNS: usize = 128;
 /// Of all of one volume's snapshots together, which may share a page.
@@ -24,49 +23,26 @@ const MOST_EXPORTS: usize = 4096;
 const MOST_CLONES_NAMED: usize = 100;
 const ROLLBACKS_REMEMBERED: usize = 16;
 
-pub type Found<'a> = (&'a VolumeRecord, &'a Snapshot);
-
-pub fn find<'a>(map: &'a Mirror, wanted: &SnapshotName) -> Result<Found<'a>, Error> {
-    let volume = volumes::find(map, &wanted.volume)?;
-    let snapshot = volume.history.snapshots.iter().find(|it| it.name == wanted.name);
-    snapshot.map(|snapshot| (volume, snapshot)).ok_or_else(|| {
-        ErrorKind::NotFound.because(format!(
-            "there is no snapshot {wanted}; see `holdfast snapshot list {}`",
-            wanted.volume
-        ))
-    })
-}
-
-pub fn find_ready<'a>(map: &'a Mirror, wanted: &SnapshotName) -> Result<Found<'a>, Error> {
-    let (volume, snapshot) = find(map, wanted)?;
-    volume.history.is_ready(snapshot).then_some((volume, snapshot)).ok_or_else(|| {
-        ErrorKind::Conflict.because(format!(
-            "{wanted} is still waiting for the volume's gateway or one of its groups; see \
-             `holdfast status`, and try again when `holdfast snapshot list` shows it ready"
-        ))
-    })
-}
-
 pub fn create<'a>(
     map: &'a Mirror,
     new: &SnapshotName,
     token: u64,
     unix_time: u64,
 ) -> Result<Step<Found<'a>>, Error> {
-    volumes::check_name(&new.name, "snapshot")?;
-    if let Ok((volume, snapshot)) = find(map, new) {
+    checks::check_name(&new.name, "snapshot")?;
+    if let Ok((volume, snapshot)) = lookup::snapshot(map, new) {
         let taken =
             || ErrorKind::Conflict.because(format!("{new} already exists; choose another name"));
         return (snapshot.token == token)
             .then_some(Step::Done((volume, snapshot)))
             .ok_or_else(taken);
     }
-    let mut volume = volumes::find(map, &new.volume)?.clone();
+    let mut volume = lookup::volume(map, &new.volume)?.clone();
     if volume.history.snapshots.len() >= MOST_SNAPSHOTS {
         let why = format!("{} has {MOST_SNAPSHOTS} snapshots already; delete some", new.volume);
         return Err(ErrorKind::Conflict.because(why));
     }
-    check_room(&volume)?;
+    checks::check_room_for_a_layer(&volume)?;
     let layers = layers::live(&volume);
     volume.history.snapshots.push(Snapshot {
         name: new.name.clone(),
@@ -80,25 +56,16 @@ pub fn create<'a>(
     Ok(Step::Edit(layers::save(map, volume)))
 }
 
-pub fn check_room(volume: &VolumeRecord) -> Result<(), Error> {
-    (volume.history.occupied.iter().count() < MOST_LAYERS).then_some(()).ok_or_else(|| {
-        ErrorKind::Conflict.because(format!(
-            "{} has too many layers waiting to be merged; see `holdfast status`, and try later",
-            volume.spec.name
-        ))
-    })
-}
-
 /// `id` is the snapshot that was meant, once that is known.
 pub fn delete(map: &Mirror, name: &SnapshotName, id: &mut Option<u64>) -> Result<Step<()>, Error> {
-    let found = find(map, name);
+    let found = lookup::snapshot(map, name);
     if let Some(id) = *id
         && !found.as_ref().is_ok_and(|&found| id_of(found) == id)
     {
-        return volumes::deleted_already(name, was_ever_taken(map, name, id));
+        return checks::deleted_already(name, was_ever_taken(map, name, id));
     }
     let (volume, snapshot) = found?;
-    clones::check_unneeded(map, (volume, snapshot))?;
+    checks::check_unneeded(map, (volume, snapshot))?;
     *id = Some(id_of((volume, snapshot)));
     let mut volume = volume.clone();
     volume.history.snapshots.retain(|it| it.name != name.name);
@@ -114,13 +81,13 @@ pub fn rollback<'a>(
     to: &SnapshotName,
     token: u64,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
-    let volume = volumes::find(map, &to.volume)?;
+    let volume = lookup::volume(map, &to.volume)?;
     if volume.history.rollbacks.contains(&token) {
         return Ok(Step::Done(volume));
     }
-    let (_, snapshot) = find_ready(map, to)?;
-    volumes::check_detached(map, volume)?;
-    check_room(volume)?;
+    let (_, snapshot) = lookup::ready_snapshot(map, to)?;
+    checks::check_detached(map, volume)?;
+    checks::check_room_for_a_layer(volume)?;
     let mut volume = volume.clone();
     let below = if planted("rollback-keeps-later-layers") {
         layers::live(&volume)
@@ -148,8 +115,8 @@ pub fn export<'a>(
     gateway: Option<&str>,
     entropy: u64,
 ) -> Result<Step<Found<'a>>, Error> {
-    let (volume, snapshot) = find_ready(map, name)?;
-    let gateway = volumes::find_gateway(map, gateway)?.id();
+    let (volume, snapshot) = lookup::ready_snapshot(map, name)?;
+    let gateway = lookup::gateway(map, gateway)?.id();
     if snapshot.exports.iter().any(|&(at, _)| at == gateway) {
         return Ok(Step::Done((volume, snapshot)));
     }
@@ -159,14 +126,14 @@ pub fn export<'a>(
             name.volume
         )));
     }
-    volumes::check_room_at(map, gateway)?;
+    checks::check_room_at(map, gateway)?;
     let id = volumes::id_after(map.last_volume, entropy)?;
     let exporting = with(volume, snapshot, |it| it.exports.push((gateway, id)));
     Ok(Step::Edit(map.put(Record::LastVolume(id)).and(layers::save(map, exporting))))
 }
 
 pub fn unexport<'a>(map: &'a Mirror, name: &SnapshotName) -> Result<Step<Found<'a>>, Error> {
-    let (volume, snapshot) = find(map, name)?;
+    let (volume, snapshot) = lookup::snapshot(map, name)?;
     Ok(match snapshot.exports.is_empty() {
         true => Step::Done((volume, snapshot)),
         false => Step::Edit(layers::save(map, with(volume, snapshot, |it| it.exports.clear()))),
@@ -211,7 +178,7 @@ pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
                 .is_some_and(|it| it.state == holdfast_wire::control::VolumeState::Serving),
         })
     };
-    let readers = || clones::of(view.map, (volume, snapshot));
+    let readers = || lookup::clones_of(view.map, (volume, snapshot));
     let is_ready = volume.history.is_ready(snapshot);
     SnapshotInfo {
         id: id_of((volume, snapshot)),

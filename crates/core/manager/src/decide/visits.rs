@@ -7,7 +7,7 @@ use holdfast_block::VolumeId;
 use holdfast_map::{GatewayId, Handover, Move, Reason, Terms, Visitor, Visits};
 use holdfast_plant::planted;
 
-use super::{Step, layers, volumes};
+use super::{Step, checks, layers, lookup};
 use crate::api::{Error, ErrorKind, VisitorInfo};
 use crate::fleet::View;
 use crate::mirror::{Attachment, Edit, Mirror, VolumeRecord};
@@ -56,8 +56,8 @@ pub fn invite<'a>(
     gateway: Option<&str>,
     serial: &mut Option<u64>,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
-    let volume = volumes::find(map, name)?;
-    let gateway = volumes::find_gateway(map, gateway)?.id();
+    let volume = lookup::volume(map, name)?;
+    let gateway = lookup::gateway(map, gateway)?.id();
     let Some(owner) = volume.attachment.filter(|it| !it.releasing) else {
         let why = format!("{name} is not attached anywhere, so there is nothing to migrate from");
         return Err(ErrorKind::Conflict.because(why + "; attach it instead"));
@@ -73,7 +73,7 @@ pub fn invite<'a>(
         known.refused = None;
         return Ok(Step::Edit(layers::save(map, volume)));
     }
-    volumes::check_room_at(map, gateway)?;
+    checks::check_room_at(map, gateway)?;
     if visitors.len() >= MOST_VISITORS {
         let is_spare = |it: &Visitor| !it.is_present && handover.is_none_or(|h| h.to != it.gateway);
         visitors.remove(visitors.iter().position(is_spare).ok_or_else(|| {
@@ -89,7 +89,7 @@ pub fn invite<'a>(
 
 /// A migration's source leaves by itself only if it is honest.
 pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>, Error> {
-    let volume = volumes::find(map, name)?;
+    let volume = lookup::volume(map, name)?;
     if volume.visits.visitors.is_empty() || planted("visitors-not-dismissed") {
         return Ok(Step::Done(volume));
     }

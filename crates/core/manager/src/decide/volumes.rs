@@ -5,20 +5,18 @@
 //! writes are durable.
 
 use std::collections::BTreeSet;
-use std::fmt::Display;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
-use holdfast_map::{GatewayId, RateLimits, Visits, VolumeSpec};
+use holdfast_map::{RateLimits, Visits, VolumeSpec};
 use holdfast_plant::planted;
 use holdfast_wire::control;
 
-use super::{Step, clones, layers, visits};
-use crate::LONGEST_NAME;
+use super::{Step, checks, layers, lookup, visits};
 use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
 use crate::fleet::View;
 use crate::mirror::{
-    Attachment, Edit, GatewayRecord, History, Key, Mirror, Provision, PurgeRecord, Record, Saving,
-    VolumeRecord, shuffle,
+    Attachment, Edit, History, Key, Mirror, Provision, PurgeRecord, Record, Saving, VolumeRecord,
+    shuffle,
 };
 
 const LARGEST_BYTES: u64 = 256 << 40;
@@ -27,13 +25,6 @@ const LEAST_BYTES_PER_SECOND: u64 = 1 << 20;
 const MOST_PASSED_OVER: usize = 256;
 
 type Outcome<'a> = Result<Step<&'a VolumeRecord>, Error>;
-
-pub fn find<'a>(map: &'a Mirror, name: &str) -> Result<&'a VolumeRecord, Error> {
-    map.volume_named(name).ok_or_else(|| {
-        ErrorKind::NotFound
-            .because(format!("there is no volume named {name:?}; see `holdfast volume list`"))
-    })
-}
 
 /// New volumes that are to be saved together. Each is placed as if the earlier ones were there.
 pub struct Creation<'a> {
@@ -115,7 +106,7 @@ pub fn made_before<'a>(
     name: &str,
     token: u64,
 ) -> Result<Option<&'a VolumeRecord>, Error> {
-    check_name(name, "volume")?;
+    checks::check_name(name, "volume")?;
     match map.volume_named(name) {
         Some(volume) if volume.token != token => Err(ErrorKind::Conflict
             .because(format!("a volume named {name:?} already exists; choose another name"))),
@@ -132,7 +123,7 @@ pub fn id_after(last: VolumeId, entropy: u64) -> Result<VolumeId, Error> {
 
 pub fn resize<'a>(map: &'a Mirror, name: &str, size_bytes: u64) -> Outcome<'a> {
     check_size(size_bytes)?;
-    let volume = find(map, name)?;
+    let volume = lookup::volume(map, name)?;
     if size_bytes < volume.spec.size_bytes {
         return Err(ErrorKind::Invalid.because(format!(
             "{name} has {} bytes and can only grow; to shrink it, copy it to a smaller volume",
@@ -140,14 +131,14 @@ pub fn resize<'a>(map: &'a Mirror, name: &str, size_bytes: u64) -> Outcome<'a> {
         )));
     }
     let spec = VolumeSpec { size_bytes, ..volume.spec.clone() };
-    Ok(change(map, volume, VolumeRecord { spec, ..volume.clone() }))
+    Ok(layers::change(map, volume, VolumeRecord { spec, ..volume.clone() }))
 }
 
 pub fn limit<'a>(map: &'a Mirror, name: &str, limits: RateLimits) -> Outcome<'a> {
     check_limits(limits)?;
-    let volume = find(map, name)?;
+    let volume = lookup::volume(map, name)?;
     let spec = VolumeSpec { limits, ..volume.spec.clone() };
-    Ok(change(map, volume, VolumeRecord { spec, ..volume.clone() }))
+    Ok(layers::change(map, volume, VolumeRecord { spec, ..volume.clone() }))
 }
 
 fn check_limits(limits: RateLimits) -> Result<(), Error> {
@@ -160,8 +151,8 @@ fn check_limits(limits: RateLimits) -> Result<(), Error> {
 }
 
 pub fn attach<'a>(map: &'a Mirror, name: &str, how: &Attach) -> Outcome<'a> {
-    let volume = find(map, name)?;
-    let gateway = find_gateway(map, how.gateway.as_deref())?.id();
+    let volume = lookup::volume(map, name)?;
+    let gateway = lookup::gateway(map, how.gateway.as_deref())?.id();
     let spec = VolumeSpec { cache: how.cache.unwrap_or(volume.spec.cache), ..volume.spec.clone() };
     let wanted = Attachment { gateway, releasing: false };
     let conflict = |why: String| Err(ErrorKind::Conflict.because(why));
@@ -174,14 +165,14 @@ pub fn attach<'a>(map: &'a Mirror, name: &str, how: &Attach) -> Outcome<'a> {
             "{name} is {} gateway {}; detach it there first, or take it over with --force, which \
              loses writes that were not flushed",
             if held.releasing { "still being detached from" } else { "attached to" },
-            gateway_name(map, volume),
+            lookup::gateway_name(map, volume),
         )),
         _ => {
-            check_room_at(map, gateway)?;
+            checks::check_room_at(map, gateway)?;
             let (generation, attachment) = (volume.generation + 1, Some(wanted));
             let visits = visits::afresh(&volume.visits, generation);
             let attached = VolumeRecord { spec, generation, attachment, visits, ..volume.clone() };
-            Ok(change(map, volume, attached))
+            Ok(layers::change(map, volume, attached))
         }
     }
 }
@@ -189,7 +180,7 @@ pub fn attach<'a>(map: &'a Mirror, name: &str, how: &Attach) -> Outcome<'a> {
 /// Without `force` this only asks: the gateway alone knows whether a guest is using the volume.
 /// `began` remembers the attachment that this request found, so that it spares a later one.
 pub fn detach<'a>(view: View<'a>, name: &str, force: bool, began: &mut Option<u64>) -> Outcome<'a> {
-    let volume = find(view.map, name)?;
+    let volume = lookup::volume(view.map, name)?;
     if *began.get_or_insert(volume.visits.terms.first) != volume.visits.terms.first {
         return Ok(Step::Done(volume));
     }
@@ -203,7 +194,7 @@ pub fn detach<'a>(view: View<'a>, name: &str, force: bool, began: &mut Option<u6
         }
         _ => {}
     }
-    Ok(match change(view.map, volume, new) {
+    Ok(match layers::change(view.map, volume, new) {
         // It must not wait for the groups, since it comes before the delete that makes them room.
         Step::Edit(edit) if force => Step::Edit(edit.saved(Saving::Afterwards)),
         step => step,
@@ -229,39 +220,17 @@ pub fn delete(map: &Mirror, name: &str, id: &mut Option<VolumeId>) -> Result<Ste
     if let Some(id) = *id
         && map.volume_named(name).is_none_or(|volume| volume.spec.id != id)
     {
-        return deleted_already(name, id <= map.last_volume);
+        return checks::deleted_already(name, id <= map.last_volume);
     }
-    let volume = find(map, name)?;
-    check_detached(map, volume)?;
+    let volume = lookup::volume(map, name)?;
+    checks::check_detached(map, volume)?;
     for snapshot in &volume.history.snapshots {
-        clones::check_unneeded(map, (volume, snapshot))?;
+        checks::check_unneeded(map, (volume, snapshot))?;
     }
     let id = *id.insert(volume.spec.id);
     let purge = Record::Purge(id, PurgeRecord::of(volume));
     // Full groups may be unable to serve until the purge has made room.
     Ok(Step::Edit(map.delete(Key::Volume(id)).and(map.put(purge)).saved(Saving::Afterwards)))
-}
-
-/// Answers a delete of something that is not in the map. An old map that the drives have not yet
-/// exposed also lacks whatever was made later, and must not report that as deleted.
-pub fn deleted_already(name: impl Display, was_ever_made: bool) -> Result<Step<()>, Error> {
-    if planted("old-map-reports-deletes") {
-        return Ok(Step::Done(()));
-    }
-    was_ever_made.then_some(Step::Done(())).ok_or_else(|| {
-        ErrorKind::Unavailable.because(format!(
-            "this map has never had {name} with that id, so either the id is wrong or the map is \
-             old; see `holdfast status`"
-        ))
-    })
-}
-
-pub fn check_detached(map: &Mirror, volume: &VolumeRecord) -> Result<(), Error> {
-    volume.attachment.map_or(Ok(()), |_| {
-        let (name, gateway) = (&volume.spec.name, gateway_name(map, volume));
-        Err(ErrorKind::Conflict
-            .because(format!("{name} is attached to gateway {gateway}; detach it first")))
-    })
 }
 
 /// Strikes a group from those that still hold a deleted volume's data.
@@ -298,7 +267,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         },
         snapshots: volume.history.snapshots.len(),
         parents: (volume.history.parents.iter())
-            .filter_map(|parent| clones::snapshot_at(view.map, parent))
+            .filter_map(|parent| lookup::snapshot_at(view.map, parent))
             .map(|(parent, snapshot)| format!("{}@{}", parent.spec.name, snapshot.name))
             .collect(),
         flattening: volume.history.flattening,
@@ -324,55 +293,6 @@ pub fn state<'a>(
         _ => VolumeState::Unconfirmed,
     };
     (state, report)
-}
-
-pub fn gateway_name<'a>(map: &'a Mirror, volume: &VolumeRecord) -> &'a str {
-    map.gateway_of(volume).map_or("?", |gateway| &gateway.info.name)
-}
-
-pub fn change<'a>(
-    map: &Mirror,
-    old: &'a VolumeRecord,
-    new: VolumeRecord,
-) -> Step<&'a VolumeRecord> {
-    if *old == new { Step::Done(old) } else { Step::Edit(layers::save(map, new)) }
-}
-
-pub fn find_gateway<'a>(map: &'a Mirror, name: Option<&str>) -> Result<&'a GatewayRecord, Error> {
-    match (name, map.gateways.len()) {
-        (_, 0) => Err(ErrorKind::Unavailable.because("no gateway has started yet; start one")),
-        (None, 1) => Ok(map.gateways.values().next().expect("there is one")),
-        (None, _) => {
-            Err(ErrorKind::Invalid
-                .because("the cluster has several gateways; name one with --gateway"))
-        }
-        (Some(name), _) => map.gateways.get(&GatewayId::named(name)).ok_or_else(|| {
-            ErrorKind::NotFound
-                .because(format!("no gateway named {name:?} has started; check the name"))
-        }),
-    }
-}
-
-/// Asked before the gateway is given another volume, visit or export.
-pub fn check_room_at(map: &Mirror, gateway: GatewayId) -> Result<(), Error> {
-    map.has_room_for_a_grant(gateway).then_some(()).ok_or_else(|| {
-        ErrorKind::Conflict.because(
-            "that gateway has as many volumes and exports as a manager can list to it; detach some, \
-             or use another gateway",
-        )
-    })
-}
-
-pub fn check_name(name: &str, what: &str) -> Result<(), Error> {
-    let sound = name.len() <= LONGEST_NAME
-        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
-    sound.then_some(()).ok_or_else(|| {
-        ErrorKind::Invalid.because(format!(
-            "{name:?} cannot name a {what}; use up to {LONGEST_NAME} letters, digits, `-`, `_` \
-             and `.`, beginning with a letter or digit"
-        ))
-    })
 }
 
 fn check_size(bytes: u64) -> Result<(), Error> {

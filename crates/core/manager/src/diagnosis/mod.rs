@@ -25,7 +25,7 @@ pub use self::old_maps::{refused, unconfirmed};
 use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
-use crate::decide::{affected, visits, volumes};
+use crate::decide::{affected, lookup, visits, volumes};
 use crate::fleet::View;
 use crate::mirror::Refusal;
 use crate::{COPIES, Config};
@@ -147,11 +147,11 @@ fn examine_volumes(view: View, status: &mut Status) {
         if let Some(control::VolumeState::Failed(why)) = report.map(|report| &report.state) {
             failed.entry(why).or_default().push(name);
         } else if view.map.lane_of(volume).is_some_and(|lane| view.lane(lane).is_none()) {
-            unheard.entry(volumes::gateway_name(view.map, volume)).or_default().push(name);
+            unheard.entry(lookup::gateway_name(view.map, volume)).or_default().push(name);
         }
     }
     for volume in view.map.volumes_by_name().filter(|it| !it.visits.visitors.is_empty()) {
-        let (name, owner) = (&volume.spec.name, volumes::gateway_name(view.map, volume));
+        let (name, owner) = (&volume.spec.name, lookup::gateway_name(view.map, volume));
         for (visitor, record) in visits::describe(view, volume).iter().zip(&volume.visits.visitors)
         {
             let lane = view.map.lane_at(record.gateway, volume.spec.id);

@@ -15,7 +15,7 @@ use holdfast_wire::catalog::Subject;
 use super::{Job, Manager};
 use crate::api::{CallId, Error, ErrorKind, PAGE_ITEMS, Request, Response, ScrubRound};
 use crate::decide::{
-    Step, affected, clones, loss, notices, revocations, snapshots, visits, volumes,
+    Step, affected, clones, lookup, loss, notices, revocations, snapshots, visits, volumes,
 };
 use crate::diagnosis;
 use crate::etcd::Revision;
@@ -272,7 +272,7 @@ impl Manager {
                 let page = map.volumes_after(after.as_deref()).take(PAGE_ITEMS);
                 Step::Done(Response::Volumes(page.map(|it| volumes::describe(view, it)).collect()))
             }
-            Request::Show { name } => Step::Done(shown(volumes::find(map, name)?)),
+            Request::Show { name } => Step::Done(shown(lookup::volume(map, name)?)),
             Request::Resize { name, size_bytes } => {
                 volumes::resize(map, name, *size_bytes)?.map(shown)
             }
@@ -291,10 +291,10 @@ impl Manager {
                     .map(snapshot_shown)
             }
             Request::ShowSnapshot { snapshot } => {
-                Step::Done(snapshot_shown(snapshots::find(map, snapshot)?))
+                Step::Done(snapshot_shown(lookup::snapshot(map, snapshot)?))
             }
             Request::ListSnapshots { volume } => Step::Done(Response::Snapshots(
-                snapshots::list(view, volumes::find(map, volume)?).collect(),
+                snapshots::list(view, lookup::volume(map, volume)?).collect(),
             )),
             Request::ListAllSnapshots { after } => {
                 Step::Done(Response::Snapshots(snapshots::list_all(view, after.as_deref())))

@@ -1,0 +1,95 @@
+//! Reasons to refuse a request, which volumes, snapshots and clones share.
+//!
+//! Invariant: each error says what the operator can do about it.
+
+use std::fmt::Display;
+
+use holdfast_map::GatewayId;
+use holdfast_plant::planted;
+
+use super::Step;
+use super::lookup::{self, Found};
+use crate::LONGEST_NAME;
+use crate::api::{Error, ErrorKind};
+use crate::mirror::{Mirror, VolumeRecord};
+
+/// Four for each snapshot that a volume may have, since layers that wait to be merged count too.
+const MOST_LAYERS: usize = 4000;
+
+pub fn check_name(name: &str, what: &str) -> Result<(), Error> {
+    let sound = name.len() <= LONGEST_NAME
+        && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c));
+    sound.then_some(()).ok_or_else(|| {
+        ErrorKind::Invalid.because(format!(
+            "{name:?} cannot name a {what}; use up to {LONGEST_NAME} letters, digits, `-`, `_` \
+             and `.`, beginning with a letter or digit"
+        ))
+    })
+}
+
+pub fn check_detached(map: &Mirror, volume: &VolumeRecord) -> Result<(), Error> {
+    volume.attachment.map_or(Ok(()), |_| {
+        let (name, gateway) = (&volume.spec.name, lookup::gateway_name(map, volume));
+        Err(ErrorKind::Conflict
+            .because(format!("{name} is attached to gateway {gateway}; detach it first")))
+    })
+}
+
+/// Asked before the gateway is given another volume, visit or export.
+pub fn check_room_at(map: &Mirror, gateway: GatewayId) -> Result<(), Error> {
+    map.has_room_for_a_grant(gateway).then_some(()).ok_or_else(|| {
+        ErrorKind::Conflict.because(
+            "that gateway has as many volumes and exports as a manager can list to it; detach some, \
+             or use another gateway",
+        )
+    })
+}
+
+pub fn check_room_for_a_layer(volume: &VolumeRecord) -> Result<(), Error> {
+    (volume.history.occupied.iter().count() < MOST_LAYERS).then_some(()).ok_or_else(|| {
+        ErrorKind::Conflict.because(format!(
+            "{} has too many layers waiting to be merged; see `holdfast status`, and try later",
+            volume.spec.name
+        ))
+    })
+}
+
+pub fn check_unneeded(map: &Mirror, (volume, snapshot): Found) -> Result<(), Error> {
+    let name = format!("{}@{}", volume.spec.name, snapshot.name);
+    let mut clones = lookup::clones_of(map, (volume, snapshot))
+        .filter(|_| !planted("parent-deleted-under-clone"));
+    if let Some(first) = clones.next() {
+        let others = match clones.count() {
+            0 => String::new(),
+            count => format!(" and {count} more"),
+        };
+        return Err(ErrorKind::Conflict.because(format!(
+            "{name} is needed by the clone {}{others}; delete each, or make it independent with \
+             `holdfast volume flatten`",
+            first.spec.name
+        )));
+    }
+    // Until its groups have shut it out, a deleted clone's old gateway could still read through it.
+    if map.readers_of((volume.spec.id, snapshot.top())).any(|id| map.purges.contains_key(&id)) {
+        let why = format!(
+            "a clone of {name} is still being deleted; see `holdfast status`, and try again"
+        );
+        return Err(ErrorKind::Unavailable.because(why));
+    }
+    Ok(())
+}
+
+/// Answers a delete of something that is not in the map. An old map that the drives have not yet
+/// exposed also lacks whatever was made later, and must not report that as deleted.
+pub fn deleted_already(name: impl Display, was_ever_made: bool) -> Result<Step<()>, Error> {
+    if planted("old-map-reports-deletes") {
+        return Ok(Step::Done(()));
+    }
+    was_ever_made.then_some(Step::Done(())).ok_or_else(|| {
+        ErrorKind::Unavailable.because(format!(
+            "this map has never had {name} with that id, so either the id is wrong or the map is \
+             old; see `holdfast status`"
+        ))
+    })
+}

@@ -1,0 +1,70 @@
+//! Finds the volume, snapshot or gateway that a request names.
+//!
+//! Invariant: when there is none, the error says how to list those that there are.
+
+use holdfast_map::{GatewayId, Source};
+
+use crate::api::{Error, ErrorKind, SnapshotName};
+use crate::mirror::{GatewayRecord, Mirror, Snapshot, VolumeRecord};
+
+pub type Found<'a> = (&'a VolumeRecord, &'a Snapshot);
+
+pub fn volume<'a>(map: &'a Mirror, name: &str) -> Result<&'a VolumeRecord, Error> {
+    map.volume_named(name).ok_or_else(|| {
+        ErrorKind::NotFound
+            .because(format!("there is no volume named {name:?}; see `holdfast volume list`"))
+    })
+}
+
+pub fn snapshot<'a>(map: &'a Mirror, wanted: &SnapshotName) -> Result<Found<'a>, Error> {
+    let volume = volume(map, &wanted.volume)?;
+    let snapshot = volume.history.snapshots.iter().find(|it| it.name == wanted.name);
+    snapshot.map(|snapshot| (volume, snapshot)).ok_or_else(|| {
+        ErrorKind::NotFound.because(format!(
+            "there is no snapshot {wanted}; see `holdfast snapshot list {}`",
+            wanted.volume
+        ))
+    })
+}
+
+pub fn ready_snapshot<'a>(map: &'a Mirror, wanted: &SnapshotName) -> Result<Found<'a>, Error> {
+    let (volume, snapshot) = snapshot(map, wanted)?;
+    volume.history.is_ready(snapshot).then_some((volume, snapshot)).ok_or_else(|| {
+        ErrorKind::Conflict.because(format!(
+            "{wanted} is still waiting for the volume's gateway or one of its groups; see \
+             `holdfast status`, and try again when `holdfast snapshot list` shows it ready"
+        ))
+    })
+}
+
+pub fn snapshot_at<'a>(map: &'a Mirror, source: &Source) -> Option<Found<'a>> {
+    let volume = map.volumes.get(&source.volume)?;
+    Some((volume, volume.history.snapshot_at(source.layers.highest()?)?))
+}
+
+/// The clones that read the snapshot.
+pub fn clones_of<'a>(
+    map: &'a Mirror,
+    (volume, snapshot): Found,
+) -> impl Iterator<Item = &'a VolumeRecord> {
+    map.readers_of((volume.spec.id, snapshot.top())).filter_map(|id| map.volumes.get(&id))
+}
+
+pub fn gateway<'a>(map: &'a Mirror, name: Option<&str>) -> Result<&'a GatewayRecord, Error> {
+    match (name, map.gateways.len()) {
+        (_, 0) => Err(ErrorKind::Unavailable.because("no gateway has started yet; start one")),
+        (None, 1) => Ok(map.gateways.values().next().expect("there is one")),
+        (None, _) => {
+            Err(ErrorKind::Invalid
+                .because("the cluster has several gateways; name one with --gateway"))
+        }
+        (Some(name), _) => map.gateways.get(&GatewayId::named(name)).ok_or_else(|| {
+            ErrorKind::NotFound
+                .because(format!("no gateway named {name:?} has started; check the name"))
+        }),
+    }
+}
+
+pub fn gateway_name<'a>(map: &'a Mirror, volume: &VolumeRecord) -> &'a str {
+    map.gateway_of(volume).map_or("?", |gateway| &gateway.info.name)
+}

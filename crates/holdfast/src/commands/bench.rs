@@ -12,7 +12,7 @@ use holdfast_local::LocalCluster;
 use holdfast_map::CacheMode;
 use holdfast_nbd::client::Uri;
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::{Client, Deletion};
+use holdfast_runtime::client::{Client, Deletion};
 use humantime::parse_duration;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;

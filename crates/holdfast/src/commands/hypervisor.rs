@@ -12,7 +12,7 @@ use holdfast_hypervisor::{Connection, Disk, Format, Image};
 use holdfast_manager::api::SnapshotName;
 use holdfast_map::CacheMode;
 use holdfast_nbd::client::Uri;
-use holdfast_runtime::manager::{Client, Deletion};
+use holdfast_runtime::client::{Client, Deletion};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::listing::{print_json, print_table};

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 use holdfast_runtime::{ClusterFile, gateway};
 
 /// libvirt holds the guest's lock meanwhile.

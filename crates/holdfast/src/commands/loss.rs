@@ -10,7 +10,7 @@ use holdfast_block::GroupId;
 use holdfast_manager::api;
 use holdfast_manager::some;
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 
 /// Few enough that a manager finishes with them well within one call's time.
 const GROUPS_PER_CALL: usize = 512;

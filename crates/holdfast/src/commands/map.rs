@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use holdfast_manager::api::{Findings, MapRebuild, MapRebuildState as State, RebuildMap};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 
 use crate::listing::{print, print_json, table};
 use crate::units::format_size;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use holdfast_manager::api::{Place, PlaceKind};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 use humantime::{format_duration, parse_duration};
 
 #[derive(clap::Args)]

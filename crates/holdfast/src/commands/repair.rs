@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use holdfast_manager::api::Status;
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 use humantime::parse_duration;
 
 #[derive(clap::Args)]

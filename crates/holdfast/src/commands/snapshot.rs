@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use clap::Subcommand;
 use holdfast_manager::api::{SnapshotInfo, SnapshotName};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 use humantime::{format_rfc3339_seconds, parse_duration};
 
 use crate::listing::{print_json, print_table, word};

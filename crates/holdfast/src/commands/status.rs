@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use holdfast_manager::api::{DriveCondition, DriveStatus, Duty, PeerStatus, Severity, Status};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 use humantime::parse_duration;
 
 use crate::listing::{print_json, print_table, word};

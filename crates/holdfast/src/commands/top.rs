@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use console::{Term, truncate_str};
 use holdfast_manager::api::{Activity, BusyVolume, Rebuild, Status};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 use humantime::{format_duration, parse_duration};
 
 use crate::listing::{print, print_json, table};

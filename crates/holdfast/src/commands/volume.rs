@@ -8,7 +8,7 @@ use clap::{Subcommand, ValueEnum};
 use holdfast_manager::api::{Attach, SnapshotName, VolumeInfo};
 use holdfast_map::{CacheMode, RateLimits};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::{Client, Deletion};
+use holdfast_runtime::client::{Client, Deletion};
 use humantime::parse_duration;
 
 use crate::listing::{print_json, print_table, word};

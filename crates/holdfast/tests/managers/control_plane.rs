@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use holdfast_campaign::{eventually, shell};
 use holdfast_local::{DriveKind, Listing, LocalCluster, Role, Shape};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 

@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 
 use crate::layout::{Member, check_drives};
 use crate::ports::Ports;

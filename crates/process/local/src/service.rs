@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use holdfast_manager::api::{DriveCondition, DriveStatus, Status};
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 
 use crate::LocalCluster;
 

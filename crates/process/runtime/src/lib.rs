@@ -3,6 +3,8 @@
 //! Invariant: nothing here decides anything about data. It carries messages, completions and time
 //! to the same cores that the simulator runs.
 
+pub mod api;
+pub mod client;
 mod clock;
 mod cluster_file;
 mod credentials;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use holdfast_manager::api::{DriveStatus, Failover, Status};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 use serde::Serialize;
 
 use crate::{Cluster, PATIENCE, Process, Role, Spec, eventually};

@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, ensure};
 use holdfast_manager::api::{Attach, VolumeInfo, VolumeState};
 use holdfast_nbd::client::{self as nbd, Options};
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 
 use super::Plan;
 use crate::{PATIENCE, Process, eventually, in_parallel};

@@ -15,7 +15,7 @@ use holdfast_manager::api::{Attach, SnapshotName};
 use holdfast_manager::synthetic::snapshot_name;
 use holdfast_nbd::client::{self as nbd, Options, Uri};
 use holdfast_runtime::ClusterFile;
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 use serde::Serialize;
 
 use crate::{Cluster, PATIENCE, Role, Spec, eventually, in_parallel};

@@ -6,7 +6,7 @@ use holdfast_campaign::{Cluster, eventually};
 use holdfast_map::{
     Claim, Endpoint, ManagerId, Permit, PermitKey, Right, Route, SavedReceipt, Signed,
 };
-use holdfast_runtime::manager::Client;
+use holdfast_runtime::client::Client;
 use holdfast_trust::Role;
 use holdfast_wire::Message;
 use holdfast_wire::control::{FromManager, GatewayInfo, LaneReport, ToManager};

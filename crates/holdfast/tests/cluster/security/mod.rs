@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use holdfast_campaign::{Cluster, Spec, eventually};
-use holdfast_runtime::manager::AuditEntry;
+use holdfast_runtime::api::AuditEntry;
 
 use crate::support::{BLOCK, MIB, connect, expect_at, json, noise, save, spec, used_bytes};
 

@@ -17,8 +17,8 @@ use holdfast_plant::planted;
 use holdfast_trust::{Certificate, Distrust, Keyring, Role};
 use holdfast_wire::notice::{Culprit, Refusals};
 
-use super::audit::{AuditEntry, AuditKind, AuditLog};
-use super::http::{LARGEST_BYTES, failure};
+use super::responses::{LARGEST_BYTES, failure};
+use crate::api::audit::{AuditEntry, AuditKind, AuditLog};
 use crate::http_server::{Doorman, Peer};
 use crate::{Encryption, now};
 

@@ -9,27 +9,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::to_bytes;
-use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::StatusCode;
+use axum::extract::{DefaultBodyLimit, Request};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use holdfast_manager::api::{self, ErrorKind, Request as Call};
-use serde::Serialize;
-use tokio::sync::oneshot;
+use holdfast_manager::api::ErrorKind;
 use tokio::time::timeout;
 
 use super::access::{self, Access};
-use super::inbox::{Input, Sender};
+use super::inbox::Sender;
+use super::responses::{LARGEST_BYTES, failure};
 use super::{dashboard, routes};
 use crate::http_server::HttpServer;
 
 const MOST_CONNECTIONS: usize = 1024;
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
-pub(super) const LARGEST_BYTES: usize = 16 << 10;
-
-pub(super) type Core = State<Sender>;
 
 pub(super) fn start(
     listener: TcpListener,
@@ -63,34 +58,4 @@ async fn answer_in_json(request: Request, next: Next) -> Response {
         text => ErrorKind::Invalid.because(text),
     };
     (status, Json(error)).into_response()
-}
-
-pub(super) async fn ask(State(core): Core, request: Call) -> Result<api::Response, api::Error> {
-    let (reply, response) = oneshot::channel();
-    core.send(Input::Call(request, reply)).await;
-    response.await.unwrap_or_else(|_| Err(stopping()))
-}
-
-pub(super) async fn call(core: Core, request: Call) -> Response {
-    respond(ask(core, request).await)
-}
-
-pub(super) fn respond(outcome: Result<impl Serialize, api::Error>) -> Response {
-    outcome.map_or_else(failure, |response| Json(response).into_response())
-}
-
-pub(super) fn stopping() -> api::Error {
-    ErrorKind::Unavailable.because("this manager is stopping; ask another")
-}
-
-pub(super) fn failure(error: api::Error) -> Response {
-    let status = match error.kind {
-        ErrorKind::Invalid => StatusCode::BAD_REQUEST,
-        ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
-        ErrorKind::Forbidden => StatusCode::FORBIDDEN,
-        ErrorKind::NotFound => StatusCode::NOT_FOUND,
-        ErrorKind::Conflict => StatusCode::CONFLICT,
-        ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-    };
-    (status, Extension(error.clone()), Json(error)).into_response()
 }

@@ -25,7 +25,7 @@ pub enum Input {
     Call(api::Request, Reply),
     /// Answered with what hinders the manager, if anything.
     Ready(oneshot::Sender<Option<String>>),
-    Credentials(oneshot::Sender<super::Credentials>),
+    Credentials(oneshot::Sender<crate::api::Credentials>),
 }
 
 pub struct Inbox(mpsc::Receiver<Input>);

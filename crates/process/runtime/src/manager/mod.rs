@@ -1,26 +1,18 @@
-//! The manager's process, and the client of its API.
+//! The manager's process.
 //!
 //! Invariant: one thread owns the core and never blocks on etcd or on an HTTP client. Those two
 //! have a thread each, so that a flood of calls cannot delay a failover.
 
 mod access;
-mod audit;
-mod bodies;
-mod client;
-mod connector;
-mod credentials;
 mod dashboard;
 mod etcd;
 mod http;
 mod inbox;
-mod map_rebuild;
 mod openapi;
 mod oversight;
-mod places;
 mod probes;
+mod responses;
 mod routes;
-mod snapshots;
-mod workflows;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -28,9 +20,6 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-pub use audit::{AuditEntry, AuditKind};
-pub use client::Client;
-pub use credentials::{Credentials, Gathered};
 pub use etcd::connect_options;
 use holdfast_block::Time;
 use holdfast_manager::api::{CallId, Peer, Response};
@@ -40,12 +29,11 @@ use holdfast_trust::Role;
 use holdfast_wire::Node;
 use holdfast_wire::notice::Ration;
 pub use routes::openapi_document;
-pub use workflows::Deletion;
 
 use self::access::Access;
-use self::audit::AuditLog;
 use self::etcd::Etcd;
 use self::inbox::{Inbox, Input, Reply};
+use crate::api::audit::AuditLog;
 use crate::credentials::permit_key;
 use crate::http_server::{HttpServer, worker};
 use crate::metrics::{self, Board, ManagerFigures};

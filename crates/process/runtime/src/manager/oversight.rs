@@ -1,19 +1,17 @@
 //! What a manager's process knows of credentials and refusals, and its core does not.
 //!
-//! Invariant: a credential that is in use is warned of for a month before it expires.
+//! Invariant: every refusal that it logs names who was refused and by whom.
 
 use std::collections::BTreeSet;
 
 use holdfast_block::Time;
-use holdfast_manager::api::{Problem, Severity, Status};
+use holdfast_manager::api::Status;
 use holdfast_map::Endpoint;
-use holdfast_trust::{Certificate, unix_time};
 use holdfast_wire::notice::{Culprit, Refusal};
 
-use super::audit::{AuditEntry, AuditKind};
-use super::{Credentials, Process};
-
-const MOST_NAMED: usize = 5;
+use super::Process;
+use crate::api::audit::{AuditEntry, AuditKind};
+use crate::api::{Credentials, warn_of_expiry};
 
 impl Process {
     /// Spreads what etcd says is revoked, and logs what has been refused.
@@ -66,26 +64,4 @@ impl Process {
         let in_use = self.reactor.certificates().map(|(_, it)| it).chain([&own]);
         warn_of_expiry(status, in_use);
     }
-}
-
-pub(super) fn warn_of_expiry<'a>(
-    status: &mut Status,
-    certificates: impl Iterator<Item = &'a Certificate>,
-) {
-    let soon = certificates.filter(|it| it.expires_soon()).map(|it| (it.expires, &it.identity));
-    let soon: BTreeSet<_> = soon.collect();
-    let Some(&(first, _)) = soon.first() else { return };
-    let mut names: Vec<_> = soon.iter().take(MOST_NAMED).map(|(_, it)| it.to_string()).collect();
-    if soon.len() > MOST_NAMED {
-        names.push(format!("{} more", soon.len() - MOST_NAMED));
-    }
-    let hours = first.saturating_sub(unix_time()) / 3600;
-    let left = if hours < 48 { format!("{hours} hours") } else { format!("{} days", hours / 24) };
-    status.problems.push(Problem {
-        severity: Severity::Warning,
-        what: format!("Credentials expire soon, the first in {left}: {}.", names.join(", ")),
-        remedy: "Run `holdfast credential rotate` for them, and copy the new files to their \
-                 machines. Nothing needs a restart."
-            .to_owned(),
-    });
 }

@@ -12,8 +12,8 @@ use holdfast_trust::Keyring;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::Client;
 use super::inbox::{Input, Sender};
+use crate::client::Client;
 use crate::{ClusterFile, now};
 
 const PERIOD: Duration = Duration::from_millis(400);

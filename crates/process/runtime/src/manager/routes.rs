@@ -23,11 +23,11 @@ use serde_json::Value;
 use tokio::sync::oneshot;
 
 use super::access::{Access, Caller};
-use super::bodies::*;
-use super::http::{Core, ask, call, failure, respond, stopping};
 use super::inbox::Input;
 use super::openapi::Routes;
-use super::{AuditEntry, Credentials};
+use super::responses::{Core, ask, call, failure, respond, stopping};
+use crate::api::bodies::*;
+use crate::api::{AuditEntry, Credentials};
 
 const MOST_AUDIT_ENTRIES: usize = 100_000;
 const NEXT_PAGE: &str =

@@ -7,31 +7,17 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_manager::api::Error;
-use holdfast_trust::{Certificate, Serial, Token};
-use schemars::JsonSchema;
+use holdfast_trust::{Serial, Token};
 use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
 
-use super::bodies::{NewToken, Revoke};
-use super::client::Call;
-use super::{AuditEntry, Client};
+use super::Call;
+use super::{Client, Gathered};
+use crate::api::bodies::{NewToken, Revoke};
+use crate::api::{AuditEntry, Credentials};
 
 /// Keeps each request within the API's limit on size.
 const SERIALS_PER_CALL: usize = 500;
 const DASHBOARD_TOKEN_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
-pub struct Credentials {
-    /// By the manager itself, and by the processes that are connected to it.
-    pub in_use: BTreeSet<Certificate>,
-    pub revoked: BTreeSet<Serial>,
-}
-
-/// What the managers that answered said, and why the others did not.
-pub struct Gathered<T> {
-    pub found: T,
-    pub failures: Vec<Error>,
-}
 
 impl Client {
     pub fn credentials(&self) -> Result<Gathered<Credentials>, Error> {

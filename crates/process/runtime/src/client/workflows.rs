@@ -138,12 +138,7 @@ impl Client {
         timeout: Duration,
         observe: impl FnMut(&Status),
     ) -> Result<Status, Error> {
-        let status = self.watch_status(timeout, observe, |status| status.healthy)?;
-        if status.healthy {
-            return Ok(status);
-        }
-        let why = format!("not healthy after {timeout:?}:{}", complaints(&status));
-        Err(ErrorKind::Unavailable.because(why))
+        self.wait_until(timeout, observe, |status| status.healthy, "not healthy")
     }
 
     /// Waits until every manager and etcd member is ready, so that one of each may be stopped.
@@ -152,14 +147,8 @@ impl Client {
         timeout: Duration,
         observe: impl FnMut(&Status),
     ) -> Result<Status, Error> {
-        let status = self.watch_status(timeout, observe, |status| status.control_plane_whole)?;
-        if status.control_plane_whole {
-            return Ok(status);
-        }
-        Err(ErrorKind::Unavailable.because(format!(
-            "not every manager and etcd member is ready after {timeout:?}, so stop no other:{}",
-            complaints(&status)
-        )))
+        let complaint = "stop no other manager or etcd member: not every one is ready";
+        self.wait_until(timeout, observe, |status| status.control_plane_whole, complaint)
     }
 
     /// Waits until every drive that is running has finished the round, or for `timeout`.
@@ -221,6 +210,22 @@ impl Client {
             thing = look_again(&thing)?;
         }
         Ok(thing)
+    }
+
+    /// If the time runs out, the error begins with `complaint` and lists the cluster's problems.
+    pub(super) fn wait_until(
+        &self,
+        timeout: Duration,
+        observe: impl FnMut(&Status),
+        done: impl Fn(&Status) -> bool,
+        complaint: &str,
+    ) -> Result<Status, Error> {
+        let status = self.watch_status(timeout, observe, &done)?;
+        if done(&status) {
+            return Ok(status);
+        }
+        let why = format!("{complaint} after {timeout:?}:{}", complaints(&status));
+        Err(ErrorKind::Unavailable.because(why))
     }
 
     pub(super) fn watch_status(

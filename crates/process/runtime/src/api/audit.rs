@@ -44,7 +44,7 @@ pub enum AuditKind {
 
 impl AuditEntry {
     /// Others choose these texts, so they are cut short and kept from steering a terminal.
-    pub(super) fn now(kind: AuditKind, [who, what, outcome, by]: [&str; 4]) -> Self {
+    pub(crate) fn now(kind: AuditKind, [who, what, outcome, by]: [&str; 4]) -> Self {
         let tame = |letter: char| if letter.is_control() { ' ' } else { letter };
         let [who, what, outcome, by] =
             [who, what, outcome, by].map(|it| it.chars().take(LONGEST_TEXT).map(tame).collect());
@@ -59,7 +59,7 @@ enum Job {
 }
 
 #[derive(Clone)]
-pub(super) struct AuditLog(mpsc::SyncSender<Job>);
+pub(crate) struct AuditLog(mpsc::SyncSender<Job>);
 
 impl AuditLog {
     pub fn open(folder: &Path, manager: ManagerId) -> io::Result<Self> {

@@ -3,6 +3,13 @@
 //! Invariant: it repeats only requests that are safe to repeat, which all of them are, and gives
 //! up in bounded time.
 
+mod connector;
+mod credentials;
+mod map_rebuild;
+mod places;
+mod snapshots;
+mod workflows;
+
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
@@ -23,10 +30,10 @@ use ureq::http::{Method, Request};
 use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{Connector, TcpConnector};
 
-use super::Gathered;
-use super::bodies::{Detach, Invite, Resize};
-use super::connector::TlsConnector;
-use super::oversight::warn_of_expiry;
+use self::connector::TlsConnector;
+pub use self::workflows::Deletion;
+use crate::api::bodies::{Detach, Invite, Resize};
+use crate::api::warn_of_expiry;
 use crate::{ClusterFile, Encryption, entropy, tls};
 
 /// How long to go on trying while no manager can help.
@@ -44,14 +51,14 @@ pub struct Client {
     agent: Agent,
     managers: Vec<SocketAddr>,
     /// Or why there is none, which every call then fails with.
-    pub(super) keyring: Result<Arc<Keyring>, Error>,
-    pub(super) encryption: Encryption,
+    keyring: Result<Arc<Keyring>, Error>,
+    encryption: Encryption,
     /// This machine's gateway.
-    pub(super) gateway: Option<String>,
+    gateway: Option<String>,
     chosen: Arc<Mutex<Option<SocketAddr>>>,
 }
 
-pub(super) struct Call {
+struct Call {
     method: Method,
     path: String,
     body: Vec<u8>,
@@ -72,13 +79,19 @@ impl Call {
     }
 }
 
+/// What the managers that answered said, and why the others did not.
+pub struct Gathered<T> {
+    pub found: T,
+    pub failures: Vec<Error>,
+}
+
 impl Client {
     pub fn new(cluster: &ClusterFile) -> Self {
         let refused = |why: holdfast_trust::Error| ErrorKind::Unauthorized.because(why.to_string());
         Self::with_keyring(cluster, cluster.operators_keyring().map_err(refused))
     }
 
-    pub(super) fn with_keyring(
+    pub(crate) fn with_keyring(
         cluster: &ClusterFile,
         keyring: Result<Arc<Keyring>, Error>,
     ) -> Self {
@@ -134,7 +147,7 @@ impl Client {
     }
 
     /// A listing, one answer at a time. It ends after an error. `volume` names an item's volume.
-    pub(super) fn pages<T: DeserializeOwned>(
+    fn pages<T: DeserializeOwned>(
         &self,
         path: &'static str,
         volume: fn(&T) -> &String,
@@ -197,7 +210,7 @@ impl Client {
         self.call(&Call::post(volume_path(name, "/dismiss-loss"), &()))
     }
 
-    pub(super) fn ask_resize(&self, name: &str, size_bytes: u64) -> Result<VolumeInfo, Error> {
+    fn ask_resize(&self, name: &str, size_bytes: u64) -> Result<VolumeInfo, Error> {
         self.call(&Call::post(volume_path(name, "/resize"), &Resize { size_bytes }))
     }
 
@@ -206,7 +219,7 @@ impl Client {
         self.call(&Call::post(volume_path(name, "/attach"), how))
     }
 
-    pub(super) fn ask_invite(&self, name: &str, gateway: &str) -> Result<VolumeInfo, Error> {
+    fn ask_invite(&self, name: &str, gateway: &str) -> Result<VolumeInfo, Error> {
         self.call(&Call::post(
             volume_path(name, "/invite"),
             &Invite { gateway: Some(gateway.into()) },
@@ -217,17 +230,17 @@ impl Client {
         self.call(&Call::delete(volume_path(name, "/invite")))
     }
 
-    pub(super) fn ask_detach(&self, name: &str, force: bool) -> Result<VolumeInfo, Error> {
+    fn ask_detach(&self, name: &str, force: bool) -> Result<VolumeInfo, Error> {
         self.call(&Call::post(volume_path(name, "/detach"), &Detach { force }))
     }
 
-    pub(super) fn ask_delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
+    fn ask_delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
         let path = volume_path(name, &format!("?id={id}"));
         self.call(&Call::delete(path)).map(|IgnoredAny| ())
     }
 
     /// Makes the next call choose a manager afresh.
-    pub(super) fn forget_manager(&self) {
+    fn forget_manager(&self) {
         self.remember(None);
     }
 
@@ -235,7 +248,7 @@ impl Client {
         std::mem::replace(&mut self.chosen.lock().expect("no panic under this lock"), manager)
     }
 
-    pub(super) fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+    fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         let give_up_at = Instant::now() + PATIENCE;
         loop {
             match self.call_once(call) {
@@ -249,11 +262,11 @@ impl Client {
         }
     }
 
-    pub(super) fn status_once(&self) -> Result<Status, Error> {
+    fn status_once(&self) -> Result<Status, Error> {
         self.call_once(&Call::get("status?fresh=true"))
     }
 
-    pub(super) fn call_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+    fn call_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         let chosen = *self.chosen.lock().expect("no panic under this lock");
         let manager = chosen.map_or_else(|| self.choose(), Ok)?;
         let outcome = self.send(manager, call, CALL_TIMEOUT).and_then(|answer| answer);
@@ -263,10 +276,7 @@ impl Client {
     }
 
     /// Fails only if none answers.
-    pub(super) fn ask_all<T: DeserializeOwned + Send>(
-        &self,
-        call: &Call,
-    ) -> Result<Gathered<Vec<T>>, Error> {
+    fn ask_all<T: DeserializeOwned + Send>(&self, call: &Call) -> Result<Gathered<Vec<T>>, Error> {
         let (mut found, mut failures) = (Vec::new(), Vec::new());
         thread::scope(|scope| {
             let ask = |&manager| scope.spawn(move || self.send(manager, call, CALL_TIMEOUT)?);
@@ -286,7 +296,7 @@ impl Client {
 
     /// Asks all at once, because a frozen manager accepts connections and then says nothing. One
     /// that answers but is not ready is the last resort: it can still say what is wrong.
-    pub(super) fn choose(&self) -> Result<SocketAddr, Error> {
+    fn choose(&self) -> Result<SocketAddr, Error> {
         let (sender, answers) = mpsc::channel();
         for &manager in &self.managers {
             let (client, sender) = (self.clone(), sender.clone());
@@ -355,6 +365,6 @@ impl Client {
     }
 }
 
-pub(super) fn volume_path(name: &str, rest: &str) -> String {
+fn volume_path(name: &str, rest: &str) -> String {
     format!("volumes/{}{rest}", utf8_percent_encode(name, NON_ALPHANUMERIC))
 }

@@ -14,8 +14,8 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::IgnoredAny;
 
 use super::Client;
-use super::bodies::{Export, NewSnapshot, Rollback};
-use super::client::{Call, volume_path};
+use super::{Call, volume_path};
+use crate::api::bodies::{Export, NewSnapshot, Rollback};
 use crate::entropy;
 
 impl Client {

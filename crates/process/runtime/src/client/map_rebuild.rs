@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use holdfast_manager::api::{Error, MapRebuild, MapRebuildState as State, RebuildMap};
 
+use super::Call;
 use super::Client;
-use super::client::Call;
 
 const PATH: &str = "map/rebuild";
 const POLL_EVERY: Duration = Duration::from_millis(100);

@@ -8,10 +8,10 @@ use holdfast_manager::api::{Error, ErrorKind, Maintenance, Place, Status};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::IgnoredAny;
 
+use super::Call;
 use super::Client;
-use super::bodies::Balancer;
-use super::client::Call;
 use super::workflows::complaints;
+use crate::api::bodies::Balancer;
 use crate::entropy;
 
 impl Client {
@@ -72,12 +72,7 @@ impl Client {
         timeout: Duration,
         observe: impl FnMut(&Status),
     ) -> Result<Status, Error> {
-        let status = self.watch_status(timeout, observe, |status| status.balanced)?;
-        if status.balanced {
-            return Ok(status);
-        }
-        let why = format!("not balanced after {timeout:?}:{}", complaints(&status));
-        Err(ErrorKind::Unavailable.because(why))
+        self.wait_until(timeout, observe, |status| status.balanced, "not balanced")
     }
 
     fn count_down(

@@ -7,6 +7,7 @@ mod campaign;
 mod disaster;
 mod figures;
 mod fleet;
+mod guest_options;
 mod guests;
 mod large_map;
 mod migrations;

@@ -2,20 +2,14 @@
 //!
 //! Invariant: it makes a throwaway cluster of its own, and never touches the one that is named.
 
-use std::path::PathBuf;
-
 use clap::{Args, ValueEnum, value_parser};
-use holdfast_campaign::Spec;
-use holdfast_campaign::guests::migrations::{self, Migration, Plan, Trouble};
-use holdfast_campaign::guests::{Frontend, Image};
-
 use holdfast::listing::print_json;
+use holdfast_campaign::guests::migrations::{self, Migration, Plan, Trouble};
+
+use crate::guest_options::GuestOptions;
 
 #[derive(Args)]
 pub struct Migrations {
-    /// Chooses the moments, the victims and what power cuts destroy. Timing still differs.
-    #[arg(long, default_value_t = 0)]
-    seed: u64,
     /// How often the guest moves.
     #[arg(long, default_value_t = 20, value_parser = value_parser!(u32).range(1..))]
     count: u32,
@@ -24,18 +18,11 @@ pub struct Migrations {
     #[arg(default_value = "none,server,source-gateway,servers,destination-gateway,manager,\
                            snapshot,server,source-gateway,cancel")]
     troubles: Vec<Kind>,
-    /// Give the guest its disks by vhost-user-blk instead of NBD.
-    #[arg(long)]
-    vhost_user: bool,
     /// Run only the checked writes, and no PostgreSQL beside them.
     #[arg(long)]
     no_database: bool,
-    /// Where to make the cluster's folder, which is kept if the run fails [default: the temporary folder]
-    #[arg(long)]
-    dir: Option<PathBuf>,
-    /// Print the report as JSON.
-    #[arg(long)]
-    json: bool,
+    #[command(flatten)]
+    options: GuestOptions,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -59,7 +46,6 @@ enum Kind {
 
 impl Migrations {
     pub fn run(self) -> anyhow::Result<()> {
-        let program = crate::product()?;
         let troubles = self.troubles.iter().map(|kind| match kind {
             Kind::None => Trouble::None,
             Kind::Server => Trouble::Server,
@@ -71,23 +57,20 @@ impl Migrations {
             Kind::Cancel => Trouble::Cancel,
         });
         let report = migrations::run(&Plan {
-            image: Image::beside(&program)?,
-            spec: Spec {
-                parent: self.dir.unwrap_or_else(std::env::temp_dir),
-                ..Spec::new(program)
-            },
-            frontend: if self.vhost_user { Frontend::VhostUser } else { Frontend::Nbd },
-            seed: self.seed,
+            image: self.options.image()?,
+            spec: self.options.spec()?,
+            frontend: self.options.frontend(),
+            seed: self.options.seed,
             migrations: self.count,
             troubles: troubles.collect(),
             database: !self.no_database,
         })?;
-        if self.json {
+        if self.options.json {
             return print_json(&report);
         }
         println!(
             "Seed {} passed: {} migrations, {} writes read back, {} confirmed transactions present.",
-            self.seed, self.count, report.verified_writes, report.confirmed_transactions
+            self.options.seed, self.count, report.verified_writes, report.confirmed_transactions
         );
         let smooth: Vec<_> =
             report.migrations.iter().filter(|it| it.trouble == Trouble::None).collect();

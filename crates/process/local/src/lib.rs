@@ -13,7 +13,6 @@ mod start;
 mod stop;
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -182,13 +181,5 @@ fn lock(path: &Path) -> Result<File> {
 }
 
 fn write_durably(path: &Path, text: &str) -> Result<()> {
-    let write = || {
-        let partial = path.with_extension("partial");
-        let mut file = File::create(&partial)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(partial, path)?;
-        File::open(path.with_file_name(""))?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    Ok(holdfast_trust::write_private(path, text)?)
 }

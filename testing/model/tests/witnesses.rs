@@ -11,6 +11,7 @@ const THREE_SWAPS: Bounds = Bounds { swaps: 3, ..TWO_SWAPS };
 const TWO_IMAGES: Bounds = Bounds { old_images: 2, ..ONE_DROP };
 const LONE_SURVIVOR: Bounds = Bounds { lone_survivor: true, ..ONE_DROP };
 const LONE_AND_BACK: Bounds = Bounds { standbys: 0, writes: 1, swaps: 2, ..LONE_SURVIVOR };
+const SUCCESSION: Bounds = Bounds { writes: 1, swaps: 2, ..LONE_SURVIVOR };
 
 fn check(bounds: Bounds, without: Option<Rule>) -> Verdict<Step> {
     let verdict = Witnesses { bounds, without }.check(2);
@@ -36,6 +37,7 @@ holds! {
     holds_beside_a_known_old_image: TWO_IMAGES, reaching "the witness is a known old image";
     holds_for_a_lone_survivor: LONE_SURVIVOR, reaching "a write is saved with one whole copy";
     holds_while_members_come_and_go: LONE_AND_BACK, reaching "a write is saved with one whole copy";
+    holds_when_a_survivor_is_lost: SUCCESSION, reaching "an old copy succeeds a survivor that saved a write";
 }
 
 macro_rules! fails {
@@ -60,4 +62,10 @@ fails! {
     fails_if_any_dropped_copy_seconds: PastTermsMustReachThePresent within ONE_DROP;
     fails_if_a_standby_erases_at_once: EraseOnlyOnceRelieved within TWO_SWAPS;
     fails_if_a_known_image_is_believed: KnownImageAbstains within TWO_IMAGES;
+    fails_if_a_delta_lacks_the_survivors_tail: DeltaHoldsTheTail within LONE_SURVIVOR;
+    fails_if_a_delta_passes_for_a_whole_copy: DeltaIsNoWholeCopy within LONE_SURVIVOR;
+    fails_if_a_delta_needs_no_second: DeltaNeedsASecond within LONE_SURVIVOR;
+    fails_if_one_idle_drive_is_believed: TwoMustShowThatNothingWasSaved within LONE_SURVIVOR;
+    fails_if_any_old_copy_succeeds: SuccessorHoldsTheBase within LONE_SURVIVOR;
+    fails_if_a_successor_keeps_its_tail: SuccessorDropsItsTail within LONE_SURVIVOR;
 }

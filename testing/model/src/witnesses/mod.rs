@@ -10,6 +10,7 @@
 mod properties;
 mod state;
 mod steps;
+mod successor;
 mod votes;
 
 use stateright::{Model, Property};
@@ -40,6 +41,18 @@ pub enum Rule {
     EraseOnlyOnceRelieved,
     /// A drive that is known to be an old image says nothing, not even that it is empty.
     KnownImageAbstains,
+    /// A member takes the lone survivor's unsettled writes into its delta before the group serves.
+    DeltaHoldsTheTail,
+    /// The head of a drive that has taken a delta says nothing of the writes before the base.
+    DeltaIsNoWholeCopy,
+    /// The drive with the newest writes could be an old image, so it needs a second too.
+    DeltaNeedsASecond,
+    /// Two drives must show that nothing was saved in a config that did not wait for that drive.
+    TwoMustShowThatNothingWasSaved,
+    /// An old copy succeeds the survivor only if it holds everything up to the delta's base.
+    SuccessorHoldsTheBase,
+    /// It gives up the blocks of its own last writes, which the survivor never had.
+    SuccessorDropsItsTail,
 }
 
 /// How many of each event one run may contain.

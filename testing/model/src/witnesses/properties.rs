@@ -3,22 +3,27 @@
 //! Invariant: these only look; they are the same whichever rule is left out.
 
 use super::Witnesses;
-use super::state::{Contents, DRIVES, MEMBERS, State};
+use super::state::{Contents, DRIVES, LOST, MEMBERS, State};
 use crate::state::Set;
 
 type Named = (&'static str, fn(&Witnesses, &State) -> bool);
 
 const EVERYONE: Set = Set((1 << DRIVES) - 1);
 
-pub const ALWAYS: [Named; 3] = [
+pub const ALWAYS: [Named; 4] = [
     ("saved means saved, whoever answers", saved_means_saved),
     ("a power cut needs no operator", |model, state| {
         state.old_images > 0 || model.choose(state, EVERYONE).is_some()
     }),
     ("nor does one drive that fails to return from it", one_lost_drive_needs_no_operator),
+    ("nor does a lone survivor that fails to return", a_lost_survivor_needs_no_operator),
 ];
 
-pub const SOMETIMES: [Named; 3] = [
+pub const SOMETIMES: [Named; 4] = [
+    ("an old copy succeeds a survivor that saved a write", |model, state| {
+        state.saved.head > state.base
+            && model.sets().any(|answering| !model.successions(state, answering).is_empty())
+    }),
     ("the witness is a known old image", |_, state| {
         state.etcd.awaits(MEMBERS) && state.drives[MEMBERS].outdated
     }),
@@ -41,10 +46,34 @@ fn saved_means_saved(model: &Witnesses, state: &State) -> bool {
         let mut blocks = chosen.blocks.into_iter().zip(state.saved.blocks);
         blocks.all(|(now, then)| now == then || now > state.saved.head)
     };
-    model.sets().filter_map(|answering| model.choose(state, answering)).all(is_sound)
+    // A successor may lose a block only where an old copy took a write that was then cut off.
+    let is_sound_but_for_tails = |mut chosen: Contents| {
+        for (index, block) in chosen.blocks.iter_mut().enumerate() {
+            let then = state.saved.blocks[index];
+            if *block == LOST && state.drives.iter().any(|it| it.contents.blocks[index] > then) {
+                *block = then;
+            }
+        }
+        is_sound(chosen)
+    };
+    model.sets().all(|answering| match &model.successions(state, answering)[..] {
+        [] => model.choose(state, answering).is_none_or(is_sound),
+        successions => successions.iter().copied().all(is_sound_but_for_tails),
+    })
 }
 
-/// A lone survivor is the only whole copy, so nothing can make up for its loss.
+/// The group went on from one whole copy and two witnesses, and has not changed since.
+fn a_lost_survivor_needs_no_operator(model: &Witnesses, state: &State) -> bool {
+    let record = &state.etcd;
+    let is_alone = record.config == 2 && record.has_one_whole_copy();
+    let others = Set(EVERYONE.0 & !1);
+    !is_alone
+        || record.awaited().count() < MEMBERS
+        || state.old_images > 0
+        || model.choose(state, others).is_some()
+}
+
+/// A lone survivor may have only one witness, which then has no second.
 fn one_lost_drive_needs_no_operator(model: &Witnesses, state: &State) -> bool {
     let without = |lost: usize| Set(EVERYONE.0 & !(1 << lost));
     model.bounds.lone_survivor

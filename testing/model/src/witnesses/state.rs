@@ -9,6 +9,8 @@ use crate::state::{Epoch, Version};
 pub const MEMBERS: usize = 3;
 pub const DRIVES: usize = 5;
 pub const BLOCKS: usize = 2;
+/// Stands for a block that reads as an error, until another drive supplies it or it is rewritten.
+pub const LOST: Version = ((0, 0), 1);
 
 /// The configs during which every write waited for one drive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +35,10 @@ impl Record {
 
     pub fn counted(&self) -> impl Iterator<Item = &Term> {
         self.awaited().filter(|term| !term.is_witness)
+    }
+
+    pub fn has_one_whole_copy(&self) -> bool {
+        self.counted().count() == 1
     }
 
     pub fn awaits(&self, drive: usize) -> bool {
@@ -62,9 +68,23 @@ pub struct Drive {
     pub activated: Epoch,
     pub contents: Contents,
     pub outdated: bool,
+    pub delta: Option<Delta>,
+}
+
+/// At the start of `epoch`, the drive held every block that was newer than `base`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Delta {
+    pub base: Version,
+    /// It holds the older blocks too.
+    pub is_whole: bool,
+    pub epoch: Epoch,
 }
 
 impl Drive {
+    pub fn is_whole_through(&self, base: Version) -> bool {
+        self.contents.head.0 <= self.activated && self.contents.head >= base
+    }
+
     pub fn has_served_since(&self, config: u8) -> bool {
         self.activated.max(self.contents.head.0).0 >= config
     }
@@ -88,6 +108,8 @@ pub struct State {
     pub running: Option<Running>,
     /// The group's contents as of the last write that was reported durable.
     pub saved: Contents,
+    /// The last write that was saved on two whole copies.
+    pub base: Version,
     /// An image that has been taken of a drive, and has yet to be put back.
     pub image: Option<(usize, Drive)>,
     pub old_images: u8,
@@ -102,12 +124,13 @@ impl State {
         let term = |drive| Term { drive, is_witness: false, since: 1, until: None };
         let record = Record { config: 1, terms: (0..MEMBERS).map(term).collect() };
         let start = Contents { head: (before, 2), blocks: [(before, 1), (before, 2)] };
-        let member = Drive { activated: epoch, contents: start, outdated: false };
+        let member = Drive { activated: epoch, contents: start, ..Drive::default() };
         Self {
             etcd: record.clone(),
             drives: std::array::from_fn(|it| if it < MEMBERS { member } else { Drive::default() }),
             running: Some(Running { epoch, record, start, log: Vec::new() }),
             saved: start,
+            base: start.head,
             image: None,
             old_images: 0,
             writes: 0,

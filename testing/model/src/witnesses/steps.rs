@@ -2,7 +2,7 @@
 //!
 //! Invariant: a step that returns `None` is not possible in that state.
 
-use super::state::{BLOCKS, Drive, MEMBERS, Running, State, Term};
+use super::state::{BLOCKS, Delta, Drive, LOST, MEMBERS, Running, State, Term};
 use super::{Rule, Witnesses};
 use crate::state::Set;
 use crate::steps::require;
@@ -14,6 +14,10 @@ pub enum Step {
         answering: Set,
     },
     Activate {
+        drive: usize,
+    },
+    /// A member that is a lone survivor's witness takes every block that is newer than the base.
+    TakeDelta {
         drive: usize,
     },
     Write {
@@ -61,6 +65,7 @@ impl Witnesses {
             steps.extend([Step::Activate { drive }, Step::Flush { drive }]);
             steps.extend([Step::Erase { drive }, Step::TakeImage { drive }]);
             if self.bounds.lone_survivor && drive < MEMBERS {
+                steps.push(Step::TakeDelta { drive });
                 steps.extend((0..BLOCKS).map(|block| Step::Pull { drive, block }));
             }
         }
@@ -71,19 +76,29 @@ impl Witnesses {
             Step::Peer { answering } => {
                 let start = self.choose(state, answering)?;
                 state.peerings += 1;
+                // A run ends with a lost block, so the properties need excuse none that is older.
+                require(!start.blocks.contains(&LOST))?;
                 let (epoch, record) = ((state.etcd.config, 2 + state.peerings), state.etcd.clone());
                 state.running = Some(Running { epoch, record, start, log: Vec::new() });
             }
             Step::Activate { drive } => {
                 let Running { epoch, ref record, start, .. } = *state.running.as_ref()?;
                 require(record.counts(drive) && state.drives[drive].activated < epoch)?;
-                state.drives[drive] = Drive { activated: epoch, contents: start, outdated: false };
+                state.drives[drive] =
+                    Drive { activated: epoch, contents: start, ..Drive::default() };
             }
+            Step::TakeDelta { drive } => self.take_delta(state, drive)?,
             Step::Write { block } => {
                 let running =
                     state.running.as_mut().filter(|_| state.writes < self.bounds.writes)?;
                 let is_active = |term: &Term| state.drives[term.drive].activated == running.epoch;
                 require(running.record.counted().all(is_active))?;
+                let has_delta = |term: &Term| {
+                    let delta = state.drives[term.drive].delta;
+                    term.drive >= MEMBERS || delta.is_some_and(|it| it.epoch == running.epoch)
+                };
+                let mut witnesses = running.record.awaited().filter(|term| term.is_witness);
+                require(!running.record.has_one_whole_copy() || witnesses.all(has_delta))?;
                 running.log.push(block);
                 state.writes += 1;
             }
@@ -119,6 +134,21 @@ impl Witnesses {
         Some(())
     }
 
+    fn take_delta(&self, state: &mut State, drive: usize) -> Option<()> {
+        let Running { epoch, ref record, start, .. } = *state.running.as_ref()?;
+        let (own, base) = (&mut state.drives[drive], state.base);
+        require(record.has_one_whole_copy() && record.awaits(drive) && !record.counts(drive))?;
+        require(own.delta.is_none_or(|delta| delta.epoch < epoch))?;
+        let is_whole = self.holds_through(own, base);
+        for (own, theirs) in own.contents.blocks.iter_mut().zip(start.blocks) {
+            if theirs.max(*own) > base && self.obeys(Rule::DeltaHoldsTheTail) {
+                *own = theirs;
+            }
+        }
+        (own.contents.head, own.delta) = (start.head, Some(Delta { base, is_whole, epoch }));
+        Some(())
+    }
+
     /// The harshest second image is of a standby, from before it held anything.
     fn restore_a_second_image(&self, state: &mut State, first: usize) {
         if state.old_images < self.bounds.old_images && first != MEMBERS {
@@ -146,6 +176,10 @@ impl Witnesses {
             state.saved = running.start;
             for (sequence, &block) in (1..=durable).zip(&running.log) {
                 state.saved.apply((running.epoch, sequence), block);
+            }
+            // Only a lone survivor's witnesses look at it.
+            if self.bounds.lone_survivor && !running.record.has_one_whole_copy() {
+                state.base = state.saved.head;
             }
         }
         Some(())

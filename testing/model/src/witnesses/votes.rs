@@ -2,7 +2,7 @@
 //!
 //! Invariant: this only looks, and only at the record and at the drives that answer.
 
-use super::state::{Contents, Drive, State, Term};
+use super::state::{Contents, Drive, LOST, State, Term};
 use super::{Rule, Witnesses};
 use crate::state::Set;
 
@@ -12,17 +12,25 @@ impl Witnesses {
         let rank =
             |&drive: &usize| (state.drives[drive].activated, state.drives[drive].contents.head);
         let voters: Vec<_> = state.voters().filter(|&drive| answering.has(drive)).collect();
-        let best = *voters.iter().max_by_key(|drive| rank(drive))?;
+        let Some(&best) = voters.iter().max_by_key(|drive| rank(drive)) else {
+            let successions = self.successions(state, answering).into_iter();
+            return successions.min_by_key(|it| it.blocks.contains(&LOST));
+        };
         match voters.len() {
-            1 => self.seconded(state, answering, best),
+            1 => self.seconded(state, answering, best, &state.drives[best]),
             _ => Some(state.drives[best].contents),
         }
     }
 
     /// Walks back through the configs. The lone voter may be an old image, and then all the other
     /// drives are honest, so any of them that has saved nothing shows that nobody has.
-    fn seconded(&self, state: &State, answering: Set, voter: usize) -> Option<Contents> {
-        let own = &state.drives[voter];
+    pub(super) fn seconded(
+        &self,
+        state: &State,
+        answering: Set,
+        voter: usize,
+        own: &Drive,
+    ) -> Option<Contents> {
         let mut nothing_saved_since = state.etcd.config + 1;
         while own.activated.0 < nothing_saved_since {
             let reaches = |term: &&Term| {

@@ -93,5 +93,6 @@ Those commands are now in `holdfast-lab`.
 - [Witnesses: a staggered power cut, and a lone survivor](witnesses.md)
 - [One limping machine slows nobody](limping.md)
 - [Waiting for dark racks, so that a slow power cut strands no group](waiting-for-dark-racks.md)
+- [Losing a lone survivor: an old copy and a delta make a whole copy](losing-a-lone-survivor.md)
 - [Auditing claims](auditing-claims.md)
 - [Fuzzing, and clients that starve others](fuzzing.md)

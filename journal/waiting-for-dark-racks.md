@@ -37,22 +37,11 @@ These runs had 45 servers of 4 drives, 1,920 groups, and two drives that never r
 
 At 45 servers of 8 drives and a cut over 10 s, seeds 1 to 24 all pass.
 
-## What is still open
+## What that left open
 
-A group can still go on from one whole copy just before the site goes dark, and is then lost if that one drive does not return. That happens if the
-first two racks are dark for a minute before a third follows, or if the cut lasts more than ten minutes. It also happens, after only half a second,
-to a group that already had a new member because of a move or a rebuild.
-
-We looked at closing this altogether. An old whole copy has every write that was saved until it was dropped, and the witness has every write since,
-so together they seem to be a complete history. They are not. The writes that were in flight when the old copy went dark are the difficulty:
-
-- The survivor may have one that the old copy lacks. It becomes part of the history when the survivor goes on, and a guest may read it. The witness
-  never gets it, unless the gateway lived to resend it.
-- The old copy may have one that the survivor lacks. The block that it overwrote then exists on the survivor alone.
-
-The first could be met by having the witness pull the survivor's unsettled blocks before the group serves. The second needs such blocks to be found
-and marked lost. Layer merges, which leave no trace to pull, would have to wait while a group has one whole copy. That is a new protocol, and
-it should be checked in the model first. We have not built it.
+A group could still go on from one whole copy just before the site went dark, and was then lost if that one drive did not return. That happened if the
+first two racks were dark for a minute before a third followed, or if the cut lasted more than ten minutes. It also happened, after only half a second,
+to a group that already had a new member because of a move or a rebuild. [Losing a lone survivor](losing-a-lone-survivor.md) tells how that was closed.
 
 ## Why the fleet's run had become so slow
 

@@ -36,10 +36,9 @@ needs an operator. Letting a manager choose at the moment of failure was rejecte
 racks that blink, followed by the survivor's death, would then need an operator although two good copies are back. For the same reason writes
 wait for the managers' ten seconds before they resume on one whole copy. Two copies that fall silent together are usually a power cut in progress.
 
-That leaves a risk which the old stall did not have. If two racks stay dark for longer, writes resume on the survivor. Should it then die before
-another copy is whole, the group is lost, although a returning copy and the witnesses hold nearly everything between them. Joining those needs
-the writes that were in flight when the copy went dark, which a witness does not get. A site whose racks can outlast each other by minutes may
-prefer to raise `--urgent-grace`. Managers have since learned to [wait for dark racks](waiting-for-dark-racks.md), which makes this much rarer.
+That left a risk which the old stall did not have. If two racks stay dark for longer, writes resume on the survivor, and it could then die before
+another copy is whole. Managers have since learned to [wait for dark racks](waiting-for-dark-racks.md), which makes this rare, and
+an old copy can now [succeed the survivor](losing-a-lone-survivor.md).
 
 ## What we got wrong
 

@@ -38,7 +38,7 @@ pub struct Simulate {
     #[arg(long, default_value_t = 20)]
     failures: usize,
     /// One kind of run: mixed, cuts, full, ambush, disaster, stall, busy, snapshots, flushes,
-    /// compaction, rebuild, churn, discards, garbled, migrations, reshape or rolling. Else each seed draws one.
+    /// and the others that docs/design/simulator.md lists. Else each seed draws one.
     #[arg(long)]
     profile: Option<Profile>,
     /// By default, one for each core.

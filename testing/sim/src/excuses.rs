@@ -84,6 +84,8 @@ impl Excuse {
             (ErrorOnLostBlock | BlockLost, Loss) => 30,
             // One of its twelve plots rots every block of two copies.
             (ErrorOnLostBlock | BlockLost, Witness) => 10,
+            // One of its eight plots leaves both old copies with writes that were cut off.
+            (ErrorOnLostBlock, Succession) => 13,
             (FlattenBlocked, Loss) => 8,
             (ErrorAfterAcceptedLoss, Disaster | Loss) => 60,
             (ErrorAfterAcceptedLoss, Ambush) => 14,
@@ -135,6 +137,12 @@ impl Excuses {
 
     pub fn note_harmed(&mut self, slot: usize) {
         self.harmed_slots.insert(slot);
+    }
+
+    /// An old copy has overwritten these blocks with writes that were cut off, and the only drive
+    /// that has what they replaced is about to be lost.
+    pub fn note_overwritten(&mut self, blocks: impl Iterator<Item = (VolumeId, u64)>) {
+        self.lost.extend(blocks);
     }
 
     /// The operator has ended a fork, and rebuilt the map if that was needed.

@@ -52,6 +52,8 @@ pub enum Profile {
     Loss,
     /// One of a few scripted conspiracies against a group with a witness, or with one copy left.
     Witness,
+    /// A group goes on from one whole copy, and then loses it before another is whole.
+    Succession,
     /// One of the operator's stories, in which etcd also loses its data or goes back to an old copy.
     LostMap,
     /// A drive, a server or a path turns slow under load, and p99 must soon be as it was.
@@ -63,7 +65,7 @@ pub enum Profile {
 }
 
 impl Profile {
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 24] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -83,6 +85,7 @@ impl Profile {
         Self::Rolling,
         Self::Loss,
         Self::Witness,
+        Self::Succession,
         Self::LostMap,
         Self::Limp,
         Self::Endurance,
@@ -90,8 +93,8 @@ impl Profile {
     ];
     const STORIES_OF_LOST_MAPS: [(Self, u32); 4] =
         [(Self::Snapshots, 6), (Self::Reshape, 2), (Self::Mixed, 2), (Self::Migrations, 1)];
-    const WEIGHTS: [u32; 23] =
-        [50, 25, 5, 10, 5, 4, 1, 0, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 3, 1, 0, 0];
+    const WEIGHTS: [u32; 24] =
+        [50, 25, 5, 10, 5, 4, 1, 0, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 4, 3, 1, 0, 0];
 }
 
 impl Profile {
@@ -202,7 +205,7 @@ impl Scenario {
             timers.rebuild_grace = millis(500);
         } else if profile == Profile::Limp && seed % 12 == 8 {
             timers.rebuild_grace = millis(30_000);
-        } else if profile == Profile::Witness {
+        } else if matches!(profile, Profile::Witness | Profile::Succession) {
             timers.rebuild_grace = holdfast_manager::Config::default().rebuild_grace;
         }
         Self {
@@ -290,7 +293,7 @@ impl Topology {
                 managers: if profile == Profile::Rolling { 3 } else { usual.managers },
                 ..usual
             },
-            Profile::Witness => Self {
+            Profile::Witness | Profile::Succession => Self {
                 racks: dice.within(3..=4),
                 servers_per_rack: 2,
                 shards_per_server: 1,
@@ -329,7 +332,9 @@ impl Physics {
         let solid = [Latency::DATACENTER_NVME, Latency::CONSUMER_NVME, Latency::SATA_SSD];
         let drive = match profile {
             Profile::Busy => dice.pick(&[Latency::HDD, Latency::CONSUMER_NVME]),
-            Profile::Stall | Profile::Rolling | Profile::Witness => dice.pick(&solid),
+            Profile::Stall | Profile::Rolling | Profile::Witness | Profile::Succession => {
+                dice.pick(&solid)
+            }
             Profile::Congested | Profile::Limp | Profile::Endurance => dice.pick(&solid),
             // Flushes pile up behind slow barriers, which still overtake each other.
             Profile::Flushes => Latency { barrier: Span::micros(1000, 10_000), ..Latency::ERRATIC },
@@ -400,7 +405,8 @@ impl Load {
             _ => dice.span(timers.shard.silence / 16, timers.shard.silence),
         };
         let volumes = dice.within(match profile {
-            Profile::Compaction | Profile::Churn | Profile::Discards | Profile::Witness => 1..=1,
+            Profile::Compaction | Profile::Churn | Profile::Discards => 1..=1,
+            Profile::Witness | Profile::Succession => 1..=1,
             Profile::Cuts | Profile::Snapshots | Profile::Migrations => 1..=2,
             Profile::Rebuild => 2..=3,
             Profile::Limp | Profile::Endurance => 6..=6,

@@ -55,6 +55,14 @@ fn witnesses_and_lone_survivors() {
 }
 
 #[test]
+fn an_old_copy_succeeds_a_lost_survivor() {
+    let tally = run(Some(Profile::Succession), 0..160);
+    for path in ["lost survivor succeeded", "successor's own last write given up"] {
+        assert!(count(&tally, "shard", path) > 0, "{path} never ran");
+    }
+}
+
+#[test]
 fn lost_maps_are_rebuilt() {
     let tally = run(Some(Profile::LostMap), 0..300);
     let during =
@@ -107,6 +115,7 @@ fn every_rare_path_runs() {
     tally.merge(&run(Some(Profile::Disaster), 200..400));
     tally.merge(&run(Some(Profile::Loss), 100..160));
     tally.merge(&run(Some(Profile::Witness), 360..480));
+    tally.merge(&run(Some(Profile::Succession), 160..200));
     // Only one ambush in fifty needs a delete to make room for a sync.
     tally.merge(&run(Some(Profile::Ambush), 1500..1900));
     tally

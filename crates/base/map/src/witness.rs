@@ -52,6 +52,11 @@ impl GroupRecord {
         self.witnesses().any(|witness| witness == drive)
     }
 
+    /// Whether the counted copies are too few to serve without a member as their witness.
+    pub fn has_one_whole_copy(&self) -> bool {
+        !self.suffices(&self.counted().collect::<Vec<_>>())
+    }
+
     /// The drives that every write waits for: the counted copies, and then the witnesses.
     pub fn awaited(&self) -> impl Iterator<Item = DriveId> + '_ {
         self.counted().chain(self.witnesses())

@@ -71,7 +71,7 @@ pub enum Body {
 pub enum SourceKind {
     /// A whole copy that has applied this many of the epoch's operations.
     Whole { at_least: u64 },
-    /// Still under the promise with which it seconded the asker, and so as it then was.
+    /// Still under the promise with which it was chosen as a [`Supplier`], and so as it then was.
     Second { incarnation: u64 },
     /// Anything that follows the epoch. The asker takes only versions that it knows to be right.
     Witness,
@@ -88,8 +88,11 @@ pub struct ReplicaInfo {
     /// What was settled when it last pruned an object or ended a layer merge. It can roll forward
     /// only a copy that has got this far.
     pub pruned_through: Version,
+    /// The base that a delta would need, if the group went on from this copy alone.
+    pub base: Version,
+    pub delta: Option<Delta>,
     pub outdated: bool,
-    /// It has not restarted since it was activated, or an operator has sworn that it is no old image.
+    /// It has not restarted since it was activated or took a delta, or an operator has sworn that it is no old image.
     pub unbroken: bool,
     /// The last epoch in which it finished a sync, since it started.
     pub caught_up_in: Epoch,
@@ -98,6 +101,20 @@ pub struct ReplicaInfo {
     pub resting: bool,
     /// It is promised to the primary, and has lately heard from it.
     pub hears_primary: bool,
+}
+
+/// What a lone survivor's witness is known to hold, long before it is whole: all the fences, and
+/// every block that is newer than `base`. Together with an old copy, that makes a whole one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    /// The copies that the survivor left behind hold every write up to this one.
+    pub base: Version,
+    /// The drive holds those writes too, so it needs no old copy.
+    pub is_whole: bool,
+    /// The epoch whose starting state it matched, and whose operations it has followed since.
+    pub epoch: Epoch,
+    /// It is saved lazily, and only spares the next epoch from comparing every block since `base`.
+    pub settled: Version,
 }
 
 /// The last version of each of a history's most recent epochs, oldest first. It tells a version
@@ -164,9 +181,22 @@ pub struct Follow {
     /// The group's guests gain nothing if this copy pauses to spare its drive's headroom: they are
     /// waiting for it, or the primary's drive is as full.
     pub may_use_headroom: bool,
-    /// The source is the copy's second, with this incarnation. Take from it only the writes of the
-    /// last activated epoch that lie beyond the copy's own head.
-    pub roll_forward: Option<u64>,
+    /// If there are any, the copy takes their newer blocks, one after the other, and keeps the rest
+    /// of its own. `source` is then the last of them.
+    pub roll_forward: Vec<Supplier>,
+    /// Given while the group has only one whole copy. A member that is a witness must take a
+    /// [`Delta`] from this base before it begins its sync.
+    pub base: Option<Version>,
+}
+
+/// A drive that a copy is rolled forward from. It holds every write that is newer than `newer_than`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supplier {
+    pub drive: DriveId,
+    pub incarnation: u64,
+    pub newer_than: Version,
+    /// It holds a [`Delta`], so any newer block or fence that it lacks is no part of the history.
+    pub has_delta: bool,
 }
 
 /// The primary's state, as of one order.
@@ -298,6 +328,8 @@ pub struct Ack {
     pub serial: u64,
     /// The sync is finished and durable, and so is a counted copy's activation.
     pub ready: bool,
+    /// It is a witness that has been asked for a [`Delta`], and has yet to make that durable.
+    pub owes_delta: bool,
     /// The sync has stopped: going on would mark intact blocks lost, because the source is damaged.
     pub source_is_damaged: bool,
     pub held: u64,
@@ -354,6 +386,8 @@ pub enum Query {
         object: ObjectKey,
         blocks: BlockSet,
         held: Vec<Option<Version>>,
+        /// If given, blocks that are no newer than this on either side are left out.
+        newer_than: Option<Version>,
         /// Of data, in the answer.
         most_blocks: u16,
     },

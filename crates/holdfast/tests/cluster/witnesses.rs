@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use holdfast_campaign::{Cluster, Role, Spec, eventually};
+use holdfast_nbd::client::Client;
 
 use crate::support::{MIB, connect, expect_at, noise, one_drive_each, save, spec_with};
 
@@ -57,8 +58,7 @@ fn a_witness_gives_its_space_back_when_the_copy_returns() -> Result<()> {
 
 /// Two of three drives die, and there is no other. Then one is replaced by a blank drive, which
 /// takes far longer to fill than a write may wait.
-#[test]
-fn a_lone_survivor_answers_reads_at_once_and_writes_before_it_is_copied() -> Result<()> {
+fn go_on_from_one_copy() -> Result<(Cluster, Client, Vec<u8>)> {
     let mut cluster = Cluster::up(Spec { drives_per_server: 1, ..spec_with("--sim-latency hdd") })?;
     let uri = cluster.volume("disk", "--size 128M")?;
     let (mut disk, mut data) = (connect(&uri)?, noise(1, 128 * MIB));
@@ -73,10 +73,26 @@ fn a_lone_survivor_answers_reads_at_once_and_writes_before_it_is_copied() -> Res
     let status = cluster.status()?;
     let blank = status.drives.iter().find(|it| it.server == "server2" && it.condition == "up");
     assert!(blank.is_none_or(|drive| (drive.used_bytes as usize) < data.len()), "it is whole");
+    Ok((cluster, disk, data))
+}
 
+#[test]
+fn a_lone_survivor_answers_reads_at_once_and_writes_before_it_is_copied() -> Result<()> {
+    let (mut cluster, mut disk, data) = go_on_from_one_copy()?;
     // The new drive is not whole, and yet it vouches for the survivor.
     cluster.cut_power(&["server1", "server2"], 2)?;
     cluster.start(&["server1", "server2"])?;
     expect_at(&mut disk, 0, &data)?;
+    cluster.finish()
+}
+
+/// The new drive has the last write and little else. The copy that returns has all but that write.
+#[test]
+fn an_old_copy_and_the_new_drive_make_up_for_a_lost_survivor() -> Result<()> {
+    let (mut cluster, mut disk, data) = go_on_from_one_copy()?;
+    cluster.cut_power(&["server1"], 2)?;
+    cluster.start(&["server3"])?;
+    expect_at(&mut disk, 0, &data)?;
+    save(&mut disk, &noise(3, MIB))?;
     cluster.finish()
 }

@@ -56,6 +56,11 @@ impl Workload {
         Self { regions: dice.within(1..=3), region_blocks: 4, ..Self::draw(dice) }
     }
 
+    /// As `draw`, in a few blocks each of many objects, so that recent writes leave most untouched.
+    pub fn sparse(dice: &mut Dice) -> Self {
+        Self { regions: dice.within(8..=24), region_blocks: 4, ..Self::draw(dice) }
+    }
+
     /// A block at each end of very many objects. It writes only what a story tells it to.
     pub fn vast(dice: &mut Dice, regions: u64) -> Self {
         Self {

@@ -19,6 +19,7 @@ mod operator;
 mod reckoning;
 mod reshaping;
 mod snapshots;
+mod succession;
 mod witnesses;
 
 use std::time::Duration;
@@ -55,6 +56,7 @@ impl World<'_> {
             Profile::Full => self.overfill(),
             Profile::Ambush => self.ambush(),
             Profile::Witness => self.plot_against_witnesses(),
+            Profile::Succession => self.lose_a_lone_survivor(),
             Profile::Disaster | Profile::Loss => self.disaster(),
             Profile::Stall => self.measure_stalls(),
             Profile::Busy => self.overload(),
@@ -91,6 +93,7 @@ impl World<'_> {
                 Profile::Busy => Workload::bulk(&mut self.dice, 1024),
                 Profile::Congested => Workload::committing(&mut self.dice),
                 Profile::Witness => self.workload_for_witnesses(),
+                Profile::Succession => Workload::sparse(&mut self.dice),
                 Profile::Limp | Profile::Endurance => Workload::database(),
                 Profile::Flushes => Workload::flushing(&mut self.dice),
                 Profile::Compaction => Workload::scattered(&mut self.dice, 768),

@@ -18,8 +18,8 @@ use crate::trace::trace;
 use crate::world::{Role, World};
 
 /// The group's three copies, in a random order.
-type Cast = [usize; 3];
-type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
+pub(super) type Cast = [usize; 3];
+pub(super) type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
 
 const PLOTS: u64 = 13;
 /// The smallest that a store can be.
@@ -50,7 +50,10 @@ impl<'a> World<'a> {
             ("lone-survivor-has-a-tail", Self::lone_survivor_has_a_tail),
             ("witness-has-no-room", Self::witness_has_no_room),
         ];
-        let (name, plot) = plots[(self.scenario.seed % PLOTS) as usize];
+        self.hatch(plots[(self.scenario.seed % PLOTS) as usize])
+    }
+
+    pub(super) fn hatch(&mut self, (name, plot): (&'static str, Plot<'a>)) -> Result<(), Failure> {
         self.await_balance()?;
         self.work()?;
         let mut cast = self.copies();
@@ -62,12 +65,12 @@ impl<'a> World<'a> {
         self.calm()
     }
 
-    fn slot_of(&self, drive: DriveId) -> usize {
+    pub(super) fn slot_of(&self, drive: DriveId) -> usize {
         (0..self.slots.len()).find(|&it| self.drive_in(it) == Some(drive)).expect("it runs")
     }
 
     /// The primary first.
-    fn copies(&self) -> Cast {
+    pub(super) fn copies(&self) -> Cast {
         let record = self.first_group();
         let mut drives: Vec<_> = record.counted().collect();
         drives.sort_by_key(|&drive| drive != record.primary);
@@ -75,7 +78,7 @@ impl<'a> World<'a> {
     }
 
     /// Cuts a copy's power, and returns the witness that has taken writes in its place.
-    fn lose_copy(&mut self, slot: usize) -> Result<usize, Failure> {
+    pub(super) fn lose_copy(&mut self, slot: usize) -> Result<usize, Failure> {
         self.cut_power(slot);
         self.work()?;
         let witness =
@@ -86,13 +89,13 @@ impl<'a> World<'a> {
 
     /// Every machine but the managers loses power, so no gateway remembers what was saved. All
     /// come straight back, except for `missing`.
-    fn cut_site(&mut self, missing: &[usize]) {
+    pub(super) fn cut_site(&mut self, missing: &[usize]) {
         self.cut_hypervisors();
         self.machines_of(Role::Server).into_iter().for_each(|id| self.cut_for(id, millis(1)));
         missing.iter().for_each(|&id| self.cut_power(id));
     }
 
-    fn restore_image(&mut self, slot: usize, missing: &[usize]) {
+    pub(super) fn restore_image(&mut self, slot: usize, missing: &[usize]) {
         self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
         self.cut_site(missing);
         let image = self.slots[slot].snapshot.take().expect("the plot took one");
@@ -100,7 +103,7 @@ impl<'a> World<'a> {
     }
 
     /// Guests read all that the group is willing to serve. Then the missing drives return.
-    fn read_without(&mut self, missing: &[usize]) -> Result<(), Failure> {
+    pub(super) fn read_without(&mut self, missing: &[usize]) -> Result<(), Failure> {
         self.read_back(true);
         self.run_for(self.silence() * 10 + millis(3000))?;
         missing.iter().for_each(|&id| self.restore_power(id));
@@ -108,7 +111,7 @@ impl<'a> World<'a> {
     }
 
     /// Without the flush that `read_back` adds.
-    fn read_everything(&mut self) {
+    pub(super) fn read_everything(&mut self) {
         let reads: Vec<_> = self.disks[0].workload.regions().map(Request::Read).collect();
         self.dictate(0, &reads);
     }
@@ -135,7 +138,7 @@ impl<'a> World<'a> {
     }
 
     /// The others take writes that this copy does not flush.
-    fn leave_behind(&mut self, slot: usize) -> Result<(), Failure> {
+    pub(super) fn leave_behind(&mut self, slot: usize) -> Result<(), Failure> {
         let span = self.silence() / 4;
         self.afflict(slot, Faults::hung(), span + micros(1));
         self.rush_for(200);

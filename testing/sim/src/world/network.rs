@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::Endpoint;
+use holdfast_wire::peer::{Body, Query};
 use holdfast_wire::{Message, Outgoing};
 
 use super::{Input, MachineId, Pid, World};
@@ -23,6 +24,11 @@ fn pair(a: Pid, b: Pid) -> Pair {
     (a.min(b), a.max(b))
 }
 
+fn is_fetch(message: &Message) -> bool {
+    let Message::Peer(envelope) = message else { return false };
+    matches!(envelope.body, Body::Pull { query: Query::Blocks { newer_than: None, .. }, .. })
+}
+
 #[derive(Default)]
 pub struct Network {
     links: BTreeMap<Pair, Link>,
@@ -33,6 +39,9 @@ pub struct Network {
     pub garbling: f64,
     /// Without a word, against this module's invariant: the next message that this picks.
     pub loses_next: Option<fn(&Message) -> bool>,
+    /// Copies that are catching up get only this many more requests for blocks through. At real size
+    /// a catch-up takes half an hour, and here it would be over at once.
+    pub fetches_left: Option<u64>,
     recording: Option<Vec<Event>>,
 }
 
@@ -109,6 +118,10 @@ impl World<'_> {
         }
         if self.network.loses_next.take_if(|picks| picks(&message)).is_some() {
             return;
+        }
+        if let Some(left) = self.network.fetches_left.as_mut().filter(|_| is_fetch(&message)) {
+            let Some(fewer) = left.checked_sub(1) else { return };
+            *left = fewer;
         }
         if self.network.garbling > 0.0 && self.dice.chance(self.network.garbling) {
             self.flip_a_bit(&mut message);

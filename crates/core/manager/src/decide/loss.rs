@@ -53,7 +53,10 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
     };
     // A witness can prove a survivor, or repair it, but is no use without one.
     let witnesses = group.witnesses().filter(|_| survivor.is_some());
-    let awaited = group.counted().chain(witnesses).find(may_return).map(Doubt::Awaits);
+    // Together with a lone survivor's witness, any member may be able to take its place.
+    let members = group.members.iter().map(|it| it.drive).filter(|_| group.has_one_whole_copy());
+    let awaited =
+        group.counted().chain(witnesses).chain(members).find(may_return).map(Doubt::Awaits);
     Some(awaited.or(survivor.map(Doubt::Survivor)).unwrap_or(Doubt::Lost))
 }
 

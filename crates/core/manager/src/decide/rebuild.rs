@@ -176,8 +176,7 @@ fn is_needed(group: &GroupRecord, drive: DriveId) -> bool {
     if planted("needed-witness-gives-way") {
         return group.counts(drive);
     }
-    let counted: Vec<_> = group.counted().collect();
-    group.counts(drive) || (group.is_witness(drive) && !group.suffices(&counted))
+    group.counts(drive) || (group.is_witness(drive) && group.has_one_whole_copy())
 }
 
 /// The position of the member that the group can best do without.

@@ -49,6 +49,7 @@ pub enum Purpose {
         object: ObjectKey,
         blocks: BlockSet,
         held: Vec<Option<Version>>,
+        newer_than: Option<Version>,
         most_blocks: u16,
     },
     FetchFor {

@@ -28,6 +28,15 @@ impl ConfigProposal {
         self.send(cx, Proposal { primary, counted, witnesses, ..unchanged(cx) }, Some(why));
     }
 
+    /// Proposes to count one more member, and to drop nobody.
+    pub fn count_successor(&mut self, cx: &mut Context, successor: DriveId, primary: DriveId) {
+        let mut proposal = Proposal { primary, ..unchanged(cx) };
+        proposal.witnesses.retain(|&drive| drive != successor);
+        proposal.counted.retain(|&drive| drive != successor);
+        proposal.counted.push(successor);
+        self.send(cx, proposal, Some(Rare::SuccessorProposed));
+    }
+
     pub fn hand_over(&mut self, cx: &mut Context, primary: DriveId, why: Rare) {
         self.send(cx, Proposal { primary, ..unchanged(cx) }, Some(why));
     }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use holdfast_block::{Epoch, GroupId, Version};
 use holdfast_store::{Change, Store};
-use holdfast_wire::peer::Lineage;
+use holdfast_wire::peer::{Delta, Lineage};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -17,13 +17,14 @@ const HARD_STATE: u64 = 0;
 const LINEAGE: u64 = 1;
 /// Never set.
 const NOTHING: u64 = 2;
+const DELTA: u64 = 3;
 /// Plus a number made from a config and a part of its route.
 pub const ROUTE: u64 = 1 << 48;
 /// Plus a volume's id.
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
@@ -34,11 +35,18 @@ pub struct HardState {
     pub settled_under: u32,
     /// As in `ReplicaInfo`. It is journaled ahead of each prune, and of the fence that ends a merge.
     pub pruned_through: Version,
+    /// What was settled when the group last served with two whole copies.
+    pub shared: Version,
 }
 
 impl HardState {
     pub fn load(store: &Store, group: GroupId) -> Self {
         load(store, group, HARD_STATE).unwrap_or_default()
+    }
+
+    /// As in `ReplicaInfo`. A prune leaves nothing that a delta could hold, so none may lie beyond it.
+    pub fn base(&self) -> Version {
+        self.shared.max(self.pruned_through)
     }
 
     pub fn as_change(&self) -> Change {
@@ -54,6 +62,14 @@ pub fn activated(store: &Store, group: GroupId) -> Epoch {
 /// The history that the copy holds, up to its head.
 pub fn lineage(store: &Store, group: GroupId) -> Lineage {
     load::<Lineage>(store, group, LINEAGE).unwrap_or_default().extended_to(store.head(group))
+}
+
+pub fn delta(store: &Store, group: GroupId) -> Option<Delta> {
+    load(store, group, DELTA)
+}
+
+pub fn set_delta(delta: Option<Delta>) -> Change {
+    Change::Metadata { name: DELTA, value: delta.as_ref().map(encode) }
 }
 
 pub fn set_lineage(lineage: &Lineage) -> Change {

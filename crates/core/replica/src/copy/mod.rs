@@ -1,7 +1,7 @@
 //! One group on one drive.
 //!
 //! Invariant: all that a copy does in one config ends with that config. It is always a member; it
-//! also leads if the record names it, or else watches the primary if it is counted. A standby is
+//! also leads if the record names it, or else watches the primary if writes wait for it. A standby is
 //! a member here too, though it follows only while it is a witness.
 
 mod config_proposal;
@@ -13,6 +13,7 @@ pub mod saved_fences;
 pub mod saved_routes;
 mod second;
 mod standby;
+mod successor;
 mod votes;
 mod watch;
 
@@ -62,7 +63,7 @@ impl Roles {
         );
         self.role = if record.primary == cx.me() {
             Role::Primary(Box::new(Primary::start(cx, self.member.promised())))
-        } else if record.counts(cx.me()) {
+        } else if record.awaits(cx.me()) && !cx.is_standby() {
             Role::Watch(Box::default())
         } else if cx.is_standby() && !record.is_witness(cx.me()) {
             Role::Standby(Box::default())
@@ -150,7 +151,7 @@ impl Roles {
                 if known_config < cx.route.record.config || matches!(role, Role::Primary(_)) {
                     return cx.reply(lane, stream, Reply::Located(Box::new(cx.route.clone())));
                 }
-                if let Role::Watch(watch) = role {
+                if let (Role::Watch(watch), true) = (role, cx.route.record.counts(cx.me())) {
                     watch.handle_complaint(
                         cx,
                         (lane, stream.volume),

@@ -136,7 +136,7 @@ impl PrepareRound {
         }
         let verdict = votes::judge(record, &self.standings());
         // Other drives' answers matter only when these are not enough.
-        if let Verdict::Recruit { .. } | Verdict::Stalled(_) = verdict {
+        if let Verdict::Recruit { .. } | Verdict::Succeed(_) | Verdict::Stalled(_) = verdict {
             self.ask_standbys(cx);
             return record.drives().all(|drive| self.is_decided(cx, drive)).then_some(verdict);
         }

@@ -12,6 +12,7 @@ use holdfast_wire::control::Stall;
 use holdfast_wire::peer::ReplicaInfo;
 
 use super::second::{self, Seconded};
+use super::successor::{self, Search, Succession};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
@@ -33,6 +34,8 @@ pub enum Verdict {
         authority: DriveId,
         recruit: DriveId,
     },
+    /// Nobody votes, but a member can be made whole. It must be counted, and then activated.
+    Succeed(Succession),
     Stalled(Stall),
 }
 
@@ -53,13 +56,7 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdi
 
     let all_heard = !record.counted().any(|drive| is_silent(&drive));
     let Some((authority, best, proof)) = authority(record, answers, all_heard) else {
-        // An operator is offered only a survivor that nobody can show to be an old image.
-        let is_exposed = |own: &ReplicaInfo| answers.iter().any(|(_, said)| exposes(said, own));
-        let exposed = drives(&|drive, said| voters.contains(&drive) && is_exposed(said));
-        let voters = if exposed.is_empty() { voters } else { Vec::new() };
-        let outdated = drives(&|it, _| record.member(it).is_some() && !voters.contains(&it));
-        let missing = record.awaited().filter(is_silent).collect();
-        return Verdict::Stalled(Stall::TooFewVotes { voters, outdated, missing });
+        return without_authority(record, answers, &voters);
     };
     if let Seconded::AfterRollingForward(second) = proof {
         return Verdict::RollForward { authority, second };
@@ -98,6 +95,31 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdi
             Verdict::Stalled(Stall::NoSecondCopy { survivor: authority, missing })
         }
     }
+}
+
+fn without_authority(
+    record: &GroupRecord,
+    answers: &[(DriveId, &ReplicaInfo)],
+    voters: &[DriveId],
+) -> Verdict {
+    let heard = || answers.iter().map(|&(drive, _)| drive);
+    // An operator is offered only a survivor that nobody can show to be an old image.
+    let is_exposed = |own: &ReplicaInfo| answers.iter().any(|(_, said)| exposes(said, own));
+    let voters = if voters.is_empty() {
+        match successor::find(record, answers) {
+            Search::Found(succession) => return Verdict::Succeed(succession),
+            Search::Unproven(latest) => vec![latest],
+            Search::Nobody => Vec::new(),
+        }
+    } else if answers.iter().any(|(drive, said)| voters.contains(drive) && is_exposed(said)) {
+        Vec::new()
+    } else {
+        voters.to_vec()
+    };
+    let outdated =
+        heard().filter(|it| record.member(*it).is_some() && !voters.contains(it)).collect();
+    let missing = record.awaited().filter(|&drive| heard().all(|it| it != drive)).collect();
+    Verdict::Stalled(Stall::TooFewVotes { voters, outdated, missing })
 }
 
 /// The copy that the others are made identical to.
@@ -148,7 +170,7 @@ pub fn source(
 
 /// Whether `other` proves that `voter` has gone back in time: it lacks a saved write, or missed an
 /// epoch that numbered writes, which happens only once every counted copy has activated it.
-fn exposes(other: &ReplicaInfo, voter: &ReplicaInfo) -> bool {
+pub fn exposes(other: &ReplicaInfo, voter: &ReplicaInfo) -> bool {
     !voter.lineage.contains(other.settled) || voter.activated < other.head.epoch
 }
 

@@ -1,4 +1,4 @@
-//! A counted follower's watch over its primary.
+//! The watch that a counted follower, or a member that is a witness, keeps over its primary.
 //!
 //! Invariant: it proposes to drop the primary only after a poll has shown that the primary does not
 //! answer and that the copies which do are enough. So an isolated copy deposes nobody.
@@ -12,6 +12,7 @@ use holdfast_wire::control::Stall;
 
 use super::config_proposal::ConfigProposal;
 use super::prepare_round::{Answer, PrepareRound, Question};
+use super::successor::Succession;
 use super::votes::Verdict;
 use crate::context::{Context, Rare};
 
@@ -138,6 +139,13 @@ impl Watch {
                 self.stall = Some(stall);
             }
             _ if cx.now() < vacant_since + cx.timing().retry() * turn => {}
+            Verdict::Succeed(Succession { successor, .. }) => {
+                if poll.standings().iter().all(|&(it, said)| it == me || !said.hears_primary) {
+                    self.config_proposal.count_successor(cx, successor, successor);
+                }
+            }
+            // Some voter answers, and keeps its own watch.
+            _ if !record.counts(me) => {}
             Verdict::Recount { counted } => {
                 if let Some(witnesses) = poll.witnesses_for(cx, &counted, None, &[]) {
                     self.config_proposal.recount(cx, counted, witnesses, Rare::TakeoverProposed);

@@ -10,33 +10,23 @@ use holdfast_block::{Block, BlockSet, Epoch, OBJECT_BLOCKS, ObjectKey, Time, Ver
 use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
 use holdfast_wire::peer::{
-    Ack, AppendHeader, Body, Fence, Follow, Gap, Holder, Lineage, Operation, Order, Pulled, Room,
+    Ack, AppendHeader, Body, Fence, Follow, Gap, Holder, Lineage, Operation, Order, Pulled,
+    ReplicaInfo, Room,
 };
 
 use super::credits::Credits;
 use super::damage::Damage;
+use super::delta::DeltaStage;
+use super::history::History;
 use super::pull::{Goal, Position, Pull};
 use super::sync::Sync;
 use crate::context::{Context, Found, Rare};
 use crate::copy::metadata::{self, HardState};
-use crate::copy::saved_fences;
+use crate::copy::{saved_fences, successor, votes};
 
-/// After a restart, peering compares the objects written in about this long.
-const SAVE_SETTLED_EVERY: Duration = Duration::from_secs(1);
 const MAX_REPAIRS: usize = 4;
 /// In units of the timing's silence: about a minute.
 const SHORT_OF_ROOM_FOR: u32 = 128;
-
-/// What a copy knows of its past, across epochs.
-pub struct History {
-    /// `settled` here runs ahead of the metadata in the store.
-    pub hard_state: HardState,
-    pub unbroken: bool,
-    pub caught_up_in: Epoch,
-    /// Of the last activation.
-    pub sealed: Option<Ticket>,
-    save_at: Time,
-}
 
 /// Why a copy cannot go on in its epoch.
 #[derive(Debug)]
@@ -51,6 +41,12 @@ pub struct Following {
     incarnation: u64,
     position: Position,
     stage: Stage,
+    /// Those that follow the present one.
+    next_syncs: VecDeque<Sync>,
+    delta: DeltaStage,
+    /// The base of the group's deltas, if this copy holds all up to it and has yet to record that.
+    holds_through: Option<Version>,
+    has_one_whole_copy: bool,
     /// The history that the sync leads to.
     lineage: Lineage,
     unflushed: VecDeque<Unflushed>,
@@ -78,48 +74,6 @@ struct Unflushed {
     applied: Time,
 }
 
-impl History {
-    pub fn new(hard_state: HardState) -> Self {
-        Self {
-            hard_state,
-            unbroken: false,
-            caught_up_in: Epoch::ZERO,
-            sealed: None,
-            save_at: Time::default(),
-        }
-    }
-
-    /// A copy that is rolled forward from this one could not learn of a prune. It would keep an
-    /// object that lacks its last writes, or that a finished merge will never come back for.
-    fn note_pruning(
-        &mut self,
-        cx: &mut Context,
-        operation: &Operation,
-        settled: Version,
-    ) -> Result<(), Refusal> {
-        if planted("unfinished-merge-rolled-over") && matches!(operation, Operation::Prune { .. }) {
-            return Ok(());
-        }
-        let concerns_prunes = match operation {
-            Operation::Prune { .. } => true,
-            Operation::Fence { fence, .. } => fence.merged == fence.version,
-            _ => false,
-        };
-        if concerns_prunes && self.hard_state.pruned_through != settled {
-            self.hard_state.pruned_through = settled;
-            cx.submit(self.hard_state.as_change(), None)?;
-        }
-        Ok(())
-    }
-
-    fn settle(&mut self, cx: &Context, settled: Version) {
-        let under = cx.route.record.history_from;
-        if (under, settled) > (self.hard_state.settled_under, self.hard_state.settled) {
-            (self.hard_state.settled_under, self.hard_state.settled) = (under, settled);
-        }
-    }
-}
-
 impl From<Refusal> for Broken {
     fn from(refusal: Refusal) -> Self {
         Self::Store(refusal)
@@ -133,18 +87,28 @@ impl Following {
         incarnation: u64,
         follow: &Follow,
         history: &History,
-        is_voter: bool,
+        own: &ReplicaInfo,
     ) -> Self {
-        let stage = match cx.is_standby() {
-            true => Stage::Witnessing,
-            false => {
-                Stage::Syncing(Box::new(Sync::start(cx, follow, &history.hard_state, is_voter)))
-            }
-        };
+        let record = &cx.route.record;
+        let (mut delta, mut syncs) = (DeltaStage::Unwanted, Vec::new());
+        if !follow.roll_forward.is_empty() {
+            syncs.extend(follow.roll_forward.iter().map(|&it| Sync::roll_forward(cx, it)));
+        } else if !cx.is_standby() {
+            let first;
+            (delta, first) = DeltaStage::start(cx, epoch, follow, own);
+            let is_voter = votes::votes(record, cx.me(), own);
+            syncs.extend(first);
+            syncs.push(Sync::start(cx, follow, &history.hard_state, is_voter));
+        }
+        let mut next_syncs = VecDeque::from(syncs);
         Self {
             incarnation,
             position: Position { epoch, held: follow.after },
-            stage,
+            stage: next_syncs.pop_front().map_or(Stage::Witnessing, |it| Stage::Syncing(it.into())),
+            next_syncs,
+            delta,
+            holds_through: follow.base.filter(|&base| successor::holds_through(record, own, base)),
+            has_one_whole_copy: record.has_one_whole_copy(),
             lineage: follow.lineage.clone(),
             unflushed: VecDeque::new(),
             credits: Credits::default(),
@@ -161,6 +125,10 @@ impl Following {
 
     fn is_ready(&self) -> bool {
         matches!(self.stage, Stage::Ready)
+    }
+
+    fn knows_what_is_settled(&self) -> bool {
+        self.is_ready() || matches!(self.delta, DeltaStage::Kept)
     }
 
     /// A witness repairs what it holds too, since it is the third copy of that.
@@ -197,10 +165,8 @@ impl Following {
                     self.credits.take_back(cx, spent);
                     // No write may come for the metadata to ride with, and after a restart it is the
                     // only proof that the last ones were reported durable.
-                    if self.is_ready()
-                        && history.hard_state != HardState::load(&cx.local.store, cx.group())
-                    {
-                        cx.submit(history.hard_state.as_change(), None)?;
+                    if self.knows_what_is_settled() {
+                        history.save(cx)?;
                     }
                 }
                 self.ack_due = true;
@@ -217,9 +183,8 @@ impl Following {
                 }
                 self.ack_due |= report_held;
                 // Riding with a write, the metadata costs no barrier of its own.
-                if self.is_ready() && cx.now() >= history.save_at {
-                    history.save_at = cx.now() + SAVE_SETTLED_EVERY;
-                    cx.submit(history.hard_state.as_change(), None)?;
+                if self.knows_what_is_settled() {
+                    history.save_if_due(cx)?;
                 }
             }
         }
@@ -244,6 +209,18 @@ impl Following {
         self.settled = self.settled.max(header.settled);
         if self.is_ready() || planted("settled-before-sync") {
             history.settle(cx, self.settled);
+            if !self.has_one_whole_copy {
+                history.hard_state.shared = history.hard_state.settled;
+            }
+        }
+        self.delta.settle(history, self.settled);
+        // The first operation moves its head, which until now has shown that it holds the base.
+        if let Some(base) = self.holds_through.take_if(|base| *base <= header.settled) {
+            if planted("catching-up-hides-the-base") {
+                return Ok(());
+            }
+            history.settle(cx, base);
+            history.save(cx)?;
         }
         Ok(())
     }
@@ -336,18 +313,16 @@ impl Following {
             cx.count(Rare::WitnessOutOfRoom);
             return Err(Broken::NoRoomToWitness);
         }
-        if let Stage::Syncing(sync) = &mut self.stage
+        while let Stage::Syncing(sync) = &mut self.stage
             && sync.advance(cx, self.position, damage)?
         {
             if sync.has_met_a_merge {
                 let pruned_through = &mut history.hard_state.pruned_through;
                 *pruned_through = self.lineage.last().max(*pruned_through);
             }
-            let ticket = self.seal(cx, history)?;
-            (self.stage, history.sealed) = (Stage::Sealing(ticket), Some(ticket));
-            damage.retain_volumes(|volume| !saved_fences::is_deleted(cx, volume));
-            damage.try_again();
+            self.finish_sync(cx, history, damage)?;
         }
+        self.ack_due |= self.delta.advance(cx);
         if !self.ack.source_is_damaged && self.pulls().any(|pull| pull.source_is_damaged()) {
             (self.ack.source_is_damaged, self.ack_due) = (true, true);
         }
@@ -374,6 +349,23 @@ impl Following {
         Ok(())
     }
 
+    fn finish_sync(
+        &mut self,
+        cx: &mut Context,
+        history: &mut History,
+        damage: &mut Damage,
+    ) -> Result<(), Refusal> {
+        if let Some(next) = self.next_syncs.pop_front() {
+            self.stage = Stage::Syncing(next.into());
+            return self.delta.seal(cx, &self.lineage, history);
+        }
+        let ticket = self.seal(cx, history)?;
+        (self.stage, history.sealed) = (Stage::Sealing(ticket), Some(ticket));
+        damage.retain_volumes(|volume| !saved_fences::is_deleted(cx, volume));
+        damage.try_again();
+        Ok(())
+    }
+
     /// Records that the copy is whole.
     fn seal(&mut self, cx: &mut Context, history: &mut History) -> Result<Ticket, Refusal> {
         let Position { epoch, held } = self.position;
@@ -391,7 +383,11 @@ impl Following {
         }
         let head = if held == 0 { self.lineage.last() } else { epoch.at(held) };
         cx.submit(metadata::set_lineage(&self.lineage), None)?;
-        cx.submit(history.hard_state.as_change(), Some(head))
+        let ticket = cx.submit(history.hard_state.as_change(), Some(head))?;
+        match history.delta.take_if(|_| history.hard_state.activated == epoch) {
+            Some(_) => cx.submit(metadata::set_delta(None), None),
+            None => Ok(ticket),
+        }
     }
 
     fn repair(&mut self, cx: &mut Context, damage: &mut Damage) -> Result<(), Refusal> {
@@ -448,6 +444,7 @@ impl Following {
         self.ack = Ack {
             serial: self.ack.serial + 1,
             ready: self.is_ready(),
+            owes_delta: self.delta.is_owed(),
             held: self.position.held,
             drive_micros: drive_time.as_micros().try_into().unwrap_or(u32::MAX),
             credits: self.credits.granted,

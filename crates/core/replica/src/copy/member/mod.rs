@@ -5,7 +5,9 @@
 
 mod credits;
 mod damage;
+mod delta;
 mod following;
+mod history;
 mod pull;
 mod source;
 mod sync;
@@ -17,9 +19,9 @@ use holdfast_wire::control::CopyState;
 use holdfast_wire::peer::{Body, Order, Pulled, Query, ReplicaInfo, SourceKind};
 
 pub use self::damage::Damage;
-use self::following::{Broken, Following, History};
+use self::following::{Broken, Following};
+use self::history::History;
 use super::metadata::{self, HardState};
-use super::votes;
 use crate::context::{Asker, Context, Found, Purpose, Rare};
 
 pub struct Member {
@@ -43,8 +45,11 @@ impl Member {
     pub fn load(cx: &Context) -> Self {
         let (store, group) = (&cx.local.store, cx.group());
         let hard_state = HardState::load(store, group);
+        let mut history = History::new(hard_state);
+        // A crash may have come between an activation and the removal of the delta.
+        history.delta = metadata::delta(store, group).filter(|it| it.epoch > hard_state.activated);
         Self {
-            history: History::new(hard_state),
+            history,
             promised: hard_state.activated.max(store.head(group).epoch),
             incarnation: None,
             last_contact: cx.now(),
@@ -135,8 +140,8 @@ impl Member {
         }
         self.last_contact = cx.now();
         if let (Order::Follow(follow), None) = (&order, self.following()) {
-            let is_voter = votes::votes(&cx.route.record, cx.me(), &self.info(cx));
-            let following = Following::start(cx, epoch, token, follow, &self.history, is_voter);
+            let own = self.info(cx);
+            let following = Following::start(cx, epoch, token, follow, &self.history, &own);
             self.incarnation.as_mut().expect("checked above").following = Some(following);
         } else if self.following().is_none() {
             self.break_promise(cx);
@@ -255,7 +260,7 @@ impl Member {
 
     fn info(&self, cx: &Context) -> ReplicaInfo {
         let (store, group, record) = (&cx.local.store, cx.group(), &cx.route.record);
-        let History { hard_state, unbroken, caught_up_in, .. } = self.history;
+        let History { hard_state, delta, unbroken, caught_up_in, .. } = self.history;
         let is_void = hard_state.settled_under != record.history_from;
         ReplicaInfo {
             promised: self.promised,
@@ -264,6 +269,8 @@ impl Member {
             lineage: metadata::lineage(store, group),
             settled: if is_void { Version::ZERO } else { hard_state.settled },
             pruned_through: hard_state.pruned_through,
+            base: if is_void { Version::ZERO } else { hard_state.base() },
+            delta,
             outdated: hard_state.outdated,
             unbroken: unbroken || record.trusted == Some(cx.me()),
             caught_up_in,

@@ -12,7 +12,7 @@ use holdfast_block::{
 use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
 use holdfast_wire::control::Headroom;
-use holdfast_wire::peer::{Body, Pulled, Query, SourceKind};
+use holdfast_wire::peer::{Body, Pulled, Query, SourceKind, Supplier};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::damage::Damage;
@@ -75,8 +75,10 @@ pub enum Goal {
         may_object: bool,
         spares_headroom: bool,
     },
-    /// Take from `second`, which may hold little else, the blocks that are newer than `floor`.
-    RollForward { second: DriveId, incarnation: u64, floor: Version },
+    /// Match `source` in the blocks that are newer than `floor` on either side.
+    Delta { source: DriveId, floor: Version },
+    /// Take the newer blocks of a drive that may hold little else.
+    RollForward(Supplier),
     /// Replace the blocks that turn out to be damaged.
     Repair,
 }
@@ -85,11 +87,21 @@ impl Goal {
     /// What `drive` must be, to answer for this goal.
     pub fn asks(self, cx: &Context, position: Position, drive: DriveId) -> (DriveId, SourceKind) {
         let kind = match self {
-            Self::RollForward { incarnation, .. } => SourceKind::Second { incarnation },
+            Self::RollForward(Supplier { incarnation, .. }) => SourceKind::Second { incarnation },
             Self::Repair if cx.route.record.is_witness(drive) => SourceKind::Witness,
             _ => SourceKind::Whole { at_least: position.held },
         };
         (drive, kind)
+    }
+
+    /// Blocks that are no newer than this on either side are of no interest.
+    fn newer_than(self) -> Option<Version> {
+        match self {
+            Self::Delta { floor, .. } => Some(floor),
+            Self::RollForward(_) if planted("second-supplies-old-blocks") => None,
+            Self::RollForward(supplier) => Some(supplier.newer_than),
+            Self::Sync { .. } | Self::Repair => None,
+        }
     }
 
     /// The last is asked first.
@@ -100,7 +112,9 @@ impl Goal {
                 counted.sort_by_key(|&drive| drive == source);
                 counted
             }
-            Self::RollForward { second, .. } => vec![second],
+            Self::Delta { source: drive, .. } | Self::RollForward(Supplier { drive, .. }) => {
+                vec![drive]
+            }
             Self::Repair => {
                 cx.route.record.witnesses().filter(|&it| it != cx.me()).chain(counted).collect()
             }
@@ -221,7 +235,10 @@ impl Pull {
             if index >= OBJECT_BLOCKS || !self.wanted.contains(index) {
                 return Err(Refusal::Invalid);
             } else if self.is_beneath_floor(block.version) {
-                continue;
+                if let Some(base) = self.base_beneath_own_tail(index) {
+                    cx.count(Rare::TailGivenUp);
+                    usable.push((index, Block { version: base, content: Content::Lost }));
+                }
             } else if is_from_witness && !self.is_the_damaged_one(index, &block) {
                 doubtful.insert(index);
             } else if block.content == Content::Lost {
@@ -274,7 +291,20 @@ impl Pull {
         if planted("second-supplies-old-blocks") {
             return false;
         }
-        matches!(self.goal, Goal::RollForward { floor, .. } if version <= floor)
+        matches!(self.goal, Goal::RollForward(supplier) if version <= supplier.newer_than)
+    }
+
+    /// The delta's base, if our block is newer although the delta has no such write. That write was
+    /// cut off, and a guest may since have read the block that it replaced, which we no longer have.
+    fn base_beneath_own_tail(&self, index: u16) -> Option<Version> {
+        if planted("successor-keeps-its-tail") {
+            return None;
+        }
+        let Goal::RollForward(Supplier { newer_than: base, has_delta: true, .. }) = self.goal
+        else {
+            return None;
+        };
+        (self.own[usize::from(index)] > Some(base)).then_some(base)
     }
 
     /// A witness may lack any later write of an earlier epoch, so only the very version will do.
@@ -289,7 +319,8 @@ impl Pull {
     fn own_is_right(&self, index: u16, bound: Version) -> bool {
         let complete_through = match self.goal {
             Goal::Sync { complete_through, .. } => complete_through,
-            Goal::RollForward { floor, .. } => floor,
+            Goal::Delta { .. } => Version::ZERO,
+            Goal::RollForward(supplier) => supplier.newer_than,
             Goal::Repair => return false,
         };
         self.own[usize::from(index)].is_some_and(|own| {
@@ -305,7 +336,7 @@ impl Pull {
             Goal::Sync { source, background, .. } => {
                 background || self.sources.last() == Some(&source)
             }
-            Goal::RollForward { .. } | Goal::Repair => true,
+            Goal::Delta { .. } | Goal::RollForward(_) | Goal::Repair => true,
         }
     }
 
@@ -400,6 +431,7 @@ impl Pull {
                 object: self.object,
                 blocks: self.wanted,
                 held: self.wanted.iter().map(|index| self.own[usize::from(index)]).collect(),
+                newer_than: self.goal.newer_than(),
                 most_blocks: *most_blocks,
             });
         }
@@ -427,8 +459,11 @@ impl Pull {
 
     fn must_object(&self) -> bool {
         let is_intact = |index: u16| self.own[usize::from(index)].is_some();
-        matches!(self.goal, Goal::Sync { may_object: true, .. } | Goal::RollForward { .. })
-            && self.doubtful.iter().any(is_intact)
+        matches!(
+            self.goal,
+            Goal::Sync { may_object: true, .. }
+                | Goal::RollForward(Supplier { has_delta: false, .. })
+        ) && self.doubtful.iter().any(is_intact)
     }
 
     pub fn source_is_damaged(&self) -> bool {

@@ -24,8 +24,11 @@ pub fn answer(cx: &mut Context, asker: Asker, query: Query) {
         Query::Objects { after, newer_than } => {
             cx.local.list(group, after, newer_than, Purpose::ListFor(asker));
         }
-        Query::Blocks { object, blocks, held, most_blocks } if held.len() == blocks.len() => {
-            let purpose = Purpose::CompareFor { asker, object, blocks, held, most_blocks };
+        Query::Blocks { object, blocks, held, newer_than, most_blocks }
+            if held.len() == blocks.len() =>
+        {
+            let purpose =
+                Purpose::CompareFor { asker, object, blocks, held, newer_than, most_blocks };
             cx.local.read(group, object, blocks, false, purpose);
         }
         Query::Blocks { .. } => {}
@@ -47,10 +50,13 @@ pub fn resume(
             send(cx, asker, Pulled::Objects { objects, more });
         }
         (
-            Purpose::CompareFor { asker, object, blocks, held, most_blocks },
+            Purpose::CompareFor { asker, object, blocks, held, newer_than, most_blocks },
             Found::Blocks { blocks: found, .. },
         ) if asker.incarnation == incarnation => {
-            fetch_differences(cx, asker, object, most_blocks, blocks.iter().zip(found).zip(held));
+            let compared = blocks.iter().zip(found).zip(held).filter(|((_, block), held)| {
+                held.is_none_or(|held| Some(held.max(block.version)) > newer_than)
+            });
+            fetch_differences(cx, asker, object, most_blocks, compared);
         }
         (
             Purpose::FetchFor { asker, object, blocks, rest },

@@ -4,14 +4,14 @@
 //! unless it was pruned from one. So it is enough to compare the others, and to see which objects
 //! exist in volumes that have had layers merged since.
 //!
-//! Rolling forward is the same walk, but takes only what is newer than `floor`.
+//! Rolling forward and taking a delta are the same walk, but concern only blocks newer than `floor`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{BlockSet, DriveId, ObjectKey, Version, VolumeId};
 use holdfast_plant::planted;
 use holdfast_store::Refusal;
-use holdfast_wire::peer::{Fence, Follow, Pulled, Query, Room};
+use holdfast_wire::peer::{Fence, Follow, Pulled, Query, Room, Supplier};
 
 use super::damage::Damage;
 use super::pull::{Asking, Goal, Position, Pull};
@@ -72,29 +72,36 @@ impl Sync {
             && follow.lineage.contains(hard_state.settled);
         let floor = if is_kept { hard_state.settled } else { Version::ZERO };
         let is_prefix = is_voter && !cx.route.record.open_vote && follow.lineage.contains(head);
-        let step = if follow.source == cx.me() {
+        let Follow { source, background, .. } = *follow;
+        let complete_through = if is_prefix { head } else { floor };
+        let may_object = follow.may_object && !planted("damaged-authority-spreads-loss");
+        let record = &cx.route.record;
+        let spares_headroom =
+            !record.counts(cx.me()) && (record.is_extra(cx.me()) || !follow.may_use_headroom);
+        let goal = Goal::Sync { source, complete_through, background, may_object, spares_headroom };
+        if planted("catch-up-trusts-own-head") {
+            return Self::new(cx, source, head, goal);
+        }
+        Self::new(cx, source, floor, goal)
+    }
+
+    pub fn roll_forward(cx: &mut Context, supplier: Supplier) -> Self {
+        Self::new(cx, supplier.drive, supplier.newer_than, Goal::RollForward(supplier))
+    }
+
+    pub fn delta(cx: &mut Context, source: DriveId, floor: Version) -> Self {
+        Self::new(cx, source, floor, Goal::Delta { source, floor })
+    }
+
+    fn new(cx: &mut Context, source: DriveId, floor: Version, goal: Goal) -> Self {
+        let step = if source == cx.me() {
             Step::Listed
         } else {
             Step::Fences { after: None, asking: Asking::new(cx) }
         };
-        let Follow { source, background, .. } = *follow;
-        let (floor, goal) = if let Some(incarnation) = follow.roll_forward {
-            let floor = head.max(hard_state.activated.at(0));
-            (floor, Goal::RollForward { second: source, incarnation, floor })
-        } else {
-            let complete_through = if is_prefix { head } else { floor };
-            let may_object = follow.may_object && !planted("damaged-authority-spreads-loss");
-            let record = &cx.route.record;
-            let spares_headroom =
-                !record.counts(cx.me()) && (record.is_extra(cx.me()) || !follow.may_use_headroom);
-            (
-                floor,
-                Goal::Sync { source, complete_through, background, may_object, spares_headroom },
-            )
-        };
         Self {
             source,
-            floor: if planted("catch-up-trusts-own-head") { head } else { floor },
+            floor,
             goal,
             step,
             queue: VecDeque::new(),
@@ -128,7 +135,9 @@ impl Sync {
             (&mut Step::Fences { after, .. }, Some(Pulled::Fences { fences, more })) => {
                 let through = fences.last().map(|&(volume, _)| volume).filter(|_| more);
                 let outcome = match self.goal {
-                    Goal::RollForward { floor, .. } => adopt_newer_fences(cx, floor, &fences),
+                    Goal::RollForward(Supplier { newer_than, has_delta: false, .. }) => {
+                        adopt_newer_fences(cx, newer_than, &fences)
+                    }
                     _ => adopt_fences(cx, position, after, through, &fences),
                 };
                 match outcome {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::VolumeId;
+use holdfast_plant::planted;
 use holdfast_wire::control::{LayerTask, Purge, ToManager};
 
 use super::fences::Fences;
@@ -53,7 +54,7 @@ impl LayerTasks {
         {
             if layer_task.merge.is_none() {
                 report_done(cx, layer_task);
-            } else if self.layer_merge.is_none() {
+            } else if self.layer_merge.is_none() && may_merge(cx) {
                 self.layer_merge = LayerMerger::start(layer_task);
             }
         }
@@ -63,6 +64,14 @@ impl LayerTasks {
         }
         purged
     }
+}
+
+/// A merge removes objects without a trace, so an old copy could not learn of it from a delta.
+fn may_merge(cx: &Context) -> bool {
+    if planted("lone-survivor-merges") {
+        return true;
+    }
+    !cx.route.record.has_one_whole_copy()
 }
 
 fn report_done(cx: &mut Context, layer_task: LayerTask) {

@@ -7,12 +7,13 @@
 use holdfast_block::{DriveId, Epoch, Time};
 use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
-use holdfast_wire::peer::{Ack, Follow, Lineage, Order, ReplicaInfo};
+use holdfast_wire::peer::{Ack, Follow, Lineage, Order, ReplicaInfo, Supplier};
 
 use super::progress::FollowerProgress;
 use crate::context::{Context, Rare};
 use crate::copy::config_proposal::ConfigProposal;
 use crate::copy::prepare_round::{Answer, PrepareRound, Question};
+use crate::copy::successor::{self, Succession};
 use crate::copy::votes::{self, Source, Verdict};
 
 /// In units of the timing's silence. A read error may pass, so damage is looked at again.
@@ -62,10 +63,12 @@ impl Syncing {
         self.aim == Aim::Serve && cx.route.record.is_witness(drive)
     }
 
-    /// A witness has nothing to sync and nothing to flush, so it only has to have answered.
+    /// A witness has nothing to sync and nothing to flush, so it only has to have answered,
+    /// unless the group has only one whole copy.
     fn unready(&self, cx: &Context) -> Vec<DriveId> {
         let is_ready = |it: &&FollowerProgress| {
-            it.ack.ready || (self.is_witness(cx, it.drive) && it.ack.serial > 0)
+            it.ack.ready
+                || (self.is_witness(cx, it.drive) && it.ack.serial > 0 && !it.ack.owes_delta)
         };
         self.followers.iter().filter(|it| !is_ready(it)).map(|it| it.drive).collect()
     }
@@ -217,7 +220,11 @@ impl Peering {
         match (*aim, self.prepare_round.verdict(cx)) {
             // A copy has returned, which is quicker.
             (_, Some(Verdict::Proceed { .. } | Verdict::Recount { .. })) => Outcome::Restart,
-            (Aim::RollForward, _) if self.prepare_round.answer(follow.source).is_none() => {
+            _ if follow
+                .roll_forward
+                .iter()
+                .any(|it| self.prepare_round.answer(it.drive).is_none()) =>
+            {
                 Outcome::Restart
             }
             // A recruit that has much to pull does so as a witness, while the group serves.
@@ -260,12 +267,12 @@ impl Peering {
             Verdict::Proceed { authority } => {
                 let (record, answers) = (&cx.route.record, self.prepare_round.standings());
                 match votes::source(record, &answers, authority, &self.damaged) {
-                    Ok(source) => self.sync(
-                        cx,
-                        self.follow_whole(source),
-                        record.awaited().collect(),
-                        Aim::Serve,
-                    ),
+                    Ok(source) => {
+                        let base = self.answer(source.drive).info.base;
+                        let base = record.has_one_whole_copy().then_some(base);
+                        let follow = Follow { base, ..self.follow_whole(source) };
+                        self.sync(cx, follow, record.awaited().collect(), Aim::Serve);
+                    }
                     Err(stall) => self.stall = Some(stall),
                 }
             }
@@ -274,13 +281,16 @@ impl Peering {
                 let follow = self.follow_whole(sole(authority));
                 self.sync(cx, follow, vec![authority, recruit], Aim::Recruit(recruit));
             }
-            Verdict::RollForward { authority, second } if self.damaged.contains(&second) => {
-                self.stall = Some(Stall::NewestIsDamaged { intact: authority });
-            }
             Verdict::RollForward { authority, second } => {
-                cx.count(Rare::RolledForward);
-                let follow = self.follow_second(authority, second);
-                self.sync(cx, follow, vec![authority], Aim::RollForward);
+                self.roll_forward(cx, authority, authority, Some(second), Rare::RolledForward);
+            }
+            Verdict::Succeed(Succession { successor, .. })
+                if !cx.route.record.counts(successor) =>
+            {
+                self.config_proposal.count_successor(cx, successor, cx.me());
+            }
+            Verdict::Succeed(Succession { successor, latest, second }) => {
+                self.roll_forward(cx, successor, latest, second, Rare::SurvivorSucceeded);
             }
             Verdict::Recount { counted } if planted("serves-before-the-swap") => {
                 let heard =
@@ -309,15 +319,45 @@ impl Peering {
             background: false,
             may_object: has_fallback_source,
             may_use_headroom: true,
-            roll_forward: None,
+            roll_forward: Vec::new(),
+            base: None,
         }
     }
 
-    fn follow_second(&self, authority: DriveId, second: DriveId) -> Follow {
-        let own = self.follow_whole(Source { drive: authority, has_fallback_source: false });
-        let Answer { incarnation, info, .. } = self.answer(second);
-        let lineage = own.lineage.extended_to(info.head);
-        Follow { source: second, lineage, roll_forward: *incarnation, ..own }
+    /// Has `copy` take the delta of `latest`, if that is another drive, and then the rest of that
+    /// drive's last epoch from `second`.
+    fn roll_forward(
+        &mut self,
+        cx: &mut Context,
+        copy: DriveId,
+        latest: DriveId,
+        second: Option<DriveId>,
+        why: Rare,
+    ) {
+        if second.is_some_and(|second| self.damaged.contains(&second)) {
+            self.stall = Some(Stall::NewestIsDamaged { intact: latest });
+            return;
+        }
+        cx.count(why);
+        let supplier = |drive, newer_than, has_delta| {
+            let incarnation = self.answer(drive).incarnation.expect("only promises are recorded");
+            Supplier { drive, incarnation, newer_than, has_delta }
+        };
+        let known = successor::as_voter(&self.answer(latest).info);
+        let mut follow = self.follow_whole(Source { drive: latest, has_fallback_source: false });
+        if let Some(delta) = known.delta.filter(|_| copy != latest) {
+            follow.roll_forward.push(supplier(latest, delta.base, true));
+        }
+        if let Some(second) = second {
+            follow.source = second;
+            follow.lineage = follow.lineage.extended_to(self.answer(second).info.head);
+            follow.roll_forward.push(supplier(
+                second,
+                known.head.max(known.activated.at(0)),
+                false,
+            ));
+        }
+        self.sync(cx, follow, vec![copy], Aim::RollForward);
     }
 
     fn answer(&self, drive: DriveId) -> &Answer {

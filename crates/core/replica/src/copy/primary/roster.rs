@@ -18,6 +18,7 @@ use super::progress::FollowerProgress;
 use super::sequencer::Sequencer;
 use crate::context::{Context, Measurement, Rare};
 use crate::copy::config_proposal::ConfigProposal;
+use crate::copy::metadata::HardState;
 use crate::copy::prepare_round::{self, Answer, PrepareRound, Question};
 
 /// A copy is slow if it takes this many times as long as the others.
@@ -112,7 +113,12 @@ impl Roster {
             background: true,
             may_object: false,
             may_use_headroom: joiner.may_use_headroom,
-            roll_forward: None,
+            roll_forward: Vec::new(),
+            base: cx
+                .route
+                .record
+                .has_one_whole_copy()
+                .then(|| HardState::load(&cx.local.store, cx.group()).base()),
         };
         sequencer.followers.push(FollowerProgress::offer(
             cx,

@@ -18,9 +18,11 @@ fn the_end_of_a_sync_forgets_no_prune_that_came_meanwhile() {
         background: true,
         may_object: false,
         may_use_headroom: true,
-        roll_forward: None,
+        roll_forward: Vec::new(),
+        base: None,
     };
-    let mut following = Following::start(&mut it.cx(), EPOCH, 1, &follow, &history, false);
+    let mut following =
+        Following::start(&mut it.cx(), EPOCH, 1, &follow, &history, &ReplicaInfo::default());
     let header = AppendHeader { sequence: 6, settled: EPOCH.at(5), sent: 0, map_version: None };
     let operation = Operation::Prune { object: ObjectKey { volume, index: 0, layer: LayerId(1) } };
     let prune = Order::Append { header, operation, report_held: false };

@@ -1,0 +1,92 @@
+//! What a copy knows of its past, across epochs, and when it saves that.
+//!
+//! Invariant: what is kept here may run ahead of the store's metadata, but never ahead of the data.
+
+use std::time::Duration;
+
+use holdfast_block::{Epoch, Time, Version};
+use holdfast_plant::planted;
+use holdfast_store::{Refusal, Ticket};
+use holdfast_wire::peer::{Delta, Operation};
+
+use crate::context::Context;
+use crate::copy::metadata::{self, HardState};
+
+/// After a restart, peering compares the objects written in about this long.
+const SAVE_SETTLED_EVERY: Duration = Duration::from_secs(1);
+
+pub struct History {
+    /// `settled` here runs ahead of the metadata in the store.
+    pub hard_state: HardState,
+    pub delta: Option<Delta>,
+    pub unbroken: bool,
+    pub caught_up_in: Epoch,
+    /// Of the last activation or delta.
+    pub sealed: Option<Ticket>,
+    save_at: Time,
+}
+
+impl History {
+    pub fn new(hard_state: HardState) -> Self {
+        Self {
+            hard_state,
+            delta: None,
+            unbroken: false,
+            caught_up_in: Epoch::ZERO,
+            sealed: None,
+            save_at: Time::default(),
+        }
+    }
+
+    /// A copy that is rolled forward from this one could not learn of a prune. It would keep an
+    /// object that lacks its last writes, or that a finished merge will never come back for.
+    pub fn note_pruning(
+        &mut self,
+        cx: &mut Context,
+        operation: &Operation,
+        settled: Version,
+    ) -> Result<(), Refusal> {
+        if planted("unfinished-merge-rolled-over") && matches!(operation, Operation::Prune { .. }) {
+            return Ok(());
+        }
+        let concerns_prunes = match operation {
+            Operation::Prune { .. } => true,
+            Operation::Fence { fence, .. } => fence.merged == fence.version,
+            _ => false,
+        };
+        if concerns_prunes && self.hard_state.pruned_through != settled {
+            self.hard_state.pruned_through = settled;
+            cx.submit(self.hard_state.as_change(), None)?;
+        }
+        Ok(())
+    }
+
+    /// Saves what has changed, if the last time was long enough ago.
+    pub fn save_if_due(&mut self, cx: &mut Context) -> Result<(), Refusal> {
+        if cx.now() >= self.save_at {
+            self.save_at = cx.now() + SAVE_SETTLED_EVERY;
+            self.save(cx)?;
+        }
+        Ok(())
+    }
+
+    pub fn save(&self, cx: &mut Context) -> Result<(), Refusal> {
+        if self.hard_state != HardState::load(&cx.local.store, cx.group()) {
+            cx.submit(self.hard_state.as_change(), None)?;
+        }
+        if self.delta != metadata::delta(&cx.local.store, cx.group()) {
+            cx.submit(metadata::set_delta(self.delta), None)?;
+        }
+        Ok(())
+    }
+
+    pub fn settle(&mut self, cx: &Context, settled: Version) {
+        let under = cx.route.record.history_from;
+        if under > self.hard_state.settled_under {
+            self.hard_state.shared = Version::ZERO;
+        }
+        if (under, settled) > (self.hard_state.settled_under, self.hard_state.settled) {
+            (self.hard_state.settled_under, self.hard_state.settled) = (under, settled);
+        }
+    }
+}

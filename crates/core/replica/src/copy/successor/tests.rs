@@ -1,0 +1,112 @@
+use holdfast_block::{Epoch, GroupId};
+use holdfast_map::{Member, Proposal, RackId};
+use holdfast_wire::peer::{Delta, Lineage};
+
+use super::*;
+
+const A: DriveId = DriveId(1);
+const B: DriveId = DriveId(2);
+const C: DriveId = DriveId(3);
+/// The new member, and the standby that is the other witness.
+const N: DriveId = DriveId(4);
+const W: DriveId = DriveId(5);
+/// With three copies, and then with `A` alone.
+const BEFORE: Epoch = Epoch { config: 1, round: 1 };
+const ALONE: Epoch = Epoch { config: 2, round: 1 };
+
+fn record() -> GroupRecord {
+    let (group, members) = (GroupId(0), [A, B, C].map(|drive| (drive, RackId(drive.0))));
+    let mut record = GroupRecord { standbys: vec![W], ..GroupRecord::found(group, &members) };
+    record.members.push(Member::uncounted(N, RackId(N.0)));
+    let (counted, witnesses) = (vec![A], vec![N, W]);
+    let alone = Proposal { group, config: 1, primary: A, counted, witnesses, close_vote: true };
+    record.after(&alone).unwrap()
+}
+
+fn old_copy(sequence: u64) -> ReplicaInfo {
+    let head = BEFORE.at(sequence);
+    let lineage = Lineage::default().extended_to(head);
+    ReplicaInfo { activated: BEFORE, head, lineage, ..ReplicaInfo::default() }
+}
+
+/// The survivor had seven writes when it went on, of which five were settled.
+fn witness(sequence: u64) -> ReplicaInfo {
+    let head = ALONE.at(sequence);
+    let lineage = old_copy(7).lineage.extended_to(head);
+    ReplicaInfo { head, lineage, ..ReplicaInfo::default() }
+}
+
+fn with_delta(sequence: u64) -> ReplicaInfo {
+    let base = BEFORE.at(5);
+    let delta = Some(Delta { base, is_whole: false, epoch: ALONE, settled: base });
+    ReplicaInfo { delta, ..witness(sequence) }
+}
+
+fn search(answers: &[(DriveId, ReplicaInfo)]) -> Search {
+    find(&record(), &Vec::from_iter(answers.iter().map(|(drive, said)| (*drive, said))))
+}
+
+fn found(successor: DriveId, latest: DriveId, second: Option<DriveId>) -> Search {
+    Search::Found(Succession { successor, latest, second })
+}
+
+#[test]
+fn an_old_copy_succeeds_with_a_delta_that_is_seconded() {
+    let seconded_by =
+        |sequence| search(&[(B, old_copy(5)), (N, with_delta(3)), (W, witness(sequence))]);
+    assert_eq!(seconded_by(3), found(B, N, None));
+    assert_eq!(seconded_by(4), found(B, N, Some(W)));
+}
+
+#[test]
+fn a_delta_with_no_second_must_not_have_restarted() {
+    assert_eq!(search(&[(B, old_copy(5)), (N, with_delta(3))]), Search::Unproven(N));
+    let unbroken = ReplicaInfo { unbroken: true, ..with_delta(3) };
+    assert_eq!(search(&[(B, old_copy(5)), (N, unbroken)]), found(B, N, None));
+}
+
+#[test]
+fn a_delta_ends_with_its_epoch() {
+    let head = Epoch { round: 2, ..ALONE }.at(1);
+    let moved_on = ReplicaInfo { unbroken: true, head, ..with_delta(3) };
+    assert_eq!(search(&[(B, old_copy(5)), (N, moved_on)]), Search::Nobody);
+}
+
+#[test]
+fn a_copy_that_lacks_the_base_succeeds_nobody() {
+    let known_image = ReplicaInfo { outdated: true, ..old_copy(6) };
+    let catching_up = ReplicaInfo { activated: BEFORE, ..witness(3) };
+    for copy in [old_copy(4), known_image, catching_up] {
+        assert_eq!(search(&[(B, copy), (N, with_delta(3)), (W, witness(3))]), Search::Nobody);
+    }
+}
+
+/// It is an image from before the base, and has since been given the survivor's head with its delta.
+#[test]
+fn a_delta_is_not_taken_for_a_whole_copy() {
+    let own = ReplicaInfo { delta: with_delta(0).delta, ..old_copy(7) };
+    assert!(!holds_through(&record(), &own, BEFORE.at(5)));
+}
+
+#[test]
+fn the_copy_with_the_fewest_writes_that_were_cut_off_is_chosen() {
+    let chosen =
+        |b, c| search(&[(B, old_copy(b)), (C, old_copy(c)), (N, with_delta(3)), (W, witness(3))]);
+    assert_eq!(chosen(8, 6), found(C, N, None));
+    assert_eq!(chosen(9, 8), found(C, N, None));
+    assert_eq!(chosen(7, 8), found(B, N, None));
+}
+
+#[test]
+fn a_member_that_has_caught_up_succeeds_by_itself() {
+    let whole = ReplicaInfo { settled: ALONE.at(2), ..with_delta(3) };
+    assert_eq!(search(&[(N, whole), (W, witness(3))]), found(N, N, None));
+}
+
+#[test]
+fn an_old_copy_goes_on_as_it_is_only_if_two_drives_show_that_nothing_was_saved_since() {
+    let mut answers = vec![(B, old_copy(6)), (C, old_copy(5)), (N, ReplicaInfo::default())];
+    assert_eq!(search(&answers), Search::Nobody);
+    answers.push((W, ReplicaInfo::default()));
+    assert_eq!(search(&answers), found(B, B, None));
+}

@@ -29,7 +29,7 @@ const SLOW_DRIVE: Duration = Duration::from_millis(400);
 /// of the round strikes.
 const LIMP_EVERY: u64 = 8;
 const LIMP_FOR: Duration = Duration::from_secs(9);
-/// The same few servers limp again and again, and each relapse doubles this.
+/// The same few servers limp again and again, and every round waits for their return.
 const PROBATION: &str = "--set=manager.probation=1s";
 const OPERATOR_REST: Duration = Duration::from_millis(600);
 

@@ -17,7 +17,7 @@ pub struct LimpStatus {
     pub per_mille: u16,
     /// The same share for nearly the worst of its peers in other racks.
     pub peers_per_mille: u16,
-    /// How often it has limped again soon after a return. Each time doubles its probation.
+    /// How often it has limped again soon after a return. After four, it is rebuilt elsewhere.
     pub relapses: u32,
     pub action: LimpAction,
 }

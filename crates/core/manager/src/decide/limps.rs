@@ -9,16 +9,19 @@ use std::time::Duration;
 use holdfast_block::DriveId;
 use holdfast_map::GroupRecord;
 use holdfast_plant::planted;
+use holdfast_wire::control::Headroom;
 
 use crate::Config;
 use crate::fleet::View;
 use crate::limps::{Finding, WINDOW};
 use crate::mirror::{Edit, Limp, Limper, Mirror, Notices, Record};
 
-/// Each relapse makes the next probation this many times as long, up to a point.
-const RELAPSE_FACTOR: u32 = 2;
-const MOST_RELAPSES: u32 = 5;
-/// A path that is avoided carries nothing to judge it by, so it is left alone this many probations.
+/// Whoever has come back this often, only to limp again, has a limp that a probation does not show.
+const MOST_RELAPSES: u32 = 4;
+/// It is rebuilt elsewhere. If it cannot be, it stays out for this many probations.
+const CHRONIC_PROBATIONS: u32 = 32;
+/// A path that is avoided carries nothing to judge it by, so it is left alone this many probations,
+/// and twice as many after each relapse.
 const PATH_PROBATIONS: u32 = 30;
 /// The same goes for a drive whose copies have all been rebuilt elsewhere because it kept limping.
 const EMPTIED_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -33,6 +36,7 @@ pub fn review_notices(view: View, config: &Config) -> Option<Edit> {
     for &Finding { limper, evidence, .. } in heard.convicted() {
         if !is_covered(map, &map.notices.limps, limper)
             && !is_covered(map, &limps, limper)
+            && !limps.keys().any(|&noted| is_path_from(map, limper, noted))
             && quota.get_or_insert_with(|| Quota::left(map, &limps)).take(map, limper)
         {
             let last = heard.probation(limper);
@@ -51,13 +55,17 @@ pub fn review_notices(view: View, config: &Config) -> Option<Edit> {
 pub fn time_left(view: View, config: &Config, limper: Limper) -> Duration {
     let map = view.map;
     let relapses = map.notices.limps.get(&limper).map_or(0, |limp| limp.relapses);
-    let usual = config.probation.saturating_mul(RELAPSE_FACTOR.pow(relapses.min(MOST_RELAPSES)));
     let probation = view.fleet.limps.probation(limper).filter(|it| it.relapses == relapses);
-    let was_given_up = probation.is_some_and(|it| it.clean_since - it.began >= grace(config));
+    let is_chronic = relapses >= MOST_RELAPSES;
+    let was_given_up =
+        is_chronic || probation.is_some_and(|it| it.clean_since - it.began >= grace(config));
     let length = match limper {
-        Limper::Path { .. } => usual.saturating_mul(PATH_PROBATIONS),
+        Limper::Path { .. } => {
+            config.probation.saturating_mul(PATH_PROBATIONS << relapses.min(MOST_RELAPSES))
+        }
         _ if was_given_up && is_emptied(map, limper) => EMPTIED_FOR,
-        _ => usual,
+        _ if is_chronic => config.probation.saturating_mul(CHRONIC_PROBATIONS),
+        _ => config.probation,
     };
     length.saturating_sub(probation.map_or(Duration::ZERO, |it| view.now - it.clean_since))
 }
@@ -71,7 +79,7 @@ pub fn is_covered(map: &Mirror, limps: &BTreeMap<Limper, Limp>, limper: Limper) 
     limps.keys().any(|noted| noted.explains(map, limper))
 }
 
-/// Until a limping server is found, the paths from its rack may get the blame.
+/// The paths from a limping server's rack may get its blame.
 fn is_path_from(map: &Mirror, path: Limper, limper: Limper) -> bool {
     let (Limper::Path { from, .. }, Limper::Server(_)) = (path, limper) else { return false };
     map.drives_of(limper).any(|drive| map.rack_id(drive) == from)
@@ -128,17 +136,20 @@ pub fn on_probation(map: &Mirror, group: &GroupRecord) -> Option<DriveId> {
     candidates.find(|&drive| map.is_limping(drive) && can_be_spared(drive))
 }
 
-/// Whether the group's copy on this drive has been out for so long that it is rebuilt elsewhere.
+/// Whether the group's copy on this drive is on a probation that is not worth waiting for, so that it
+/// is rebuilt elsewhere. A drive without headroom cannot catch up, however well it does.
 pub fn is_given_up(view: View, config: &Config, group: &GroupRecord, drive: DriveId) -> bool {
     let has_run_out = |limper| {
-        let notice = view.map.notices.limps.get(&limper);
-        let both = notice.zip(view.fleet.limps.probation(limper));
-        both.is_some_and(|(notice, probation)| {
-            notice.relapses == probation.relapses && view.now - probation.began >= grace(config)
-        })
+        let Some(notice) = view.map.notices.limps.get(&limper) else { return false };
+        let probation = view.fleet.limps.probation(limper);
+        let present = probation.filter(|it| it.relapses == notice.relapses);
+        notice.relapses >= MOST_RELAPSES
+            || present.is_some_and(|it| view.now - it.began >= grace(config))
     };
     group.on_probation == Some(drive)
-        && (view.map.is_leaving(drive) || view.map.limpers_over(drive).any(has_run_out))
+        && (view.map.is_leaving(drive)
+            || view.headroom(drive) != Headroom::Enough
+            || view.map.limpers_over(drive).any(has_run_out))
 }
 
 /// As long as for a drive that is away, but long enough to pass a probation in.

@@ -1,22 +1,24 @@
 //! Pools the primaries' timings across groups, and tells a drive, a server and a path apart.
 //!
-//! Invariant: a server is accused only by servers of two other racks, because a primary with a bad
-//! link finds all its followers late. What one rack alone says is held against the path from it.
-//! Gateways have no say at all.
+//! Invariant: one rack's word never convicts a server, because a primary with a bad link finds all
+//! its followers late. It takes a second rack, or the server's own timings towards a second rack.
+//! What one rack alone says is held against the path from it. Gateways have no say at all.
 
 use std::collections::BTreeMap;
 
 use holdfast_block::DriveId;
 use holdfast_map::{RackId, ServerId};
 use holdfast_plant::planted;
-use holdfast_wire::lateness::{Lateness, LatenessReport};
+use holdfast_wire::lateness::{Lateness, Stage};
 
-use super::series::{Counts, Norm, Series};
-use crate::mirror::{Evidence, Limper, Mirror};
+use super::series::{Counts, Norm, Norms, Series};
+use crate::mirror::{Evidence, Limper};
 
 /// In thousandths of its writes. Anything less may be the trace of a server in the accusing rack
 /// whose own limp is too slight to stand out.
 const LEAST_FOR_A_PATH: u16 = 20;
+/// Two measurements of one limp differ by less than this factor.
+const ROUGHLY: u16 = 4;
 
 #[derive(Clone, Copy)]
 pub struct Finding {
@@ -25,34 +27,48 @@ pub struct Finding {
     pub is_lasting: bool,
 }
 
+/// A server, and the rack that it stands in.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Host {
+    pub rack: RackId,
+    pub server: ServerId,
+}
+
+/// One server's timings, by the rack at their other end.
+type Paths = BTreeMap<RackId, Series>;
+
 /// Each suspect is listed under its own rack. Its peers are the suspects of the other racks, so that
 /// a whole rack can stand out too.
 #[derive(Default)]
 pub struct Pool {
     drives: BTreeMap<(RackId, DriveId), Series>,
-    /// The lateness on the way to each server, by the rack of the primaries that saw it.
-    servers: BTreeMap<(RackId, ServerId), BTreeMap<RackId, Series>>,
+    /// The way to each server, as the primaries of other racks have timed it.
+    as_follower: BTreeMap<Host, Paths>,
+    /// The way from each server, as its own primaries have timed it.
+    as_primary: BTreeMap<Host, Paths>,
 }
 
 impl Pool {
-    pub fn add(&mut self, map: &Mirror, report: &LatenessReport) {
-        for &(drive, Lateness { operations, blocks, in_drive, on_the_way }) in &report.drives {
-            let Some(record) = map.drives.get(&drive) else { continue };
-            let rack = RackId::named(&record.rack);
-            self.drives.entry((rack, drive)).or_default().note(operations, blocks, in_drive);
-            if rack != report.rack {
-                let paths = self.servers.entry((rack, record.shard.server)).or_default();
-                paths.entry(report.rack).or_default().note(operations, blocks, on_the_way);
-            }
+    pub fn add(&mut self, primary: Host, follower: Host, drive: DriveId, lateness: Lateness) {
+        let Lateness { operations, blocks, in_drive, on_the_way } = lateness;
+        self.drives.entry((follower.rack, drive)).or_default().note(operations, blocks, in_drive);
+        if follower.rack == primary.rack {
+            return;
         }
+        let inward = self.as_follower.entry(follower).or_default().entry(primary.rack);
+        inward.or_default().note(operations, blocks, on_the_way);
+        // A primary's slow link delays both followers alike, so neither is later than the other.
+        let delays = Stage { late: on_the_way.took, ..on_the_way };
+        let outward = self.as_primary.entry(primary).or_default().entry(follower.rack);
+        outward.or_default().note(operations, blocks, delays);
     }
 
     /// Returns those that stand out: servers, then drives, then paths, and of each the gravest first.
     pub fn end_round(&mut self) -> Vec<Finding> {
         let mut findings = self.judge_servers_and_paths();
-        let norms = norms(self.drives.iter().map(|(&(rack, _), series)| (rack, series.total())));
-        for (&(rack, drive), series) in &self.drives {
-            findings.extend(judge(Limper::Drive(drive), series, norms.get(&rack)));
+        let mut norms = Norms::new(self.drives.iter().map(|(&(rack, _), it)| (rack, it.total())));
+        for (&(rack, drive), series) in self.drives.iter().filter(|(_, it)| it.is_often_late()) {
+            findings.extend(judge(Limper::Drive(drive), series, norms.outside(rack)));
         }
         findings.sort_by_key(|Finding { limper, evidence, .. }| {
             let kind = match limper {
@@ -63,37 +79,53 @@ impl Pool {
             (kind, std::cmp::Reverse(evidence.late_by * evidence.per_mille.into()))
         });
 
-        let goes_on = |series: &mut Series| {
-            series.begin_round();
-            !series.total().is_empty()
-        };
-        self.drives.retain(|_, series| goes_on(series));
-        self.servers.values_mut().for_each(|paths| paths.retain(|_, series| goes_on(series)));
-        self.servers.retain(|_, paths| !paths.is_empty());
+        self.drives.retain(|_, series| series.begin_round());
+        for servers in [&mut self.as_follower, &mut self.as_primary] {
+            servers.values_mut().for_each(|paths| paths.retain(|_, series| series.begin_round()));
+            servers.retain(|_, paths| !paths.is_empty());
+        }
         findings
     }
 
     fn judge_servers_and_paths(&self) -> Vec<Finding> {
-        let pooled: Vec<_> = self.servers.values().map(without_the_worst).collect();
-        let servers = || self.servers.iter().zip(&pooled);
-        let norms = norms(servers().map(|((&(rack, _), _), series)| (rack, series.total())));
-        let (mut findings, mut racks_in_doubt) = (Vec::new(), Vec::new());
-        for ((&(rack, server), _), series) in servers().filter(|((_, paths), _)| paths.len() > 1) {
-            if let Some(finding) = judge(Limper::Server(server), series, norms.get(&rack)) {
-                findings.push(finding);
-                racks_in_doubt.push(rack);
+        let mut inward = norms(&self.as_follower);
+        let mut accused = judge_servers(&self.as_follower, &mut inward);
+        let slow_primaries = judge_servers(&self.as_primary, &mut norms(&self.as_primary));
+        let racks_in_doubt: Vec<_> = accused.keys().map(|host| host.rack).collect();
+        let mut slow_paths = Vec::new();
+        for (&host, paths) in &self.as_follower {
+            let server = host.server;
+            for (&from, series) in paths.iter().filter(|(_, series)| series.is_often_late()) {
+                let path = judge(Limper::Path { from, server }, series, inward.outside(host.rack));
+                let Some(path) = path.filter(|_| !racks_in_doubt.contains(&from)) else { continue };
+                let mut culprits = slow_primaries.keys().filter(|it| self.is_as_slow(it, &path));
+                if culprits.clone().any(|it| *it == host) {
+                    let finding = Finding { limper: Limper::Server(server), ..path };
+                    accused.entry(host).or_insert(finding).is_lasting |= path.is_lasting;
+                } else if !culprits.any(|it| it.rack == from)
+                    && !accused.contains_key(&host)
+                    && self.is_only_the_path(from, host)
+                {
+                    slow_paths.push(path);
+                }
             }
         }
-        for (&(rack, server), paths) in &self.servers {
-            if findings.iter().any(|finding| finding.limper == Limper::Server(server)) {
-                continue;
-            }
-            for (&from, series) in paths.iter().filter(|(it, _)| !racks_in_doubt.contains(it)) {
-                let finding = judge(Limper::Path { from, server }, series, norms.get(&rack));
-                findings.extend(finding.filter(|it| it.evidence.per_mille >= LEAST_FOR_A_PATH));
-            }
-        }
-        findings
+        slow_paths.retain(|path| path.evidence.per_mille >= LEAST_FOR_A_PATH);
+        accused.into_values().chain(slow_paths).collect()
+    }
+
+    /// Whether this server's own writes to two racks are slow enough to explain the finding.
+    fn is_as_slow(&self, primary: &Host, finding: &Finding) -> bool {
+        let Evidence { late_by, per_mille, .. } = finding.evidence;
+        let own = without_the_worst(&self.as_primary[primary], Counts::lateness).total();
+        own.per_mille_late_by(late_by) > per_mille / ROUGHLY
+    }
+
+    /// False if that rack's primaries find the servers of other racks about as late.
+    fn is_only_the_path(&self, from: RackId, to: Host) -> bool {
+        let elsewhere = self.as_follower.iter().filter(|(host, _)| host.rack != to.rack);
+        let peers: Vec<_> = elsewhere.filter_map(|(_, it)| Some(it.get(&from)?.total())).collect();
+        Norm::among(&peers).is_none_or(|norm| self.as_follower[&to][&from].compare(&norm).is_some())
     }
 }
 
@@ -102,10 +134,28 @@ fn judge(limper: Limper, series: &Series, norm: Option<&Norm>) -> Option<Finding
     Some(Finding { limper, evidence, is_lasting })
 }
 
-/// What all racks say of a server, but for the one that complains most, unless that is the only one.
-fn without_the_worst(paths: &BTreeMap<RackId, Series>) -> Series {
-    let gravities = paths.iter().map(|(&rack, series)| (rack, series.total().gravity()));
-    let mut worst = gravities.max_by(|a, b| a.1.total_cmp(&b.1)).filter(|_| paths.len() > 1);
+/// Those that stand out even without the one rack that says most against them.
+fn judge_servers(servers: &BTreeMap<Host, Paths>, norms: &mut Norms) -> BTreeMap<Host, Finding> {
+    let verdict = |(&host, paths): (&Host, &Paths)| {
+        let series = without_the_worst(paths, Counts::lateness);
+        let norm = series.is_often_late().then(|| norms.outside(host.rack))?;
+        Some((host, judge(Limper::Server(host.server), &series, norm)?))
+    };
+    servers.iter().filter(|(_, paths)| paths.len() > 1).filter_map(verdict).collect()
+}
+
+/// One limping primary makes the way to every other server look slow, which must not become the norm.
+fn norms(servers: &BTreeMap<Host, Paths>) -> Norms {
+    let usual = |paths| without_the_worst(paths, Counts::slowness).total();
+    Norms::new(servers.iter().map(|(host, paths)| (host.rack, usual(paths))))
+}
+
+/// The sum of all racks but the one whose absence lowers `gravity` most, unless that is the only one.
+fn without_the_worst(paths: &Paths, gravity: fn(&Counts) -> f64) -> Series {
+    let totals: Vec<_> = paths.iter().map(|(&rack, series)| (rack, series.total())).collect();
+    let without = |rack| gravity(&totals.iter().filter(|it| it.0 != rack).map(|it| &it.1).sum());
+    let rests = paths.keys().map(|&rack| (rack, without(rack)));
+    let mut worst = rests.min_by(|a, b| a.1.total_cmp(&b.1)).filter(|_| paths.len() > 1);
     if planted("one-rack-convicts") {
         worst = None;
     }
@@ -113,18 +163,4 @@ fn without_the_worst(paths: &BTreeMap<RackId, Series>) -> Series {
     let others = paths.iter().filter(|&(&rack, _)| worst.is_none_or(|(it, _)| it != rack));
     others.for_each(|(_, series)| pooled.add(series));
     pooled
-}
-
-/// For each rack, what is usual outside it.
-fn norms(suspects: impl Iterator<Item = (RackId, Counts)>) -> BTreeMap<RackId, Norm> {
-    let mut by_rack = BTreeMap::<_, Vec<_>>::new();
-    for (rack, counts) in suspects.filter(|(_, counts)| !counts.is_empty()) {
-        by_rack.entry(rack).or_default().push(counts);
-    }
-    let outside = |&rack: &RackId| {
-        let others = by_rack.iter().filter(|&(&other, _)| other != rack);
-        let peers: Vec<_> = others.flat_map(|(_, counts)| counts).copied().collect();
-        Some((rack, Norm::among(&peers)?))
-    };
-    by_rack.keys().filter_map(outside).collect()
 }

@@ -9,11 +9,14 @@ mod series;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use holdfast_block::{GroupId, Time};
+use holdfast_block::{DriveId, GroupId, Time};
+use holdfast_map::{RackId, ServerId};
+use holdfast_wire::control::Headroom;
 use holdfast_wire::lateness::LatenessReport;
 
 pub use self::evidence::Finding;
-use self::evidence::Pool;
+use self::evidence::{Host, Pool};
+use crate::fleet::View;
 use crate::mirror::{Limper, Mirror};
 
 /// Evidence is weighed this often.
@@ -22,8 +25,8 @@ const ROUND: Duration = Duration::from_secs(1);
 pub const WINDOW: Duration = ROUND.saturating_mul(series::ROUNDS as u32);
 /// How long one report that a copy is keeping up holds good.
 const KEEPING_UP_FOR: Duration = Duration::from_secs(3);
-/// A probation goes on although one copy in this many is behind: a flood or a full drive can keep
-/// one back on a sound server.
+/// A probation goes on although one copy in this many is behind: a flood can keep one back on a
+/// sound server.
 const ONE_BEHIND_IN: usize = 10;
 /// Whoever limps again within this time of a return has relapsed.
 const MEMORY: Duration = Duration::from_secs(600);
@@ -51,16 +54,24 @@ pub struct Probation {
 }
 
 impl Limps {
-    pub fn hear(&mut self, now: Time, map: &Mirror, report: &LatenessReport) {
-        self.pool.add(map, report);
+    pub fn hear(&mut self, now: Time, map: &Mirror, from: ServerId, report: &LatenessReport) {
+        let primary = Host { rack: report.rack, server: from };
+        for &(drive, lateness) in &report.drives {
+            let Some(record) = map.drives.get(&drive) else { continue };
+            let follower = Host { rack: RackId::named(&record.rack), server: record.shard.server };
+            self.pool.add(primary, follower, drive, lateness);
+        }
         let known = report.keeping_up.iter().filter(|id| map.groups.contains_key(id));
         self.keeping_up.extend(known.map(|&id| (id, now)));
     }
 
-    pub fn advance(&mut self, now: Time, map: &Mirror) {
-        if now < self.round_ends {
-            return;
-        }
+    pub fn is_round_over(&self, now: Time) -> bool {
+        now >= self.round_ends
+    }
+
+    /// Weighs the evidence. Nothing is read from the view's own `limps`.
+    pub fn end_round(&mut self, view: View) {
+        let View { now, map, .. } = view;
         self.round_ends = now + ROUND;
         self.findings = self.pool.end_round();
         self.keeping_up.retain(|_, at| now - *at < KEEPING_UP_FOR);
@@ -68,7 +79,7 @@ impl Limps {
         for (&limper, notice) in &map.notices.limps {
             let is_clean =
                 !self.findings.iter().any(|finding| limper.explains(map, finding.limper))
-                    && self.is_keeping_up(map, limper);
+                    && self.is_keeping_up(view, limper);
             let relapses = notice.relapses;
             let fresh = Probation { began: now, last_seen: now, clean_since: now, relapses };
             let probation = self.probations.entry(limper).or_insert(fresh);
@@ -83,11 +94,15 @@ impl Limps {
         }
     }
 
-    fn is_keeping_up(&self, map: &Mirror, limper: Limper) -> bool {
+    /// A drive that has no room to catch up in is behind for that reason, which is no limp.
+    fn is_keeping_up(&self, view: View, limper: Limper) -> bool {
+        let map = view.map;
+        let has_room = |&drive: &DriveId| view.headroom(drive) == Headroom::Enough;
         let on_probation = |drive| {
             map.groups_on(drive).filter(move |id| map.groups[id].on_probation == Some(drive))
         };
-        let groups: Vec<_> = map.drives_of(limper).flat_map(on_probation).collect();
+        let groups: Vec<_> =
+            map.drives_of(limper).filter(has_room).flat_map(on_probation).collect();
         let behind = groups.iter().filter(|id| !self.keeping_up.contains_key(id)).count();
         behind * ONE_BEHIND_IN <= groups.len()
     }

@@ -4,7 +4,11 @@
 //! rounds. So neither one hiccup nor a fleet that is slow all over accuses anybody.
 
 use std::array::from_fn;
+use std::collections::BTreeMap;
+use std::iter::Sum;
+use std::time::Duration;
 
+use holdfast_map::RackId;
 use holdfast_plant::planted;
 use holdfast_wire::lateness::{Stage, THRESHOLDS};
 
@@ -13,8 +17,8 @@ use crate::mirror::Evidence;
 pub const ROUNDS: usize = 12;
 /// A suspect must be late this many times as often as its peers,
 const FACTOR: f64 = 4.0;
-/// and late by some span this many times as often as its peers take that long at all, since
-/// otherwise it does little to the tail that guests see anyway,
+/// and late by some span this many times as often as its peers take even half that long. Otherwise
+/// it does not double the tail that guests see anyway, and is only the unluckiest of a slow fleet,
 const TAIL_FACTOR: f64 = 2.0;
 /// and this many times more in all, so that chance does not explain it.
 const SURPLUS: f64 = 8.0;
@@ -50,6 +54,12 @@ pub struct Norm {
     late_shares: [f64; THRESHOLDS.len()],
 }
 
+/// For each rack, what is usual outside it. Each is worked out when it is first needed.
+pub struct Norms {
+    suspects: Vec<(RackId, Counts)>,
+    known: BTreeMap<RackId, Option<Norm>>,
+}
+
 impl Counts {
     fn add(&mut self, other: &Self) {
         self.operations += other.operations;
@@ -66,13 +76,30 @@ impl Counts {
         self.took[level] as f64 / self.operations.max(1) as f64
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.operations == 0
     }
 
-    /// Rises with how often operations are slow or late, and by how much.
-    pub fn gravity(&self) -> f64 {
-        (0..THRESHOLDS.len()).map(|level| self.share(level) + self.took_share(level)).sum()
+    pub fn per_mille_late_by(&self, threshold: Duration) -> u16 {
+        per_mille(self.share(THRESHOLDS.partition_point(|&it| it < threshold)))
+    }
+
+    /// Rises with how often operations are late, and by how much.
+    pub fn lateness(&self) -> f64 {
+        (0..THRESHOLDS.len()).map(|level| self.share(level)).sum()
+    }
+
+    /// Rises also with how long they take.
+    pub fn slowness(&self) -> f64 {
+        self.lateness() + (0..THRESHOLDS.len()).map(|level| self.took_share(level)).sum::<f64>()
+    }
+}
+
+impl<'a> Sum<&'a Self> for Counts {
+    fn sum<I: Iterator<Item = &'a Self>>(parts: I) -> Self {
+        let mut total = Self::default();
+        parts.for_each(|part| total.add(part));
+        total
     }
 }
 
@@ -87,15 +114,27 @@ impl Series {
         self.0.iter_mut().zip(&other.0).for_each(|(own, other)| own.add(other));
     }
 
-    pub fn begin_round(&mut self) {
+    /// Says whether any evidence is left.
+    pub fn begin_round(&mut self) -> bool {
         self.0.rotate_right(1);
         self.0[0] = Counts::default();
+        self.0.iter().any(|round| !round.is_empty())
     }
 
     pub fn total(&self) -> Counts {
-        let mut total = Counts::default();
-        self.0.iter().for_each(|round| total.add(round));
-        total
+        self.0.iter().sum()
+    }
+
+    /// Whether it would stand out among faultless peers. Nearly all are spared a comparison by this.
+    pub fn is_often_late(&self) -> bool {
+        self.bad_rounds(0, 0.0) >= DOUBTFUL_ROUNDS
+    }
+
+    /// The rounds in which more than the `usual` share was late by this level's threshold.
+    fn bad_rounds(&self, level: usize, usual: f64) -> usize {
+        let shares = self.0.iter().map(|round| round.share(level));
+        let bad = shares.filter(|&share| share > usual.max(HARMLESS_SHARE));
+        bad.map(|share| 1 + usize::from(share > GRAVE_SHARE)).sum()
     }
 
     /// If it stands out: how, and whether that has lasted.
@@ -105,14 +144,10 @@ impl Series {
             return None;
         }
         let bad_rounds = |level: usize| {
-            let usual =
-                (norm.late_shares[level] * FACTOR).max(norm.took_shares[level] * TAIL_FACTOR);
-            let is_bad = |share: &f64| *share > usual.max(HARMLESS_SHARE);
-            let shares = self.0.iter().map(|round| round.share(level)).filter(is_bad);
+            let usual = norm.usual_share(level);
             let is_significant =
                 total.late[level] as f64 >= usual * total.operations as f64 + SURPLUS;
-            let rounds: usize = shares.map(|share| 1 + usize::from(share > GRAVE_SHARE)).sum();
-            if is_significant { rounds } else { 0 }
+            if is_significant { self.bad_rounds(level, usual) } else { 0 }
         };
         let (rounds, level) = (0..THRESHOLDS.len()).map(|it| (bad_rounds(it), it)).max()?;
         let evidence = Evidence {
@@ -124,7 +159,28 @@ impl Series {
     }
 }
 
+impl Norms {
+    pub fn new(suspects: impl Iterator<Item = (RackId, Counts)>) -> Self {
+        let suspects = suspects.filter(|(_, counts)| !counts.is_empty()).collect();
+        Self { suspects, known: BTreeMap::new() }
+    }
+
+    pub fn outside(&mut self, rack: RackId) -> Option<&Norm> {
+        let peers = self.suspects.iter().filter(|it| it.0 != rack).map(|it| it.1);
+        self.known.entry(rack).or_insert_with(|| Norm::among(&peers.collect::<Vec<_>>())).as_ref()
+    }
+}
+
 impl Norm {
+    /// The share of its operations that anybody may have late by this level's threshold.
+    fn usual_share(&self, level: usize) -> f64 {
+        let mut half_as_long = level.saturating_sub(1);
+        if planted("unluckiest-of-a-slow-fleet-is-blamed") {
+            half_as_long = level;
+        }
+        (self.late_shares[level] * FACTOR).max(self.took_shares[half_as_long] * TAIL_FACTOR)
+    }
+
     /// Takes nearly the worst of the peers, since a few of them may be limping too.
     pub fn among(peers: &[Counts]) -> Option<Self> {
         if planted("limps-judged-without-peers") {

@@ -194,7 +194,9 @@ impl Manager {
     fn handle_shard(&mut self, now: Time, shard: ShardId, message: ToManager) {
         match message {
             ToManager::Report(report) => self.handle_report(now, shard, report),
-            ToManager::Lateness(report) => self.fleet.limps.hear(now, &self.map, &report),
+            ToManager::Lateness(report) => {
+                self.fleet.limps.hear(now, &self.map, shard.server, &report)
+            }
             ToManager::Enrol(enrolment) => self.handle_enrolment(now, shard, Box::new(enrolment)),
             ToManager::AskLease(request) => self.begin(now, Job::Lease(shard, request)),
             ToManager::Purged { group, volume } => self.begin(now, Job::Purged(volume, group)),
@@ -328,7 +330,11 @@ impl Node for Manager {
         if self.session.has_map() {
             self.send_orders();
         }
-        self.fleet.limps.advance(now, &self.map);
+        if self.fleet.limps.is_round_over(now) {
+            let mut limps = std::mem::take(&mut self.fleet.limps);
+            limps.end_round(View { now, map: &self.map, fleet: &self.fleet, since: None });
+            self.fleet.limps = limps;
+        }
         self.keep_up(now);
         self.advance_map_rebuild(now);
         if !self.map_rebuilds.is_writing() {

@@ -92,6 +92,21 @@ impl Mirror {
         group.members.iter().any(|it| is_slow(primary, it.drive) || is_slow(it.drive, primary))
     }
 
+    /// Whether they would cross between two racks that a slow path joins. The path is known to be slow
+    /// only to the servers that it has lately been used for, so the others are better not tried.
+    pub fn leads_beside_a_slow_path(&self, group: &GroupRecord, primary: DriveId) -> bool {
+        let is_slow = |a, b| {
+            self.notices.limps.keys().any(|&limper| match limper {
+                Limper::Path { server, from } if from == self.rack_id(a) => self
+                    .drives_of(Limper::Server(server))
+                    .next()
+                    .is_some_and(|it| self.rack(it) == self.rack(b)),
+                _ => false,
+            })
+        };
+        group.members.iter().any(|it| is_slow(primary, it.drive) || is_slow(it.drive, primary))
+    }
+
     fn server_of(&self, drive: DriveId) -> Option<ServerId> {
         self.drives.get(&drive).map(|record| record.shard.server)
     }

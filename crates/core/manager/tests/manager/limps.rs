@@ -2,7 +2,7 @@
 
 use holdfast_manager::api::{Duty, LimpAction, LimpKind, Place, PlaceKind, Request};
 use holdfast_map::{Endpoint, GatewayId, LaneId, RackId};
-use holdfast_wire::control::ToManager;
+use holdfast_wire::control::{Headroom, ToManager};
 use holdfast_wire::lateness::{Lateness, LatenessReport, Stage};
 
 use crate::world::{GRACE_S, World, assert_says};
@@ -119,6 +119,74 @@ fn lateness_that_is_lost_in_everyones_tail_is_let_be() {
     let noisy = Lateness { on_the_way: Stage { late: QUICK.late, ..LATE }, ..PUNCTUAL };
     run(&mut world, 15, &|_, to, _| if to == 0 { SLOW_WAY } else { noisy });
     assert_eq!(blamed(&mut world), []);
+}
+
+/// The figures are from six servers that shared four cores, and were offered more than they could do.
+#[test]
+fn the_unluckiest_of_a_slow_fleet_is_not_blamed() {
+    let mut world = World::healthy(3, 6, 2);
+    let usual = Stage { took: [85, 70, 40, 12, 1, 0], late: [20, 17, 10, 3, 0, 0] };
+    let unlucky = Stage { took: [90, 80, 65, 30, 4, 0], late: [45, 42, 38, 19, 3, 0] };
+    run(&mut world, 15, &|_, to, _| {
+        let stage = if to == 5 { unlucky } else { usual };
+        Lateness { in_drive: stage, on_the_way: stage, ..PUNCTUAL }
+    });
+    assert_eq!(blamed(&mut world), []);
+}
+
+#[test]
+fn a_lossy_primary_gets_nobody_else_blamed_however_little_the_other_racks_say() {
+    let mut world = World::healthy(3, 6, 1);
+    let few_but_slow = Lateness {
+        operations: 1,
+        blocks: 1,
+        on_the_way: Stage { took: [1, 0, 0, 0, 0, 0], ..QUICK },
+        ..PUNCTUAL
+    };
+    run(&mut world, 15, &|from, to, _| match (from % 3, to) {
+        (2, 1) => few_but_slow,
+        _ => only_if(from == 0 && to != 0, SLOW_WAY),
+    });
+    assert_eq!(blamed(&mut world), []);
+}
+
+#[test]
+fn a_server_that_only_one_rack_writes_to_is_convicted_by_its_own_timings() {
+    let mut world = World::healthy(3, 6, 1);
+    let both_followers_wait =
+        Lateness { on_the_way: Stage { late: QUICK.late, ..LATE }, ..PUNCTUAL };
+    run(&mut world, 10, &|from, to, _| match (from, to) {
+        (0, 1..) => both_followers_wait,
+        (2 | 5, 0) => Lateness::default(),
+        _ => only_if(to == 0 && from != 0, SLOW_WAY),
+    });
+    assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
+}
+
+#[test]
+fn a_drive_with_no_room_to_catch_up_is_relieved_and_does_not_stay_on_probation() {
+    let mut world = World::healthy(3, 6, 1);
+    world.servers[0].bays[0].headroom = Headroom::Critical;
+    world.script.slow_catch_up = true;
+    run(&mut world, 10, &server0_limps);
+    assert_eq!(world.most_members(), 4);
+    run(&mut world, 35, &all_well);
+    assert_eq!(blamed(&mut world), []);
+}
+
+#[test]
+fn what_relapses_again_and_again_is_rebuilt_elsewhere() {
+    let mut world = World::healthy(3, 6, 1);
+    let drive = world.servers[0].bays[0].drive;
+    for _ in 0..5 {
+        assert!(world.status(0).healthy && world.load(drive) > 0);
+        run(&mut world, 8, &server0_limps);
+        assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
+        run(&mut world, 35, &all_well);
+    }
+    run(&mut world, 60, &all_well);
+    assert!(world.status(0).healthy);
+    assert_eq!(world.load(drive), 0);
 }
 
 #[test]

@@ -43,7 +43,7 @@ pub fn even_out(view: View) -> Vec<GroupRecord> {
     let pass_on = |group: &GroupRecord| {
         let share_at = |position: usize| shares[&group.members[position].drive];
         let by_excess = |a: &usize, b: &usize| share_at(*a).excess.total_cmp(&share_at(*b).excess);
-        let is_clear = |&at: &usize| !map.leads_over_a_slow_path(group, group.members[at].drive);
+        let is_clear = |&at: &usize| !map.leads_beside_a_slow_path(group, group.members[at].drive);
         let heir = (1..group.members.len()).filter(is_clear).min_by(by_excess)?;
         let (giver, taker) = (share_at(0), share_at(heir));
         // Thirds are the finest steps, so this is "more than one" without rounding's doubt.

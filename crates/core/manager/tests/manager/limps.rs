@@ -225,7 +225,7 @@ fn a_limping_copy_is_counted_again_when_its_group_needs_it() {
 }
 
 #[test]
-fn a_probation_needs_the_copies_to_keep_up_and_is_longer_after_a_relapse() {
+fn a_probation_needs_the_copies_to_keep_up_and_is_longer_after_four_relapses() {
     let mut world = World::healthy(3, 3, 1);
     run(&mut world, 8, &server0_limps);
     world.script.slow_catch_up = true;
@@ -236,11 +236,13 @@ fn a_probation_needs_the_copies_to_keep_up_and_is_longer_after_a_relapse() {
     run(&mut world, 10, &all_well);
     assert!(world.status(0).healthy);
 
-    run(&mut world, 8, &server0_limps);
-    run(&mut world, 40, &all_well);
-    assert_eq!(copies_out(&world), 3);
-    run(&mut world, 15, &all_well);
-    assert!(world.status(0).healthy);
+    for clean_seconds in [25, 25, 25, 645] {
+        run(&mut world, 8, &server0_limps);
+        run(&mut world, clean_seconds, &all_well);
+        assert_eq!(copies_out(&world), 3);
+        run(&mut world, 10, &all_well);
+        assert!(world.status(0).healthy);
+    }
 }
 
 #[test]

@@ -2,11 +2,13 @@
 //!
 //! Invariant: waits are in virtual time, and are judged against a calm stretch of the same run.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
 use holdfast_drive::sim::Faults;
 use holdfast_manager::api::{Duty, LimpAction, LimpKind, LimpStatus};
+use holdfast_wire::control::CopyState;
 
 use crate::Failure;
 use crate::dice::millis;
@@ -16,6 +18,8 @@ use crate::world::{Limp, MachineId, Pauses, Role, World};
 /// From when a limp begins until guests must no longer notice it.
 const GRACE: Duration = seconds(10);
 const MOST_MEMBER_CHANGES: u32 = 3;
+/// More than a copy holds for its catalog alone.
+const LEAST_WRITTEN_BLOCKS: u64 = 16;
 
 const fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -28,19 +32,20 @@ enum Ailment {
     Pauses,
     SlowDrive,
     ThinLink,
-    SlowPath,
+    /// Between the server and this rack.
+    SlowPath(usize),
 }
 
 impl Ailment {
-    const ALL: [Self; 6] =
-        [Self::Loss, Self::Delay, Self::Pauses, Self::SlowDrive, Self::ThinLink, Self::SlowPath];
+    const OF_ONE_SERVER: [Self; 5] =
+        [Self::Loss, Self::Delay, Self::Pauses, Self::SlowDrive, Self::ThinLink];
     /// Those that are grave enough to be found on any hardware, and that take a copy out.
     const GRAVE: [Self; 4] = [Self::Delay, Self::Pauses, Self::SlowDrive, Self::ThinLink];
 
     fn kind(self) -> LimpKind {
         match self {
             Self::SlowDrive => LimpKind::Drive,
-            Self::SlowPath => LimpKind::Path,
+            Self::SlowPath(_) => LimpKind::Path,
             _ => LimpKind::Server,
         }
     }
@@ -58,8 +63,13 @@ impl World<'_> {
         let server = self.dice.pick(&self.machines_of(Role::Server));
         let grave = Patient { server, ailment: self.dice.pick(&Ailment::GRAVE) };
         match self.scenario.seed % 12 {
-            plot @ 0..6 => {
-                self.limp_steadily(Patient { server, ailment: Ailment::ALL[plot as usize] }, calm)?
+            plot @ 0..5 => {
+                let ailment = Ailment::OF_ONE_SERVER[plot as usize];
+                self.limp_steadily(Patient { server, ailment }, calm)?
+            }
+            5 => {
+                let path = self.path_in_use();
+                self.limp_steadily(path, calm)?
             }
             6 | 7 => self.come_and_go(grave, calm, seconds(60))?,
             8 => self.limp_for_good(grave, calm)?,
@@ -83,6 +93,29 @@ impl World<'_> {
         self.recover()
     }
 
+    /// From either end of the way between a primary that takes writes and one of its followers. A
+    /// path that carries nothing begins to limp only when the balancer happens to put it to use.
+    fn path_in_use(&mut self) -> Patient {
+        let mut ends = BTreeMap::<_, Vec<_>>::new();
+        for (slot, drive) in self.drive_reports() {
+            for copy in drive.copies.iter().filter(|copy| copy.blocks >= LEAST_WRITTEN_BLOCKS) {
+                let is_primary = copy.state == CopyState::Serving;
+                ends.entry(copy.group).or_default().push((is_primary, self.machine_of_slot(slot)));
+            }
+        }
+        let mut paths = Vec::new();
+        for (a, b) in
+            ends.values().flat_map(|it| it.iter().flat_map(move |a| it.iter().map(move |b| (a, b))))
+        {
+            let ((a_leads, server), (b_leads, other)) = (*a, *b);
+            let rack =
+                self.machines[other].rack.filter(|&it| Some(it) != self.machines[server].rack);
+            paths.extend(rack.filter(|_| a_leads != b_leads).map(|rack| (server, rack)));
+        }
+        let (server, rack) = self.dice.pick(&paths);
+        Patient { server, ailment: Ailment::SlowPath(rack) }
+    }
+
     fn limp_steadily(&mut self, patient: Patient, calm: Duration) -> Result<(), Failure> {
         self.set_limping(patient, true);
         self.run_for(GRACE)?;
@@ -93,7 +126,7 @@ impl World<'_> {
             return Ok(());
         }
         self.check_blame(patient, &limps)?;
-        if patient.ailment == Ailment::SlowPath && self.auditor.most_member_changes() > 0 {
+        if patient.ailment.kind() == LimpKind::Path && self.auditor.most_member_changes() > 0 {
             return Err(self.explain("a slow path cost a copy", String::new()));
         }
         Ok(())
@@ -209,8 +242,6 @@ impl World<'_> {
     fn set_limping(&mut self, Patient { server, ailment }: Patient, is_limping: bool) {
         let mut limp = Limp::default();
         let mut faults = Faults::default();
-        let next_rack =
-            self.machines[server].rack.map(|it| (it + 1) % self.scenario.topology.racks);
         match ailment {
             _ if !is_limping => {}
             Ailment::Loss => limp.loss = 0.02,
@@ -220,7 +251,7 @@ impl World<'_> {
             }
             Ailment::SlowDrive => faults.requests_per_second = NonZeroU32::new(200),
             Ailment::ThinLink => limp.bytes_per_second = Some(1 << 20),
-            Ailment::SlowPath => (limp.delay, limp.only_towards) = (millis(10), next_rack),
+            Ailment::SlowPath(rack) => (limp.delay, limp.only_towards) = (millis(10), Some(rack)),
         }
         self.machines[server].limp = limp;
         self.set_drive_faults(server, 1, faults);

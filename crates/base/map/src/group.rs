@@ -10,7 +10,7 @@ use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptedLoss, RackId, ShardId, Term, Witness};
+use crate::{AcceptedLoss, Dropped, MapVersion, RackId, ShardId, Term, Witness};
 
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
@@ -29,6 +29,11 @@ pub struct GroupRecord {
     /// Set together with `history_from`: the best copy that answers is taken as the truth. The
     /// group serves only after its primary has had this cleared.
     pub open_vote: bool,
+    /// The group has left behind drives that could serve it under an older map. Its primary must have
+    /// this cleared before it serves, which managers do once a quorum of all drives know of the change.
+    pub unannounced: bool,
+    /// What [`Self::succeeding`] needs to know of earlier changes.
+    pub last_drop: Option<Dropped>,
     pub moving: Option<Relocation>,
     /// Drives that are about to be stopped, or that limp. Writes do not wait for them while two
     /// others can serve.
@@ -87,7 +92,8 @@ pub struct Proposal {
     pub primary: DriveId,
     pub counted: Vec<DriveId>,
     pub witnesses: Vec<DriveId>,
-    /// Every one of `counted` has activated an epoch of this config, so an open vote can end.
+    /// Every one of `counted` has activated an epoch of this config, so an open vote can end, and so
+    /// can the wait for an announcement.
     pub close_vote: bool,
 }
 
@@ -114,6 +120,8 @@ impl GroupRecord {
             members,
             history_from: 1,
             open_vote: true,
+            unannounced: false,
+            last_drop: None,
             moving: None,
             excused: Vec::new(),
             on_probation: None,
@@ -166,7 +174,10 @@ impl GroupRecord {
             return Err(Rejection::Outdated);
         }
         let next = self.recounted(proposal.primary, &proposal.counted, &proposal.witnesses)?;
-        Ok(Self { open_vote: self.open_vote && !proposal.close_vote, ..next })
+        Ok(match proposal.close_vote {
+            true => Self { open_vote: false, unannounced: false, ..next },
+            false => next,
+        })
     }
 
     /// The record that follows an operator's decision to go on with the best of `survivors`.
@@ -220,6 +231,9 @@ pub struct Route {
     pub sites: Vec<Site>,
     /// Rises whenever a site changes. It only orders routes of the same config.
     pub sites_revision: u64,
+    /// Of the map that it was taken from. A drive that acts on the route can then expose an older map,
+    /// or a fork, even if it had the route from a peer.
+    pub map_version: Option<MapVersion>,
 }
 
 impl Route {

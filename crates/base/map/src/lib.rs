@@ -3,6 +3,7 @@
 //! Invariant: these are plain values. Managers keep them in etcd; servers and gateways only ever
 //! see the few [`Route`]s and [`Grant`]s that concern them.
 
+mod drops;
 mod endpoint;
 mod group;
 mod loss;
@@ -13,6 +14,7 @@ mod visits;
 mod volume;
 mod witness;
 
+pub use drops::Dropped;
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, RackId, ServerId, ShardId};
 pub use group::{
     COPIES, GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Relocation, Route, Site,

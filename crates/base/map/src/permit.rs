@@ -21,6 +21,8 @@ pub struct Permit {
     pub right: Right,
     /// The other ends of the volume's migration, to which servers will relay.
     pub peers: Vec<GatewayId>,
+    /// Of the map that gave it. Drives that take writes under it can then expose an older map.
+    pub map_version: Option<MapVersion>,
 }
 
 impl Permit {

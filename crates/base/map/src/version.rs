@@ -61,10 +61,12 @@ impl VersionVector {
 /// out of its own. If it is a fork's, it must not wipe out the evidence of the other side.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownVersions {
-    /// The highest that it has heard of, from a manager or from a primary.
+    /// The highest that it has heard of, from a manager, a peer or a permit.
     pub newest: Option<MapVersion>,
     /// Of the last map that it obeyed.
     pub obeyed: Option<MapVersion>,
+    /// The revision of the last announcement that it took. Its routes are at least that new.
+    pub announcement: u64,
 }
 
 impl KnownVersions {
@@ -72,11 +74,11 @@ impl KnownVersions {
         self.newest.into_iter().chain(self.obeyed.filter(|_| self.obeyed != self.newest))
     }
 
-    /// What is known once a primary has passed on its version.
+    /// What is known once someone other than a manager has passed on a version.
     pub fn hearing(self, heard: Option<MapVersion>) -> Self {
         let newest = self.newest.max(heard);
         if planted("hearsay-replaces-the-obeyed-version") {
-            return Self { newest, obeyed: newest };
+            return Self { newest, obeyed: newest, ..self };
         }
         Self { newest, ..self }
     }
@@ -84,6 +86,10 @@ impl KnownVersions {
     /// What is known once this map has been obeyed. `None` if it must not be.
     pub fn obeying(self, map: &VersionVector) -> Option<Self> {
         let newest = self.newest.max(map.newest());
-        self.iter().all(|seen| map.contains(seen)).then_some(Self { newest, obeyed: newest })
+        self.iter().all(|seen| map.contains(seen)).then_some(Self {
+            newest,
+            obeyed: newest,
+            ..self
+        })
     }
 }

@@ -77,6 +77,24 @@ impl GroupRecord {
         counted.chain(witnesses).map(|(drive, since)| Term { drive, since, until: self.config + 1 })
     }
 
+    pub fn terms_in(&self, config: u32) -> impl Iterator<Item = Term> + '_ {
+        self.terms().filter(move |term| (term.since..term.until).contains(&config))
+    }
+
+    pub fn has_term(&self, term: Term, config: u32) -> bool {
+        self.terms_in(config).any(|it| (it.drive, it.since) == (term.drive, term.since))
+    }
+
+    /// Whether the later record remembers that writes waited for a drive in the earlier one's config,
+    /// and the earlier one says otherwise. Then neither grew out of the other.
+    pub fn has_parted_from(&self, other: &Self) -> bool {
+        let contradicts = |later: &Self, earlier: &Self| {
+            later.config >= earlier.config
+                && later.terms_in(earlier.config).any(|it| !earlier.has_term(it, earlier.config))
+        };
+        contradicts(self, other) || contradicts(other, self)
+    }
+
     /// Drops all that names a drive which the record no longer lists. Such a drive erases the
     /// group, and would then seem to show that nothing was saved during its term.
     pub fn forget_strangers(&mut self) {

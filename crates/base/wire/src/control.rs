@@ -50,6 +50,8 @@ pub enum ToManager {
     LaneReport(LaneReport),
     /// To every manager, in answer to [`Orders::entries`].
     Saved(Vec<Saved>),
+    /// To every manager, in answer to [`Orders::announcements`]. Each drive has made this durable.
+    Announced(Vec<(DriveId, KnownVersions)>),
     Answer(Inquiry, catalog::Answer),
 }
 
@@ -135,6 +137,9 @@ pub struct Orders {
     pub layer_tasks: Vec<(GroupId, LayerTask)>,
     /// For the catalogs of the groups that it leads. Repeated until `Saved`.
     pub entries: Vec<(GroupId, catalog::Entry)>,
+    /// Each tells a drive that, with `routes`, it has all its routes as of the announcement with this
+    /// revision. Repeated until `Announced`.
+    pub announcements: Vec<(DriveId, u64)>,
     /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
     pub scrub_round: u64,
     /// Of the map that these come from. A drive obeys nothing unless that contains its own version.

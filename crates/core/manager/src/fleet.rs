@@ -3,7 +3,7 @@
 //! Invariant: a report counts only while it is recent and its connection stands, and a drive's
 //! absence counts only while this manager was hearing from others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time, VolumeId};
@@ -14,8 +14,10 @@ use holdfast_wire::control::{
     VolumeReport, VolumeState,
 };
 use holdfast_wire::traffic::Traffic;
+use rustc_hash::FxHashMap;
 
 use crate::api::DriveCondition;
+use crate::decide::quorum::Tally;
 use crate::etcd::Revision;
 use crate::limps::Limps;
 use crate::mirror::{Mirror, Window};
@@ -30,6 +32,10 @@ const LONGEST_FAILURE: usize = 1024;
 pub struct Fleet {
     pub peers: Peers,
     pub limps: Limps,
+    /// The last config in which each group has been reported as serving, since the map was confirmed.
+    pub served_in: FxHashMap<GroupId, u32>,
+    /// Drives that an operator has said not to wait for, until they are heard again.
+    pub given_up: BTreeSet<DriveId>,
     shards: BTreeMap<ShardId, HeardShard>,
     lanes: BTreeMap<LaneId, HeardLane>,
     last_up: BTreeMap<DriveId, Time>,
@@ -64,8 +70,9 @@ impl Fleet {
         };
         self.listening = Some((self.listening.filter(unbroken).map_or(now, |run| run.0), now));
         for drive in &report.drives {
-            if drive.state == DriveState::Up {
-                self.last_up.extend(drive.drive.map(|id| (id, now)));
+            if let (DriveState::Up, Some(id)) = (&drive.state, drive.drive) {
+                self.last_up.insert(id, now);
+                self.given_up.remove(&id);
             }
         }
         let answered = self.shards.get(&shard).and_then(|heard| heard.answered);
@@ -204,6 +211,29 @@ impl<'a> View<'a> {
 
     pub fn is_up(self, drive: DriveId) -> bool {
         self.condition(drive) == DriveCondition::Up
+    }
+
+    /// Whether it is of no use to wait for the drive.
+    pub fn is_gone(self, drive: DriveId) -> bool {
+        // A stand-in was absent when the map was rebuilt, and nothing says in which slot to look for it.
+        self.map.drives.get(&drive).is_some_and(|record| record.is_stand_in())
+            || self.fleet.given_up.contains(&drive)
+            || self.bay(drive).is_some_and(|bay| {
+                matches!(bay.state, DriveState::Failed(_))
+                    || bay.drive.is_some_and(|other| other != drive)
+            })
+    }
+
+    /// Whether enough drives are running for an announcement to be heard.
+    pub fn has_write_quorum(self) -> bool {
+        Tally::of(self, |drive| self.is_up(drive)).is_write_quorum()
+    }
+
+    /// The group's next record, as it must be written.
+    pub fn succeed(self, next: GroupRecord) -> GroupRecord {
+        let served_in = self.fleet.served_in.get(&next.id).copied();
+        let previous = &self.map.groups[&next.id];
+        next.succeeding(previous, served_in)
     }
 
     pub fn listened_for(self) -> Duration {

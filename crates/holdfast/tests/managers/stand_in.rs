@@ -134,6 +134,15 @@ impl StandIn {
                 Message::FromManager(FromManager::Orders(orders)) => {
                     self.map_versions = self.map_versions.hearing(orders.versions.newest());
                     routes.extend(orders.routes);
+                    if !orders.announcements.is_empty() {
+                        let taken = orders.announcements.iter().map(|&(drive, announcement)| {
+                            (
+                                drive,
+                                holdfast_map::KnownVersions { announcement, ..self.map_versions },
+                            )
+                        });
+                        self.send(from, Message::ToManager(ToManager::Announced(taken.collect())));
+                    }
                     if !orders.entries.is_empty() {
                         let saved = orders.entries.iter().map(|(group, it)| it.saved_in(*group));
                         self.send(from, Message::ToManager(ToManager::Saved(saved.collect())));
@@ -162,7 +171,7 @@ impl StandIn {
     fn proposal(&self, group: &GroupRecord) -> Option<Proposal> {
         let able =
             || group.members.iter().map(|m| m.drive).filter(|&drive| !self.has_failed(drive));
-        (group.open_vote || !able().eq(group.counted())).then(|| Proposal {
+        (group.open_vote || group.unannounced || !able().eq(group.counted())).then(|| Proposal {
             group: group.id,
             config: group.config,
             primary: able().next().expect("only one rack fails"),

@@ -67,7 +67,12 @@ impl Primary {
         let epoch = Epoch { config: 1, round: 1 };
         Self {
             key,
-            route: Route { record, sites: drives.map(site).into(), sites_revision: 1 },
+            route: Route {
+                record,
+                sites: drives.map(site).into(),
+                sites_revision: 1,
+                map_version: None,
+            },
             epoch,
             fence: Claim::default(),
             stream: None,

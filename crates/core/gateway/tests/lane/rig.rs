@@ -171,7 +171,14 @@ impl Rig {
         let permits = grant.iter().map(|Grant { volume, visits, .. }| {
             let (gateway, groups) = (GatewayId(0), volume.groups.clone());
             let peers = visits.visitors.iter().map(|it| it.gateway).collect();
-            let permit = Permit { gateway, volume: volume.id, groups, right: Right::Visit, peers };
+            let permit = Permit {
+                gateway,
+                volume: volume.id,
+                groups,
+                right: Right::Visit,
+                peers,
+                map_version: None,
+            };
             (volume.id, PermitKey::new([7; 32]).sign(permit))
         });
         let permits = permits.collect();

@@ -5,6 +5,7 @@
 //! primary never is. A copy that is still being made gives way to guests who need its room,
 //! unless the group cannot take writes without it.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
@@ -38,11 +39,17 @@ pub struct Batch<'a> {
     placer: Option<Placer<'a>>,
     standbys: Candidates<'a>,
     outages: Outages<'a>,
+    has_write_quorum: OnceCell<bool>,
 }
 
 impl<'a> Batch<'a> {
     pub fn new(view: View<'a>) -> Self {
-        Self { placer: None, standbys: Candidates::new(view), outages: Outages::new(view) }
+        Self {
+            placer: None,
+            standbys: Candidates::new(view),
+            outages: Outages::new(view),
+            has_write_quorum: OnceCell::new(),
+        }
     }
 }
 
@@ -51,7 +58,7 @@ pub fn review<'a>(
     view: View<'a>,
     config: &Config,
     group: &GroupRecord,
-    Batch { placer, standbys, outages }: &mut Batch<'a>,
+    Batch { placer, standbys, outages, has_write_quorum }: &mut Batch<'a>,
 ) -> Option<GroupRecord> {
     let mut next = group.clone();
     let (gone, kept): (Vec<Member>, Vec<Member>) = group
@@ -69,7 +76,10 @@ pub fn review<'a>(
         // Both ends of the move may be needed now, so it goes on as a rebuild.
         next.moving = None;
     } else {
-        add_member(view, &mut next, (&gone, &kept), placer);
+        // Drives count by their copies, so a few could otherwise grow into a quorum by themselves.
+        if *has_write_quorum.get_or_init(|| view.has_write_quorum()) {
+            add_member(view, &mut next, (&gone, &kept), placer);
+        }
         standbys.replace_silent(config, &mut next, group);
     }
     next.members.iter_mut().for_each(|member| member.rack = view.map.rack_id(member.drive));

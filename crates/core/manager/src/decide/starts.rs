@@ -1,6 +1,7 @@
 //! Counts the starts of drives and of gateways' lanes.
 //!
-//! Invariant: a count never falls, and is in etcd before anyone is told it.
+//! Invariant: a count never falls, and is in etcd before anyone is told it. A lane's is also announced
+//! first, so no map that lacks it can be confirmed, and give it out again.
 
 use std::collections::BTreeMap;
 

@@ -21,7 +21,7 @@ use holdfast_wire::control;
 
 pub use self::control_plane::{etcd_is_crowded, why_not_current};
 pub use self::limps::describe as describe_limper;
-pub use self::old_maps::{refused, unconfirmed};
+pub use self::old_maps::{held_back, no_write_quorum, refused, unconfirmed};
 use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
@@ -35,11 +35,12 @@ const MOST_NAMED: usize = 6;
 /// Some are about one volume each.
 const MOST_PROBLEMS: usize = 1000;
 
-/// `hindrance` is why the map is not known to be current, if it is not.
+/// `hindrance` is why the map is not known to be current, if it is not. `held` is what waits for
+/// more drives although it is.
 pub fn status(
     view: View,
     config: &Config,
-    hindrance: Option<Problem>,
+    (hindrance, held): (Option<Problem>, Option<Problem>),
     refusal: Option<&Refusal>,
 ) -> Status {
     let (map, current) = (view.map, hindrance.is_none());
@@ -51,7 +52,7 @@ pub fn status(
         scrub_round: map.scrub_round,
         ..Status::default()
     };
-    status.problems.extend(hindrance);
+    status.problems.extend(hindrance.or(held));
     control_plane::examine(view, config, &mut status);
     limps::examine(view, config, &mut status);
     let is_map_old = refusal.is_some_and(Refusal::is_of_an_old_map);

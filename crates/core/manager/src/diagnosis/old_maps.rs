@@ -1,7 +1,10 @@
 //! Why a manager will not use the map that etcd has. Invariant: each reason names its remedy.
 
+use holdfast_block::GroupId;
+
+use super::some;
 use crate::api::{Problem, Severity};
-use crate::decide::confirmation::Tally;
+use crate::decide::quorum::Tally;
 use crate::mirror::Refusal;
 
 pub fn refused(refusal: &Refusal) -> Problem {
@@ -9,13 +12,34 @@ pub fn refused(refusal: &Refusal) -> Problem {
     Problem { severity: Severity::Critical, what, remedy: refusal.remedy().to_owned() }
 }
 
-pub fn unconfirmed(Tally { confirming, possible, .. }: Tally) -> Problem {
-    let what = format!(
+const START_OR_CONFIRM: &str = "Start the servers. If they are gone for good, run `holdfast map \
+    confirm`. Guests can then read old data if etcd has been restored from a copy, or if it later is \
+    and those servers return.";
+
+pub fn unconfirmed(tally: &Tally) -> Problem {
+    let (present, possible) =
+        (tally.present_copies(), tally.present_copies() + tally.absent_copies());
+    waits_for_drives(format!(
         "This manager changes nothing until the drives have confirmed that the map is current. The \
-         drives that have answered hold {confirming} of {possible} copies. More than half are \
+         drives that have answered hold {present} of {possible} copies. More than half are \
          needed, and nearly all outside any one dark rack."
-    );
-    let remedy = "Start the servers. If they are gone for good, and etcd has not been restored from \
-                  a copy, run `holdfast map confirm`.";
-    Problem { severity: Severity::Critical, what, remedy: remedy.to_owned() }
+    ))
+}
+
+pub fn no_write_quorum() -> Problem {
+    let what = "So few drives are running that the others could later confirm a map from before now. \
+                No gateway can start, and no group can go on from a single copy.";
+    waits_for_drives(what.to_owned())
+}
+
+pub fn held_back(groups: &[&GroupId]) -> Problem {
+    waits_for_drives(format!(
+        "The last running copy of {} may not serve. The other copies have been silent since this \
+         manager read the map, so they may know of a newer one.",
+        some("group", groups)
+    ))
+}
+
+fn waits_for_drives(what: String) -> Problem {
+    Problem { severity: Severity::Critical, what, remedy: START_OR_CONFIRM.to_owned() }
 }

@@ -4,19 +4,19 @@
 //! as soon as a single drive or gateway proves that it lacks a change. The mirror may merely be
 //! behind, so the map is accused only after etcd has been asked.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{LaneId, MapReceipt, MapVersion, ShardId};
+use holdfast_map::{GroupRecord, KnownVersions, LaneId, MapReceipt, MapVersion, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::catalog::Saved;
-use holdfast_wire::control::{Enrolment, Report};
+use holdfast_wire::control::{DriveState, Enrolment, Report};
 
 use super::tasks::TASK_LIFE;
 use super::{Job, Manager};
 use crate::api::{Error, ErrorKind, Problem};
-use crate::decide::confirmation::Tally;
+use crate::decide::quorum::Tally;
 use crate::diagnosis;
 use crate::etcd::Revision;
 use crate::mirror::Refusal;
@@ -26,7 +26,7 @@ const ENROLMENT_LIFE: Duration = Duration::from_secs(2);
 /// Long enough for every server that is running to have connected and reported.
 const LISTENING_BEFORE_OVERRULING: Duration = Duration::from_secs(5);
 /// A count looks at every drive, so a large cluster has one less often.
-const COUNT_PERIOD_PER_DRIVE: Duration = Duration::from_micros(5);
+pub const COUNT_PERIOD_PER_DRIVE: Duration = Duration::from_micros(5);
 
 /// What someone has seen, which the map must have too.
 pub enum Evidence {
@@ -43,6 +43,8 @@ pub struct Confirmation {
     count_at: Time,
     /// The map's, when it was last confirmed.
     pub revision: Revision,
+    /// The drives that did not confirm it, and have not been heard since.
+    unheard: BTreeSet<DriveId>,
     /// Since when nothing but the confirmation has been lacking.
     awaited_since: Option<Time>,
     /// Versions that the mirror lacked when they were lately shown to it, with when and by whom.
@@ -57,6 +59,7 @@ impl Manager {
         enrolment: Box<Enrolment>,
     ) {
         if self.session.has_map() {
+            self.note_agreement(enrolment.drive, enrolment.map_versions);
             return self.begin(now, Job::Enrol(shard, enrolment));
         }
         for seen in enrolment.map_versions.iter() {
@@ -107,7 +110,36 @@ impl Manager {
         true
     }
 
-    fn doubt_version(&mut self, now: Time, seen: MapVersion, who: impl FnOnce(&Self) -> String) {
+    pub(super) fn note_agreement(&mut self, drive: DriveId, known: KnownVersions) {
+        if self.confirmation.unheard.contains(&drive) && self.contains(known) {
+            self.confirmation.unheard.remove(&drive);
+        }
+    }
+
+    fn contains(&self, known: KnownVersions) -> bool {
+        known.iter().all(|seen| self.map.versions.contains(seen))
+    }
+
+    /// Whether the drives that have not confirmed the map could have dropped the group's last one that
+    /// has. That is a single drop, so nothing was announced. If the drive was cut off and has not
+    /// restarted, it takes itself for a lone survivor, and must not be helped to act as one.
+    pub(super) fn may_have_gone_on_unheard(&self, now: Time, group: &GroupRecord) -> bool {
+        if planted("unheard-copies-taken-for-dead") {
+            return false;
+        }
+        let (view, unheard) = (self.view(now), &self.confirmation.unheard);
+        let is_operators_choice = group.open_vote || group.trusted.is_some();
+        !is_operators_choice
+            && group.awaited().filter(|drive| !unheard.contains(drive)).count() < 2
+            && group.awaited().any(|drive| unheard.contains(&drive) && !view.is_gone(drive))
+    }
+
+    pub(super) fn doubt_version(
+        &mut self,
+        now: Time,
+        seen: MapVersion,
+        who: impl FnOnce(&Self) -> String,
+    ) {
         if self.map.versions.contains(seen) {
             return;
         }
@@ -168,14 +200,17 @@ impl Manager {
         let drives = self.map.drives.len().max(self.confirmation.enrolments.len());
         self.confirmation.count_at = now + COUNT_PERIOD_PER_DRIVE * drives as u32;
         self.confirmation.enrolments.retain(|_, (at, ..)| now - *at < ENROLMENT_LIFE);
-        if self.session.awaits_confirmation(now) && self.tally(now).is_enough() {
+        if self.session.awaits_confirmation(now)
+            && self.tally(now).is_read_quorum()
+            && !self.is_disputed(now)
+        {
             self.confirm(now);
         }
     }
 
     /// For when too many drives are gone for good. It overrules silence, but never a drive's word.
     pub(super) fn confirm_for_operator(&mut self, now: Time) -> Result<(), Error> {
-        if self.session.awaits_confirmation(now) && !self.tally(now).is_disputed {
+        if self.session.awaits_confirmation(now) && !self.is_disputed(now) {
             let awaited_for = self.confirmation.awaited_since.map_or(Duration::ZERO, |it| now - it);
             if awaited_for < LISTENING_BEFORE_OVERRULING {
                 return Err(ErrorKind::Unavailable.because(
@@ -184,22 +219,50 @@ impl Manager {
             }
             tracing::warn!("an operator has confirmed the map in the place of the drives");
             self.confirm(now);
+            self.fleet.given_up.extend(&self.confirmation.unheard);
         }
-        self.hindrance(now).map_or(Ok(()), |why| Err(ErrorKind::Unavailable.because(why)))
+        if let Some(why) = self.hindrance(now) {
+            return Err(ErrorKind::Unavailable.because(why));
+        }
+        let view = self.view(now);
+        let drives = self.map.drives.keys().copied();
+        let silent = drives.filter(|&it| view.absent_for(it) >= LISTENING_BEFORE_OVERRULING);
+        self.fleet.given_up.extend(Vec::from_iter(silent));
+        Ok(())
     }
 
     fn confirm(&mut self, now: Time) {
         self.session.confirm(&self.map);
-        self.confirmation.revision = self.map.revision;
+        let heard = self.heard(now);
+        let unheard = self.map.drives.keys().copied().filter(|it| !heard.contains_key(it));
+        (self.confirmation.revision, self.confirmation.unheard) =
+            (self.map.revision, unheard.collect());
+        // What was learned under another map says nothing about this one.
+        self.fleet.served_in.clear();
+        self.announcements.forget();
         for (_, shard, enrolment) in std::mem::take(&mut self.confirmation.enrolments).into_values()
         {
             self.begin(now, Job::Enrol(shard, enrolment));
         }
     }
 
-    fn tally(&self, now: Time) -> Tally {
+    /// The drives that are reporting, and those that have asked to enrol and may not have reported.
+    fn heard(&self, now: Time) -> BTreeMap<DriveId, KnownVersions> {
         let enrolments = self.confirmation.enrolments.values();
-        Tally::count(self.view(now), enrolments.map(|(.., it)| (it.drive, it.map_versions)))
+        let enrolling = enrolments.map(|(.., it)| (it.drive, it.map_versions));
+        let bays = self.view(now).reports().flat_map(|(_, report)| &report.drives);
+        let open = bays.filter(|bay| !matches!(bay.state, DriveState::Failed(_)));
+        enrolling.chain(open.filter_map(|bay| Some((bay.drive?, bay.map_versions)))).collect()
+    }
+
+    /// Whether some drive has seen a version that the mirror lacks, if only for the moment.
+    fn is_disputed(&self, now: Time) -> bool {
+        !self.heard(now).into_values().all(|known| self.contains(known))
+    }
+
+    fn tally(&self, now: Time) -> Tally {
+        let heard = self.heard(now);
+        Tally::of(self.view(now), |drive| heard.contains_key(&drive))
     }
 
     /// Why the mirror is not known to be current, when it is not.
@@ -207,7 +270,7 @@ impl Manager {
         match self.session.refusal() {
             Some(refusal) => diagnosis::refused(refusal),
             None if self.session.awaits_confirmation(now) => {
-                diagnosis::unconfirmed(self.tally(now))
+                diagnosis::unconfirmed(&self.tally(now))
             }
             None => diagnosis::why_not_current(self.view(now), self.session.loaded_bytes()),
         }

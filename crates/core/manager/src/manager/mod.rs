@@ -3,6 +3,7 @@
 //! Invariant: nothing that only this process knows is needed again. Whoever asked repeats the
 //! request, to any manager, so a task that expires or finds no room is simply dropped.
 
+mod announcements;
 mod calls;
 mod creations;
 mod doubts;
@@ -17,13 +18,14 @@ mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use holdfast_block::{GroupId, Time, VolumeId};
+use holdfast_block::{DriveId, GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GatewayId, GroupRecord, LaneId, MapVersion, PermitKey, ShardId};
 use holdfast_wire::catalog::Entry;
 use holdfast_wire::control::{FromManager, LayerTask, Orders, ToManager};
 use holdfast_wire::notice::{Culprit, Refusal, Refusals, Serial};
 use holdfast_wire::{Message, Node, Outgoing};
 
+use self::announcements::Announcements;
 use self::calls::Call;
 use self::creations::Creations;
 use self::doubts::Confirmation;
@@ -52,6 +54,7 @@ pub struct Manager {
     chronicle: Chronicle,
     session: Session<Task>,
     confirmation: Confirmation,
+    announcements: Announcements,
     upkeep: Upkeep,
     creations: Creations,
     saves: Saves,
@@ -80,6 +83,7 @@ struct PendingOrders {
     layer_tasks: BTreeSet<(GroupId, LayerTask)>,
     entries: Vec<(GroupId, Entry)>,
     entry_bytes: usize,
+    announcements: BTreeMap<DriveId, etcd::Revision>,
 }
 
 impl Manager {
@@ -93,6 +97,7 @@ impl Manager {
             chronicle: Chronicle::default(),
             session: Session::new(now, &config, entropy),
             confirmation: Confirmation::default(),
+            announcements: Announcements::default(),
             upkeep: Upkeep::new(now),
             creations: Creations::default(),
             saves: Saves::default(),
@@ -144,7 +149,12 @@ impl Manager {
 
     fn diagnose(&self, view: View, current: bool) -> api::Status {
         let hindrance = (!current).then(|| self.why_not_current(view.now));
-        let status = diagnosis::status(view, &self.config, hindrance, self.session.refusal());
+        let status = diagnosis::status(
+            view,
+            &self.config,
+            (hindrance, self.why_held(view.now)),
+            self.session.refusal(),
+        );
         api::Status { last_failover: self.failovers.last(view.now), ..status }
     }
 
@@ -213,6 +223,7 @@ impl Manager {
                 self.check_saved(now, &saved);
                 saved.into_iter().for_each(|it| self.handle_saved(now, it));
             }
+            ToManager::Announced(drives) => self.handle_announced(now, shard, drives),
             ToManager::Answer(inquiry, answer) => {
                 self.map_rebuilds.handle_answer(now, inquiry, answer)
             }
@@ -267,6 +278,9 @@ impl Manager {
                 self.orders.entry(drive.shard).or_default();
             }
         }
+        if news.announcement {
+            self.spread_announcement(now);
+        }
         if news.drive_added {
             self.upkeep.drive_added(now);
         }
@@ -285,6 +299,7 @@ impl Manager {
                     .collect(),
                 layer_tasks: pending.layer_tasks.into_iter().collect(),
                 entries: pending.entries,
+                announcements: pending.announcements.into_iter().collect(),
                 scrub_round: self.map.scrub_round,
                 versions: self.map.version_vector(&self.fleet.versions_known_to(shard)),
             };
@@ -321,6 +336,7 @@ impl Node for Manager {
             task.current |= current;
             self.step(now, task);
         }
+        self.advance_announcements(now);
         self.begin_creations(now);
         self.check_parked(now);
         if self.session.has_map() {
@@ -352,9 +368,15 @@ impl Node for Manager {
         // Upkeep needs no timer: reports and probes arrive more often than it runs.
         let parked = (!self.parked.is_empty()).then_some(self.parked_check_at);
         let session = self.session.wake_at().filter(|_| !self.map_rebuilds.is_writing());
-        [session, parked, self.saves_wake_at(), self.map_rebuilds.wake_at()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            session,
+            parked,
+            self.saves_wake_at(),
+            self.announcements_wake_at(),
+            self.map_rebuilds.wake_at(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }

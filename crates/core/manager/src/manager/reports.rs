@@ -6,7 +6,8 @@
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Endpoint, LaneId, ShardId};
 use holdfast_wire::control::{
-    CopyState, DriveReport, Headroom, LaneReport, Report, Stall, VolumeReport, VolumeState,
+    CopyState, DriveReport, DriveState, Headroom, LaneReport, Report, Stall, VolumeReport,
+    VolumeState,
 };
 
 use super::doubts::Evidence;
@@ -32,11 +33,13 @@ impl Manager {
             }
             if is_behind
                 || !orders.routes.is_empty()
+                || !orders.announcements.is_empty()
                 || !orders.purges.is_empty()
                 || !orders.layer_tasks.is_empty()
             {
                 let pending = self.orders.entry(shard).or_default();
                 pending.routes.append(&mut orders.routes);
+                pending.announcements.append(&mut orders.announcements);
                 pending.purges.append(&mut orders.purges);
                 pending.layer_tasks.append(&mut orders.layer_tasks);
             }
@@ -54,9 +57,11 @@ impl Manager {
         report: &DriveReport,
         orders: &mut PendingOrders,
     ) {
-        let is_reported =
-            |group: &GroupId| report.copies.binary_search_by_key(group, |it| it.group);
-        orders.routes.extend(self.map.groups_listing(drive).filter(|it| is_reported(it).is_err()));
+        if !matches!(report.state, DriveState::Failed(_)) {
+            self.note_agreement(drive, report.map_versions);
+        }
+        orders.routes.extend(self.routes_lacking(drive, report));
+        self.offer_announcement(drive, orders);
         let is_noted = self.map.is_in_maintenance(drive)
             || self.map.is_limping(drive)
             || self.map.ends_a_slow_path(drive);
@@ -69,9 +74,6 @@ impl Manager {
                 self.begin(now, Job::Doubt(Evidence::Config(copy.group, known)));
                 continue;
             }
-            if copy.route < summary.freshness {
-                orders.routes.insert(copy.group);
-            }
             // A group may be unable to serve until a delete has made room for its sync.
             if copy.state == CopyState::Serving
                 || (copy.state != CopyState::Following
@@ -83,6 +85,7 @@ impl Manager {
                 orders.purges.extend(purges().skip(start).chain(purges()).take(PURGES_AT_ONCE));
             }
             if copy.state == CopyState::Serving {
+                self.fleet.served_in.insert(copy.group, copy.route.0);
                 orders.layer_tasks.extend(self.layer_tasks_for(copy.group));
             }
             let stalled = matches!(copy.state, CopyState::Stalled(_));
@@ -90,6 +93,18 @@ impl Manager {
                 self.upkeep.review(copy.group);
             }
         }
+    }
+
+    /// The groups whose routes the drive should have and has not, or has only older ones of.
+    pub(super) fn routes_lacking(
+        &self,
+        drive: DriveId,
+        report: &DriveReport,
+    ) -> impl Iterator<Item = GroupId> {
+        let is_unknown =
+            |group: &GroupId| report.copies.binary_search_by_key(group, |it| it.group).is_err();
+        let old = report.copies.iter().filter(|it| it.route < self.map.summary(it.group).freshness);
+        self.map.groups_listing(drive).filter(is_unknown).chain(old.map(|it| it.group))
     }
 
     pub(super) fn handle_lane_report(&mut self, now: Time, lane: LaneId, mut report: LaneReport) {

@@ -67,7 +67,8 @@ impl Manager {
         // No flood from gateways may leave a failover without room.
         let is_spared =
             matches!(task.job, Job::Propose(..) | Job::Enrol(..) | Job::Call(_) | Job::Fulfil(_));
-        let held = self.session.tasks_held() + self.saves.tasks_held;
+        let held =
+            self.session.tasks_held() + self.saves.tasks_held + self.announcements.tasks_held();
         if held < if is_spared { MOST_TASKS } else { MOST_TASKS / 2 } {
             self.step(now, task);
         } else {
@@ -83,6 +84,9 @@ impl Manager {
         if let Some(lock) = self.lock_awaited_by(&task) {
             return self.wait_for(now, task, lock);
         }
+        if let Some(revision) = self.announcement_awaited_by(&task) {
+            return self.announce(now, task, revision);
+        }
         let edit = match &mut task.job {
             // What was saved may be a fork's entry that has the same subject and version.
             Job::Fulfil(_) if !task.current && self.has_doubts() => Some(Edit::default()),
@@ -90,7 +94,7 @@ impl Manager {
             Job::Upkeep => return self.abandon(now, task.job),
             Job::Propose(shard, proposal) if proposal.config <= self.map.config(proposal.group) => {
                 self.failovers.note_answer(now, (now + TASK_LIFE) - task.deadline);
-                self.propose(*shard, proposal)
+                self.propose(now, *shard, proposal)
             }
             // Guests are waiting, and the swap itself shows if the mirror is behind.
             &mut Job::Move(id, step) if self.has_reached(id, step) => self.plan(now, &mut task.job),
@@ -98,7 +102,12 @@ impl Manager {
             _ if !task.current => Some(Edit::default()),
             job => self.plan(now, job),
         };
-        let Some(edit) = edit else { return };
+        if let Some(edit) = edit {
+            self.submit(now, task, edit);
+        }
+    }
+
+    pub(super) fn submit(&mut self, now: Time, task: Task, edit: Edit) {
         let is_saved = matches!(task.job, Job::Fulfil(_));
         match if is_saved { Ok(edit) } else { self.map.write_ahead(edit) } {
             Err(lock) => self.wait_for(now, task, lock),
@@ -169,7 +178,7 @@ impl Manager {
                 let step = self.start_lane(now, (*lane, *nonce), gateway)?;
                 self.answer(Endpoint::Lane(*lane), step)
             }
-            &mut Job::Lease(shard, request) => self.grant_lease(shard, request),
+            &mut Job::Lease(shard, request) => self.grant_lease(now, shard, request),
             Job::Grant(lane) => self.answer_with_grants(*lane),
             Job::Release(volume, serial) => volumes::release(&self.map, *volume, *serial),
             Job::Move(volume, step) => visits::apply(&self.map, *volume, *step),
@@ -200,17 +209,22 @@ impl Manager {
         })
     }
 
-    fn propose(&mut self, from: ShardId, proposal: &Proposal) -> Option<Edit> {
-        let next = self.map.groups.get(&proposal.group)?.after(proposal).ok();
-        if next.is_none() {
+    fn propose(&mut self, now: Time, from: ShardId, proposal: &Proposal) -> Option<Edit> {
+        let Ok(next) = self.map.groups.get(&proposal.group)?.after(proposal) else {
             self.orders.entry(from).or_default().routes.insert(proposal.group);
-        }
-        next.map(|next| self.map.put(Record::Group(next)))
+            return None;
+        };
+        let next = self.view(now).succeed(next);
+        let is_admitted = self.admits_survivor(now, next.id) && self.admits_record(now, &next);
+        is_admitted.then(|| self.map.put(Record::Group(next)))
     }
 
-    fn grant_lease(&mut self, shard: ShardId, request: LeaseRequest) -> Option<Edit> {
+    fn grant_lease(&mut self, now: Time, shard: ShardId, request: LeaseRequest) -> Option<Edit> {
         if self.map.config(request.group) != request.config {
             self.orders.entry(shard).or_default().routes.insert(request.group);
+            return None;
+        }
+        if !self.admits_survivor(now, request.group) {
             return None;
         }
         let versions = self.map.version_vector(&self.fleet.versions_known_to(shard));

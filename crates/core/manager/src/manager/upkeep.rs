@@ -88,7 +88,8 @@ impl Manager {
         if batch.is_empty() && !self.upkeep.founding && !self.failovers.is_in_full_swing(now) {
             batch.extend(self.survey(now));
         }
-        if batch.is_empty() && self.upkeep.founding {
+        // Like new members, new groups would help a few drives to become a quorum by themselves.
+        if batch.is_empty() && self.upkeep.founding && self.has_write_quorum(now) {
             batch = self.plan_founding(now);
         }
         if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
@@ -110,7 +111,7 @@ impl Manager {
             for id in std::iter::from_fn(|| self.upkeep.to_review.pop_first()).take(BATCH) {
                 let group = self.map.groups.get(&id);
                 let next = group.and_then(|g| rebuild::review(view, &self.config, g, &mut shared));
-                batch.extend(next.map(|next| self.map.put(Record::Group(next))));
+                batch.extend(next.map(|next| self.map.put(Record::Group(view.succeed(next)))));
             }
             if self.upkeep.to_review.is_empty() {
                 self.upkeep.review_at = now + REVIEW_PERIOD;
@@ -142,7 +143,7 @@ impl Manager {
             if standbys != group.standbys {
                 let mut next = GroupRecord { config: group.config + 1, standbys, ..group.clone() };
                 next.forget_strangers();
-                batch.push(self.map.put(Record::Group(next)));
+                batch.push(self.map.put(Record::Group(view.succeed(next))));
             }
         }
         let next = groups.next().map_or(GroupId(0), |group| group.id);

@@ -3,7 +3,8 @@
 //! Every route was once in etcd, so the one with the highest config is the best, unless the group
 //! has [two histories](super::histories). The other danger is a
 //! still later config that only absent drives know of, in which they took writes that the others
-//! lack. A config serves only if a voter of the one before has noted it, which is what rules that out.
+//! lack. Either that config kept one of any two drives that could serve in the last, or it was announced
+//! to a write quorum of drives before it served. That is what rules it out.
 //!
 //! Invariant: a group is called certain only if no later config can have served, and one of the
 //! copies that were heard has every write that was reported durable.
@@ -17,7 +18,7 @@ use holdfast_plant::planted;
 use holdfast_wire::catalog::{CopyDescription, DriveDescription};
 
 use super::histories::{Copies, Fork, choose_route, last_served_in, newest_route};
-use crate::decide::confirmation::FEW;
+use crate::decide::quorum::{Standing, Tally};
 
 pub struct FoundGroup {
     /// The newest of the history that served.
@@ -66,12 +67,8 @@ impl FoundGroups {
         let judge = Judge {
             heard,
             old_images,
-            are_racks_absent: absent.values().collect::<BTreeSet<_>>().len() > 1,
-            are_many_absent: are_many_absent(&absent, heard.len()),
-            were_away: newest
-                .iter()
-                .flat_map(|(route, copies)| dropped_unawares(route, copies))
-                .collect(),
+            is_read_quorum: tally(newest.iter().map(|it| &it.0.record), heard).is_read_quorum(),
+            last_announcement: heard.values().map(announcement_of).max().unwrap_or(0),
         };
         let groups =
             newest.iter().map(|(route, copies)| (route.record.id, judge.group(route, copies)));
@@ -91,33 +88,32 @@ impl FoundGroups {
     }
 }
 
-/// Whether over a third of the known drives are absent, or more than a few beside one dark rack.
-fn are_many_absent(absent: &BTreeMap<DriveId, RackId>, heard: usize) -> bool {
-    let mut by_rack = BTreeMap::<RackId, usize>::new();
-    absent.values().for_each(|&rack| *by_rack.entry(rack).or_default() += 1);
-    let elsewhere = absent.len() - by_rack.into_values().max().unwrap_or(0);
-    let known = heard + absent.len();
-    absent.len() * 3 > known || (elsewhere > 1 && elsewhere * FEW > known)
+fn tally<'a>(
+    records: impl Iterator<Item = &'a GroupRecord>,
+    heard: &BTreeMap<DriveId, DriveDescription>,
+) -> Tally {
+    let mut loads = BTreeMap::new();
+    for member in records.flat_map(|record| &record.members) {
+        loads.entry(member.drive).or_insert((member.rack, 0)).1 += 1;
+    }
+    let mut tally = Tally::default();
+    for (drive, (rack, copies)) in loads {
+        let is_heard = heard.contains_key(&drive);
+        tally.add(if is_heard { Standing::Present } else { Standing::Absent }, rack, copies);
+    }
+    tally
 }
 
-/// Copies that the group has gone on without, and that have not heard of it.
-fn dropped_unawares<'a>(newest: &'a Route, copies: &'a Copies) -> impl Iterator<Item = DriveId> {
-    let thinks_it_counts = |drive, copy: &CopyDescription| {
-        let older = copy.route.as_ref().filter(|own| own.record.config < newest.record.config);
-        older.is_some_and(|own| own.record.counts(drive))
-    };
-    let unaware = copies.iter().filter(move |&&(drive, copy)| thinks_it_counts(drive, copy));
-    unaware.map(|&(drive, _)| drive).filter(|&drive| !newest.record.counts(drive))
+fn announcement_of(drive: &DriveDescription) -> u64 {
+    drive.enrolment.map_versions.announcement
 }
 
 struct Judge<'a> {
     heard: &'a BTreeMap<DriveId, DriveDescription>,
     old_images: &'a BTreeSet<DriveId>,
-    /// Drives in two racks or more are absent, so they could have made up a group by themselves.
-    are_racks_absent: bool,
-    /// So many that the drives which were heard may all have been away, with nobody here to say so.
-    are_many_absent: bool,
-    were_away: BTreeSet<DriveId>,
+    /// Then some drive that was heard has taken the last announcement that anyone acted on.
+    is_read_quorum: bool,
+    last_announcement: u64,
 }
 
 impl Judge<'_> {
@@ -176,12 +172,19 @@ impl Judge<'_> {
         if record.awaited().all(has_spoken) {
             return true;
         }
-        // The silent one could have gone on alone with a new member, but only if that is absent
-        // too, and these voters were away long enough for their other groups to drop them.
-        let was_any_present = voters.iter().any(|voter| !self.were_away.contains(voter));
         // As in peering, a witness can stand in for a second voter.
         let is_seconded = record.suffices(voters) || record.witnesses().any(has_spoken);
-        is_seconded && (!self.are_racks_absent || (was_any_present && !self.are_many_absent))
+        is_seconded && self.rules_out_an_announced_change(voters)
+    }
+
+    /// The silent copy could have left the voters behind, but only after announcing that. A drive that
+    /// has taken an announcement has its routes as of then.
+    fn rules_out_an_announced_change(&self, voters: &[DriveId]) -> bool {
+        if planted("rebuild-overlooks-announcements") {
+            return self.is_read_quorum;
+        }
+        let is_up_to_date = |it| announcement_of(&self.heard[it]) == self.last_announcement;
+        self.is_read_quorum && voters.iter().any(is_up_to_date)
     }
 }
 
@@ -208,8 +211,10 @@ mod tests {
         };
         let record = GroupRecord { config, ..founded.after(&proposal).unwrap() };
         let sites = members.map(|it| site(DriveId(it))).into();
-        let (route, activated) =
-            (Route { record, sites, sites_revision: 0 }, Epoch { config, round: 1 });
+        let (route, activated) = (
+            Route { record, sites, sites_revision: 0, map_version: None },
+            Epoch { config, round: 1 },
+        );
         CopyDescription {
             group,
             route: Some(route),

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::DriveId;
-use holdfast_map::{GroupRecord, Route, Term};
+use holdfast_map::{GroupRecord, Route};
 use holdfast_plant::planted;
 use holdfast_wire::catalog::{CopyDescription, DriveDescription};
 
@@ -57,26 +57,8 @@ fn route_of(copy: &CopyDescription) -> Option<&Route> {
 }
 
 fn opposed_to<'a>(record: &GroupRecord, copies: &Copies<'a>) -> Copies<'a> {
-    let is_opposed = |copy| route_of(copy).is_some_and(|own| have_parted(&own.record, record));
+    let is_opposed = |copy| route_of(copy).is_some_and(|own| own.record.has_parted_from(record));
     copies.iter().copied().filter(|&(_, copy)| is_opposed(copy)).collect()
-}
-
-/// Whether the later record remembers that writes waited for a drive in the earlier one's config,
-/// and the earlier one says otherwise. Then neither grew out of the other.
-fn have_parted(a: &GroupRecord, b: &GroupRecord) -> bool {
-    let contradicts = |later: &GroupRecord, earlier: &GroupRecord| {
-        later.config >= earlier.config
-            && terms_in(later, earlier.config).any(|term| !has_term(earlier, term, earlier.config))
-    };
-    contradicts(a, b) || contradicts(b, a)
-}
-
-fn terms_in(record: &GroupRecord, config: u32) -> impl Iterator<Item = Term> {
-    record.terms().filter(move |term| (term.since..term.until).contains(&config))
-}
-
-fn has_term(record: &GroupRecord, term: Term, config: u32) -> bool {
-    terms_in(record, config).any(|it| (it.drive, it.since) == (term.drive, term.since))
 }
 
 /// Whether the history that `side` follows last served together with a drive that has since followed
@@ -90,10 +72,10 @@ fn is_idle(
     // Only a counted copy is sure to know of the last time that the group served.
     let counted = side.iter().filter(|(drive, _)| record.counts(*drive));
     let last = counted.map(|(_, copy)| last_served_in(copy)).max().unwrap_or(record.config).max(1);
-    terms_in(record, last).any(|term| match copies.iter().find(|it| it.0 == term.drive) {
+    record.terms_in(last).any(|term| match copies.iter().find(|it| it.0 == term.drive) {
         Some((_, copy)) => route_of(copy).is_some_and(|own| {
-            have_parted(&own.record, record)
-                && has_term(&own.record, term, last.min(own.record.config))
+            own.record.has_parted_from(record)
+                && own.record.has_term(term, last.min(own.record.config))
         }),
         // Only the other history can have had a counted copy erased.
         None => record.counts(term.drive) && heard.contains_key(&term.drive),

@@ -321,6 +321,8 @@ impl Recovered {
         }
         let number = self.last_volume.number().saturating_add(IDS_SKIPPED);
         self.put(Record::LastVolume(VolumeId::new(number, 0)));
+        // Drives that missed the lost map's last one would otherwise seem to be behind for ever.
+        self.put(Record::Announcement);
     }
 
     /// All that etcd is to hold. `base` is above every revision that the lost map can have had.

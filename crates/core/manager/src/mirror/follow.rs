@@ -22,6 +22,7 @@ pub struct News {
     /// Layer tasks that have just been set.
     pub layer_tasks: Vec<(GroupId, LayerTask)>,
     pub scrub: bool,
+    pub announcement: bool,
     pub drive_added: bool,
     pub notices: bool,
     pub groups_changed: usize,
@@ -217,6 +218,7 @@ impl Mirror {
             Record::BalanceRound(round) => self.balance_round = round,
             Record::Revoked(serials) => self.revoked = serials,
             Record::Unclaimed(ids) => self.unclaimed = ids,
+            Record::Announcement => self.news.announcement = true,
             Record::Intent(intent) => self.insert_intent(*intent),
         }
     }

@@ -137,8 +137,12 @@ impl Mirror {
     }
 
     fn write(&self, key: Key, changes: Vec<Change>) -> Write {
-        let expected = self.modified.get(&key).copied().unwrap_or(0);
-        Write { key, expected, changes, saving: key.saving() }
+        Write { key, expected: self.modified(key), changes, saving: key.saving() }
+    }
+
+    /// The revision of the record's last change. As in etcd, it is 0 if there is no such record.
+    pub fn modified(&self, key: Key) -> Revision {
+        self.modified.get(&key).copied().unwrap_or(0)
     }
 
     pub fn has(&self, key: Key) -> bool {
@@ -161,6 +165,7 @@ impl Mirror {
             Key::BalanceRound => Record::BalanceRound(self.balance_round),
             Key::Revoked => Record::Revoked(self.revoked.clone()),
             Key::Unclaimed => Record::Unclaimed(self.unclaimed.clone()),
+            Key::Announcement => Record::Announcement,
             Key::Intent(subject) => Record::Intent(Box::new(self.intents[&subject].clone())),
         })
     }
@@ -217,7 +222,7 @@ impl Mirror {
         });
         let sites = sites.collect::<Option<_>>()?;
         let (_, sites_revision) = self.summary(group).freshness;
-        Some(Route { record: record.clone(), sites, sites_revision })
+        Some(Route { record: record.clone(), sites, sites_revision, map_version: self.version() })
     }
 
     pub fn routes(&self, groups: BTreeSet<GroupId>) -> Vec<Route> {

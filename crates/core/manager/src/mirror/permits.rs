@@ -8,13 +8,13 @@ use super::Mirror;
 
 impl Mirror {
     pub fn permits(&self, gateway: GatewayId, grant: &Grant) -> Vec<Permit> {
-        let spec = &grant.volume;
+        let (spec, map_version) = (&grant.volume, self.version());
         let to_read = |Source { volume, groups, layers, shape, .. }: Source| {
             let right = match spec.is_export() {
                 true => Right::Export { layers, shape },
                 false => Right::Parent { layers },
             };
-            Permit { gateway, volume, groups, right, peers: Vec::new() }
+            Permit { gateway, volume, groups, right, peers: Vec::new(), map_version }
         };
         let mut permits: Vec<_> = grant.backing.sources.iter().cloned().map(to_read).collect();
         let Some(volume) = self.volumes.get(&spec.id) else { return permits };
@@ -35,6 +35,7 @@ impl Mirror {
             groups: spec.groups.clone(),
             right,
             peers,
+            map_version,
         });
         permits
     }

@@ -18,7 +18,7 @@ use twox_hash::XxHash3_64;
 use super::{History, Intent, Notices, SnapshotId};
 
 const PREFIX: &str = "holdfast/";
-pub const FORMAT: u8 = 4;
+pub const FORMAT: u8 = 5;
 /// In the place of the format, it marks a map that is being rebuilt.
 pub const UNFINISHED: u8 = 0;
 
@@ -39,6 +39,7 @@ pub enum Key {
     BalanceRound,
     Revoked,
     Unclaimed,
+    Announcement,
     Intent(Subject),
 }
 
@@ -71,6 +72,8 @@ pub enum Record {
     /// Volumes that a rebuild of the map found on the drives, and could not recover. No delete's gap
     /// may cover them, so that a later rebuild still can.
     Unclaimed(BTreeSet<VolumeId>),
+    /// Rewritten to have every drive note the map as it then is. Only its revision matters.
+    Announcement,
     /// Added to etcd's revisions. A new etcd counts from 1, but a rebuilt map must go on rising.
     RevisionBase(u64),
     /// See [`holdfast_map::VersionVector`].
@@ -181,7 +184,7 @@ impl Key {
         match self {
             Self::Volume(_) | Self::Purge(_) | Self::Gateway(_) => Saving::First,
             Self::Drive(_) | Self::Notices | Self::Revoked | Self::ScrubRound => Saving::Afterwards,
-            Self::Group(_) | Self::Intent(_) => Saving::Never,
+            Self::Group(_) | Self::Announcement | Self::Intent(_) => Saving::Never,
             Self::RevisionBase | Self::Horizon | Self::Writer(_) => Saving::Never,
             Self::LastVolume | Self::BalanceRound | Self::Unclaimed => Saving::Never,
         }
@@ -218,6 +221,7 @@ impl Key {
             ("balance-round", "") => Self::BalanceRound,
             ("revoked", "") => Self::Revoked,
             ("unclaimed", "") => Self::Unclaimed,
+            ("announcement", "") => Self::Announcement,
             ("volume-intents", id) => Self::Intent(Subject::Volume(id.parse().ok()?)),
             ("intents", hash) => Self::Intent(Subject::Record(u64::from_str_radix(hash, 16).ok()?)),
             _ => return None,
@@ -242,6 +246,7 @@ impl fmt::Display for Key {
             Self::BalanceRound => write!(f, "{PREFIX}balance-round"),
             Self::Revoked => write!(f, "{PREFIX}revoked"),
             Self::Unclaimed => write!(f, "{PREFIX}unclaimed"),
+            Self::Announcement => write!(f, "{PREFIX}announcement"),
             Self::Intent(Subject::Volume(id)) => write!(f, "{PREFIX}volume-intents/{id}"),
             Self::Intent(Subject::Record(hash)) => write!(f, "{PREFIX}intents/{hash:x}"),
         }
@@ -265,6 +270,7 @@ impl Record {
             Self::BalanceRound(_) => Key::BalanceRound,
             Self::Revoked(_) => Key::Revoked,
             Self::Unclaimed(_) => Key::Unclaimed,
+            Self::Announcement => Key::Announcement,
             Self::Intent(intent) => Key::Intent(intent.subject),
         }
     }

@@ -1,6 +1,7 @@
 //! Three managers on an etcd in memory, with servers and a gateway that only pretend. The
 //! simulator runs them against the real ones; these tests pin down each rule by itself.
 
+mod announcements;
 mod balance;
 mod catalogs;
 mod etcd;

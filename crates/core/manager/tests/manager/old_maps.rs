@@ -33,11 +33,11 @@ fn copy_before(world: &mut World, change: Request) -> Etcd {
     old
 }
 
-fn restart_managers(world: &mut World) {
+pub fn restart_managers(world: &mut World) {
     world.managers.fill_with(|| Seat::new(world.now));
 }
 
-fn set_up(world: &mut World, is_up: impl Fn(usize) -> bool) {
+pub fn set_up(world: &mut World, is_up: impl Fn(usize) -> bool) {
     world.servers.iter_mut().enumerate().for_each(|(number, server)| server.up = is_up(number));
 }
 

@@ -31,6 +31,7 @@ pub struct Bay {
     /// What a manager last answered to its enrolment.
     pub known_starts: Option<u64>,
     pub map_versions: KnownVersions,
+    pub takes_announcements: bool,
     pub state: DriveState,
     pub losses: Vec<Loss>,
     pub full: bool,
@@ -67,6 +68,7 @@ impl Bay {
             starts: 1,
             known_starts: None,
             map_versions: KnownVersions::default(),
+            takes_announcements: true,
             state,
             losses: Vec::new(),
             full: false,
@@ -105,17 +107,19 @@ impl Server {
         self.routes.values().filter(move |route| route.record.member(drive).is_some())
     }
 
-    pub fn hear(&mut self, message: FromManager) {
+    /// Gives its answer to any announcements.
+    pub fn hear(&mut self, message: FromManager) -> Option<ToManager> {
         if let FromManager::Enrolled { versions, .. }
         | FromManager::Orders(Orders { versions, .. }) = &message
         {
             if !self.bays.iter().all(|bay| bay.map_versions.obeying(versions).is_some()) {
-                return;
+                return None;
             }
             self.bays
                 .iter_mut()
                 .for_each(|bay| bay.map_versions = bay.map_versions.obeying(versions).unwrap());
         }
+        let mut announced = Vec::new();
         let routes = match message {
             FromManager::Enrolled { drive, starts, routes, .. } => {
                 let bay = self.bays.iter_mut().find(|bay| bay.drive == drive);
@@ -135,9 +139,15 @@ impl Server {
                 self.merged_under.extend(tidying.map(|(_, layer_task)| layer_task.sealed_below));
                 self.layer_tasks.extend(orders.layer_tasks);
                 self.scrub_round = self.scrub_round.max(orders.scrub_round);
+                for (drive, revision) in orders.announcements {
+                    let takes_it = |it: &&mut Bay| it.drive == drive && it.takes_announcements;
+                    let Some(bay) = self.bays.iter_mut().find(takes_it) else { continue };
+                    bay.map_versions.announcement = bay.map_versions.announcement.max(revision);
+                    announced.push((drive, bay.map_versions));
+                }
                 orders.routes
             }
-            FromManager::Inquiry(_) => return,
+            FromManager::Inquiry(_) => return None,
             other => panic!("{other:?} is for a lane"),
         };
         for route in routes {
@@ -150,6 +160,7 @@ impl Server {
                 *known = route;
             }
         }
+        (!announced.is_empty()).then_some(ToManager::Announced(announced))
     }
 
     pub fn enrolment(&self, index: usize) -> Enrolment {
@@ -224,6 +235,11 @@ fn proposal(group: &GroupRecord, working: &BTreeSet<DriveId>, script: &Script) -
         counted = staying;
     }
     let primary = group.counted().find(|drive| counted.contains(drive))?;
+    if group.unannounced && group.awaited().all(|drive| working.contains(&drive)) {
+        let (counted, witnesses) = (group.counted().collect(), group.witnesses().collect());
+        let GroupRecord { id: group, config, primary, .. } = *group;
+        return Some(Proposal { group, config, primary, counted, witnesses, close_vote: true });
+    }
     if counted.len() == 1 && script.survivors_go_on && group.witnesses.is_empty() {
         let mut members = group.members.iter().map(|it| it.drive);
         let witnesses = vec![members.find(|&it| it != primary && working.contains(&it))?];
@@ -256,7 +272,7 @@ fn state(
         state
     } else if group.awaited().count() - missing.len() < 2 {
         CopyState::Stalled(Stall::NoSecondCopy { survivor: own, missing })
-    } else if !missing.is_empty() || group.open_vote {
+    } else if !missing.is_empty() || group.open_vote || group.unannounced {
         CopyState::Peering
     } else if own == group.primary {
         CopyState::Serving

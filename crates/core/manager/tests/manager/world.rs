@@ -175,10 +175,10 @@ impl World {
                 (_, _, Message::Pong { .. }) => drop(self.pongs.insert(number)),
                 (Endpoint::Lane(lane), _, Message::FromManager(m)) => self.to_lanes.push((lane, m)),
                 (from, Some(server), Message::FromManager(message)) => {
-                    if let Some(answer) = self.catalogs.hear(server, &message) {
+                    let saved = self.catalogs.hear(server, &message);
+                    for answer in saved.into_iter().chain(server.hear(message)) {
                         core.handle_message(self.now, from, Message::ToManager(answer));
                     }
-                    server.hear(message);
                 }
                 (from, Some(_), Message::Ping { sent }) => {
                     core.handle_message(self.now, from, Message::Pong { sent });

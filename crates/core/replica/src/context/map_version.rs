@@ -5,7 +5,7 @@
 
 use holdfast_map::{KnownVersions, MapVersion, VersionVector};
 use holdfast_plant::planted;
-use holdfast_store::{Entry, Store};
+use holdfast_store::{Entry, Refusal, Store, Ticket};
 
 use super::Local;
 use crate::copy::metadata::{self, OF_THE_DRIVE};
@@ -27,7 +27,7 @@ impl Local {
         self.map_versions.obeying(versions).map(|known| self.keep_map_versions(known)).is_some()
     }
 
-    /// For a version that a primary has passed on.
+    /// For a version that a primary has passed on, or that came with a route or a permit.
     pub fn note_map_version(&mut self, heard: Option<MapVersion>) {
         self.keep_map_versions(self.map_versions.hearing(heard));
     }
@@ -39,10 +39,19 @@ impl Local {
         if known == self.map_versions {
             return;
         }
-        let change = metadata::set(MAP_VERSIONS, &known);
         // After a refusal, the next report shows that it is behind.
-        if self.store.submit(Entry { group: OF_THE_DRIVE, change, head: None }).is_ok() {
-            self.map_versions = known;
-        }
+        let _ = self.save_map_versions(known);
+    }
+
+    pub fn note_announcement(&mut self, revision: u64) -> Result<Ticket, Refusal> {
+        let announcement = self.map_versions.announcement.max(revision);
+        self.save_map_versions(KnownVersions { announcement, ..self.map_versions })
+    }
+
+    fn save_map_versions(&mut self, known: KnownVersions) -> Result<Ticket, Refusal> {
+        let change = metadata::set(MAP_VERSIONS, &known);
+        let ticket = self.store.submit(Entry { group: OF_THE_DRIVE, change, head: None })?;
+        self.map_versions = known;
+        Ok(ticket)
     }
 }

@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use holdfast_block::{Time, VolumeId};
-use holdfast_map::{Endpoint, LaneId, ManagerId, Proposal, ShardId};
+use holdfast_block::{DriveId, Time, VolumeId};
+use holdfast_map::{Endpoint, KnownVersions, LaneId, ManagerId, Proposal, ShardId};
 use holdfast_wire::catalog::{Answer, Inquiry, Saved};
 use holdfast_wire::control::ToManager;
 use holdfast_wire::notice::{Culprit, Refusal, Refusals};
@@ -24,6 +24,8 @@ pub struct Post {
     pub for_manager: Vec<ToManager>,
     /// For every manager, since any of them may be waiting.
     pub saved: Vec<Saved>,
+    /// Likewise.
+    pub announced: Vec<(DriveId, KnownVersions)>,
     /// The next report to the managers should not wait its usual turn.
     pub has_news: bool,
     /// For every manager's audit log.
@@ -41,6 +43,7 @@ impl Post {
             proposals: Vec::new(),
             for_manager: Vec::new(),
             saved: Vec::new(),
+            announced: Vec::new(),
             has_news: false,
             refused: Vec::new(),
             refusals: Refusals::default(),

@@ -1,7 +1,7 @@
 //! The copies on one drive, and the routes that they act on.
 //!
-//! Invariant: a copy's route only ever moves forward, and its data is erased only for a route that
-//! leaves it out and is newer than any config it has been part of.
+//! Invariant: a copy's route only ever moves forward, and its data is erased only for a manager's
+//! route that leaves it out and is newer than any config it has been part of.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use holdfast_block::{DriveId, GroupId};
 use holdfast_map::{GroupRecord, Route};
 use holdfast_plant::planted;
-use holdfast_store::{Change, Entry};
+use holdfast_store::{Change, Entry, Refusal};
 
 use super::stability::Stability;
 use crate::context::{Context, Local, Rare, Shared};
@@ -31,8 +31,8 @@ pub struct Copies {
 pub enum Learned {
     Nothing,
     Erased,
-    /// The route lists this drive, which has no such copy yet.
-    NewGroup,
+    /// Only a route that is certain to be current can settle it, as when it would start a new copy.
+    NeedsManager,
     /// A drive with this one's identity has started there since.
     Displaced(SocketAddr),
 }
@@ -97,6 +97,26 @@ impl Copies {
         has_work
     }
 
+    /// Makes up for any earlier refusal to save one.
+    pub fn save_routes(&mut self) -> Result<(), Refusal> {
+        let mut routes = self.copies.values().map(|(route, _)| route);
+        routes.try_for_each(|route| saved_routes::save(&mut self.local.store, route))
+    }
+
+    /// A peer cannot show which map its route is from, so its word is not enough to erase this copy, or
+    /// to replace a route that the other did not grow out of. The managers are asked instead.
+    pub fn learn_from_peer(&mut self, shared: &mut Shared, route: &Route) -> Learned {
+        if planted("peers-route-always-obeyed") {
+            return self.learn(shared, route, false);
+        }
+        self.local.note_map_version(route.map_version);
+        let known = self.route(route.record.id).filter(|it| it.freshness() < route.freshness());
+        let is_doubtful = known.is_some_and(|known| {
+            !route.record.lists(self.local.id) || known.record.has_parted_from(&route.record)
+        });
+        if is_doubtful { Learned::NeedsManager } else { self.learn(shared, route, false) }
+    }
+
     /// `is_current` says that a manager has just read the route from etcd.
     pub fn learn(&mut self, shared: &mut Shared, route: &Route, is_current: bool) -> Learned {
         let (group, record) = (route.record.id, &route.record);
@@ -127,7 +147,7 @@ impl Copies {
                 self.adopt(shared, route);
                 Learned::Nothing
             }
-            true => Learned::NewGroup,
+            true => Learned::NeedsManager,
         }
     }
 

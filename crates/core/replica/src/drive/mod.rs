@@ -3,6 +3,7 @@
 //! Invariant: a drive's copies speak only while it is enrolled and answering its requests.
 
 mod activity;
+mod announcements;
 mod copies;
 mod description;
 mod enrolment;

@@ -16,8 +16,9 @@ use holdfast_wire::control::{
     Stall,
 };
 use holdfast_wire::peer::{Body, Envelope};
-use holdfast_wire::stream::{Closure, Reply, ToPrimary};
+use holdfast_wire::stream::{Closure, Reply, Request as StreamRequest, ToPrimary};
 
+use super::announcements::Announcements;
 use super::copies::{Copies, Learned};
 use super::description;
 use super::enrolment::Enrolment;
@@ -31,6 +32,7 @@ const MAX_REPORTED_LOSSES: usize = 1024;
 pub struct OpenDrive {
     copies: Copies,
     enrolment: Enrolment,
+    announcements: Announcements,
     scrub: Scrub,
     /// Where a drive with the same identity has taken this one's place.
     pub displaced_by: Option<SocketAddr>,
@@ -54,6 +56,7 @@ impl OpenDrive {
         let copies = Copies::new(Local::new(shared.now, id, store));
         Self {
             enrolment: Enrolment::new(shared, form),
+            announcements: Announcements::default(),
             scrub: Scrub::load(shared, &copies),
             displaced_by: None,
             copies,
@@ -141,6 +144,10 @@ impl OpenDrive {
             return;
         }
         orders.routes.iter().for_each(|route| self.learn(shared, route, false));
+        let id = self.id();
+        for &(_, revision) in orders.announcements.iter().filter(|it| it.0 == id) {
+            self.announcements.take(&mut self.copies, revision);
+        }
         for &(group, purge) in &orders.purges {
             self.copies.with(shared, group, |roles, cx| roles.purge(cx, purge));
         }
@@ -181,18 +188,26 @@ impl OpenDrive {
     }
 
     fn learn(&mut self, shared: &mut Shared, route: &Route, is_current: bool) {
-        match self.copies.learn(shared, route, is_current) {
+        let learned = self.copies.learn(shared, route, is_current);
+        self.act_on(shared, learned);
+    }
+
+    fn act_on(&mut self, shared: &mut Shared, learned: Learned) {
+        match learned {
             Learned::Nothing => {}
             Learned::Erased => self.enrolment.disown_answers(shared),
             Learned::Displaced(address) => self.displaced_by = Some(address),
-            Learned::NewGroup => self.enrolment.refresh(shared),
+            Learned::NeedsManager => self.enrolment.refresh(shared),
         }
     }
 
     pub fn handle_peer(&mut self, shared: &mut Shared, sender: ShardId, envelope: Envelope) {
         let config = match &envelope.body {
             Body::Prepare { route, .. } | Body::Poll { route, .. } | Body::News(route) => {
-                self.learn(shared, route, false);
+                match self.copies.learn_from_peer(shared, route) {
+                    Learned::NeedsManager => return self.enrolment.refresh(shared),
+                    learned => self.act_on(shared, learned),
+                }
                 Some(route.record.config)
             }
             Body::Order { .. } => Some(envelope.epoch.config),
@@ -218,6 +233,10 @@ impl OpenDrive {
         let stream = message.stream;
         if self.copies.route(stream.group).is_none() {
             return shared.post.tell_lane(lane, stream, Reply::Closed(Closure::NotPrimary(None)));
+        }
+        // The shard has checked the permit of such a request.
+        if let (StreamRequest::Open { .. }, Some(signed)) = (&message.request, &message.permit) {
+            self.copies.local.note_map_version(signed.permit.map_version);
         }
         self.copies.with(shared, stream.group, |roles, cx| roles.handle_request(cx, lane, message));
     }
@@ -246,6 +265,7 @@ impl OpenDrive {
             has_worked = true;
             self.handle_event(shared, event)?;
         }
+        self.announcements.advance(shared, &self.copies.local);
         Ok(self.copies.advance(shared) || has_worked)
     }
 

@@ -84,6 +84,10 @@ impl Managers {
             let saved = ToManager::Saved(take(&mut shared.post.saved));
             self.to_all(shared, &Message::ToManager(saved));
         }
+        if !shared.post.announced.is_empty() {
+            let announced = ToManager::Announced(take(&mut shared.post.announced));
+            self.to_all(shared, &Message::ToManager(announced));
+        }
         let post = &mut shared.post;
         if post.proposals.is_empty() && post.for_manager.is_empty() {
             return;

@@ -1,11 +1,16 @@
 //! A drive obeys no manager whose map lacks what the drive has seen.
 
-use holdfast_block::{DriveId, Time};
+use holdfast_block::{DriveId, Epoch, Time};
+use holdfast_drive::sim::SimDrive;
+use holdfast_map::{Endpoint, Proposal};
 use holdfast_map::{GroupRecord, MapVersion, RackId, Route, Site, VersionVector, WriterId};
+use holdfast_replica::Shard;
+use holdfast_wire::control::ToManager;
 use holdfast_wire::control::{FromManager, Orders};
+use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::{Message, Node};
 
-use crate::scrub::{GROUP, MANAGER, enrol, trimmed_drive};
+use crate::scrub::{GROUP, MANAGER, enrol, first_route, trimmed_drive};
 use crate::{BLOCKS, new_shard, run};
 
 /// A later config of the drive's group, which leaves the drive out.
@@ -14,17 +19,17 @@ fn eviction() -> Route {
     let founded = GroupRecord::found(GROUP, &drives.map(|it| (it, RackId(it.0))));
     let shard = holdfast_map::ShardId { server: holdfast_map::ServerId::named("other"), index: 0 };
     let sites = drives.map(|drive| Site { drive, shard, address: ([127, 0, 0, 1], 1).into() });
-    Route { record: GroupRecord { config: 9, ..founded }, sites: sites.into(), sites_revision: 0 }
+    Route {
+        record: GroupRecord { config: 9, ..founded },
+        sites: sites.into(),
+        sites_revision: 0,
+        map_version: None,
+    }
 }
 
 #[test]
 fn a_copy_is_not_erased_on_the_word_of_a_fork() {
-    let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive()], Time(0));
-    shard.add_drive("trimmed".into(), BLOCKS);
-    for _ in 0..3 {
-        run(&mut shard, &mut drives, &mut now);
-        enrol(&mut shard, now);
-    }
+    let (mut shard, mut drives, mut now) = enrolled();
     let [seen, forked] = [(10, 1), (1000, 2)]
         .map(|(revision, writer)| MapVersion { revision, writer: WriterId(writer) });
     let mut copies_after = |latest: &[MapVersion], routes| {
@@ -37,4 +42,58 @@ fn a_copy_is_not_erased_on_the_word_of_a_fork() {
     assert_eq!(copies_after(&[seen], Vec::new()), 1);
     assert_eq!(copies_after(&[forked], vec![eviction()]), 1);
     assert_eq!(copies_after(&[seen, forked], vec![eviction()]), 0);
+}
+
+fn enrolled() -> (Shard, [SimDrive; 1], Time) {
+    let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive()], Time(0));
+    shard.add_drive("trimmed".into(), BLOCKS);
+    for _ in 0..3 {
+        run(&mut shard, &mut drives, &mut now);
+        enrol(&mut shard, now);
+    }
+    (shard, drives, now)
+}
+
+/// The config after the route's, which counts drive 2 and one other.
+fn counting(route: &Route, other: u64) -> Route {
+    let (config, primary) = (route.record.config, DriveId(2));
+    let (counted, witnesses) = (vec![primary, DriveId(other)], Vec::new());
+    let proposal = Proposal { group: GROUP, config, primary, counted, witnesses, close_vote: true };
+    Route { record: route.record.after(&proposal).unwrap(), ..route.clone() }
+}
+
+#[test]
+fn a_peers_route_brings_its_version_but_erases_nothing_and_joins_no_other_history() {
+    let (mut shard, mut drives, mut now) = enrolled();
+    let peer = Endpoint::Shard(eviction().sites[0].shard);
+    let mut after_hearing = |route| {
+        let (from, to, body) = (DriveId(2), DriveId(1), Body::News(Box::new(route)));
+        let envelope = Envelope { group: GROUP, from, to, epoch: Epoch::ZERO, body };
+        shard.handle_message(now, peer, Message::Peer(envelope));
+        run(&mut shard, &mut drives, &mut now);
+        let drive = shard.report().drives.remove(0);
+        (drive.copies.first().map(|copy| copy.route.0), drive.map_versions.newest)
+    };
+    let map_version = Some(MapVersion { revision: 10, writer: WriterId(1) });
+    let ours = Route { map_version, ..counting(&first_route(), 1) };
+    assert_eq!(after_hearing(ours), (Some(2), map_version));
+    assert_eq!(after_hearing(counting(&counting(&first_route(), 3), 3)).0, Some(2));
+    assert_eq!(after_hearing(eviction()).0, Some(2));
+}
+
+#[test]
+fn an_announcement_is_confirmed_only_once_it_is_durable() {
+    let (mut shard, mut drives, mut now) = enrolled();
+    let orders = Orders { announcements: vec![(DriveId(1), 7)], ..Orders::default() };
+    shard.handle_message(now, MANAGER, Message::FromManager(FromManager::Orders(orders)));
+    let confirmed = |shard: &mut Shard| {
+        std::iter::from_fn(|| shard.poll_message()).find_map(|it| match it.message {
+            Message::ToManager(ToManager::Announced(drives)) => Some(drives[0].1.announcement),
+            _ => None,
+        })
+    };
+    shard.advance(now);
+    assert_eq!(confirmed(&mut shard), None);
+    run(&mut shard, &mut drives, &mut now);
+    assert_eq!(confirmed(&mut shard), Some(7));
 }

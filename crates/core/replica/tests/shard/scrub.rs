@@ -39,19 +39,23 @@ pub fn trimmed_drive() -> SimDrive {
     drive
 }
 
-/// Answers as a manager would, for a group that the drive follows in.
-pub fn enrol(shard: &mut Shard, now: Time) {
+/// Of a group that the drive follows in.
+pub fn first_route() -> Route {
     let drives = [2, 1, 3].map(DriveId);
     let site = |drive| {
         let server = ServerId::named(if drive == DriveId(1) { "server" } else { "other" });
         Site { drive, shard: ShardId { server, index: 0 }, address: ([127, 0, 0, 1], 1).into() }
     };
     let record = GroupRecord::found(GROUP, &drives.map(|it| (it, RackId(it.0))));
-    let route = Route { record, sites: drives.map(site).into(), sites_revision: 0 };
+    Route { record, sites: drives.map(site).into(), sites_revision: 0, map_version: None }
+}
+
+/// Answers as a manager would.
+pub fn enrol(shard: &mut Shard, now: Time) {
     while let Some(outgoing) = shard.poll_message() {
         if let Message::ToManager(ToManager::Enrol(it)) = outgoing.message {
             let (nonce, drive, starts, routes) =
-                (it.nonce, it.drive, it.starts, vec![route.clone()]);
+                (it.nonce, it.drive, it.starts, vec![first_route()]);
             let answer = FromManager::Enrolled {
                 nonce,
                 drive,

@@ -2,7 +2,7 @@
 //! copy. docs/design/protocol.md numbers the steps.
 //!
 //! Invariant: only [`Outcome::Activated`] lets a group serve, and it needs every counted copy of a
-//! closed vote to have durably activated this epoch, and every witness to be following it.
+//! closed vote and an announced record to have durably activated this epoch, and every witness to be following it.
 
 use holdfast_block::{DriveId, Epoch, Time};
 use holdfast_plant::planted;
@@ -202,7 +202,7 @@ impl Peering {
         }
         if !unready.is_empty() {
             self.drop_if_late(cx, &unready);
-        } else if cx.route.record.open_vote {
+        } else if cx.route.record.open_vote || must_await_announcement(cx) {
             self.config_proposal.close_vote(cx);
         } else {
             let Syncing { follow, followers, .. } = self.syncing.take().expect("checked above");
@@ -376,6 +376,13 @@ impl Peering {
         self.config_proposal = ConfigProposal::default();
         self.syncing = Some(syncing);
     }
+}
+
+fn must_await_announcement(cx: &Context) -> bool {
+    if planted("serves-before-the-announcement") {
+        return false;
+    }
+    cx.route.record.unannounced
 }
 
 #[cfg(test)]

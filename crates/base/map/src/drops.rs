@@ -1,0 +1,79 @@
+//! Which changes to a group's record must be announced before the group serves.
+//!
+//! Any two of the drives that writes wait for can serve a group. If only one of them is dropped, every
+//! such pair still has a drive that knows of the change. If two are dropped, they could come back with
+//! an old map and serve old data, and neither would know better. docs/old-maps.md has the whole argument.
+//!
+//! Invariant: between one config that served and the next, either writes have stopped waiting for at
+//! most one drive, or the record has been `unannounced`.
+
+use holdfast_block::DriveId;
+use holdfast_plant::planted;
+use serde::{Deserialize, Serialize};
+
+use crate::GroupRecord;
+
+/// A drive that writes have stopped waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dropped {
+    pub drive: DriveId,
+    /// The first config that went without it.
+    pub since: u32,
+}
+
+impl GroupRecord {
+    /// This record as it must be written in the place of `previous`. `served_in` is the last config in
+    /// which the group is known to have served. Knowing too little only costs an announcement.
+    pub fn succeeding(mut self, previous: &Self, served_in: Option<u32>) -> Self {
+        let mut dropped: Vec<_> = previous.awaited().filter(|&it| !self.awaits(it)).collect();
+        let Some(&drive) = dropped.first() else { return self };
+        // Until the group has served, the drives that it kept may not have heard of the earlier drop.
+        let mut earlier = previous.last_drop.filter(|it| Some(it.since) > served_in);
+        if planted("drops-in-turn-go-unannounced") {
+            earlier = None;
+        }
+        dropped.extend(earlier.map(|it| it.drive).filter(|&it| it != drive && !self.awaits(it)));
+        self.unannounced |= dropped.len() > 1;
+        self.last_drop = (!self.unannounced).then_some(Dropped { drive, since: self.config });
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_block::GroupId;
+
+    use super::*;
+    use crate::{Member, Proposal, RackId};
+
+    /// Drives 1 to 3 are counted, and drive 4 is a new member.
+    fn growing() -> GroupRecord {
+        let members = [1, 2, 3].map(|drive| (DriveId(drive), RackId(drive)));
+        let mut record = GroupRecord::found(GroupId(0), &members);
+        record.members.push(Member::uncounted(DriveId(4), RackId(4)));
+        record
+    }
+
+    fn count(record: &GroupRecord, counted: &[u64], served_in: Option<u32>) -> GroupRecord {
+        let (group, config, primary) = (record.id, record.config, DriveId(3));
+        let (counted, witnesses) = (counted.iter().copied().map(DriveId).collect(), Vec::new());
+        let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: false };
+        record.after(&proposal).unwrap().succeeding(record, served_in)
+    }
+
+    #[test]
+    fn one_drop_needs_no_announcement_and_two_do() {
+        assert!(!count(&growing(), &[2, 3], None).unannounced);
+        assert!(count(&growing(), &[3, 4], Some(1)).unannounced);
+    }
+
+    #[test]
+    fn a_second_drop_is_announced_unless_the_group_has_served_since_the_first() {
+        let recruited = count(&count(&growing(), &[2, 3], Some(1)), &[2, 3, 4], Some(1));
+        assert!(!recruited.unannounced);
+        assert!(count(&recruited, &[3, 4], Some(1)).unannounced);
+        assert!(count(&recruited, &[3, 4], None).unannounced);
+        assert!(!count(&recruited, &[3, 4], Some(2)).unannounced);
+        assert!(!count(&recruited, &[1, 3, 4], Some(1)).unannounced, "the first is back");
+    }
+}

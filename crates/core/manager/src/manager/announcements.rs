@@ -1,0 +1,209 @@
+//! Having a quorum of drives note a change before anyone depends on it.
+//!
+//! Most changes need none of this, because every set of drives that could act on an older map includes
+//! one that took part in the change. Two do: a group leaving two of its drives behind, and a lane's
+//! start. docs/old-maps.md has the argument.
+//!
+//! Invariant: a revision counts as announced only once a write quorum of drives has durably noted an
+//! announcement that is at least as new, together with their routes as of that one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::{DriveId, GroupId, Time};
+use holdfast_map::{GroupRecord, KnownVersions, ShardId};
+use holdfast_plant::planted;
+use holdfast_wire::control::DriveReport;
+
+use super::doubts::COUNT_PERIOD_PER_DRIVE;
+use super::{Job, Manager, PendingOrders, Task};
+use crate::api::Problem;
+use crate::decide::quorum::Tally;
+use crate::diagnosis;
+use crate::etcd::Revision;
+use crate::mirror::{Key, Record};
+
+/// Drives can also complete a quorum by being found to have failed, which no answer shows.
+const RECOUNT_PERIOD: Duration = Duration::from_millis(100);
+/// Whoever is held up asks again long before this.
+const HOLD_LIFE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Announcements {
+    /// The last that each drive has made durable.
+    noted: BTreeMap<DriveId, Revision>,
+    /// The last that a write quorum has.
+    complete: Revision,
+    /// Each with the revision that must be announced before it goes on.
+    waiting: Vec<(Revision, Task)>,
+    counted_at: Time,
+    has_news: bool,
+    /// Whether the running drives were a write quorum, and when that was looked at.
+    quorum: Option<(Time, bool)>,
+    /// The groups that have lately been refused something for want of drives, and when.
+    held: BTreeMap<GroupId, Time>,
+}
+
+impl Announcements {
+    pub fn forget(&mut self) {
+        self.noted.clear();
+        self.complete = 0;
+    }
+
+    pub fn tasks_held(&self) -> usize {
+        self.waiting.len()
+    }
+}
+
+impl Manager {
+    /// The revision that must be announced before the task is planned, if it has not been.
+    pub(super) fn announcement_awaited_by(&self, task: &Task) -> Option<Revision> {
+        let key = match &task.job {
+            Job::Propose(_, proposal) if proposal.close_vote => {
+                let group = self.map.groups.get(&proposal.group)?;
+                (group.unannounced && group.config == proposal.config)
+                    .then_some(Key::Group(group.id))?
+            }
+            Job::StartLane { .. } if planted("lane-starts-unannounced") => return None,
+            Job::StartLane { lane, nonce, .. } => {
+                let given = self.map.gateways.get(&lane.gateway)?.starts.get(&lane.index)?;
+                (given.nonce == *nonce).then_some(Key::Gateway(lane.gateway))?
+            }
+            _ => return None,
+        };
+        Some(self.map.modified(key)).filter(|&it| it > self.announcements.complete)
+    }
+
+    pub(super) fn announce(&mut self, now: Time, task: Task, revision: Revision) {
+        if self.map.modified(Key::Announcement) < revision {
+            return self.submit(now, task, self.map.put(Record::Announcement));
+        }
+        self.announcements.waiting.push((revision, task));
+    }
+
+    /// `orders` must already have every route that the drive's report shows it to lack.
+    pub(super) fn offer_announcement(&self, drive: DriveId, orders: &mut PendingOrders) {
+        let revision = self.map.modified(Key::Announcement);
+        if self.announcements.noted.get(&drive).copied().unwrap_or(0) < revision {
+            orders.announcements.insert(drive, revision);
+        }
+    }
+
+    /// Tells every drive at once, going by its last report. Its routes can only have risen since.
+    pub(super) fn spread_announcement(&mut self, now: Time) {
+        let mut orders = std::mem::take(&mut self.orders);
+        for (shard, report) in self.view(now).reports() {
+            let pending = orders.entry(shard).or_default();
+            for bay @ DriveReport { drive, .. } in &report.drives {
+                let Some(drive) = *drive else { continue };
+                pending.routes.extend(self.routes_lacking(drive, bay));
+                self.offer_announcement(drive, pending);
+            }
+        }
+        self.orders = orders;
+    }
+
+    pub(super) fn handle_announced(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        drives: Vec<(DriveId, KnownVersions)>,
+    ) {
+        for (drive, known) in drives {
+            if self.map.drives.get(&drive).is_some_and(|it| it.shard == shard) {
+                for seen in known.iter() {
+                    self.doubt_version(now, seen, |_| format!("drive {drive}"));
+                }
+                let noted = self.announcements.noted.entry(drive).or_default();
+                *noted = known.announcement.max(*noted);
+                self.announcements.has_news = true;
+            }
+        }
+    }
+
+    pub(super) fn announcements_wake_at(&self) -> Option<Time> {
+        let Announcements { waiting, counted_at, has_news, .. } = &self.announcements;
+        let pause = if *has_news { self.count_period() } else { RECOUNT_PERIOD };
+        (!waiting.is_empty()).then(|| *counted_at + pause)
+    }
+
+    fn count_period(&self) -> Duration {
+        COUNT_PERIOD_PER_DRIVE * self.map.drives.len() as u32
+    }
+
+    pub(super) fn advance_announcements(&mut self, now: Time) {
+        if self.announcements_wake_at().is_none_or(|at| now < at) {
+            return;
+        }
+        (self.announcements.counted_at, self.announcements.has_news) = (now, false);
+        let complete = self.announcements.complete.max(self.newest_complete(now).unwrap_or(0));
+        self.announcements.complete = complete;
+        for (revision, task) in std::mem::take(&mut self.announcements.waiting) {
+            if revision <= complete {
+                self.step(now, task);
+            } else if now < task.deadline {
+                self.announcements.waiting.push((revision, task));
+            } else if let Job::Propose(_, proposal) = task.job {
+                self.announcements.held.insert(proposal.group, now);
+            }
+        }
+    }
+
+    /// Of those that tasks wait for.
+    fn newest_complete(&self, now: Time) -> Option<Revision> {
+        // What the drives have noted may be a fork's announcement.
+        if self.has_doubts() {
+            return None;
+        }
+        let Announcements { noted, waiting, .. } = &self.announcements;
+        let mut awaited: Vec<_> = waiting.iter().map(|it| it.0).collect();
+        awaited.sort_unstable();
+        let complete = awaited.partition_point(|revision| {
+            Tally::of(self.view(now), |drive| noted.get(&drive) >= Some(revision)).is_write_quorum()
+        });
+        awaited[..complete].last().copied()
+    }
+
+    /// Whether the group may act on a lone survivor's word. If not, `status` says so.
+    pub(super) fn admits_survivor(&mut self, now: Time, group: GroupId) -> bool {
+        let record = self.map.groups.get(&group);
+        let is_held = record.is_some_and(|it| self.may_have_gone_on_unheard(now, it));
+        self.admit(now, group, !is_held)
+    }
+
+    /// A group gives up two drives only if that can be announced. Otherwise it could not serve either
+    /// way, and they would no longer be able to go on if they returned.
+    pub(super) fn admits_record(&mut self, now: Time, next: &GroupRecord) -> bool {
+        let is_leaving = next.unannounced && !self.map.groups[&next.id].unannounced;
+        let is_admitted = !is_leaving || self.has_write_quorum(now);
+        self.admit(now, next.id, is_admitted)
+    }
+
+    fn admit(&mut self, now: Time, group: GroupId, is_admitted: bool) -> bool {
+        if !is_admitted {
+            self.announcements.held.insert(group, now);
+        }
+        is_admitted
+    }
+
+    pub(super) fn has_write_quorum(&mut self, now: Time) -> bool {
+        let known = self.announcements.quorum.filter(|it| now - it.0 < self.count_period());
+        let known = known.unwrap_or_else(|| (now, self.view(now).has_write_quorum()));
+        self.announcements.quorum.insert(known).1
+    }
+
+    /// Who is waiting for more drives to answer, if anyone is.
+    pub(super) fn why_held(&self, now: Time) -> Option<Problem> {
+        let view = self.view(now);
+        let is_held = |&(id, &at): &(&GroupId, &Time)| {
+            now - at < HOLD_LIFE && self.map.groups.get(id).is_some_and(|it| !view.is_serving(it))
+        };
+        let groups: Vec<_> =
+            self.announcements.held.iter().filter(is_held).map(|it| it.0).collect();
+        if view.has_write_quorum() {
+            return (!groups.is_empty()).then(|| diagnosis::held_back(&groups));
+        }
+        let is_anyone_waiting = !groups.is_empty() || !self.announcements.waiting.is_empty();
+        is_anyone_waiting.then(diagnosis::no_write_quorum)
+    }
+}

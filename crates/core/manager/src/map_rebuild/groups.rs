@@ -190,7 +190,7 @@ impl Judge<'_> {
 
 #[cfg(test)]
 mod tests {
-    use holdfast_map::{Proposal, ServerId, ShardId, Site};
+    use holdfast_map::{KnownVersions, Proposal, ServerId, ShardId, Site};
     use holdfast_wire::control::Enrolment;
 
     use super::*;
@@ -231,10 +231,16 @@ mod tests {
 
     /// What is found of group 0, from each drive's copies.
     fn judge(drives: &[(u64, &[&CopyDescription])]) -> (u32, bool) {
+        judge_after_announcing(&[], drives)
+    }
+
+    /// Likewise, if these drives have taken an announcement.
+    fn judge_after_announcing(told: &[u64], drives: &[(u64, &[&CopyDescription])]) -> (u32, bool) {
         let describe = |&(drive, copies): &(u64, &[&CopyDescription])| {
+            let announcement = told.contains(&drive).into();
+            let map_versions = KnownVersions { announcement, ..KnownVersions::default() };
             let Site { drive, address, .. } = site(DriveId(drive));
-            let (nonce, server, rack, slot, capacity_blocks, starts, groups, map_versions) =
-                Default::default();
+            let (nonce, server, rack, slot, capacity_blocks, starts, groups) = Default::default();
             let enrolment = Enrolment {
                 nonce,
                 server,
@@ -282,26 +288,23 @@ mod tests {
         }
     }
 
-    /// Drives 1, 2 and 4 went dark together, so none of them knows that the others went on.
+    /// Drives 1, 2 and 4 went dark together, and the others are enough to have announced a change.
     #[test]
-    fn two_voters_are_not_enough_if_many_drives_in_two_racks_are_absent() {
-        let (ours, other) = (&copy(0, 2, [1, 2, 3], 0), &copy(1, 2, [2, 4, 5], 0));
-        assert!(!judge(&[(1, &[ours]), (2, &[ours, other]), (4, &[other])]).1);
-        assert!(judge(&[(1, &[ours]), (2, &[ours, other]), (4, &[other]), (5, &[other])]).1);
+    fn two_voters_are_not_enough_if_a_write_quorum_is_absent() {
+        let (ours, other) = (&copy(0, 2, [1, 2, 3], 0), &copy(1, 2, [4, 5, 6], 0));
+        assert!(!judge(&[(1, &[ours]), (2, &[ours]), (4, &[other])]).1);
+        assert!(judge(&[(1, &[ours]), (2, &[ours]), (4, &[other]), (5, &[other])]).1);
     }
 
     /// Drive 3 is absent, and could have gone on with drive 6.
     #[test]
-    fn two_voters_are_not_enough_if_both_were_away_and_two_racks_are_absent() {
-        let (ours, with_six) = (&copy(0, 2, [1, 2, 3], 0), &copy(3, 2, [4, 5, 6], 0));
-        let [one_before, two_before] = [1, 2].map(|it| copy(it as u32, 2, [it, 4, 5], 0));
-        let [one_after, two_after] = [1, 2].map(|it| copy(it as u32, 3, [it, 4, 5], it));
-        let (one, two) = ([ours, &one_before], [ours, &two_before]);
-        let is_certain = |others: &[&CopyDescription]| {
-            judge(&[(1, &one), (2, &two), (4, others), (5, others)]).1
+    fn two_voters_are_not_enough_if_both_missed_the_last_announcement() {
+        let (ours, other) = (&copy(0, 2, [1, 2, 3], 0), &copy(1, 2, [4, 5, 6], 0));
+        let is_certain = |told: &[u64]| {
+            let drives = [(1, &[ours][..]), (2, &[ours]), (4, &[other]), (5, &[other])];
+            judge_after_announcing(told, &drives).1
         };
-        assert!(!is_certain(&[&one_after, &two_after, with_six]));
-        assert!(is_certain(&[&one_after, &two_before, with_six]));
-        assert!(is_certain(&[&one_after, &two_after]));
+        assert!(!is_certain(&[4, 5]) && !is_certain(&[5]));
+        assert!(is_certain(&[2, 4, 5]));
     }
 }

@@ -29,9 +29,12 @@ fn of_two_rival_proposals_one_wins_and_the_rest_of_the_batch_goes_through() {
     assert_eq!(world.etcd.revision(), revision + 2);
     world.tick();
     let after = world.groups();
-    assert_eq!(after[0], before[0].after(&without(&before[0], 1)).unwrap());
+    let accepted = |it: &GroupRecord, place| {
+        it.after(&without(it, place)).unwrap().succeeding(it, Some(it.config))
+    };
+    assert_eq!(after[0], accepted(&before[0], 1));
     for (before, after) in before.iter().zip(&after).skip(1) {
-        assert_eq!(*after, before.after(&without(before, 2)).unwrap());
+        assert_eq!(*after, accepted(before, 2));
         assert!(world.servers.iter().all(|server| server.routes[&after.id].record == *after));
     }
 }

@@ -28,6 +28,8 @@ const EVENTS_PER_BLOCK: u64 = 12;
 pub struct Auditor {
     /// The newest that any manager has seen.
     records: BTreeMap<GroupId, GroupRecord>,
+    /// A different record with the same config, which only a fork of etcd can make.
+    rivals: BTreeMap<GroupId, GroupRecord>,
     member_changes: BTreeMap<GroupId, u32>,
     slots: BTreeMap<DriveId, usize>,
     /// Writes of data that are not yet reported durable, with their numbers.
@@ -77,7 +79,7 @@ enum Fact {
 }
 
 impl Auditor {
-    pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>) {
+    pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>, is_forked: bool) {
         for record in groups {
             if self.records.get(&record.id).is_none_or(|known| known.config < record.config) {
                 let known = self.records.insert(record.id, record.clone());
@@ -87,6 +89,11 @@ impl Auditor {
                 }) {
                     *self.member_changes.entry(record.id).or_default() += 1;
                 }
+            } else if is_forked
+                && self.records[&record.id].config == record.config
+                && self.records[&record.id] != *record
+            {
+                self.rivals.insert(record.id, record.clone());
             }
         }
     }
@@ -195,6 +202,13 @@ impl Auditor {
         }
     }
 
+    /// None if there is a later one, which may have had a copy erased.
+    fn records_of(&self, claim: &Claim) -> Vec<GroupRecord> {
+        let record = self.records.get(&claim.group).filter(|it| it.config == claim.config);
+        let rival = self.rivals.get(&claim.group).filter(|it| it.config == claim.config);
+        record.into_iter().chain(record.and(rival)).cloned().collect()
+    }
+
     fn has_proven(&self, drive: DriveId, claim: &Claim) -> bool {
         let activated = self.activated.get(&(drive, claim.group)).copied().unwrap_or(Epoch::ZERO);
         matches!(claim.fact, Fact::Activated(epoch) if epoch <= activated)
@@ -223,39 +237,50 @@ impl World<'_> {
             }
         }
         while let Some(claim) = self.auditor.claims.pop() {
+            let records = self.auditor.records_of(&claim);
+            let is_early = !records.is_empty() && records.iter().all(|it| it.unannounced);
+            if claim.kind == "epoch-served" && is_early {
+                let what = "a group served before its record was announced";
+                return self.fail(what, format!("{records:?}"));
+            }
             let rests_until = self.auditor.rests_until.get(claim.kind).copied().unwrap_or(0);
             if self.events < rests_until {
                 continue;
             }
-            let mut blocks = 0;
-            for (drive, slot) in self.copies_bound_by(&claim) {
-                self.tally.add("audited", claim.kind, 1);
-                match self.check(drive, slot, &claim) {
-                    Ok(read) => blocks += read,
-                    Err(why) => {
-                        let Claim { kind, group, fact, .. } = claim;
-                        let details = format!("{group} {fact:?}, but were slot{slot} cut: {why}");
-                        return self.fail(&format!("a claim is not durable ({kind})"), details);
-                    }
+            // The claim is about one side of a fork, and does not say which.
+            let verdicts = records.iter().map(|record| self.check_copies(record, &claim));
+            match verdicts.reduce(Result::or).unwrap_or(Ok(0)) {
+                Ok(blocks) => {
+                    let until = self.events + blocks * EVENTS_PER_BLOCK;
+                    self.auditor.rests_until.insert(claim.kind, until);
+                }
+                Err(details) => {
+                    return self.fail(&format!("a claim is not durable ({})", claim.kind), details);
                 }
             }
-            self.auditor.rests_until.insert(claim.kind, self.events + blocks * EVENTS_PER_BLOCK);
         }
     }
 
-    /// A drive that was harmed may have lost anything, and a later record may have had a copy erased.
-    fn copies_bound_by(&mut self, claim: &Claim) -> Vec<(DriveId, usize)> {
+    /// Returns how many blocks it read.
+    fn check_copies(&mut self, record: &GroupRecord, claim: &Claim) -> Result<u64, String> {
+        let (Claim { kind, group, fact, .. }, mut blocks) = (claim, 0);
+        for (drive, slot) in self.copies_bound_by(record, claim) {
+            self.tally.add("audited", kind, 1);
+            blocks += (self.check(drive, slot, claim))
+                .map_err(|why| format!("{group} {fact:?}, but were slot{slot} cut: {why}"))?;
+        }
+        Ok(blocks)
+    }
+
+    /// A drive that was harmed may have lost anything.
+    fn copies_bound_by(&mut self, record: &GroupRecord, claim: &Claim) -> Vec<(DriveId, usize)> {
         for slot in 0..self.slots.len() {
             if let Some(drive) = self.drive_in(slot) {
                 self.auditor.slots.insert(drive, slot);
             }
         }
-        let record = self.auditor.records.get(&claim.group).filter(|it| it.config == claim.config);
-        let is_bound = |record: &GroupRecord, drive| claim.binds_witnesses || record.counts(drive);
-        let drives = record
-            .into_iter()
-            .flat_map(|it| it.awaited().filter(move |&drive| is_bound(it, drive)));
-        drives
+        (record.awaited())
+            .filter(|&drive| claim.binds_witnesses || record.counts(drive))
             .filter(|&drive| claim.only.is_none_or(|only| only == drive))
             .filter(|&drive| !self.auditor.has_proven(drive, claim))
             .filter_map(|drive| Some((drive, *self.auditor.slots.get(&drive)?)))

@@ -352,7 +352,7 @@ impl World<'_> {
             any = true;
         }
         self.nemesis.watch(manager.groups(), &mut self.excuses);
-        self.auditor.watch(manager.groups());
+        self.auditor.watch(manager.groups(), self.etcd.fork.is_some());
         any
     }
 }

@@ -50,7 +50,7 @@ Those commands are now in `holdfast-lab`.
 - [Watching without being in the way](watching.md)
 - [Restoring the map](restoring-the-map.md), which was replaced when [the drives came to describe themselves](drives-describe-themselves.md)
 - [Planned restarts, and the package](planned-restarts.md)
-- [Noticing an old map](noticing-an-old-map.md), and [a group with two histories](two-histories.md)
+- [Noticing an old map](noticing-an-old-map.md), [a group with two histories](two-histories.md), and [quorums for the map](quorums-for-the-map.md)
 - [Managers without a leader](managers-without-a-leader.md)
 - [Placing groups and volumes](placing-groups-and-volumes.md)
 - [Moving copies: drains, the balancer and maintenance](moving-copies.md)

@@ -25,10 +25,10 @@ pub enum Map {
     /// It shows what it found, and asks before it changes anything. It can be interrupted and run
     /// again. A map that is current is left alone.
     Rebuild(Rebuild),
-    /// Have the managers use the map although most drives are gone for good and cannot confirm it.
+    /// Have the managers go on without the drives that are silent, because they are gone for good.
     ///
-    /// If etcd was restored from an old copy, this can undo saved writes. It is refused if any drive
-    /// or gateway that still runs has seen a later map.
+    /// Guests can then read old data if etcd has been restored from a copy, or if it later is and those
+    /// drives return. It is refused if any drive or gateway that still runs has seen a later map.
     Confirm,
 }
 

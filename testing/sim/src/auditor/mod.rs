@@ -247,9 +247,10 @@ impl World<'_> {
             if self.events < rests_until {
                 continue;
             }
-            // The claim is about one side of a fork, and does not say which.
+            // A vote is about its drive. Any other claim is about one side of a fork, but not which.
+            let combine = if claim.only.is_some() { Result::and } else { Result::or };
             let verdicts = records.iter().map(|record| self.check_copies(record, &claim));
-            match verdicts.reduce(Result::or).unwrap_or(Ok(0)) {
+            match verdicts.reduce(combine).unwrap_or(Ok(0)) {
                 Ok(blocks) => {
                     let until = self.events + blocks * EVENTS_PER_BLOCK;
                     self.auditor.rests_until.insert(claim.kind, until);

@@ -67,8 +67,7 @@ impl FoundGroups {
         let judge = Judge {
             heard,
             old_images,
-            is_read_quorum: tally(newest.iter().map(|it| &it.0.record), heard).is_read_quorum(),
-            last_announcement: heard.values().map(announcement_of).max().unwrap_or(0),
+            last_announcement: last_announcement(newest.iter().map(|it| &it.0.record), heard),
         };
         let groups =
             newest.iter().map(|(route, copies)| (route.record.id, judge.group(route, copies)));
@@ -88,20 +87,25 @@ impl FoundGroups {
     }
 }
 
-fn tally<'a>(
+/// No later one can have been completed, because a read quorum of drives knows of none. `None` if
+/// too few drives have been heard to say that of any.
+fn last_announcement<'a>(
     records: impl Iterator<Item = &'a GroupRecord>,
     heard: &BTreeMap<DriveId, DriveDescription>,
-) -> Tally {
+) -> Option<u64> {
     let mut loads = BTreeMap::new();
     for member in records.flat_map(|record| &record.members) {
         loads.entry(member.drive).or_insert((member.rack, 0)).1 += 1;
     }
-    let mut tally = Tally::default();
-    for (drive, (rack, copies)) in loads {
-        let is_heard = heard.contains_key(&drive);
-        tally.add(if is_heard { Standing::Present } else { Standing::Absent }, rack, copies);
-    }
-    tally
+    let taken: BTreeSet<_> = heard.values().map(announcement_of).collect();
+    taken.into_iter().find(|&last| {
+        let mut tally = Tally::default();
+        for (drive, &(rack, copies)) in &loads {
+            let denies_more = heard.get(drive).is_some_and(|it| announcement_of(it) <= last);
+            tally.add(if denies_more { Standing::Present } else { Standing::Absent }, rack, copies);
+        }
+        tally.is_read_quorum()
+    })
 }
 
 fn announcement_of(drive: &DriveDescription) -> u64 {
@@ -111,9 +115,7 @@ fn announcement_of(drive: &DriveDescription) -> u64 {
 struct Judge<'a> {
     heard: &'a BTreeMap<DriveId, DriveDescription>,
     old_images: &'a BTreeSet<DriveId>,
-    /// Then some drive that was heard has taken the last announcement that anyone acted on.
-    is_read_quorum: bool,
-    last_announcement: u64,
+    last_announcement: Option<u64>,
 }
 
 impl Judge<'_> {
@@ -169,7 +171,10 @@ impl Judge<'_> {
             copies.iter().any(|&(it, _)| it == drive)
                 || (record.config == 1 && self.heard.contains_key(&drive))
         };
-        if record.awaited().all(has_spoken) {
+        // A witness can take part in a later config without a counted copy only if there is just one.
+        if record.awaited().all(has_spoken)
+            || (record.suffices(voters) && record.counted().all(has_spoken))
+        {
             return true;
         }
         // As in peering, a witness can stand in for a second voter.
@@ -180,11 +185,11 @@ impl Judge<'_> {
     /// The silent copy could have left the voters behind, but only after announcing that. A drive that
     /// has taken an announcement has its routes as of then.
     fn rules_out_an_announced_change(&self, voters: &[DriveId]) -> bool {
+        let Some(last) = self.last_announcement else { return false };
         if planted("rebuild-overlooks-announcements") {
-            return self.is_read_quorum;
+            return true;
         }
-        let is_up_to_date = |it| announcement_of(&self.heard[it]) == self.last_announcement;
-        self.is_read_quorum && voters.iter().any(is_up_to_date)
+        voters.iter().any(|voter| announcement_of(&self.heard[voter]) >= last)
     }
 }
 
@@ -306,5 +311,20 @@ mod tests {
         };
         assert!(!is_certain(&[4, 5]) && !is_certain(&[5]));
         assert!(is_certain(&[2, 4, 5]));
+        let (one, two) = ((1, &[ours][..]), (2, &[ours][..]));
+        let last = &copy(1, 2, [3, 4, 5], 0);
+        let only_one_is_absent = [one, two, (4, &[last]), (5, &[last])];
+        assert!(!judge_after_announcing(&[4, 5], &only_one_is_absent).1, "drive 6 may be new");
+    }
+
+    /// etcd was lost when only drive 4 had taken it. Even with the absent drive, that is too few.
+    #[test]
+    fn an_announcement_that_cannot_have_been_completed_leaves_no_doubt() {
+        let ours = &copy(0, 2, [1, 2, 3], 0);
+        let (second, third) = (&copy(1, 2, [4, 5, 6], 0), &copy(2, 2, [7, 8, 9], 0));
+        let copies = [[ours], [second], [third]];
+        let drives = [1, 2, 4, 5, 6, 7, 8, 9].map(|it| (it, &copies[(it as usize - 1) / 3][..]));
+        assert!(judge_after_announcing(&[4], &drives).1);
+        assert!(!judge_after_announcing(&[4, 5], &drives).1);
     }
 }

@@ -52,6 +52,10 @@ pub enum Excuse {
     /// A manager gave a refusal or a listing from a fork of etcd that lacks a finished change, and
     /// no word of that change had reached it, because the drives' messages were lost or late.
     AnswerFromAFork,
+    /// An etcd that had lost changes was called current, and a drive that returned later exposed it.
+    OldMapExposedLate,
+    /// A forced detach that no group could save was undone by a rebuild of the map.
+    UnsavedDetachUndone,
 }
 
 impl Excuse {
@@ -71,6 +75,8 @@ impl Excuse {
             Self::Deposed => "deposed",
             Self::Rivalled => "rivalled",
             Self::AnswerFromAFork => "answer-from-a-fork",
+            Self::OldMapExposedLate => "old-map-exposed-late",
+            Self::UnsavedDetachUndone => "unsaved-detach-undone",
         }
     }
 
@@ -186,6 +192,14 @@ impl Excuses {
     /// Whether the map may have to be rebuilt with `--accept-missing`.
     pub fn rebuild_without_drives(&mut self) -> bool {
         self.grant(Excuse::OperatorNeeded, self.has_exposed_groups())
+    }
+
+    pub fn late_refusal(&mut self, is_map_unrepaired: bool) -> bool {
+        self.grant(Excuse::OldMapExposedLate, is_map_unrepaired)
+    }
+
+    pub fn undone_detach(&mut self, has_lost_map_since: bool) -> bool {
+        self.grant(Excuse::UnsavedDetachUndone, has_lost_map_since)
     }
 
     pub fn failed_drive(&mut self, slot: usize) -> bool {

@@ -25,6 +25,14 @@ pub struct LostMap {
     strike_at_event: Option<u64>,
     losses: u32,
     rebuild: Option<Rebuild>,
+    /// The last loss has not been followed by a rebuild, because the map seemed current.
+    is_unrepaired: bool,
+}
+
+impl LostMap {
+    pub fn losses(&self) -> u32 {
+        self.losses
+    }
 }
 
 struct Rebuild {
@@ -64,6 +72,7 @@ impl World<'_> {
             (1..4, Some(old)) => ("etcd-taken-back", old.clone()),
             _ => ("etcd-emptied", Contents::default()),
         };
+        self.nemesis.lost_map.is_unrepaired |= what != "etcd-copied";
         if self.dice.chance(0.4) {
             self.tally.add("fault", "etcd-overtakes", 1);
             contents.write_foreign_keys(self.dice.scale(1, 10_000));
@@ -103,6 +112,17 @@ impl World<'_> {
         }
     }
 
+    /// A drive that was away can expose an old map after the rebuild has called it current. The
+    /// operator then runs that again, but never for a map that has been rebuilt since it was lost.
+    pub fn heed_refusal(&mut self, words: &str) {
+        if self.nemesis.is_over()
+            && words.contains("the map has gone backwards")
+            && self.excuses.late_refusal(self.nemesis.lost_map.is_unrepaired)
+        {
+            self.begin_rebuild_of_map();
+        }
+    }
+
     pub(super) fn go_on_rebuilding_map(&mut self) {
         let mut rebuild = self.nemesis.lost_map.rebuild.take().expect("one has begun");
         if self.nemesis.in_force > 0 {
@@ -132,7 +152,10 @@ impl World<'_> {
             Some(State::Writing) => {
                 pause = self.dice.span(micros(100), self.scenario.physics.etcd * 2)
             }
-            Some(State::Done) => self.tally.add("operator", "map-rebuild", 1),
+            Some(State::Done) => {
+                self.nemesis.lost_map.is_unrepaired = false;
+                self.tally.add("operator", "map-rebuild", 1);
+            }
             Some(State::Refused) => {
                 self.tally.add("operator", "map-rebuild-refused", 1);
                 // Only harm to a drive can leave a group without enough votes for good.

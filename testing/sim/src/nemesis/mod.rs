@@ -61,7 +61,7 @@ pub struct Nemesis {
     /// When a rush that outlasts its fault ends.
     rush_until_event: Option<u64>,
     next: Next,
-    lost_map: lost_map::LostMap,
+    pub lost_map: lost_map::LostMap,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -19,6 +19,8 @@ use crate::trace::trace;
 use crate::world::{Input, MachineId, Role, World};
 use crate::{Failure, Profile};
 
+/// A forced detach returns after this long, even if no group could save it.
+const LONGEST_WAIT_FOR_SAVING: Duration = Duration::from_secs(2);
 const LIMITS: RateLimits =
     RateLimits { iops: NonZeroU64::new(200), bytes_per_second: NonZeroU64::new(4 << 20) };
 const MAX_VOLUMES: usize = 5;
@@ -27,8 +29,11 @@ pub(super) fn waits_for_purge(error: &Error) -> bool {
     error.message.contains("is still being deleted")
 }
 
+/// A gateway's first start is such a change too.
 fn waits_for_groups(error: &Error) -> bool {
-    error.message.contains("waiting to be saved on the drives")
+    ["waiting to be saved on the drives", "no gateway has started yet"]
+        .iter()
+        .any(|words| error.message.contains(words))
 }
 
 impl World<'_> {
@@ -88,6 +93,13 @@ impl World<'_> {
             trace!(world, "operator", "is told {response:?}");
             if world.excuses_answer((pid, asked_at), &request, &response) {
                 return Ok(None);
+            }
+            match &response {
+                Ok(Response::Status(status)) => {
+                    status.problems.iter().for_each(|it| world.heed_refusal(&it.what));
+                }
+                Err(error) => world.heed_refusal(&error.message),
+                Ok(_) => {}
             }
             match response {
                 // It may be waiting for an accepted loss, which only the calm brings.
@@ -208,10 +220,23 @@ impl World<'_> {
 
     pub(super) fn delete_volume(&mut self, disk: usize) -> Result<(), Failure> {
         self.depose_guest(disk);
+        let (began, losses) = (self.now, self.nemesis.lost_map.losses());
         self.detach(disk, true)?;
+        let may_be_unsaved = self.now - began >= LONGEST_WAIT_FOR_SAVING;
         let VolumeInfo { name, id, .. } = self.disks[disk].info.clone();
         self.disks[disk].deleted = true;
-        self.call(Request::Delete { name, id: Some(id) }).map(drop)
+        let delete = Request::Delete { name, id: Some(id) };
+        if may_be_unsaved && self.scenario.loses_map {
+            match self.ask(delete.clone())? {
+                Ok(_) => return Ok(()),
+                // docs/guides/backup.md says that such a detach may have to be ordered again.
+                Err(_) if self.excuses.undone_detach(self.nemesis.lost_map.losses() > losses) => {
+                    return self.delete_volume(disk);
+                }
+                Err(_) => {}
+            }
+        }
+        self.call(delete).map(drop)
     }
 
     /// One thing that operators do, at a bad time.

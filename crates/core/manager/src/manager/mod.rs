@@ -274,7 +274,8 @@ impl Manager {
             self.saves.to_refresh.append(&mut self.map.saved_in(group));
         }
         if news.scrub {
-            for drive in self.map.drives.values() {
+            // A rebuilt map may know of no server for a stand-in. If it has one, that will report.
+            for drive in self.map.drives.values().filter(|drive| !drive.is_stand_in()) {
                 self.orders.entry(drive.shard).or_default();
             }
         }

@@ -35,6 +35,12 @@ routes are.
 For start numbers we considered a clock, which nothing else here trusts, and letting a lane that is fenced out ask for a higher number.
 But such a lane cannot tell a lost history from a successor, and a paused old process would then fence out the new one.
 
+## What went wrong
+
+At first a read quorum could always lack one rack and a single drive. In a cluster of six drives that is one half, and whichever half had
+one copy more was a read quorum. The other half was then no write quorum, and the independent check found it stalled with half of the
+cluster running. `status` did not say why, either. The single drive is now allowed only to a majority of the drives.
+
 ## What it costs
 
 - A gateway's start, and a lone survivor's first write, wait for one more etcd transaction and one barrier on the fastest drives.

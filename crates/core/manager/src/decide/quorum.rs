@@ -108,7 +108,7 @@ fn is_read_quorum(present: &Share, absent: &Share, gone: &Share) -> bool {
     }
     // Waiting brings back no drive that is gone, so those hold things up only beside absent ones.
     let is_only_a_rack_absent = absent.0.len() <= 1 && here >= absent.total().copies;
-    is_only_a_rack_absent || (here > away && lacking.is_a_rack_and_a_few(here + away))
+    is_only_a_rack_absent || (here > away && lacking.is_a_rack_and_a_few(present.total()))
 }
 
 impl Share {
@@ -123,10 +123,15 @@ impl Share {
         Count { drives: sum(|it| it.drives), copies: sum(|it| it.copies) }
     }
 
-    /// Whether, apart from one rack, it is a single drive or holds few of `all` copies.
-    fn is_a_rack_and_a_few(&self, all: usize) -> bool {
+    /// Whether, apart from one rack, it holds few of the copies that it and the `others` have. In a
+    /// small cluster one drive is more than that. It still counts as few if the others are most drives,
+    /// so that either half of such a cluster can go on without the other.
+    fn is_a_rack_and_a_few(&self, others: Count) -> bool {
         let Count { drives, copies } = self.total();
-        self.0.values().any(|rack| drives - rack.drives <= 1 || (copies - rack.copies) * FEW <= all)
+        self.0.values().any(|rack| {
+            (copies - rack.copies) * FEW <= copies + others.copies
+                || (drives - rack.drives <= 1 && drives < others.drives)
+        })
     }
 }
 
@@ -143,6 +148,13 @@ mod tests {
             tally.add(standing, RackId(rack), copies);
         }
         tally
+    }
+
+    #[test]
+    fn half_of_a_small_cluster_can_go_on_although_it_has_fewer_copies() {
+        let drives = [(1, 6), (1, 7), (3, 7), (3, 7), (2, 4), (2, 10)];
+        assert!(tally(&drives, 0b000111).is_write_quorum());
+        assert!(tally(&drives, 0b111000).is_write_quorum());
     }
 
     #[test]

@@ -28,7 +28,7 @@ pub fn unconfirmed(tally: &Tally) -> Problem {
 
 pub fn no_write_quorum() -> Problem {
     let what = "So few drives are running that the others could later confirm a map from before now. \
-                No gateway can start, and no group can go on from a single copy.";
+                No gateway can start, no copy is rebuilt, and no group goes on from a single copy.";
     waits_for_drives(what.to_owned())
 }
 

@@ -40,7 +40,7 @@ pub struct Announcements {
     has_news: bool,
     /// Whether the running drives were a write quorum, and when that was looked at.
     quorum: Option<(Time, bool)>,
-    /// The groups that have lately been refused something for want of drives, and when.
+    /// The groups whose lone survivors have lately been refused, and when.
     held: BTreeMap<GroupId, Time>,
 }
 
@@ -143,8 +143,6 @@ impl Manager {
                 self.step(now, task);
             } else if now < task.deadline {
                 self.announcements.waiting.push((revision, task));
-            } else if let Job::Propose(_, proposal) = task.job {
-                self.announcements.held.insert(proposal.group, now);
             }
         }
     }
@@ -168,22 +166,17 @@ impl Manager {
     pub(super) fn admits_survivor(&mut self, now: Time, group: GroupId) -> bool {
         let record = self.map.groups.get(&group);
         let is_held = record.is_some_and(|it| self.may_have_gone_on_unheard(now, it));
-        self.admit(now, group, !is_held)
+        if is_held {
+            self.announcements.held.insert(group, now);
+        }
+        !is_held
     }
 
     /// A group gives up two drives only if that can be announced. Otherwise it could not serve either
     /// way, and they would no longer be able to go on if they returned.
     pub(super) fn admits_record(&mut self, now: Time, next: &GroupRecord) -> bool {
         let is_leaving = next.unannounced && !self.map.groups[&next.id].unannounced;
-        let is_admitted = !is_leaving || self.has_write_quorum(now);
-        self.admit(now, next.id, is_admitted)
-    }
-
-    fn admit(&mut self, now: Time, group: GroupId, is_admitted: bool) -> bool {
-        if !is_admitted {
-            self.announcements.held.insert(group, now);
-        }
-        is_admitted
+        !is_leaving || self.has_write_quorum(now)
     }
 
     pub(super) fn has_write_quorum(&mut self, now: Time) -> bool {
@@ -195,15 +188,13 @@ impl Manager {
     /// Who is waiting for more drives to answer, if anyone is.
     pub(super) fn why_held(&self, now: Time) -> Option<Problem> {
         let view = self.view(now);
+        if !view.has_write_quorum() {
+            return Some(diagnosis::no_write_quorum());
+        }
         let is_held = |&(id, &at): &(&GroupId, &Time)| {
             now - at < HOLD_LIFE && self.map.groups.get(id).is_some_and(|it| !view.is_serving(it))
         };
-        let groups: Vec<_> =
-            self.announcements.held.iter().filter(is_held).map(|it| it.0).collect();
-        if view.has_write_quorum() {
-            return (!groups.is_empty()).then(|| diagnosis::held_back(&groups));
-        }
-        let is_anyone_waiting = !groups.is_empty() || !self.announcements.waiting.is_empty();
-        is_anyone_waiting.then(diagnosis::no_write_quorum)
+        let groups = Vec::from_iter(self.announcements.held.iter().filter(is_held).map(|it| it.0));
+        (!groups.is_empty()).then(|| diagnosis::held_back(&groups))
     }
 }

@@ -19,18 +19,24 @@ use crate::{ClusterFile, now};
 const PERIOD: Duration = Duration::from_millis(400);
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Each question has a connection of its own. One that was kept would go on showing this manager's
-/// old credential after a rotation.
+/// The connection is kept, because handshakes would be most of a manager's work. It is made afresh
+/// when the keyring changes, or it would go on showing this manager's old credential.
 pub async fn follow_manager(
     index: usize,
     cluster: ClusterFile,
     keyring: Arc<Keyring>,
     core: Sender,
 ) {
+    let connect = || {
+        let client = Client::with_keyring(&cluster, Ok(keyring.clone()));
+        (keyring.changes(), client.of_each_manager().swap_remove(index))
+    };
+    let mut kept = connect();
     let probe = || {
-        let client = Client::with_keyring(&cluster, Ok(keyring.clone()))
-            .of_each_manager()
-            .swap_remove(index);
+        if kept.0 != keyring.changes() {
+            kept = connect();
+        }
+        let client = kept.1.clone();
         async move {
             match spawn_blocking(move || client.readiness(PATIENCE)).await {
                 Ok(Ok(Ok(()))) => PeerState::ready(),
@@ -48,7 +54,11 @@ pub async fn follow_member(index: usize, client: EtcdClient, core: Sender) {
     follow(Peer::EtcdMember(index), || probe_member(client.clone()), core).await;
 }
 
-async fn follow<F: Future<Output = PeerState>>(peer: Peer, probe: impl Fn() -> F, core: Sender) {
+async fn follow<F: Future<Output = PeerState>>(
+    peer: Peer,
+    mut probe: impl FnMut() -> F,
+    core: Sender,
+) {
     loop {
         let asked = now();
         let state = probe().await;

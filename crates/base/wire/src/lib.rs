@@ -18,12 +18,13 @@ pub mod traffic;
 use std::time::Duration;
 
 use holdfast_block::Time;
+use holdfast_map::ServerId;
 use serde::{Deserialize, Serialize};
 
 pub use node::{Node, Outgoing};
 
 /// Raised by any change to the handshake, the frames or the encoding of a [`Message`].
-pub const PROTOCOL_VERSION: u16 = 7;
+pub const PROTOCOL_VERSION: u16 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -50,6 +51,16 @@ pub enum Message {
     LivenessProof {
         sent: u64,
         age: Duration,
+    },
+    /// A ping between shards that also asks after servers which the sender cannot hear.
+    RollCall {
+        sent: u64,
+        missing: Vec<ServerId>,
+    },
+    /// Goes before the `Pong`, and says how long ago some of the missing servers were last heard.
+    Heard {
+        sent: u64,
+        servers: Vec<(ServerId, Duration)>,
     },
 }
 

@@ -68,6 +68,8 @@ impl Costs {
     pub(super) fn count(&mut self, message: &Message) {
         let count = match message {
             Message::Ping { .. }
+            | Message::RollCall { .. }
+            | Message::Heard { .. }
             | Message::Pong { .. }
             | Message::Challenge { .. }
             | Message::LivenessProof { .. } => &mut self.heartbeats,

@@ -3,11 +3,13 @@
 //!
 //! Any peer is given up after a long silence. It is given up after a short one, a few times the
 //! longest delay seen lately, if a *roll call* shows that the fault is its own: other servers have
-//! answered a ping that was sent meanwhile, and no shard of its server has.
+//! answered a ping that was sent meanwhile, no shard of its server has, and none of them has heard
+//! from that server either.
 //!
 //! Invariant: a peer is trusted only on answers to our own messages, so a one-way cut is noticed by
 //! whoever waits; and time that we spent stopped ourselves is never held against anyone.
 
+mod roll_call;
 #[cfg(test)]
 mod tests;
 
@@ -59,6 +61,8 @@ struct Link {
     is_connected: bool,
     /// When it last said anything, if only a question of its own.
     heard: Time,
+    /// When its server is last known to have spoken to anyone else.
+    heard_by_others: Time,
     pinged: Time,
     /// When the first ping since its last answer was sent.
     first_ping: Option<Time>,
@@ -255,12 +259,8 @@ impl Links {
             if link.needs_ping(now, short, timing) {
                 link.ping(now, shard, post);
             }
-            let (owed, is_undecided) = (link.owed_for(now), !link.is_given_up);
-            // One roll call serves all peers that had been quiet for a while when it was made. In an
-            // overload it convicts nobody, but shows that the idle peers are slow too.
-            let needs_roll_call = owed >= short / 2 && (now - self.roll_call) + short / 4 > owed;
-            if is_undecided && needs_roll_call {
-                self.call_the_roll(now, post);
+            if link.needs_roll_call(now, short, self.roll_call) {
+                self.call_the_roll(now, timing, post);
             }
         }
     }
@@ -272,18 +272,11 @@ impl Links {
         *peaks.select_nth_unstable(last / 2).1
     }
 
-    fn call_the_roll(&mut self, now: Time, post: &mut Post) {
-        self.roll_call = now;
-        for (&shard, link) in self.peers.iter_mut().filter(|(_, link)| link.is_in_touch()) {
-            link.ping(now, shard, post);
-        }
-    }
-
     fn is_silent(&self, shard: ShardId, now: Time, timing: &Timing) -> bool {
         let link = &self.peers[&shard];
         let (owed, short) = (link.owed_for(now), self.short_silence(link, now, timing));
         // A peer that is still talking may only have our question in a queue.
-        let silence = owed.min(now - link.heard);
+        let silence = owed.min(now - link.heard.max(link.heard_by_others));
         let is_abnormal = match (link.is_connected, link.peer.is_follower) {
             (true, _) => silence > short,
             // A handshake takes several round trips, and TCP alone repairs its lost packets. That
@@ -300,27 +293,6 @@ impl Links {
                 && now - self.roll_call < owed
                 && self.missed_roll_call(shard, short, timing))
     }
-
-    /// Whether the shard's whole server has missed the last roll call, and a fair share of the
-    /// others have answered it as quickly as usual. With three racks, half of our peers can fall
-    /// silent together.
-    fn missed_roll_call(&self, shard: ShardId, short_silence: Duration, timing: &Timing) -> bool {
-        if planted("silence-needs-no-roll-call") {
-            return true;
-        }
-        let (mut asked, mut answered) = (0, 0);
-        for (other, link) in self.peers.iter().filter(|(_, link)| link.is_in_touch()) {
-            let has_answered = link.echoed >= self.roll_call;
-            let is_usual = |(_, took)| timing.short_silence(took) <= short_silence;
-            let is_quick = link.round_trip.is_some_and(is_usual);
-            if other.server != shard.server {
-                (asked, answered) = (asked + 1, answered + usize::from(has_answered && is_quick));
-            } else if has_answered {
-                return false;
-            }
-        }
-        answered > 0 && answered * 3 >= asked
-    }
 }
 
 impl Link {
@@ -333,6 +305,7 @@ impl Link {
             is_refusing: false,
             is_connected: false,
             heard: Time::default(),
+            heard_by_others: Time::default(),
             pinged: Time::default(),
             first_ping: None,
             delays: Peak::default(),
@@ -361,9 +334,13 @@ impl Link {
     }
 
     fn ping(&mut self, now: Time, shard: ShardId, post: &mut Post) {
+        self.ask(now, shard, Message::ping(now), post);
+    }
+
+    fn ask(&mut self, now: Time, shard: ShardId, question: Message, post: &mut Post) {
         self.pinged = now;
         self.owed_since.get_or_insert(now);
         self.first_ping.get_or_insert(now);
-        post.send(Endpoint::Shard(shard), Some(self.peer.address), Message::ping(now));
+        post.send(Endpoint::Shard(shard), Some(self.peer.address), question);
     }
 }

@@ -239,6 +239,13 @@ impl Node for Shard {
                     Endpoint::Lane(_) => {}
                 }
             }
+            (Endpoint::Shard(shard), Message::RollCall { sent, missing }) => {
+                links.answer_roll_call((sent, now), shard, &missing, timing, post);
+                links.handle_sign_of_life(now, shard, timing, post);
+            }
+            (Endpoint::Shard(_), Message::Heard { sent, servers }) => {
+                links.handle_heard(now, Time(sent), &servers);
+            }
             (Endpoint::Shard(shard), Message::Pong { sent }) => {
                 links.handle_pong(now, shard, Time(sent), timing);
             }

@@ -94,6 +94,41 @@ fn a_short_silence_counts_only_against_a_whole_server_while_others_answer() {
 }
 
 #[test]
+fn a_server_is_silent_only_from_when_others_last_heard_it() {
+    let time_to_give_up = |talks_for: u64| {
+        let (mut own, mut other, timing) = (Watcher::new(), Watcher::new(), &Timing::default());
+        own.links.confirm(at(1001), VICTIM, at(1001), &mut own.post);
+        let is_given_up = |&millis: &u64| {
+            let (now, heard) = (at(1000 + millis), at(1000 + millis.min(talks_for)));
+            other.links.handle_sign_of_life(heard, PEERS[1], timing, &mut other.post);
+            own.links.tick(now, timing, &mut own.post);
+            for call in own.post.outgoing.drain(..).filter(|it| it.to == Endpoint::Shard(PEERS[2]))
+            {
+                let Message::RollCall { sent, missing } = call.message else { continue };
+                other.links.answer_roll_call(
+                    (sent, now),
+                    shard(9, 0),
+                    &missing,
+                    timing,
+                    &mut other.post,
+                );
+                for answer in other.post.outgoing.drain(..) {
+                    match answer.message {
+                        Message::Heard { servers, .. } => {
+                            own.links.handle_heard(now, now, &servers)
+                        }
+                        _ => own.links.handle_pong(now, PEERS[2], now, timing),
+                    }
+                }
+            }
+            own.links.suspects(VICTIM)
+        };
+        (10..).step_by(10).find(is_given_up).unwrap()
+    };
+    assert_eq!([0, 30, 1000].map(time_to_give_up), [80, 110, 410]);
+}
+
+#[test]
 fn measured_delays_lengthen_the_silence_until_they_are_forgotten() {
     let after = |story: fn(&mut Watcher)| {
         let mut watcher = Watcher::new();

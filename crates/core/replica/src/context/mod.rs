@@ -21,7 +21,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, GroupId, Time, Version};
-use holdfast_map::{LaneId, Proposal, ReceiptKey, Route};
+use holdfast_map::{LaneId, Proposal, ReceiptKey, Route, Site};
 use holdfast_store::{Change, Entry, Refusal, Store, Ticket};
 use holdfast_wire::control::DriveCounters;
 use holdfast_wire::control::Headroom;
@@ -173,6 +173,12 @@ impl Context<'_> {
         self.route.site(drive).is_none_or(|site| links.doubts(site.shard, *now, timing))
     }
 
+    /// The longest that a ping to the drive's shard has lately taken.
+    pub fn peak_delay(&self, drive: DriveId) -> Duration {
+        let delay = |site: &Site| self.shared.links.peak_delay(site.shard, self.now());
+        self.route.site(drive).map_or(Duration::ZERO, delay)
+    }
+
     /// Whether a drive that has kept a write waiting since `since`, after the other copies had
     /// saved it, has gone silent. Its server must be answering, or the fault may be the network's.
     pub fn is_drive_silent(&mut self, drive: DriveId, since: Time) -> bool {
@@ -194,7 +200,7 @@ impl Context<'_> {
         self.local.pace.try_fetch(*now, congestion)
     }
 
-    /// A fetch is slow. A ping shows whether that is the drive's doing or the network's.
+    /// Pings the drive's shard, which shows whether a delay is the drive's doing or the network's.
     pub fn measure_round_trip(&mut self, drive: DriveId) {
         let Shared { links, now, post, .. } = &mut *self.shared;
         if let Some(site) = self.route.site(drive) {

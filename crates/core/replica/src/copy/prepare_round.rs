@@ -116,8 +116,13 @@ impl PrepareRound {
     }
 
     fn ask_each(&self, cx: &mut Context, drives: impl IntoIterator<Item = DriveId>) {
+        // Whoever still heard the primary may have given it up since, as we have.
+        let may_change = |it: &Answer| it.info.hears_primary;
+        let is_vacant = cx.suspects(cx.route.record.primary);
         for drive in drives {
-            if self.answer(drive).is_none() && !cx.suspects(drive) {
+            if self.answer(drive).is_none_or(|it| is_vacant && may_change(it))
+                && !cx.suspects(drive)
+            {
                 ask(cx, drive, self.question, self.nonce);
             }
         }

@@ -62,7 +62,13 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdi
         return Verdict::RollForward { authority, second };
     }
     let is_able = |drive, said: &ReplicaInfo| {
-        let has_caught_up = said.caught_up_in >= best.activated.max(record_start(record));
+        // Nothing is served until a copy that has just been counted is activated. So it misses nothing
+        // if the config changes again first, although the others may have been activated meanwhile.
+        let counted_since = record.member(drive).and_then(|member| member.counted_since);
+        let is_current = said.caught_up_in >= best.activated
+            || counted_since
+                .is_some_and(|since| said.caught_up_in.config.saturating_add(1) >= since);
+        let has_caught_up = is_current && said.caught_up_in >= record_start(record);
         voters.contains(&drive) || (has_caught_up && record.member(drive).is_some())
     };
     let able_counted = drives(&|drive, said| record.counts(drive) && is_able(drive, said));
@@ -259,6 +265,19 @@ mod tests {
         let dropped = Verdict::Recount { counted: vec![A, B] };
         assert_eq!(judge(&record, &[(A, &at(5)), (B, &at(5))]), dropped);
         assert_eq!(judge(&record, &[(A, &at(5)), (B, &at(5)), (C, &old)]), dropped);
+    }
+
+    #[test]
+    fn a_copy_that_was_just_counted_is_kept_if_the_config_changes_before_it_is_activated() {
+        let mut record = GroupRecord { config: 5, ..record(&[A, B]) };
+        record.members[2].counted_since = Some(4);
+        let activated = ReplicaInfo { activated: Epoch { config: 4, round: 1 }, ..at(5) };
+        let verdict = |config| {
+            let joiner = ReplicaInfo { caught_up_in: Epoch { config, round: 1 }, ..at(5) };
+            judge(&record, &[(A, &activated), (B, &activated), (C, &joiner)])
+        };
+        assert_eq!(verdict(3), Verdict::Proceed { authority: A });
+        assert_eq!(verdict(2), Verdict::Recount { counted: vec![A, B] });
     }
 
     #[test]

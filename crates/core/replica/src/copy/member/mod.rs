@@ -85,6 +85,11 @@ impl Member {
     }
 
     pub fn handle_poll(&self, cx: &mut Context, from: DriveId, nonce: u64) {
+        // The caller misses the primary, and will want to know whether we do too.
+        let primary = cx.route.record.primary;
+        if self.incarnation.is_some() && from != primary {
+            cx.measure_round_trip(primary);
+        }
         self.answer(cx, from, Epoch::ZERO, nonce, None);
     }
 
@@ -277,7 +282,8 @@ impl Member {
             resting: cx.now() < cx.local.resting_until
                 || (cx.is_standby() && !cx.local.has_room_to_witness(cx.now())),
             hears_primary: self.incarnation.is_some()
-                && cx.now() - self.last_contact < cx.timing().silence,
+                && cx.now() - self.last_contact < cx.timing().silence
+                && !cx.suspects(record.primary),
         }
     }
 }

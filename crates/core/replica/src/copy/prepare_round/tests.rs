@@ -134,3 +134,20 @@ fn three_counted_copies_do_not_wait_to_hear_from_the_witness_that_they_relieve()
     let (mut it, mut round) = start(&[A, B], &[W]);
     assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B, C], None, &[]), Some(vec![]));
 }
+
+#[test]
+fn a_copy_that_still_heard_the_primary_is_asked_again_once_that_is_given_up() {
+    let mut it = Fixture::new(holdfast_map::GroupRecord { primary: B, ..record(&[A, B], &[]) });
+    let mut poll = PrepareRound::start(&mut it.cx(), Question::Poll { adrift: false });
+    let info = ReplicaInfo { hears_primary: true, ..ReplicaInfo::default() };
+    poll.record(Answer { info, ..answer(C) });
+    for is_given_up in [false, true] {
+        it.sent();
+        if is_given_up {
+            it.suspect(B);
+        }
+        it.pass(it.shared.timing.retry());
+        poll.tick(&mut it.cx());
+        assert_eq!(it.addressed().contains(&C), is_given_up);
+    }
+}

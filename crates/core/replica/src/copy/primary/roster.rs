@@ -15,7 +15,7 @@ use holdfast_wire::peer::Follow;
 
 use super::backlog::Backlog;
 use super::progress::FollowerProgress;
-use super::sequencer::Sequencer;
+use super::sequencer::{Sequencer, Straggler};
 use crate::context::{Context, Measurement, Rare};
 use crate::copy::config_proposal::ConfigProposal;
 use crate::copy::metadata::HardState;
@@ -321,7 +321,11 @@ fn tolerance(cx: &Context, others_took: Duration) -> Duration {
 
 fn charge_debts(cx: &mut Context, sequencer: &mut Sequencer, elapsed: Duration) {
     let straggler = sequencer.straggler(cx.now());
-    let slow = straggler.filter(|it| it.waited > tolerance(cx, it.others_took)).map(|it| it.drive);
+    // In an overload, gateways let a queue stand in front of the busiest server. Pings wait in it
+    // too. Whether that server is busy or broken is for the managers to say.
+    let queue = |drive| (cx.peak_delay(drive) * 2).min(cx.timing().silence / 2);
+    let is_slow = |it: &Straggler| it.waited > tolerance(cx, it.others_took) + queue(it.drive);
+    let slow = straggler.filter(is_slow).map(|it| it.drive);
     let last = sequencer.last;
     for progress in &mut sequencer.followers {
         // An uncounted copy holds the group up only by withholding room.

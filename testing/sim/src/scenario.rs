@@ -58,7 +58,7 @@ pub enum Profile {
     LostMap,
     /// A drive, a server or a path turns slow under load, and p99 must soon be as it was.
     Limp,
-    /// Five minutes of a limp that comes and goes, or an hour with nothing wrong. Only on request.
+    /// Five minutes of a limp that comes and goes, or an hour of peak load with nothing wrong. Only on request.
     Endurance,
     /// The network flips bits in guests' data. Only on request.
     Garbled,

@@ -74,7 +74,7 @@ impl World<'_> {
     }
 
     /// A guest sends one request on average between two beats, which are 1.25 paces apart.
-    fn offer(&mut self, requests_per_second: f64) {
+    pub(super) fn offer(&mut self, requests_per_second: f64) {
         let seconds = self.disks.len() as f64 / requests_per_second / 1.25;
         self.scenario.load.pace = Duration::from_secs_f64(seconds);
     }

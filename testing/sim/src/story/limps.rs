@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use holdfast_drive::sim::Faults;
 use holdfast_manager::api::{Duty, LimpAction, LimpKind, LimpStatus};
+use holdfast_map::COPIES;
 use holdfast_wire::control::CopyState;
 
 use crate::Failure;
@@ -18,6 +19,10 @@ use crate::world::{Limp, MachineId, Pauses, Role, World};
 /// From when a limp begins until guests must no longer notice it.
 const GRACE: Duration = seconds(10);
 const MOST_MEMBER_CHANGES: u32 = 3;
+/// In a second, at the size that Holdfast is meant for: two million writes on 3,600 drives.
+const PEAK_WRITES_PER_DRIVE: f64 = 1670.0;
+/// In a database's workload. The others are reads and flushes.
+const REQUESTS_PER_WRITE: f64 = 1.4;
 /// More than a copy holds for its catalog alone.
 const LEAST_WRITTEN_BLOCKS: u64 = 16;
 
@@ -80,7 +85,7 @@ impl World<'_> {
         self.recover()
     }
 
-    /// Five minutes of a limp that comes and goes, or an hour with nothing wrong.
+    /// Five minutes of a limp that comes and goes, or an hour of peak load with nothing wrong.
     pub(super) fn endure(&mut self) -> Result<(), Failure> {
         let calm = self.calm_p99()?;
         let server = self.dice.pick(&self.machines_of(Role::Server));
@@ -88,6 +93,8 @@ impl World<'_> {
             let ailment = self.dice.pick(&Ailment::GRAVE);
             self.come_and_go(Patient { server, ailment }, calm, seconds(300))?;
         } else {
+            let copies_written = PEAK_WRITES_PER_DRIVE * self.slots.len() as f64;
+            self.offer(copies_written / COPIES as f64 * REQUESTS_PER_WRITE);
             self.drop_nobody_for(seconds(3600))?;
         }
         self.recover()

@@ -19,6 +19,7 @@ mod server;
 mod snapshot;
 mod status;
 mod top;
+mod tune_tcp;
 mod verify;
 mod volume;
 
@@ -89,6 +90,10 @@ pub enum Command {
     Gateway(gateway::Args),
     /// For libvirt to run: offer a guest's volumes on this host before it starts or migrates here.
     LibvirtHook(libvirt_hook::LibvirtHook),
+    /// Before Linux 6.15: let this cgroup's servers and gateways resend lost packets sooner.
+    ///
+    /// Run it as root, before they start. The package's services do so by themselves.
+    TuneTcp,
     /// Format, inspect, check or measure one drive, while no server uses it.
     Drive(drive::Drive),
     /// Measure commit waits on any NBD server under open-loop load, checking every answer.
@@ -126,6 +131,7 @@ impl Command {
             Self::DismissLoss(args) => loss::dismiss_loss(args, cluster),
             Self::Manager(args) => manager::run(args, cluster),
             Self::Map(map) => map.run(cluster),
+            Self::TuneTcp => tune_tcp::run(),
             Self::Openapi => about::openapi(),
             Self::Formats => about::formats(),
             Self::Completions { shell } => about::completions(shell),

@@ -25,4 +25,4 @@ pub use cluster_file::{ClusterFile, ClusterFileError, EtcdAccess, ManagerAddress
 pub use daemon::{Termination, Wish, become_daemon, entropy};
 pub use reactor::{FIRST_RESERVED_TOKEN, Reactor, Watched};
 pub use tls::{Encryption, TlsStream};
-pub use transport::{Incoming, listen};
+pub use transport::{Incoming, allow_short_timer, has_short_timer, listen};

@@ -11,6 +11,7 @@ mod landing;
 mod link;
 mod opening;
 mod recovery;
+mod short_timer;
 mod socket;
 mod standing;
 
@@ -37,6 +38,7 @@ use self::handshakes::Handshakes;
 use self::landing::Landing;
 use self::link::{Link, State};
 use self::opening::Opening;
+pub use self::short_timer::{allow_short_timer, has_short_timer};
 pub use self::socket::listen;
 use crate::{ClusterFile, now};
 

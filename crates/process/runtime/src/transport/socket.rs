@@ -6,15 +6,14 @@
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsRawFd;
+use std::sync::Once;
 use std::time::Duration;
 
 use rustix::net::sockopt;
 use tokio::net::TcpStream;
 
-/// From linux/tcp.h.
-const TCP_RTO_MIN_US: libc::c_int = 45;
-/// For the losses that a probe cannot repair. It is the least that Debian's 250 Hz kernels accept.
-const LEAST_RETRANSMISSION_TIMEOUT_US: libc::c_int = 8000;
+use super::short_timer;
+
 /// With TCP's usual timer, this is just past the third retransmission, 1.4 s after the data.
 const UNACKNOWLEDGED_LIMIT_MS: u32 = 1500;
 /// Finds the peers that vanished while we had nothing to say to them.
@@ -52,8 +51,14 @@ pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     sockopt::set_tcp_user_timeout(stream, UNACKNOWLEDGED_LIMIT_MS)?;
     sockopt::set_tcp_keepidle(stream, KEEPALIVE_AFTER)?;
     sockopt::set_tcp_keepintvl(stream, Duration::from_secs(1))?;
-    // Kernels before 6.15 refuse this. docs/design/transport.md says what that costs, and what to do there.
-    set_option(stream, TCP_RTO_MIN_US, LEAST_RETRANSMISSION_TIMEOUT_US).ok();
+    if short_timer::shorten(stream).is_err() {
+        static WARNING: Once = Once::new();
+        WARNING.call_once(|| {
+            tracing::warn!(
+                "on this kernel a lost packet can cost 200 ms; see `holdfast tune-tcp --help`"
+            );
+        });
+    }
     Ok(sockopt::set_socket_keepalive(stream, true)?)
 }
 
@@ -78,7 +83,11 @@ pub(super) fn round_trip_if_unacknowledged(socket: &impl AsRawFd) -> Option<Dura
 }
 
 #[allow(unsafe_code)]
-fn set_option(socket: &impl AsRawFd, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
+pub(super) fn set_option(
+    socket: &impl AsRawFd,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
     let (place, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the kernel reads `length` bytes, which is the size of `value`, and keeps no pointer.
     match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, name, place, length) } {

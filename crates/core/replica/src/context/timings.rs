@@ -15,12 +15,21 @@ use rustc_hash::FxHashMap;
 /// Lateness of this much is remembered for this long.
 const GRAVE: Duration = Duration::from_millis(32);
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
+/// One hiccup, or the moments before an outage is noticed, are over sooner than this.
+const LASTING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Timings {
     drives: FxHashMap<DriveId, Lateness>,
-    last_grave: FxHashMap<DriveId, (Time, Measurement)>,
+    grave_spells: FxHashMap<DriveId, Spell>,
     keeping_up: BTreeSet<GroupId>,
+}
+
+/// A time in which one drive was very late, again and again.
+struct Spell {
+    began: Time,
+    last_at: Time,
+    last: Measurement,
 }
 
 /// Of one operation on one copy.
@@ -37,19 +46,21 @@ pub struct Measurement {
 impl Timings {
     pub fn note(&mut self, now: Time, drive: DriveId, measurement: Measurement) {
         if measurement.late_by >= Some(GRAVE) {
-            self.last_grave.retain(|_, (at, _)| now - *at < REMEMBERED_FOR);
-            self.last_grave.insert(drive, (now, measurement));
+            self.grave_spells.retain(|_, spell| now - spell.last_at < REMEMBERED_FOR);
+            let began = self.grave_spells.get(&drive).map_or(now, |spell| spell.began);
+            self.grave_spells.insert(drive, Spell { began, last_at: now, last: measurement });
         }
         self.tally(drive, measurement);
     }
 
     /// A drive that has been dropped again and again is sent nothing while it rests, so it cannot
-    /// be timed. If it was lately very late, it is taken to be so still.
+    /// be timed. If it was lately very late for a while, it is taken to be so still.
     pub fn note_resting(&mut self, now: Time, drive: DriveId) {
-        if let Some(&(at, measurement)) = self.last_grave.get(&drive)
-            && now - at < REMEMBERED_FOR
+        if let Some(spell) = self.grave_spells.get(&drive)
+            && now - spell.last_at < REMEMBERED_FOR
+            && spell.last_at - spell.began >= LASTING
         {
-            self.tally(drive, measurement);
+            self.tally(drive, spell.last);
         }
     }
 
@@ -86,5 +97,22 @@ impl Timings {
 fn count(histogram: &mut Histogram, span: Duration) {
     for (count, _) in histogram.iter_mut().zip(THRESHOLDS).take_while(|&(_, least)| span >= least) {
         *count = count.saturating_add(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_resting_drive_is_not_held_to_be_late_for_one_hiccup() {
+        let (mut timings, drive, took) = (Timings::default(), DriveId(1), GRAVE * 2);
+        let late = Measurement { blocks: 1, took, drive_time: took, late_by: Some(took) };
+        for (now, is_reported) in [(Time(0), false), (Time(0) + LASTING, true)] {
+            timings.note(now, drive, late);
+            timings.take_report(RackId(1));
+            timings.note_resting(now + GRAVE, drive);
+            assert_eq!(timings.take_report(RackId(1)).is_some(), is_reported);
+        }
     }
 }

@@ -46,8 +46,10 @@ pub struct Stream {
 }
 
 enum State {
-    /// Until its alarm rings, its primary's link comes up or its route changes.
-    Closed,
+    /// Until then, unless its primary's link comes up or its route changes.
+    Closed {
+        until: Time,
+    },
     Opening {
         site: Site,
         asked_at: Time,
@@ -88,7 +90,7 @@ impl Stream {
             key,
             id: StreamId { group, volume: key.volume, claim, number: 0 },
             handed_over,
-            state: State::Closed,
+            state: State::Closed { until: cx.now },
             pipeline: Pipeline::default(),
             quiet_since: cx.now,
             troubled_since: None,
@@ -155,7 +157,7 @@ impl Stream {
     }
 
     fn close(&mut self, cx: &Context) {
-        self.state = State::Closed;
+        self.state = State::Closed { until: cx.now };
         self.pipeline.rewind();
         self.troubled_since.get_or_insert(cx.now);
     }
@@ -187,7 +189,9 @@ impl Stream {
             &mut cx.outbox,
             &mut cx.timers,
         );
-        self.wake_by(cx, cx.now + pause_after(cx.now - since));
+        let until = cx.now + pause_after(cx.now - since);
+        self.state = State::Closed { until };
+        self.wake_by(cx, until);
     }
 
     pub fn handle_reply(
@@ -210,7 +214,7 @@ impl Stream {
                 return Some(Revocation("the volume has been deleted. Stop the guest"));
             }
             _ if !is_current => {}
-            (_, State::Closed) => {}
+            (_, State::Closed { .. }) => {}
             (Reply::Closed(closure), _) => {
                 if closure == Closure::TooManyVolumes && !self.is_turned_away {
                     (self.is_turned_away, cx.has_news) = (true, true);
@@ -309,7 +313,9 @@ impl Stream {
         }
         let timing = cx.config.timing;
         let since = match self.state {
-            State::Closed => return self.reopen(cx),
+            // The alarm may have been set for the answer to the last attempt.
+            State::Closed { until } if cx.now < until => return self.wake_by(cx, until),
+            State::Closed { .. } => return self.reopen(cx),
             State::Opening { site, asked_at } => {
                 if cx.now - asked_at >= timing.give_up / 4 {
                     self.ask_to_open(cx, site);

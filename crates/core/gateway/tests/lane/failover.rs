@@ -129,3 +129,17 @@ fn a_new_stream_names_what_was_saved() {
     rig.settle();
     assert_eq!(rig.groups[0].inbox[0].request, stream::Request::Open { saved, handed_over: false });
 }
+
+#[test]
+fn a_stream_that_is_turned_down_asks_ever_less_often() {
+    let mut rig = Rig::new();
+    rig.groups[0].is_starting = true;
+    let tag = rig.begin(write(0, 1));
+    rig.pass(10_000);
+    let before = rig.messages;
+    rig.pass(10_000);
+    assert!(rig.messages - before <= 100, "{} messages", rig.messages - before);
+    rig.groups[0].is_starting = false;
+    rig.pass(501);
+    assert_eq!(rig.answer(tag), DONE);
+}

@@ -22,6 +22,8 @@ pub struct Primary {
     pub outbox: VecDeque<ToLane>,
     /// Its shard takes no message and answers no ping.
     pub frozen: bool,
+    /// Its shard answers, but its drive is not ready.
+    pub is_starting: bool,
     /// Writes are applied, but reported held only by [`Self::report`].
     pub tight_lipped: bool,
     pub full: bool,
@@ -79,6 +81,7 @@ impl Primary {
             inbox: VecDeque::new(),
             outbox: VecDeque::new(),
             frozen: false,
+            is_starting: false,
             tight_lipped: false,
             full: false,
             crowded: false,
@@ -115,6 +118,7 @@ impl Primary {
             self.outbox.push_back(ToLane { stream, reply: Reply::Closed(closure) });
         };
         match request {
+            _ if self.is_starting => close(Closure::NotPrimary(None)),
             Request::ReadSealed { shape, .. } if shape < self.shape => {
                 close(Closure::Reshaped { shape: self.shape })
             }

@@ -31,6 +31,10 @@ or the ring.
 The cost is one insertion into an ordered map for each write, and one round trip more for a request that overlaps an unanswered write.
 Overlap is judged by bytes and not by blocks, so small records in one block still follow each other as closely as before.
 
+We first thought that any socket would do. But a TCP socket's buffer is on the gateway's side, and is thrown away when a dying gateway resets the
+connection. A client could then resend a read and two overlapping writes that had all taken effect, and see the block go back and forth. So
+the gateway now asks the kernel how much the client has acknowledged.
+
 ## After ENOSPC
 
 Over NBD the refused write gets an error, and QEMU pauses the guest and tries it again later. The writes that were waiting behind it

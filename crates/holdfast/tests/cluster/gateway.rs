@@ -9,8 +9,9 @@ use std::time::Duration;
 use anyhow::Result;
 use holdfast_campaign::shell::{self, Cleanup, Running};
 use holdfast_campaign::{Cluster, PATIENCE, Role, eventually};
-use holdfast_nbd::client::Client;
+use holdfast_nbd::client::{Answer, Client};
 use holdfast_nbd::{Command, Errno, client};
+use rustix::io::ioctl_fionread;
 
 use crate::support::{BLOCK, MIB, connect, expect_at, is_root, noise, refused, save, spec};
 
@@ -93,6 +94,37 @@ fn over_tcp_every_lane_is_reached_and_nothing_depends_on_the_gateways_memory() -
     assert_eq!(retained_files(&retain_dir(&cluster)?)?, 0);
     let stranger = Client::connect(&format!("nbd://{address}/nothing").parse()?);
     assert!(matches!(stranger, Err(client::Error::Refused(_))));
+    cluster.finish()
+}
+
+/// The first client reads nothing, so the answer to its write stays in the gateway's kernel. Were the
+/// gateway to die, that client would send the write again, so nobody may see or overwrite it yet.
+#[test]
+fn over_tcp_a_request_waits_until_the_last_answer_for_its_block_has_arrived() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
+    save(&mut connect(&cluster.volume("disk", "--size 64M")?)?, &noise(0, MIB))?;
+    let uri = format!("nbd://{address}/disk").parse()?;
+    let (mut first, mut second) = (connect(&uri)?, connect(&uri)?);
+    let write = |seed| Command::Write { offset: 0, data: noise(seed, BLOCK).into(), fua: true };
+    rustix::net::sockopt::set_socket_recv_buffer_size(&first, BLOCK)?;
+    first.submit(0, Command::Read { offset: 0, length: 256 << 10 });
+    first.send()?;
+    eventually("the read's answer to begin", || Ok((ioctl_fionread(&first)? > 0).then_some(())))?;
+    first.submit(1, write(1));
+    first.send()?;
+    // Until that write has begun, reads of its block are answered with the older data.
+    let old = noise(0, MIB).into_iter().take(BLOCK).collect::<Vec<_>>();
+    eventually("a read to be held up", || {
+        second.submit(0, Command::Read { offset: 0, length: BLOCK as u32 });
+        let Some(answer) = second.wait(Duration::from_secs(1))? else { return Ok(Some(())) };
+        assert!(matches!(answer.result, Ok(Answer::Data(data)) if data == old), "it saw the write");
+        Ok(None)
+    })?;
+    rustix::net::sockopt::set_socket_recv_buffer_size(&first, MIB)?;
+    assert!(first.wait(PATIENCE)?.is_some() && first.wait(PATIENCE)?.is_some());
+    assert!(second.wait(PATIENCE)?.is_some());
     cluster.finish()
 }
 

@@ -9,6 +9,8 @@ pub struct Export {
     pub name: String,
     pub size: u64,
     pub read_only: bool,
+    /// Whether a client is invited to use several connections at once.
+    pub multi_conn: bool,
     /// The metadata contexts that block status can answer, such as `qemu:dirty-bitmap:NAME`.
     pub contexts: Vec<String>,
 }
@@ -16,7 +18,13 @@ pub struct Export {
 impl Export {
     /// A writable export that can tell data from holes.
     pub fn new(name: impl Into<String>, size: u64) -> Self {
-        Self { name: name.into(), size, read_only: false, contexts: vec![BASE_ALLOCATION.into()] }
+        Self {
+            name: name.into(),
+            size,
+            read_only: false,
+            multi_conn: true,
+            contexts: vec![BASE_ALLOCATION.into()],
+        }
     }
 
     pub(super) fn flags(&self) -> u16 {
@@ -24,7 +32,8 @@ impl Export {
             true => flag::READ_ONLY,
             false => flag::TRIM | flag::WRITE_ZEROES | flag::FAST_ZERO,
         };
-        flag::HAS_FLAGS | flag::FLUSH | flag::FUA | flag::MULTI_CONN | changes
+        let sharing = if self.multi_conn { flag::MULTI_CONN } else { 0 };
+        flag::HAS_FLAGS | flag::FLUSH | flag::FUA | sharing | changes
     }
 }
 

@@ -19,7 +19,7 @@ use crate::{ClientId, Completion, Error, Request};
 const MAX_OVERTAKEN: usize = 32;
 
 /// Comes with the answer to a write. Give it to [`Lane::confirm_delivery`] once the answer is in the
-/// client's socket or ring, where it would outlive this process.
+/// client's socket or ring, where it would outlive this process. Over TCP that is at the client's end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Receipt {
     volume: VolumeId,

@@ -4,49 +4,20 @@
 //! floods, dribbles or reads nothing slows only its own volume.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
-use std::os::fd::AsFd;
+use std::io;
 
 use holdfast_block::VolumeId;
 use holdfast_gateway::{ClientId, Completion, Lane, Origin, Receipt, Request};
 use holdfast_nbd::server::{Event, Exports, Limits, Session};
 use holdfast_trust::Certificate;
-use mio::event::Source;
-use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
+use super::socket::Socket;
 use super::translate::{self, Unanswered};
 use crate::now;
-use crate::tls::TlsStream;
 
 const REQUESTS_PER_TURN: usize = 128;
-
-pub trait Socket: Write + Source + Send {
-    /// Returns how many bytes came, and whether they filled the room that there was.
-    fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)>;
-}
-
-impl Socket for UnixStream {
-    fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
-        session.receive(self.as_fd())
-    }
-}
-
-impl Socket for TcpStream {
-    fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
-        session.receive(self.as_fd())
-    }
-}
-
-impl Socket for TlsStream {
-    fn receive(&mut self, session: &mut Session) -> io::Result<(usize, bool)> {
-        let room = session.input_room();
-        let (bytes, room) = (self.read(room)?, room.len());
-        session.received(bytes);
-        Ok((bytes, bytes == room))
-    }
-}
 
 pub struct Connection {
     socket: Box<dyn Socket>,
@@ -55,6 +26,8 @@ pub struct Connection {
     tickets: Slab<Unanswered>,
     /// Of the answers that are not yet in the socket, each with where it ends in the output.
     receipts: VecDeque<(u64, Receipt)>,
+    /// Of those that the socket has taken and not yet delivered, each with where it ends on the wire.
+    sent_receipts: VecDeque<(u64, Receipt)>,
     pub origin: Origin,
     pub volume: VolumeId,
     /// Of a client that came over TCP.
@@ -96,6 +69,7 @@ impl Connection {
             client: None,
             tickets: Slab::new(),
             receipts: VecDeque::new(),
+            sent_receipts: VecDeque::new(),
             origin,
             volume,
             may_have_input: true,
@@ -169,12 +143,26 @@ impl Connection {
         next.map(|(ticket, next)| (self.tickets.insert(ticket) as u64, next))
     }
 
-    /// Tells the lane which answers [`Self::write`] has got into the socket.
-    pub fn confirm_deliveries(&mut self, lane: &mut Lane) {
-        let sent = self.session.unsent_output().start;
-        while let Some((_, receipt)) = self.receipts.pop_front_if(|(end, _)| *end <= sent) {
+    /// Tells the lane which of the answers that [`Self::write`] has sent have reached the client.
+    pub fn confirm_deliveries(&mut self, lane: &mut Lane) -> io::Result<()> {
+        if self.receipts.is_empty() && self.sent_receipts.is_empty() {
+            return Ok(());
+        }
+        let taken = self.session.unsent_output().start;
+        let undelivered = self.socket.undelivered(taken)?;
+        while let Some((_, receipt)) = self.receipts.pop_front_if(|(end, _)| *end <= taken) {
+            self.sent_receipts.push_back((undelivered.end, receipt));
+        }
+        let is_delivered = |(end, _): &mut (u64, _)| *end <= undelivered.start;
+        while let Some((_, receipt)) = self.sent_receipts.pop_front_if(is_delivered) {
             lane.confirm_delivery(receipt);
         }
+        Ok(())
+    }
+
+    /// No event says when the client's machine has acknowledged an answer.
+    pub fn awaits_delivery(&self) -> bool {
+        !self.sent_receipts.is_empty()
     }
 
     pub fn write(&mut self, registry: &Registry, token: Token) -> io::Result<()> {

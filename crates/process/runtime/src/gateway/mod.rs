@@ -12,6 +12,7 @@ mod mapped_region;
 mod no_descriptors;
 mod remote;
 mod shared_host;
+mod socket;
 mod succession;
 mod translate;
 

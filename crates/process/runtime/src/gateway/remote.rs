@@ -26,6 +26,8 @@ use crate::now;
 use crate::tls::{self, Task, TlsStream};
 
 const NEGOTIATION_LIMIT: Duration = Duration::from_secs(30);
+/// A client that has died holds up its successor's requests for the blocks that it last wrote.
+const UNACKNOWLEDGED_LIMIT_MS: u32 = 30_000;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -68,6 +70,7 @@ impl Remote {
     async fn greet(&self, stream: TcpStream, from: SocketAddr) -> io::Result<()> {
         stream.set_nodelay(true)?;
         rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+        rustix::net::sockopt::set_tcp_user_timeout(&stream, UNACKNOWLEDGED_LIMIT_MS)?;
         // Until every lane has started, a client would be told that its volume does not exist.
         while !self.shared.directory.is_complete() {
             sleep(LOOK_EVERY).await;
@@ -198,7 +201,9 @@ impl Exports for Asked<'_> {
     fn find(&self, name: &str) -> Option<Export> {
         let found = self.0.id_of(name).and_then(|_| self.0.shared.directory.find(name));
         self.1.set(self.1.get() || found.is_none());
-        found
+        // A rewrite waits until TCP has acknowledged the last answer for its blocks. On the same
+        // connection it carries that acknowledgement itself, but on another it could wait 40 ms.
+        found.map(|export| Export { multi_conn: export.read_only, ..export })
     }
 
     fn names(&self) -> Vec<String> {

@@ -4,6 +4,7 @@
 //! event. Unlike one, it may hold bytes that it has taken, until [`Write::flush`] succeeds.
 
 use std::io::{self, IoSlice, Read, Write};
+use std::ops::Range;
 
 use mio::event::Source;
 use mio::net::TcpStream;
@@ -19,16 +20,24 @@ pub struct TlsStream {
     /// rustls would read the socket 4 KiB at a time.
     arrived: Vec<u8>,
     decrypted: usize,
+    /// The encrypted bytes that have gone into the socket.
+    sent: u64,
 }
 
 impl TlsStream {
     pub fn new(socket: TcpStream, mut tls: rustls::Connection) -> Self {
         tls.set_buffer_limit(Some(BATCH_BYTES));
-        Self { socket, tls, arrived: Vec::with_capacity(BATCH_BYTES), decrypted: 0 }
+        Self { socket, tls, arrived: Vec::with_capacity(BATCH_BYTES), decrypted: 0, sent: 0 }
     }
 
     pub fn socket(&self) -> &TcpStream {
         &self.socket
+    }
+
+    /// Where the encrypted bytes begin and end that have yet to go into the socket.
+    pub fn unsent(&mut self) -> io::Result<Range<u64>> {
+        let state = self.tls.process_new_packets().map_err(io::Error::other)?;
+        Ok(self.sent..self.sent + state.tls_bytes_to_write() as u64)
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -97,7 +106,7 @@ impl Write for TlsStream {
 
     fn flush(&mut self) -> io::Result<()> {
         while self.tls.wants_write() {
-            self.tls.write_tls(&mut self.socket)?;
+            self.sent += self.tls.write_tls(&mut self.socket)? as u64;
         }
         Ok(())
     }

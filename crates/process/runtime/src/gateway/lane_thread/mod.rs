@@ -32,6 +32,8 @@ use crate::{Reactor, now};
 pub const DOOR: Token = Token(0);
 /// For one volume.
 pub const MAX_CONNECTIONS: usize = 256;
+/// How often to ask the kernel whether a client over TCP has received its answers.
+const DELIVERY_CHECK: Duration = Duration::from_millis(2);
 /// How long a stopping lane waits for its writes to become durable.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -54,6 +56,8 @@ pub struct LaneThread {
     /// Connections and devices alike.
     to_read: VecDeque<Token>,
     to_write: Vec<Token>,
+    /// Connections over TCP with answers to writes that the client has not acknowledged.
+    undelivered: BTreeSet<Token>,
     /// Token, and whether the client has stopped sending and has stopped listening.
     signals: Vec<(Token, bool, bool)>,
 }
@@ -84,6 +88,7 @@ impl LaneThread {
             last_token: DOOR,
             to_read: VecDeque::new(),
             to_write: Vec::new(),
+            undelivered: BTreeSet::new(),
             signals: Vec::new(),
         })
     }
@@ -112,7 +117,11 @@ impl LaneThread {
     /// Waits, hears the servers, and answers the guests at once, so that they can be working while
     /// the lane reads their requests.
     fn listen(&mut self, wake_at: Option<Time>) -> io::Result<()> {
-        let wake_at = wake_at.into_iter().chain(self.devices.retry_at).min();
+        let wake_at = wake_at
+            .into_iter()
+            .chain(self.devices.retry_at)
+            .chain(self.look_at_undelivered_at())
+            .min();
         self.reactor.expect(self.lane.outlook());
         let now = self.reactor.wait_watching(wake_at, &mut self.devices)?;
         self.reactor.deliver(now, &mut self.lane);
@@ -196,11 +205,27 @@ impl LaneThread {
 
     /// A delivered answer lets other requests start, and some of those are answered at once.
     fn write_answers(&mut self) {
+        self.list_undelivered();
         self.take_completions();
         self.write_to_clients();
         while self.take_completions() {
             self.write_to_clients();
         }
+    }
+
+    /// Has the connections looked at again whose last answers were still on their way.
+    fn list_undelivered(&mut self) {
+        while let Some(token) = self.undelivered.pop_first() {
+            if let Some(connection) = self.connections.get_mut(&token)
+                && !mem::replace(&mut connection.listed_to_write, true)
+            {
+                self.to_write.push(token);
+            }
+        }
+    }
+
+    fn look_at_undelivered_at(&self) -> Option<Time> {
+        (!self.undelivered.is_empty()).then(|| self.lane.now() + DELIVERY_CHECK)
     }
 
     /// Returns whether there were any.
@@ -232,7 +257,10 @@ impl LaneThread {
             let Some(connection) = self.connections.get_mut(&token) else { continue };
             connection.listed_to_write = false;
             let written = connection.write(self.reactor.registry(), token);
-            connection.confirm_deliveries(&mut self.lane);
+            let written = written.and_then(|()| connection.confirm_deliveries(&mut self.lane));
+            if connection.awaits_delivery() {
+                self.undelivered.insert(token);
+            }
             match written {
                 Err(error) => self.abandon(token, &error),
                 Ok(()) if connection.is_finished() => self.close(token),

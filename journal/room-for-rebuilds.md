@@ -31,6 +31,17 @@ two copies. So one of the usual three copies may use the headroom if its primary
 The same story now ends with the drives at 802, 806 and 800 of 898 MiB. All 5,397 overwrites while the rack was dark succeeded.
 Status names the three groups that cannot be rebuilt, and warns of it while the cluster is whole.
 
+## Two later corrections
+
+**Standbys refused to witness on a drive that was 85% full.** That is where a working fleet's drives are, so a staggered cut would have needed an operator
+after all. A witness now stays until 95%. That takes nothing from guests for long, because its writes are erased once the group serves without it. The
+simulator's `fullstandbys` profile fills every drive to 87% first.
+
+**Writes were refused while up to 2% of the drive was still free.** Each group holds credits for some room, and idle groups hand theirs back only once
+the drive is short. The drive said "full" in that same instant, a guest got ENOSPC, and a moment later the room was back and `status` showed nothing
+wrong. That made `space::deleting_brings_a_full_cluster_back` fail now and then. Our first cure made `status` remember the refusal, which only hid the
+cause. Writes now wait for those credits, for at most the time in which a silent peer is given up.
+
 ## What is left
 
 Managers plan by blocks, but very sparse data fills a drive sooner than its blocks suggest. The server notices that and pauses.

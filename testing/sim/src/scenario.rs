@@ -54,6 +54,8 @@ pub enum Profile {
     Witness,
     /// A group goes on from one whole copy, and then loses it before another is whole.
     Succession,
+    /// A staggered cut of a cluster whose every drive is over 85% full. Only on request.
+    FullStandbys,
     /// One of the operator's stories, in which etcd also loses its data or goes back to an old copy.
     LostMap,
     /// A drive, a server or a path turns slow under load, and p99 must soon be as it was.
@@ -65,7 +67,7 @@ pub enum Profile {
 }
 
 impl Profile {
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 25] = [
         Self::Mixed,
         Self::Cuts,
         Self::Full,
@@ -86,6 +88,7 @@ impl Profile {
         Self::Loss,
         Self::Witness,
         Self::Succession,
+        Self::FullStandbys,
         Self::LostMap,
         Self::Limp,
         Self::Endurance,
@@ -93,11 +96,15 @@ impl Profile {
     ];
     const STORIES_OF_LOST_MAPS: [(Self, u32); 4] =
         [(Self::Snapshots, 6), (Self::Reshape, 2), (Self::Mixed, 2), (Self::Migrations, 1)];
-    const WEIGHTS: [u32; 24] =
-        [50, 25, 5, 10, 5, 4, 1, 0, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 4, 3, 1, 0, 0];
+    const WEIGHTS: [u32; 25] =
+        [50, 25, 5, 10, 5, 4, 1, 0, 25, 1, 2, 4, 2, 2, 15, 5, 1, 3, 6, 4, 0, 3, 1, 0, 0];
 }
 
 impl Profile {
+    fn has_one_drive_in_each_server(self) -> bool {
+        matches!(self, Self::Witness | Self::Succession | Self::FullStandbys)
+    }
+
     fn has_limps(self) -> bool {
         matches!(self, Self::Limp | Self::Endurance)
     }
@@ -205,7 +212,7 @@ impl Scenario {
             timers.rebuild_grace = millis(500);
         } else if profile == Profile::Limp && seed % 12 == 8 {
             timers.rebuild_grace = millis(30_000);
-        } else if matches!(profile, Profile::Witness | Profile::Succession) {
+        } else if profile.has_one_drive_in_each_server() {
             timers.rebuild_grace = holdfast_manager::Config::default().rebuild_grace;
         }
         Self {
@@ -293,8 +300,8 @@ impl Topology {
                 managers: if profile == Profile::Rolling { 3 } else { usual.managers },
                 ..usual
             },
-            Profile::Witness | Profile::Succession => Self {
-                racks: dice.within(3..=4),
+            _ if profile.has_one_drive_in_each_server() => Self {
+                racks: if profile == Profile::FullStandbys { 3 } else { dice.within(3..=4) },
                 servers_per_rack: 2,
                 shards_per_server: 1,
                 drives_per_shard: 1,
@@ -332,9 +339,8 @@ impl Physics {
         let solid = [Latency::DATACENTER_NVME, Latency::CONSUMER_NVME, Latency::SATA_SSD];
         let drive = match profile {
             Profile::Busy => dice.pick(&[Latency::HDD, Latency::CONSUMER_NVME]),
-            Profile::Stall | Profile::Rolling | Profile::Witness | Profile::Succession => {
-                dice.pick(&solid)
-            }
+            Profile::Stall | Profile::Rolling => dice.pick(&solid),
+            _ if profile.has_one_drive_in_each_server() => dice.pick(&solid),
             Profile::Congested | Profile::Limp | Profile::Endurance => dice.pick(&solid),
             // Flushes pile up behind slow barriers, which still overtake each other.
             Profile::Flushes => Latency { barrier: Span::micros(1000, 10_000), ..Latency::ERRATIC },
@@ -406,7 +412,7 @@ impl Load {
         };
         let volumes = dice.within(match profile {
             Profile::Compaction | Profile::Churn | Profile::Discards => 1..=1,
-            Profile::Witness | Profile::Succession => 1..=1,
+            _ if profile.has_one_drive_in_each_server() => 1..=1,
             Profile::Cuts | Profile::Snapshots | Profile::Migrations => 1..=2,
             Profile::Rebuild => 2..=3,
             Profile::Limp | Profile::Endurance => 6..=6,

@@ -63,6 +63,11 @@ fn an_old_copy_succeeds_a_lost_survivor() {
 }
 
 #[test]
+fn standbys_that_are_nearly_full_still_witness() {
+    run(Some(Profile::FullStandbys), 0..16);
+}
+
+#[test]
 fn lost_maps_are_rebuilt() {
     let tally = run(Some(Profile::LostMap), 0..300);
     let during =

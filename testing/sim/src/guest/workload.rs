@@ -85,6 +85,12 @@ impl Workload {
         }
     }
 
+    /// About `blocks` blocks, of which it writes only what a story tells it to.
+    pub fn filler(dice: &mut Dice, blocks: u64) -> Self {
+        let mix = [(Kind::Write, 0), (Kind::Read, 1), (Kind::Zero, 0), (Kind::Flush, 1)];
+        Self { mix, longest_blocks: 1, ..Self::bulk(dice, blocks) }
+    }
+
     /// Short writes to every group of the volume, half of which must be durable at once.
     pub fn database() -> Self {
         Self {

@@ -57,6 +57,7 @@ impl World<'_> {
             Profile::Ambush => self.ambush(),
             Profile::Witness => self.plot_against_witnesses(),
             Profile::Succession => self.lose_a_lone_survivor(),
+            Profile::FullStandbys => self.hatch(("full-standbys", Self::full_standbys)),
             Profile::Disaster | Profile::Loss => self.disaster(),
             Profile::Stall => self.measure_stalls(),
             Profile::Busy => self.overload(),

@@ -6,7 +6,7 @@
 //! Each server has one drive, so a slot's number is its server's too. One group holds all the data.
 
 use holdfast_block::DriveId;
-use holdfast_checker::Request;
+use holdfast_checker::{BLOCK, Extent, Request};
 use holdfast_drive::sim::{Faults, Image};
 
 use super::snapshots::Deed;
@@ -22,6 +22,7 @@ pub(super) type Cast = [usize; 3];
 pub(super) type Plot<'a> = fn(&mut World<'a>, Cast) -> Result<(), Failure>;
 
 const PLOTS: u64 = 13;
+const MOST_FILLERS: usize = 6;
 /// The smallest that a store can be.
 const SMALL_DRIVE_BLOCKS: u64 = 1024;
 
@@ -135,6 +136,39 @@ impl<'a> World<'a> {
         self.work()?;
         self.restore_power(b);
         Ok(())
+    }
+
+    /// The same when every drive is fuller than guests are promised, as after a rebuild.
+    pub(super) fn full_standbys(&mut self, cast: Cast) -> Result<(), Failure> {
+        for _ in 0..MOST_FILLERS {
+            let percents = self.drive_reports().into_iter();
+            let percents = percents.map(|(_, it)| it.used_blocks * 100 / it.capacity_blocks);
+            if percents.min() > Some(85) {
+                return self.staggered_cut(cast);
+            }
+            self.fill_a_group()?;
+        }
+        Err(self.explain("the drives are not filled evenly", String::new()))
+    }
+
+    /// Creates a volume, and writes what its group's drives lack of being 87% full. Its guest then rests.
+    fn fill_a_group(&mut self) -> Result<(), Failure> {
+        let workload = Workload::filler(&mut self.dice, self.scenario.topology.drive_blocks);
+        let disk = self.create_volume(workload)?;
+        let group = self.disks[disk].info.groups[0];
+        let record = self.groups().into_iter().find(|it| it.id == group).expect("it is in the map");
+        let reports = self.drive_reports();
+        let (_, drive) =
+            reports.iter().find(|(_, it)| it.drive == Some(record.primary)).expect("it runs");
+        let blocks = (drive.capacity_blocks * 87 / 100).saturating_sub(drive.used_blocks);
+        let start = self.disks[disk].workload.regions().next().expect("it has one").offset;
+        let write = |first| Request::Write {
+            extent: Extent { offset: start + first * BLOCK, length: 32 * BLOCK },
+            fua: true,
+        };
+        let writes: Vec<_> = (0..blocks).step_by(32).map(write).collect();
+        self.dictate(disk, &writes);
+        self.await_answers()
     }
 
     /// The others take writes that this copy does not flush.

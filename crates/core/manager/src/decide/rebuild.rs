@@ -231,7 +231,10 @@ fn is_written_off(
     member: &Member,
 ) -> bool {
     match view.condition(member.drive) {
-        DriveCondition::Up => limps::is_given_up(view, config, group, member.drive),
+        DriveCondition::Up => {
+            limps::is_given_up(view, config, group, member.drive)
+                || has_no_room_to_return(view, group, member.drive)
+        }
         DriveCondition::Failed | DriveCondition::Replaced => true,
         // This manager may be the one that is cut off, so the group must miss the drive too.
         DriveCondition::Silent | DriveCondition::Starting | DriveCondition::Hung => {
@@ -251,6 +254,17 @@ fn is_written_off(
             }
         }
     }
+}
+
+/// One of the usual three copies is back on a drive that has filled up meanwhile. It stops catching
+/// up, to leave room for guests, so the group would stay on two copies for ever.
+fn has_no_room_to_return(view: View, group: &GroupRecord, drive: DriveId) -> bool {
+    group.members[..COPIES.min(group.members.len())].iter().any(|member| member.drive == drive)
+        && group.moving.is_none()
+        && !group.awaits(drive)
+        && !group.excused.contains(&drive)
+        && view.headroom(drive) != Headroom::Enough
+        && view.headroom(group.primary) == Headroom::Enough
 }
 
 pub fn racks<'a>(view: View<'a>, drives: impl Iterator<Item = DriveId>) -> BTreeSet<&'a str> {

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use holdfast_block::DriveId;
 use holdfast_map::GroupRecord;
 use holdfast_plant::planted;
+use holdfast_wire::control::Headroom;
 
-use super::balance::FULLEST;
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::mirror::shuffle;
@@ -142,7 +142,9 @@ fn fit(view: View, group: &GroupRecord, drive: DriveId) -> Fit {
 fn is_usable(view: View, config: &Config, drive: DriveId) -> bool {
     match view.condition(drive) {
         _ if view.map.is_leaving(drive) || view.map.is_limping(drive) => false,
-        DriveCondition::Up => !view.bay(drive).is_some_and(|bay| bay.full),
+        DriveCondition::Up => {
+            !view.bay(drive).is_some_and(|bay| bay.full || bay.headroom == Headroom::Critical)
+        }
         DriveCondition::Failed | DriveCondition::Replaced => false,
         DriveCondition::Silent | DriveCondition::Starting | DriveCondition::Hung => {
             // This manager may be the one that is cut off, so the drive's groups must miss it too.
@@ -155,6 +157,5 @@ fn is_usable(view: View, config: &Config, drive: DriveId) -> bool {
 }
 
 fn is_full(view: View, drive: DriveId) -> bool {
-    view.bay(drive)
-        .is_none_or(|bay| bay.full || bay.used_blocks as f64 > bay.capacity_blocks as f64 * FULLEST)
+    view.bay(drive).is_none_or(|bay| bay.full || bay.headroom != Headroom::Enough)
 }

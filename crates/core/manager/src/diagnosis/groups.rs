@@ -88,7 +88,7 @@ fn warn_of_missing_witnesses(view: View, status: &mut Status) {
                 "There is no witness for {}, so new writes are saved on only two drives.",
                 some("group", &groups)
             ),
-            "Bring back the missing copy, or see that a fourth drive is up and less than 85% full. \
+            "Bring back the missing copy, or see that a fourth drive is up and less than 92% full. \
              Until then, losing one of the two in a power cut needs an operator.",
         );
     }

@@ -80,3 +80,31 @@ fn a_lone_survivor_keeps_its_witness_however_full_that_is() {
     world.run(5);
     assert_eq!(alone(&world), before);
 }
+
+#[test]
+fn a_copy_that_returns_to_a_full_drive_is_rebuilt_elsewhere() {
+    let mut world = filled(4, 10);
+    world.script.slow_catch_up = true;
+    world.servers[3].up = false;
+    world.run(3);
+    world.servers[3].up = true;
+    world.run(5);
+    assert_eq!(world.most_members(), 3);
+    world.servers[3].bays.iter_mut().for_each(|bay| bay.headroom = Headroom::Low);
+    world.run(5);
+    let short = world.groups().into_iter().filter(|group| group.counted().count() < 3);
+    assert!(short.map(|group| group.members.len()).all(|members| members == 4));
+    assert_eq!(world.most_members(), 4);
+}
+
+#[test]
+fn a_standby_that_has_no_room_to_witness_is_replaced_by_one_that_has_a_little() {
+    let mut world = filled(4, 88);
+    let full: Vec<_> = world.servers[3].bays.iter().map(|bay| bay.drive).collect();
+    world.servers[3].bays.iter_mut().for_each(|bay| bay.headroom = Headroom::Critical);
+    world.run(20);
+    for group in world.groups() {
+        assert_eq!(group.standbys.len(), 2);
+        assert!(group.standbys.iter().all(|drive| !full.contains(drive)));
+    }
+}

@@ -5,8 +5,9 @@
 //! up stop well before that, and so leave headroom for guests.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use holdfast_block::{GroupId, VolumeId};
+use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_plant::planted;
 use holdfast_store::Space;
 use holdfast_wire::control::Headroom;
@@ -19,7 +20,8 @@ const MAX_WINDOW_BLOCKS: u64 = 1024;
 const SPARE_ROWS: u64 = 32;
 /// Deleting a volume that a group has never heard of can take a row.
 const ROWS_FOR_DELETES: u64 = 32;
-const FULLEST_WITNESS_PERCENT: u64 = 85;
+/// With this much above the reserve, a large write fits beside what idle groups are granted unasked.
+const ROOM_FOR_A_WRITE: u64 = 2 * MAX_WRITE_BLOCKS as u64;
 
 /// Managers plan copies up to 90% of a drive, so these apply only if guests have added data since.
 const LOW_PERCENT: u64 = 92;
@@ -29,8 +31,10 @@ const CRITICAL_PERCENT: u64 = 95;
 pub struct Reservations {
     outstanding: u64,
     pub groups: usize,
-    /// A primary has been told to refuse writes, and little room has come back since.
-    pub has_refused: bool,
+    /// Since when the drive has had no room for new writes.
+    short_since: Option<Time>,
+    /// That has lasted so long that the credits still outstanding will not be handed back.
+    are_credits_stuck: bool,
     /// In the groups that this drive leads: the blocks that each volume has been allowed out of the
     /// copies' reserves, since they last had plenty of room.
     pub reserve_used: BTreeMap<GroupId, BTreeMap<VolumeId, u64>>,
@@ -46,19 +50,32 @@ impl Reservations {
     pub fn room_for(&self, space: Space, blocks: u64) -> Room {
         if self.spare(space) >= reserve(space) + blocks {
             Room::Plenty
-        } else if space.reclaiming {
+        } else if space.reclaiming || self.expects_credits_back(space) {
             Room::Reclaiming
         } else {
             Room::Full
         }
     }
 
-    /// For status. A drive at rest gets a little room back, from idle groups and from its index. That
-    /// must not hide from the operator that guests were refused, and soon will be again.
-    pub fn is_full(&mut self, space: Space) -> bool {
-        self.has_refused &= self.spare(space) < reserve(space) + 3 * share_for_reserve(space);
-        // The room that a large write asks for is handed back once it has been refused.
-        self.has_refused || self.room_for(space, MAX_WRITE_BLOCKS.into()) == Room::Full
+    /// Idle groups hand their credits back as soon as room is short. No guest may be refused for want
+    /// of that room, which is as much as 2% of the drive.
+    fn expects_credits_back(&self, space: Space) -> bool {
+        if planted("idle-credits-fill-a-drive") {
+            return false;
+        }
+        space.writable >= reserve(space) + ROOM_FOR_A_WRITE && !self.are_credits_stuck
+    }
+
+    /// The primary of a group that has stalled hands nothing back, so the wait has an end.
+    pub fn tick(&mut self, now: Time, patience: Duration, space: Space) {
+        let is_short = self.spare(space) < reserve(space);
+        self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
+        self.are_credits_stuck = self.short_since.is_some_and(|since| now - since > patience);
+    }
+
+    /// Whether writes are refused, or the next large one may be.
+    pub fn is_full(&self, space: Space) -> bool {
+        !space.reclaiming && !self.expects_credits_back(space)
     }
 
     /// Sparse data and markers use up a drive's room before its blocks, so both count.
@@ -83,13 +100,17 @@ impl Reservations {
         is_short.then(|| self.spare(space) / self.groups.max(1) as u64)
     }
 
-    /// A standby gives up well before its drive's own guests would be refused anything.
+    /// A standby gives up before its drive's own guests would be refused anything, and its writes are
+    /// erased as soon as the group serves without it.
     pub fn has_room_to_witness(&self, space: Space) -> bool {
         if planted("witness-fills-its-drive") {
             return true;
         }
+        if planted("witness-needs-a-roomy-drive") && space.used > space.capacity * 85 / 100 {
+            return false;
+        }
         self.room_for(space, reserve(space)) == Room::Plenty
-            && space.used < space.capacity * FULLEST_WITNESS_PERCENT / 100
+            && space.used < space.capacity * CRITICAL_PERCENT / 100
     }
 
     /// Each group may add a few more after it has been told of the last room.
@@ -132,4 +153,63 @@ fn reserve(space: Space) -> u64 {
 
 fn share_for_reserve(space: Space) -> u64 {
     (space.capacity / 150).min(1 << 16)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CAPACITY: u64 = 60_000;
+    const PATIENCE: Duration = Duration::from_secs(1);
+
+    fn with_writable(writable: u64) -> Space {
+        Space { capacity: CAPACITY, used: CAPACITY - writable, writable, reclaiming: false }
+    }
+
+    /// Idle groups were granted 1,000 blocks while the drive had room, and busy ones have filled it.
+    fn beside_idle_groups() -> (Reservations, Space) {
+        let mut reservations = Reservations::default();
+        assert!(reservations.try_reserve(with_writable(CAPACITY), 1000));
+        (reservations, with_writable(1000 + reserve(with_writable(0)) - 1))
+    }
+
+    #[test]
+    fn no_write_is_refused_for_room_that_idle_groups_are_about_to_hand_back() {
+        let (mut reservations, space) = beside_idle_groups();
+        reservations.tick(Time(0), PATIENCE, space);
+        assert_eq!(reservations.room(space), Room::Reclaiming);
+        assert!(!reservations.is_full(space));
+        reservations.release(1000);
+        assert_eq!(reservations.room(space), Room::Plenty);
+    }
+
+    #[test]
+    fn room_that_is_not_handed_back_is_not_waited_for_for_ever() {
+        let (mut reservations, space) = beside_idle_groups();
+        reservations.tick(Time(0), PATIENCE, space);
+        reservations.tick(Time(1) + PATIENCE, PATIENCE, space);
+        assert_eq!(reservations.room(space), Room::Full);
+        assert!(reservations.is_full(space));
+    }
+
+    #[test]
+    fn a_drive_that_has_refused_a_write_is_still_full_once_its_credits_are_back() {
+        for writable in 1000..2000 {
+            let (mut reservations, space) =
+                (beside_idle_groups().0, with_writable(writable - 1000));
+            let has_refused = reservations.room(space) == Room::Full;
+            reservations.release(1000);
+            assert_eq!(reservations.is_full(space), has_refused);
+        }
+    }
+
+    /// Guests are promised 85% of a drive, and rebuilds may take it to 90%.
+    #[test]
+    fn a_standby_has_room_until_its_drive_is_nearly_full() {
+        let has_room = |free| {
+            Reservations::default().has_room_to_witness(with_writable(CAPACITY * free / 100))
+        };
+        assert!(has_room(15) && has_room(6));
+        assert!(!has_room(5));
+    }
 }

@@ -310,6 +310,8 @@ impl OpenDrive {
                 self.copies.for_each(shared, |roles, cx| roles.take_role(cx));
             }
         }
+        let space = self.store().space();
+        self.copies.local.reservations.tick(shared.now, shared.timing.silence, space);
         let mut is_busy = self.enrolment.is_busy() || self.scrub.is_hurried();
         self.copies.for_each(shared, |roles, cx| is_busy |= roles.tick(cx));
         is_busy

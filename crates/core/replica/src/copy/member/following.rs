@@ -450,7 +450,6 @@ impl Following {
             credits: self.credits.granted,
             ..with_room(cx, self.ack)
         };
-        cx.local.reservations.has_refused |= self.ack.room == Room::Full;
         self.ack_due = false;
         let ack = Body::Ack { incarnation: self.incarnation, ack: self.ack };
         cx.send(cx.route.record.primary, self.position.epoch, ack);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{GatewayId, GroupRecord};
+use holdfast_map::{GatewayId, GroupRecord, ServerId};
 
 /// How many takeovers a gateway can have in quick succession.
 const BUDGET: u32 = 4;
@@ -27,9 +27,35 @@ struct StandIn {
     /// When each gateway's budget will be whole again.
     refilled_at: BTreeMap<GatewayId, Time>,
     stays_until: Time,
+    complaints: Option<Complaints>,
+}
+
+/// Gateways have been saying that they cannot hear the primary's server. That outlasts a config,
+/// since a group whose copies are being moved has a new one every tenth of a second.
+#[derive(Clone, Copy)]
+struct Complaints {
+    about: ServerId,
+    since: Time,
+    last: Time,
 }
 
 impl StandIns {
+    /// Returns when the complaints about this server began.
+    pub fn note_complaint(
+        &mut self,
+        now: Time,
+        group: GroupId,
+        about: ServerId,
+        unheard_for: Duration,
+    ) -> Time {
+        let complaints = &mut self.0.entry(group).or_default().complaints;
+        // A gateway that noticed later must not restart the clock for one that is still waiting.
+        let earlier = complaints.filter(|it| it.about == about && now - it.last <= unheard_for);
+        let since = earlier.map_or(now, |it| it.since);
+        *complaints = Some(Complaints { about, since, last: now });
+        since
+    }
+
     /// Whether this copy may propose itself for the gateway's sake.
     pub fn admit(
         &mut self,

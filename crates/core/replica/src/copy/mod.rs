@@ -151,13 +151,14 @@ impl Roles {
                 if known_config < cx.route.record.config || matches!(role, Role::Primary(_)) {
                     return cx.reply(lane, stream, Reply::Located(Box::new(cx.route.clone())));
                 }
+                let (since, adrift) =
+                    (watch::note_complaint(cx, unheard_for), self.member.is_adrift());
                 if let (Role::Watch(watch), true) = (role, cx.route.record.counts(cx.me())) {
-                    watch.handle_complaint(
-                        cx,
-                        (lane, stream.volume),
-                        unheard_for,
-                        self.member.is_adrift(),
-                    );
+                    watch.handle_rumour(cx, adrift);
+                    if let Some(since) = since.filter(|_| !adrift) {
+                        let ordered = self.member.last_contact;
+                        watch.handle_lasting_complaint(cx, (lane, stream.volume), since, ordered);
+                    }
                 }
                 // Until after the lane has asked again, so that it always has a question waiting.
                 let until = cx.now() + cx.timing().heartbeat * 2;

@@ -14,6 +14,7 @@ use super::config_proposal::ConfigProposal;
 use super::prepare_round::{Answer, PrepareRound, Question};
 use super::successor::Succession;
 use super::votes::Verdict;
+use crate::Timing;
 use crate::context::{Context, Rare};
 
 #[derive(Default)]
@@ -23,8 +24,6 @@ pub struct Watch {
     calm_until: Time,
     /// Since when the polls have found no primary.
     vacant_since: Option<Time>,
-    /// When gateways began to say that they cannot hear the primary, and when one last did.
-    complained: Option<(Time, Time)>,
     /// When the primary last answered a poll.
     answered: Time,
     config_proposal: ConfigProposal,
@@ -47,29 +46,20 @@ impl Watch {
         }
     }
 
-    /// A gateway is waiting for the primary. If only their link is broken, it would wait for ever.
-    pub fn handle_complaint(
+    /// A gateway has long been waiting for the primary, and has said so `since` then. If only their
+    /// link is broken, it would wait for ever. The primary last gave this copy an order at `ordered`.
+    pub fn handle_lasting_complaint(
         &mut self,
         cx: &mut Context,
         (lane, volume): (LaneId, VolumeId),
-        unheard_for: Duration,
-        adrift: bool,
+        since: Time,
+        ordered: Time,
     ) {
-        self.handle_rumour(cx, adrift);
-        let (now, timing) = (cx.now(), cx.timing());
-        // After a power cut, gateways find the servers again in no particular order.
-        if unheard_for < timing.heartbeat * 2 || now < cx.local.patient_until {
+        // A primary that is silent to its followers too is dropped, and not just relieved.
+        if self.answered.max(ordered) <= since {
             return;
         }
-        // A gateway that noticed later must not restart the clock for one that is still waiting.
-        self.complained.take_if(|(_, last)| now - *last > unheard_for);
-        let since = self.complained.map_or(now, |(since, _)| since);
-        self.complained = Some((since, now));
-        // One complaint proves nothing: the gateway may itself have been paused.
-        let is_lasting = unheard_for > timing.silence && now - since > timing.heartbeat * 2;
-        if !is_lasting || self.answered <= since || adrift {
-            return;
-        }
+        let now = cx.now();
         let mut has_budget =
             cx.local.stand_ins.admit(now, cx.shared.timing.silence, &cx.route.record, lane.gateway);
         if planted("complaints-unlimited") {
@@ -97,7 +87,7 @@ impl Watch {
         let Some(poll) = self.poll.as_mut().filter(|poll| poll.asked(nonce)) else { return };
         if answer.drive == cx.route.record.primary {
             let (calm_until, answered) = (cx.now() + cx.timing().heartbeat, cx.now());
-            *self = Self { calm_until, answered, complained: self.complained, ..Self::default() };
+            *self = Self { calm_until, answered, ..Self::default() };
         } else {
             poll.record(answer);
             self.decide(cx);
@@ -161,5 +151,40 @@ impl Watch {
             }
             Verdict::Proceed { .. } => unreachable!("the primary is counted and has not answered"),
         }
+    }
+}
+
+/// Notes a gateway's complaint that it cannot hear the primary. Returns when such complaints began, if
+/// they have lasted. A copy that is not yet counted notes them too, since it soon may be.
+pub fn note_complaint(cx: &mut Context, unheard_for: Duration) -> Option<Time> {
+    let (now, &Timing { heartbeat, silence, .. }) = (cx.now(), cx.timing());
+    // After a power cut, gateways find the servers again in no particular order.
+    if unheard_for < heartbeat * 2 || now < cx.local.patient_until {
+        return None;
+    }
+    let (group, about) = (cx.group(), cx.route.site(cx.route.record.primary)?.shard.server);
+    let since = cx.local.stand_ins.note_complaint(now, group, about, unheard_for);
+    // One complaint proves nothing: the gateway may itself have been paused.
+    (unheard_for > silence && now - since > heartbeat * 2).then_some(since)
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_map::{GroupRecord, ServerId};
+
+    use super::*;
+    use crate::context::fixture::{A, B, C, Fixture, record};
+
+    #[test]
+    fn complaints_outlast_a_config_but_not_a_change_of_the_primarys_server() {
+        let mut it = Fixture::new(GroupRecord { primary: B, ..record(&[A, B, C], &[]) });
+        let (long, began) = (Duration::from_secs(1), it.shared.now);
+        it.local.patient_until = began;
+        assert_eq!(note_complaint(&mut it.cx(), long), None);
+        it.pass(long / 4);
+        it.route.record.config += 1;
+        assert_eq!(note_complaint(&mut it.cx(), long), Some(began));
+        it.route.sites[1].shard.server = ServerId(2);
+        assert_eq!(note_complaint(&mut it.cx(), long), None);
     }
 }

@@ -42,7 +42,10 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
         },
         Some(&Stall::NewestIsDamaged { intact }) => (Some(intact), &[][..]),
         Some(Stall::BehindGateway) => (None, &[][..]),
-        _ if group.counted().any(|drive| view.is_up(drive)) => return None,
+        // Such a member keeps watch, and will say so if it finds no way to go on.
+        _ if group.members.iter().any(|it| group.awaits(it.drive) && view.is_up(it.drive)) => {
+            return None;
+        }
         _ => (None, &[][..]),
     };
     let may_return = |&drive: &DriveId| match view.condition(drive) {
@@ -155,14 +158,11 @@ fn after_loss<'a>(
     let mut padded = group.clone();
     while !padded.suffices(&survivors) {
         let taken = racks(view, survivors.iter().copied());
-        let chosen = placer
-            .best_with_room(&taken, id)
-            .or_else(|| placer.best_outside(&taken))
-            .ok_or_else(|| {
-                ErrorKind::Conflict.because(format!(
-                    "{id} needs working drives in two racks; start or replace one, then try again"
-                ))
-            })?;
+        let chosen = placer.any_outside(&taken, id).ok_or_else(|| {
+            ErrorKind::Conflict.because(format!(
+                "{id} needs working drives in two racks; start or replace one, then try again"
+            ))
+        })?;
         placer.take_for(chosen, id);
         padded.members.push(view.map.newcomer(chosen.drive));
         survivors.push(chosen.drive);

@@ -1,6 +1,6 @@
 //! Chooses drives for new groups and for rebuilt copies.
 //!
-//! Invariant: it offers only drives that are up and have room, the one in the fewest groups for its
+//! Invariant: it offers only drives that are up, and unless asked only those with room: the one in the fewest groups for its
 //! size first. The copies that it plans, and those under way, take no drive beyond [`FULLEST`].
 //! Managers that see the same map and drives make the same choices.
 
@@ -26,6 +26,8 @@ pub struct Placer<'a> {
     /// The blocks that new copies may still bring to each drive.
     rooms: BTreeMap<DriveId, f64>,
     sizes: Vec<f64>,
+    /// Those that are up, but refuse writes.
+    full: Vec<Candidate<'a>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,9 +50,10 @@ impl<'a> Placer<'a> {
             drives: BTreeMap::new(),
             rooms: BTreeMap::new(),
             sizes: group_sizes(view),
+            full: Vec::new(),
         };
         for (&drive, record) in &view.map.drives {
-            let Some(bay) = view.bay(drive).filter(|bay| !bay.full) else { continue };
+            let Some(bay) = view.bay(drive) else { continue };
             let (duty, capacity) = (view.map.duty(drive), record.capacity_blocks.max(1));
             if view.is_up(drive) && duty != Duty::Removed && eligible(drive) {
                 let room = room_for_copies(bay) - placer.still_to_arrive(view, drive, bay);
@@ -60,7 +63,10 @@ impl<'a> Placer<'a> {
                 let (rack, size) = (record.rack.as_str(), capacity >> dropped << dropped);
                 let blank =
                     Candidate { is_last_resort, density: 0, lot: 0, drive, rack, load: 0, size };
-                placer.insert(blank, view.map.load(drive));
+                match bay.full {
+                    true => placer.full.push(blank),
+                    false => placer.insert(blank, view.map.load(drive)),
+                }
             }
         }
         placer
@@ -113,6 +119,13 @@ impl<'a> Placer<'a> {
         let fits = |it: &&Candidate| self.size(group) <= self.rooms[&it.drive];
         let others = self.racks.iter().filter(|(rack, _)| !racks.contains(*rack));
         others.filter_map(|(_, drives)| drives.iter().find(fits)).min().copied()
+    }
+
+    /// For a group that cannot serve without another drive. Even a full one will do, because volumes
+    /// can be deleted only while their groups serve.
+    pub fn any_outside(&self, racks: &BTreeSet<&str>, group: GroupId) -> Option<Candidate<'a>> {
+        let full = || self.full.iter().find(|it| !racks.contains(it.rack)).copied();
+        self.best_with_room(racks, group).or_else(|| self.best_outside(racks)).or_else(full)
     }
 
     /// Takes the drive for a copy of a group that already has data.

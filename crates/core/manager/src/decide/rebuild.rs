@@ -131,7 +131,7 @@ fn add_member<'a>(
     let is_stalled = matches!(view.stall(group.id), Some(Stall::NoSecondCopy { .. }));
     let chosen = heir
         .or_else(|| placer.best_with_room(&taken, group.id))
-        .or_else(|| placer.best_outside(&taken).filter(|_| is_stalled))?;
+        .or_else(|| placer.any_outside(&taken, group.id).filter(|_| is_stalled))?;
     // A copy that limps is better than one on a drive that is no fitter.
     let only_limps = group.on_probation.is_some() && gone.iter().all(|it| view.is_up(it.drive));
     let is_fitter = view.map.duty(chosen.drive) == Duty::InService;

@@ -29,6 +29,22 @@ fn leave_one_drive(world: &mut World, it_votes: bool) -> DriveId {
     survivor
 }
 
+/// Nothing can be deleted until the group serves, so there is no other way to make room.
+#[test]
+fn a_loss_is_accepted_even_if_the_only_drives_in_other_racks_are_full() {
+    let mut world = World::healthy(3, 3, 1);
+    let survivor = world.groups()[0].primary;
+    let stall = Stall::TooFewVotes { voters: vec![], outdated: vec![], missing: vec![] };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    for server in world.servers.iter_mut().filter(|server| server.bays[0].drive != survivor) {
+        server.bays[0] = Bay::blank(DriveId(server.bays[0].drive.0 + 1));
+        server.bays[0].full = true;
+    }
+    world.run(2 * GRACE_S);
+    world.call(0, Request::AcceptLoss(accept(&[GroupId(0)]))).unwrap();
+    assert_eq!(world.groups()[0].counted().count(), 2);
+}
+
 #[test]
 fn a_loss_is_accepted_only_for_a_group_that_has_lost_its_vote() {
     let mut world = World::healthy(3, 3, 1);
@@ -181,4 +197,19 @@ fn a_revocation_is_saved_again_after_a_loss_although_the_cluster_has_grown_since
         world.run(2);
         assert!(world.catalogs.entries.keys().any(|key| key.1 == subject), "{group}");
     }
+}
+
+/// Its witness may be about to bring an old copy up to date.
+#[test]
+fn a_lone_survivor_is_not_given_up_while_its_witness_reports_no_stall() {
+    let mut world = World::healthy(4, 4, 1);
+    (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
+    (world.servers[2].up, world.servers[3].up) = (false, false);
+    world.run(GRACE_S);
+    let group = world.groups().into_iter().find(|it| it.has_one_whole_copy()).unwrap();
+    let survivor = world.servers.iter_mut().find(|it| it.bays[0].drive == group.primary);
+    survivor.unwrap().up = false;
+    world.run(10);
+    let refusal = world.call(0, Request::AcceptLoss(accept(&[group.id]))).unwrap_err();
+    assert!(refusal.message.contains("no loss to accept"), "{refusal:?}");
 }

@@ -76,8 +76,8 @@ pub(crate) struct Driver {
     next_dial: Instant,
     progress: Progress,
     pub gauge: Arc<FlushGauge>,
-    /// The last answer was to a write, so a flush has something to save.
-    is_dirty: bool,
+    /// The first cookie that a flush must have to save the last write that was answered, until one has.
+    dirty_before: Option<u64>,
 }
 
 impl Driver {
@@ -101,7 +101,7 @@ impl Driver {
             next_dial: now,
             progress: Progress::default(),
             gauge: Arc::default(),
-            is_dirty: false,
+            dirty_before: None,
         }
     }
 
@@ -193,7 +193,9 @@ impl Driver {
             let op = self.recorder.with(|history, now| history.resend(now, self.links[0].id, op));
             self.transmit(0, Flight { op, request, since });
         }
-        if std::mem::take(&mut self.audit_due) && self.backlog.len() < MAXIMUM_PROBES {
+        // In a storm of commits every wait is long, and audits would leave no room for flushes.
+        let may_audit = self.activity != Activity::Commits;
+        if may_audit && std::mem::take(&mut self.audit_due) && self.backlog.len() < MAXIMUM_PROBES {
             self.backlog.extend(self.generator.audit());
         }
         self.reading_back &= self.in_flight() + self.backlog.len() > 0;
@@ -236,7 +238,7 @@ impl Driver {
                 let others = self.in_flight() - self.gauge.in_flight.load(Ordering::Relaxed);
                 match others < self.workload.depth / 16 {
                     true => self.generator.next(),
-                    false => self.is_dirty.then_some(Request::Flush)?,
+                    false => self.dirty_before.map(|_| Request::Flush)?,
                 }
             }
             Activity::Idle => return None,
@@ -327,7 +329,11 @@ impl Driver {
             self.gauge.in_flight.fetch_sub(1, Ordering::Relaxed);
             self.gauge.succeeded.fetch_add(result.is_ok().into(), Ordering::Relaxed);
         }
-        self.is_dirty = request.modifies();
+        match request {
+            Request::Flush => drop(self.dirty_before.take_if(|first| cookie >= *first)),
+            Request::Write { fua: false, .. } => self.dirty_before = Some(self.cookie + 1),
+            _ => {}
+        }
         let (progress, waited) = (&mut self.progress, since.elapsed());
         progress.longest_wait = progress.longest_wait.max(waited);
         self.audit_due |= waited > SUSPICIOUS && request.modifies();

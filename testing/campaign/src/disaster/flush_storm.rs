@@ -19,6 +19,10 @@ const CONNECTIONS: usize = 4;
 const QUEUE_DEPTH: usize = 128;
 /// Added to each request of the drives, which complete them in any order. Flushes pile up behind it.
 const DRIVE_DELAY: Duration = Duration::from_millis(20);
+/// A machine that is short of CPU cannot send enough flushes within that delay, so the delay doubles
+/// each time that this has passed, up to the longest.
+const BUILD_UP: Duration = Duration::from_secs(2);
+const LONGEST_DRIVE_DELAY: Duration = Duration::from_millis(1280);
 const STORM: Duration = Duration::from_millis(500);
 
 pub fn flush_storm(plan: &Plan) -> Result<Report> {
@@ -42,8 +46,10 @@ fn strike(stage: &mut Stage) -> Result<()> {
     let (processes, victims) = (stage.cluster.processes()?, stage.everything()?);
     let drives = stage.cluster.drive_paths()?;
     stage.load.set_activity(Activity::Commits)?;
-    drives.iter().try_for_each(|drive| set_faults(drive, Faults::slow(DRIVE_DELAY)))?;
+    let slow_down = |delay| drives.iter().try_for_each(|it| set_faults(it, Faults::slow(delay)));
+    slow_down(DRIVE_DELAY)?;
     let (start, mut returned) = (Instant::now(), u64::MAX);
+    let (mut delay, mut delayed_since) = (DRIVE_DELAY, start);
     // Flushes that return too soon never pile up. A cut all the same shows the worse news.
     let in_flight = loop {
         let gauges = stage.load.guests.iter().map(|guest| guest.flush_gauge());
@@ -51,6 +57,10 @@ fn strike(stage: &mut Stage) -> Result<()> {
         let is_dangerous = in_flight >= FLUSHES_IN_FLIGHT && now_returned > returned;
         if is_dangerous && start.elapsed() > STORM || start.elapsed() > PATIENCE / 6 {
             break in_flight;
+        }
+        if delayed_since.elapsed() > BUILD_UP && delay < LONGEST_DRIVE_DELAY {
+            (delay, delayed_since) = (delay * 2, Instant::now());
+            slow_down(delay)?;
         }
         returned = now_returned;
         std::thread::sleep(Duration::from_micros(100));
@@ -60,6 +70,9 @@ fn strike(stage: &mut Stage) -> Result<()> {
         .cut(&victims, format!("cut everything as a flush returned, with {in_flight} in flight"))?;
     drives.iter().try_for_each(|drive| set_faults(drive, Faults::default()))?;
     stage.recover(&victims)?;
-    ensure!(in_flight >= FLUSHES_IN_FLIGHT, "only {in_flight} flushes were ever in flight at once");
+    ensure!(
+        in_flight >= FLUSHES_IN_FLIGHT,
+        "{FLUSHES_IN_FLIGHT} flushes were never in flight at once"
+    );
     Ok(())
 }

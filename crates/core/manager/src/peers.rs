@@ -10,9 +10,9 @@ use holdfast_plant::planted;
 
 use crate::api::{EtcdDatabase, Peer, PeerCondition, PeerState, PeerStatus};
 
-/// Longer than one question can take.
+/// Longer than one question can take, together with the pause before it.
 const ANSWER_LIFE: Duration = Duration::from_secs(5);
-/// Longer than the pause between questions.
+/// Longer than the pause between questions while a call is waiting.
 const BRIEFLY: Duration = Duration::from_millis(600);
 
 #[derive(Default)]

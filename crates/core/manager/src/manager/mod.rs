@@ -134,6 +134,11 @@ impl Manager {
         self.fleet.peers.hear(peer, asked, state);
     }
 
+    /// Whether a call is waiting for answers to questions that are sent from now on.
+    pub fn awaits_probes(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
     pub fn poll_etcd(&mut self) -> Option<etcd::Request> {
         self.session.poll_request().or_else(|| self.map_rebuilds.etcd_requests.pop_front())
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use holdfast_block::Time;
 use holdfast_manager::{api, etcd};
 use mio::{Registry, Token, Waker};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 const CAPACITY: usize = 4096;
 
@@ -28,26 +28,43 @@ pub enum Input {
     Credentials(oneshot::Sender<crate::api::Credentials>),
 }
 
-pub struct Inbox(mpsc::Receiver<Input>);
+pub struct Inbox {
+    queue: mpsc::Receiver<Input>,
+    probes_wanted: watch::Sender<()>,
+}
 
 #[derive(Clone)]
 pub struct Sender {
     queue: mpsc::Sender<Input>,
     waker: Arc<Waker>,
+    probes_wanted: watch::Receiver<()>,
 }
 
 impl Inbox {
     pub fn new(registry: &Registry) -> io::Result<(Self, Sender)> {
-        let (queue, receiver) = mpsc::channel(CAPACITY);
-        Ok((Self(receiver), Sender { queue, waker: Arc::new(Waker::new(registry, Token(0))?) }))
+        let (sender, queue) = mpsc::channel(CAPACITY);
+        let (probes_wanted, watcher) = watch::channel(());
+        let waker = Arc::new(Waker::new(registry, Token(0))?);
+        Ok((Self { queue, probes_wanted }, Sender { queue: sender, waker, probes_wanted: watcher }))
+    }
+
+    pub fn ask_for_probes(&self) {
+        self.probes_wanted.send_replace(());
     }
 
     pub fn take(&mut self) -> Vec<Input> {
-        std::iter::from_fn(|| self.0.try_recv().ok()).take(CAPACITY).collect()
+        std::iter::from_fn(|| self.queue.try_recv().ok()).take(CAPACITY).collect()
     }
 }
 
 impl Sender {
+    /// Returns once the core has asked for probes, since this last returned.
+    pub async fn probes_wanted(&mut self) {
+        if self.probes_wanted.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     pub async fn send(&self, input: Input) {
         // It fails only when the process is ending.
         if self.queue.send(input).await.is_ok() {

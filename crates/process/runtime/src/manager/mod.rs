@@ -164,6 +164,9 @@ impl Process {
                 self.last_call += 1;
                 self.replies.insert(self.last_call, reply);
                 self.core.handle_call(now, self.last_call, request);
+                if self.core.awaits_probes() {
+                    self.inbox.ask_for_probes();
+                }
             }
         }
     }

@@ -16,7 +16,10 @@ use super::inbox::{Input, Sender};
 use crate::client::Client;
 use crate::{ClusterFile, now};
 
-const PERIOD: Duration = Duration::from_millis(400);
+/// Between questions that nobody is waiting for. The client drops a connection that idles for longer.
+const PERIOD: Duration = Duration::from_millis(1500);
+/// However many calls are waiting.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// The connection is kept, because handshakes would be most of a manager's work. It is made afresh
@@ -57,7 +60,7 @@ pub async fn follow_member(index: usize, client: EtcdClient, core: Sender) {
 async fn follow<F: Future<Output = PeerState>>(
     peer: Peer,
     mut probe: impl FnMut() -> F,
-    core: Sender,
+    mut core: Sender,
 ) {
     loop {
         let asked = now();
@@ -66,7 +69,8 @@ async fn follow<F: Future<Output = PeerState>>(
         if !was_paused {
             core.send(Input::Probe { peer, asked, state }).await;
         }
-        sleep(PERIOD).await;
+        sleep(SHORTEST_PAUSE).await;
+        timeout(PERIOD - SHORTEST_PAUSE, core.probes_wanted()).await.ok();
     }
 }
 

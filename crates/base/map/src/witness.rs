@@ -74,7 +74,11 @@ impl GroupRecord {
     pub fn present_terms(&self) -> impl Iterator<Item = Term> + '_ {
         let counted = self.members.iter().filter_map(|it| Some((it.drive, it.counted_since?)));
         let witnesses = self.witnesses.iter().map(|it| (it.drive, it.since));
-        counted.chain(witnesses).map(|(drive, since)| Term { drive, since, until: self.config + 1 })
+        counted.chain(witnesses).map(|(drive, since)| Term {
+            drive,
+            since,
+            until: self.config.saturating_add(1),
+        })
     }
 
     pub fn terms_in(&self, config: u32) -> impl Iterator<Item = Term> + '_ {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Epoch, GroupId, Payload, VolumeId};
 use holdfast_gateway::{self as guest, Answer, ClientId, GuestId, Origin};
 use holdfast_manager::api::{self, Attach, NewClone, SnapshotName};
-use holdfast_map::{Claim, Endpoint, MapReceipt, Right, Signed};
+use holdfast_map::{Claim, Endpoint, MapReceipt, Permit, Right, Signed};
 use holdfast_wire::Message;
 use holdfast_wire::control::{FromManager, LaneReport, ToManager};
 use holdfast_wire::relay::{Body, QuestionId, Relay};
@@ -282,7 +282,9 @@ impl Intruder {
                 Message::FromManager(FromManager::Grants { receipt, permits, .. }) => {
                     self.receipt = Some(receipt);
                     for (_, permit) in permits {
-                        if !self.permits.contains(&permit) {
+                        // Each list of grants brings the same rights again, under a later version.
+                        let right = |it: &Signed| Permit { map_version: None, ..it.permit.clone() };
+                        if self.permits.iter().all(|known| right(known) != right(&permit)) {
                             self.permits.push(permit);
                         }
                     }

@@ -120,6 +120,7 @@ pub fn run(bytes: &[u8]) {
 impl Intruder {
     fn new() -> Self {
         let mut cluster = Cluster::healthy();
+        assert!(cluster.run_until(PATIENCE, |it| it.lane.knows_its_volumes()), "no lane starts");
         let start =
             ToManager::StartLane { nonce: 1, gateway: gateway_info(HOSTILE), receipt: None };
         cluster.send(Endpoint::Lane(lane_of(HOSTILE)), MANAGER, Message::ToManager(start));

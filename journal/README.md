@@ -70,6 +70,7 @@ Those commands are now in `holdfast-lab`.
 
 - [A first profile of the whole commit path](commit-path-profile.md)
 - [Polling while busy](polling.md)
+- [Threads that follow the load](sharing-threads.md)
 - [Fewer packets, requests and copies](fewer-packets-and-requests.md)
 - [What a write costs above the store](cost-of-a-write.md)
 - [Four choices on the commit path, built both ways](commit-trade-offs.md)

@@ -34,7 +34,7 @@ which is within the noise.
 **The price is real.** From about a thousand events a second, a thread uses a whole core. At 4,000 commits a second that was
 nearly five times the CPU, for half the median and no better p99. Where cores or power matter more, use `--poll 0s`.
 
-Two conditions keep it from doing harm (`crates/process/runtime/src/polling.rs`).
+Two conditions keep it from doing harm (`crates/process/runtime/src/workers/polling.rs`).
 
 - **The thread's mean wait must be under the limit.** We gave up counting short waits before it shipped: the answers to one
   round of heartbeats arrive close together, and could have started an idle thread polling.
@@ -85,7 +85,7 @@ shipped settings, lanes poll throughout and the p99 was 0.76–0.85 ms, as befor
 
 The default is now a shard for each drive up to four, and then one for every three drives, so twelve drives spin on four
 cores. We have not measured a server of twelve. A small server keeps a shard for each, because a flood needs them: it spins
-as much as it did. Moving shards between threads as the load changes would cure that too, and we did not build it.
+as much as it did. Moving shards between threads as the load changes would cure that too, and we [built it later](sharing-threads.md).
 
 ### Floods are gathered
 

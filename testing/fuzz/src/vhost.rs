@@ -7,7 +7,7 @@ use std::io::{IoSlice, Read};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_vhost::{Closer, Command, Device, Disk, Error, Outcome, Tag, Taken};
@@ -158,7 +158,7 @@ impl Connection {
         let registry = Poll::new().and_then(|poll| poll.registry().try_clone()).expect("a poller");
         let disk = Disk { name: "disk".into(), size_bytes: DISK_BYTES, read_only: guest.read_only };
         let device =
-            Device::new(theirs, disk, Closer::trusting(), Rc::new(registry), [Token(0), Token(1)])
+            Device::new(theirs, disk, Closer::trusting(), Arc::new(registry), [Token(0), Token(1)])
                 .ok()?;
         let event = eventfd(0, EventfdFlags::CLOEXEC).expect("an eventfd");
         let mut this = Self { device, socket, event, under_way: Vec::new() };

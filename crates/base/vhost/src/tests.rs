@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -38,7 +38,7 @@ fn device(poll: &Poll) -> (Device, UnixStream) {
     let (socket, registry) =
         (mio::net::UnixStream::from_std(ours), poll.registry().try_clone().unwrap());
     (
-        Device::new(socket, disk, crate::Closer::trusting(), Rc::new(registry), [Token(0), KICKS])
+        Device::new(socket, disk, crate::Closer::trusting(), Arc::new(registry), [Token(0), KICKS])
             .unwrap(),
         theirs,
     )

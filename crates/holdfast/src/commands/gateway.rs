@@ -28,7 +28,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     retain_dir: Option<PathBuf>,
 
-    /// Threads. Each volume is served by one. [default: one for every 8 cores, at most 4]
+    /// The most threads that the volumes are spread over. A light load uses one.
+    /// [default: one for every 8 cores, at most 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     lanes: Option<u16>,
 

@@ -73,7 +73,7 @@ struct Up {
     /// For simulated drives: a flush time such as 2ms, or a class such as consumer-nvme.
     #[arg(long, value_name = "PROFILE")]
     sim_latency: Option<String>,
-    /// Threads in each server. [default: one for each drive, as far as there are cores]
+    /// The most threads in each server. [default: as for `holdfast server`]
     #[arg(long, value_name = "N")]
     shards_per_server: Option<u16>,
     /// DIR/cluster.toml names the first as this machine's, DIR/gateway2.toml the second, and so on.

@@ -36,7 +36,8 @@ pub struct Server {
     /// For simulated drives: a flush time such as 2ms, or a class such as consumer-nvme.
     #[arg(long, value_name = "PROFILE")]
     sim_latency: Option<Latency>,
-    /// Threads. [default: one for each drive up to 4, then one for every 3 drives]
+    /// The most threads that the drives are spread over. A light load uses one.
+    /// [default: one for each drive up to 4, then one for every 3 drives]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     shards: Option<u16>,
     /// How long a busy thread looks for more work before it sleeps, while the machine has cores

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_drive::sim::Latency;
 use holdfast_runtime::Encryption;
+use holdfast_runtime::server::default_shards;
 use serde::{Deserialize, Serialize};
 
 use crate::ports::{BLOCK_PORTS, Ports};
@@ -82,7 +83,8 @@ impl Shape {
 
     pub(crate) fn shards_for(&self, drives: u16) -> Result<u16> {
         let cores = std::thread::available_parallelism()?.get().try_into().unwrap_or(u16::MAX);
-        Ok(self.shards_per_server.unwrap_or(cores).min(drives))
+        let usual = cores.min(default_shards(drives.into()).try_into()?);
+        Ok(self.shards_per_server.unwrap_or(usual).min(drives))
     }
 
     /// Processes of each role are dealt out to the racks in turn.

@@ -14,15 +14,15 @@ pub mod gateway;
 mod http_server;
 pub mod manager;
 mod metrics;
-mod polling;
 mod reactor;
 pub mod server;
 mod tls;
 mod transport;
+mod workers;
 
 pub use clock::now;
 pub use cluster_file::{ClusterFile, ClusterFileError, EtcdAccess, ManagerAddress, Secrets};
 pub use daemon::{Termination, Wish, become_daemon, entropy};
-pub use reactor::{FIRST_RESERVED_TOKEN, Reactor, Watched};
+pub use reactor::{FIRST_RESERVED_TOKEN, Reactor};
 pub use tls::{Encryption, TlsStream};
 pub use transport::{Incoming, allow_short_timer, has_short_timer, listen};

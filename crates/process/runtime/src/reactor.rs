@@ -1,23 +1,23 @@
-//! One thread's event loop: its transport, its timer, and whatever else it registers.
+//! What one event loop listens to: its transport, its timer, and whatever else it registers.
 //!
-//! Invariant: the thread blocks only in [`Reactor::wait`], and only when nothing is left to do.
+//! Invariant: it blocks only while it collects events, and only when nothing is left to do.
 
 use std::io;
 use std::net::TcpListener;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_gateway::Outlook;
 use holdfast_map::Endpoint;
 use holdfast_trust::{Certificate, Keyring};
 use holdfast_wire::notice::Refusal;
 use holdfast_wire::{Message, Node, Outgoing};
 use mio::event::Event;
-use mio::{Events, Poll, Registry, Token};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Registry, Token};
 
 use crate::clock::{Alarm, now};
-use crate::polling::{Polling, Prelude};
 use crate::transport::Transport;
 use crate::{ClusterFile, Incoming};
 
@@ -26,33 +26,16 @@ pub const FIRST_RESERVED_TOKEN: usize = 1 << 62;
 const ALARM: Token = Token(FIRST_RESERVED_TOKEN);
 const EVENTS_PER_TURN: usize = 1024;
 
-/// Work that appears in memory, such as a guest's ring, and brings an event only if that is asked for.
-pub trait Watched {
-    /// Called often, so it must be cheap.
-    fn has_work(&self) -> bool;
-    /// Asks for an event for all later work. Returns `false` if some has come already.
-    fn may_sleep(&mut self) -> bool;
-}
-
-impl Watched for () {
-    fn has_work(&self) -> bool {
-        false
-    }
-
-    fn may_sleep(&mut self) -> bool {
-        true
-    }
-}
-
 /// Each turn is [`wait`](Self::wait), [`deliver`](Self::deliver), the owner's own
-/// [`events`](Self::events), the node's `advance`, and [`dispatch`](Self::dispatch).
+/// [`events`](Self::events), the node's `advance`, and [`dispatch`](Self::dispatch). For a shard or a
+/// lane, a worker does the waiting, since it may have several to wait for.
 pub struct Reactor {
     poll: Poll,
     events: Events,
     alarm: Alarm,
-    polling: Polling,
     transport: Transport,
     urgent: Vec<Endpoint>,
+    has_seen_load: bool,
 }
 
 impl Reactor {
@@ -67,19 +50,8 @@ impl Reactor {
         let registry = poll.registry().try_clone()?;
         let transport =
             Transport::new(own, cluster, keyring, listener, registry, Token(ALARM.0 + 1))?;
-        let (events, polling) =
-            (Events::with_capacity(EVENTS_PER_TURN), Polling::new(Duration::ZERO));
-        Ok(Self { poll, events, alarm, polling, transport, urgent: Vec::new() })
-    }
-
-    /// Lets a busy loop look for more work for this long before it sleeps.
-    pub fn poll_for(&mut self, limit: Duration) {
-        self.polling = Polling::new(limit);
-    }
-
-    /// What the next waits are for. A loop that never says is taken to be awaiting answers.
-    pub(crate) fn expect(&mut self, outlook: Outlook) {
-        self.polling.outlook = outlook;
+        let events = Events::with_capacity(EVENTS_PER_TURN);
+        Ok(Self { poll, events, alarm, transport, urgent: Vec::new(), has_seen_load: false })
     }
 
     pub fn registry(&self) -> &Registry {
@@ -89,73 +61,56 @@ impl Reactor {
     /// Blocks until something happens or `wake_at` has come, and perhaps not as long. Returns the
     /// time after the sockets were read.
     pub fn wait(&mut self, wake_at: Option<Time>) -> io::Result<Time> {
-        self.wait_watching(wake_at, &mut ())
-    }
-
-    /// Like [`wait`](Self::wait), and work in `watched` ends it too.
-    pub fn wait_watching(
-        &mut self,
-        wake_at: Option<Time>,
-        watched: &mut impl Watched,
-    ) -> io::Result<Time> {
-        let deadline = wake_at.into_iter().chain(self.transport.wake_at()).min();
-        let began = now();
-        if deadline.is_some_and(|deadline| deadline <= began) {
+        let deadline = self.deadline(wake_at);
+        if deadline.is_some_and(|deadline| deadline <= now()) {
             self.collect_events(Some(Duration::ZERO))?;
         } else {
-            deadline.map(|deadline| self.alarm.ring_by(deadline)).transpose()?;
-            let has_work = match self.polling.prelude(began) {
-                Prelude::None => false,
-                Prelude::SpinUntil(until) => self.spin(until, watched)?,
-                Prelude::Nap(nap) => {
-                    std::thread::sleep(deadline.map_or(nap, |deadline| nap.min(deadline - began)));
-                    self.look(watched)?
-                }
-            };
-            if !has_work {
-                self.collect_events((!watched.may_sleep()).then_some(Duration::ZERO))?;
-            }
-            let ended = now();
-            if self.events.iter().any(|event| event.token() != ALARM) || watched.has_work() {
-                self.polling.end_wait(ended);
-            }
-            self.polling.begin_turn(ended);
+            self.set_alarm(deadline)?;
+            self.collect_events(None)?;
         }
+        Ok(self.read_sockets())
+    }
+
+    /// When the next turn is due, if the owner wants one at `wake_at`.
+    pub(crate) fn deadline(&self, wake_at: Option<Time>) -> Option<Time> {
+        wake_at.into_iter().chain(self.transport.wake_at()).min()
+    }
+
+    pub(crate) fn set_alarm(&mut self, deadline: Option<Time>) -> io::Result<()> {
+        deadline.map_or(Ok(()), |deadline| self.alarm.ring_by(deadline))
+    }
+
+    /// Each write to this eventfd brings a turn, as the alarm does.
+    pub(crate) fn wake_on(&self, bell: &impl AsRawFd) -> io::Result<()> {
+        self.registry().register(&mut SourceFd(&bell.as_raw_fd()), ALARM, Interest::READABLE)
+    }
+
+    /// Acts on the events that have been collected, and returns the time afterwards.
+    pub(crate) fn read_sockets(&mut self) -> Time {
         for event in &self.events {
             match event.token() {
                 ALARM => self.alarm.handle_ring(),
                 token if token > ALARM => self.transport.handle_event(event),
-                _ => {}
+                _ => self.has_seen_load = true,
             }
         }
         self.transport.advance(now());
-        Ok(now())
+        now()
     }
 
-    /// Returns whether there is work.
-    fn look(&mut self, watched: &impl Watched) -> io::Result<bool> {
-        self.collect_events(Some(Duration::ZERO))?;
-        Ok(!self.events.is_empty() || watched.has_work())
+    /// Whether anything but heartbeats, timers and managers has been heard since the last call.
+    pub(crate) fn take_sign_of_load(&mut self) -> bool {
+        std::mem::take(&mut self.has_seen_load)
     }
 
-    fn spin(&mut self, until: Time, watched: &impl Watched) -> io::Result<bool> {
-        loop {
-            let has_work = self.look(watched)?;
-            if has_work || now() >= until {
-                return Ok(has_work);
-            }
-            // The kernel often puts a thread that we have just woken on our own core.
-            std::thread::yield_now();
-        }
-    }
-
-    fn collect_events(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+    /// Returns whether there are any. If so, [`read_sockets`](Self::read_sockets) must follow.
+    pub(crate) fn collect_events(&mut self, timeout: Option<Duration>) -> io::Result<bool> {
         // Resuming a stopped process interrupts the call. Returning then would show the owner a
         // long silence while its peers' messages lie unread.
         loop {
             match self.poll.poll(&mut self.events, timeout) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                result => return result,
+                result => return result.map(|()| !self.events.is_empty()),
             }
         }
     }
@@ -188,7 +143,16 @@ impl Reactor {
     pub fn deliver(&mut self, now: Time, node: &mut impl Node) {
         while let Some(incoming) = self.receive() {
             match incoming {
-                Incoming::Message(from, message) => node.handle_message(now, from, message),
+                Incoming::Message(from, message) => {
+                    self.has_seen_load |= matches!(
+                        message,
+                        Message::ToPrimary(_)
+                            | Message::ToLane(_)
+                            | Message::Peer(_)
+                            | Message::Relay(_)
+                    );
+                    node.handle_message(now, from, message);
+                }
                 Incoming::LinkDown(peer) => node.handle_link_down(now, peer),
             }
         }
@@ -222,5 +186,12 @@ impl Reactor {
             self.send(outgoing);
         }
         self.flush();
+    }
+}
+
+/// It is readable while there are events to collect.
+impl AsFd for Reactor {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.poll.registry().as_fd()
     }
 }

@@ -1,10 +1,10 @@
-//! A storage server: a few threads, each with its own drives, port and [`Shard`].
+//! A storage server: a few [`Shard`]s, each with its own drives and port.
 //!
 //! Invariant: shards share nothing, and stopping needs no ceremony, because a clean stop is a crash
 //! that every drive must survive anyway.
 
-use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::ops::ControlFlow;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -13,6 +13,7 @@ use std::{io, thread};
 
 use holdfast_block::Time;
 use holdfast_drive::{AccessError, Drive, Kind};
+use holdfast_gateway::Outlook;
 use holdfast_map::{Endpoint, ServerId, ShardId};
 use holdfast_replica::{Bay, Shard, Timing};
 use holdfast_trust::{Keyring, Role};
@@ -24,6 +25,7 @@ use mio::{Interest, Token};
 use crate::credentials::permit_key;
 use crate::http_server::HttpServer;
 use crate::metrics::{self, BarrierClock, Board, ShardFigures};
+use crate::workers::{self, EventLoop, Next};
 use crate::{ClusterFile, Reactor, entropy, listen, now};
 
 /// A drive that hangs while it is opened must not keep the others out of service.
@@ -53,7 +55,7 @@ pub struct Server {
     _metrics: Option<HttpServer>,
 }
 
-/// Returns once the shards' threads are running.
+/// Returns once the shards are running.
 pub fn start(cluster: &ClusterFile, config: &ServerConfig) -> io::Result<Server> {
     let keyring = cluster.keyring(Role::Server, &config.name).map_err(io::Error::other)?;
     let cores = thread::available_parallelism().map_or(1, usize::from);
@@ -65,19 +67,14 @@ pub fn start(cluster: &ClusterFile, config: &ServerConfig) -> io::Result<Server>
     for (index, (path, drive)) in config.drives.iter().zip(open_drives(config)).enumerate() {
         loops[index % count].add_drive(path, drive)?;
     }
-    for (index, shard) in loops.into_iter().enumerate() {
-        thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
-            let Err(error) = shard.run();
-            panic!("shard {index} cannot wait for events: {error}");
-        })?;
-    }
+    workers::start(loops, config.poll)?;
     let ServerConfig { name, rack, address, drives, .. } = config;
     tracing::info!(%name, %rack, %address, drives = drives.len(), shards = count, "server started");
     Ok(Server { _metrics: metrics })
 }
 
-/// A busy shard polls, and so takes a whole core. One for each of many drives would mostly spin.
-fn default_shards(drives: usize) -> usize {
+/// Each shard has its own connections and heartbeats, so there are no more than a flood needs.
+pub fn default_shards(drives: usize) -> usize {
     drives.div_ceil(3).max(4)
 }
 
@@ -120,9 +117,7 @@ impl ShardLoop {
             io::Error::other("each shard takes the next port, so listen on a lower one")
         })?;
         let address = SocketAddr::new(config.address.ip(), port);
-        let mut reactor =
-            Reactor::new(Endpoint::Shard(id), cluster, keyring, Some(listen(address)?))?;
-        reactor.poll_for(config.poll);
+        let reactor = Reactor::new(Endpoint::Shard(id), cluster, keyring, Some(listen(address)?))?;
         let config = holdfast_replica::Config {
             id,
             server: config.name.clone(),
@@ -163,37 +158,6 @@ impl ShardLoop {
         Ok(())
     }
 
-    fn run(mut self) -> io::Result<Infallible> {
-        let (mut now, mut has_waited_for_drive) = (now(), false);
-        loop {
-            // Writes for followers go first, since they have the longest way to go. The drives come
-            // next, and answers last: what a quick drive has finished by then shares their packets.
-            for round in 1.. {
-                self.shard.advance(now);
-                self.reactor.dispatch_urgent(&mut self.shard, is_order);
-                // Answers that have already waited for a drive do not wait for its next batch too.
-                if std::mem::take(&mut has_waited_for_drive) {
-                    self.reactor.flush();
-                }
-                self.start_io(now);
-                if round == ROUNDS_PER_TURN || !self.finish_io(now) {
-                    break;
-                }
-            }
-            self.reactor.flush();
-            self.board.pin_if_due(now, || ShardFigures {
-                report: self.shard.report(),
-                barriers: self.barriers.iter().map(|clock| clock.waits.clone()).collect(),
-                rare_paths: self.shard.rare_paths(),
-            });
-
-            let drives_due = self.drives.iter().flatten().filter_map(|drive| drive.wake_at());
-            now = self.reactor.wait(drives_due.chain(self.shard.wake_at()).min())?;
-            self.reactor.deliver(now, &mut self.shard);
-            has_waited_for_drive = self.finish_io(now);
-        }
-    }
-
     fn start_io(&mut self, now: Time) {
         while let Some((bay, request)) = self.shard.poll_io() {
             self.barriers[bay.0].start(now, &request);
@@ -213,6 +177,41 @@ impl ShardLoop {
             }
         }
         any
+    }
+}
+
+impl EventLoop for ShardLoop {
+    fn reactor(&mut self) -> &mut Reactor {
+        &mut self.reactor
+    }
+
+    fn turn(&mut self, now: Time) -> ControlFlow<(), Next> {
+        self.reactor.deliver(now, &mut self.shard);
+        let mut has_waited_for_drive = self.finish_io(now);
+        // Writes for followers go first, since they have the longest way to go. The drives come
+        // next, and answers last: what a quick drive has finished by then shares their packets.
+        for round in 1.. {
+            self.shard.advance(now);
+            self.reactor.dispatch_urgent(&mut self.shard, is_order);
+            // Answers that have already waited for a drive do not wait for its next batch too.
+            if std::mem::take(&mut has_waited_for_drive) {
+                self.reactor.flush();
+            }
+            self.start_io(now);
+            if round == ROUNDS_PER_TURN || !self.finish_io(now) {
+                break;
+            }
+        }
+        self.reactor.flush();
+        self.board.pin_if_due(now, || ShardFigures {
+            report: self.shard.report(),
+            barriers: self.barriers.iter().map(|clock| clock.waits.clone()).collect(),
+            rare_paths: self.shard.rare_paths(),
+        });
+        let drives_due = self.drives.iter().flatten().filter_map(|drive| drive.wake_at());
+        let wake_at = drives_due.chain(self.shard.wake_at()).min();
+        // A follower cannot know when a write is coming, so a shard is always on the alert.
+        ControlFlow::Continue(Next { wake_at, outlook: Outlook::Answer })
     }
 }
 

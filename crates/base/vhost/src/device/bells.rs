@@ -4,7 +4,7 @@
 //! be enough, since QEMU keeps it open.
 
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::rc::Rc;
+use std::sync::Arc;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -14,11 +14,11 @@ use crate::Error;
 /// It is never read: every write brings an edge-triggered poller a new event regardless.
 pub struct Kick {
     file: OwnedFd,
-    registry: Rc<Registry>,
+    registry: Arc<Registry>,
 }
 
 impl Kick {
-    pub fn new(file: OwnedFd, registry: Rc<Registry>, token: Token) -> Result<Self, Error> {
+    pub fn new(file: OwnedFd, registry: Arc<Registry>, token: Token) -> Result<Self, Error> {
         registry.register(&mut SourceFd(&file.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self { file, registry })
     }

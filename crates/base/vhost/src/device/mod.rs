@@ -13,7 +13,7 @@ mod write_order;
 
 use std::ops::Range;
 use std::os::fd::OwnedFd;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use holdfast_plant::planted;
 use mio::net::UnixStream;
@@ -89,7 +89,7 @@ enum LastFlush {
 pub struct Device {
     socket: UnixStream,
     inbox: Inbox,
-    registry: Rc<Registry>,
+    registry: Arc<Registry>,
     kick_token: Token,
     disk: Disk,
     features: u64,
@@ -113,7 +113,7 @@ impl Device {
         socket: UnixStream,
         disk: Disk,
         closer: Closer,
-        registry: Rc<Registry>,
+        registry: Arc<Registry>,
         [token, kick_token]: [Token; 2],
     ) -> Result<Self, Error> {
         let mut keeper = Keeper::new(closer);

@@ -16,7 +16,7 @@ const ROOM: usize = 64;
 const IOCB_FLAG_RESFD: u32 = 1;
 
 thread_local! {
-    /// Never destroyed, since that takes milliseconds and lanes last as long as their process.
+    /// Never destroyed, since that takes milliseconds and workers last as long as their process.
     static CONTEXT: RefCell<Option<Context>> = RefCell::new(Context::new().inspect_err(|error| {
         tracing::warn!("without the kernel's AIO, a hostile QEMU could stall this lane: {error}");
     }).ok());

@@ -4,12 +4,10 @@
 //! private zeros take the whole mapping's place and its [`Fuse`] blows.
 #![allow(unsafe_code)]
 
-use std::cell::RefCell;
 use std::ffi::{c_int, c_void};
 use std::os::fd::OwnedFd;
-use std::rc::Rc;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering, compiler_fence};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::{mem, ptr};
 
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munmap};
@@ -19,21 +17,24 @@ use crate::Error;
 
 const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 
-thread_local! {
-    /// A mapping cannot leave its thread, and SIGBUS goes to the thread that caused it.
-    static GUARDED: RefCell<Vec<Guarded>> = const { RefCell::new(Vec::new()) };
-}
+/// The handler may lock it: SIGBUS comes of touching a mapping, and no thread does that while it
+/// holds this lock.
+static GUARDED: Mutex<Vec<Guarded>> = Mutex::new(Vec::new());
 static EARLIER_HANDLER: OnceLock<libc::sigaction> = OnceLock::new();
 
+fn guarded() -> MutexGuard<'static, Vec<Guarded>> {
+    GUARDED.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 struct Guarded {
-    start: *mut c_void,
+    start: usize,
     length: usize,
     fuse: Fuse,
 }
 
 /// Shared by all the mappings of one connection.
 #[derive(Clone, Default)]
-pub struct Fuse(Rc<AtomicBool>);
+pub struct Fuse(Arc<AtomicBool>);
 
 impl Fuse {
     /// Whatever was read before this succeeds came from the real file.
@@ -50,6 +51,11 @@ pub struct Mapping {
     skipped: usize,
     length: usize,
 }
+
+// SAFETY: the pointer is to memory that this value alone maps, and any thread may use or unmap it.
+unsafe impl Send for Mapping {}
+// SAFETY: it lends its bytes only for volatile or atomic access, since another process shares them.
+unsafe impl Sync for Mapping {}
 
 impl Mapping {
     pub fn new(file: &OwnedFd, offset: u64, length: u64, fuse: &Fuse) -> Result<Self, Error> {
@@ -72,8 +78,7 @@ impl Mapping {
         // SAFETY: the kernel chooses the address, so nothing is replaced.
         let start =
             unsafe { mmap(ptr::null_mut(), mapped, READ_WRITE, flags, file, offset - skipped) }?;
-        GUARDED
-            .with_borrow_mut(|all| all.push(Guarded { start, length: mapped, fuse: fuse.clone() }));
+        guarded().push(Guarded { start: start.addr(), length: mapped, fuse: fuse.clone() });
         let mapping = Self { start, mapped, skipped: skipped as usize, length: length as usize };
         // SAFETY: this only keeps a guest's secrets out of the gateway's core dumps.
         unsafe { madvise(start, mapped, Advice::LinuxDontDump) }?;
@@ -89,7 +94,7 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        GUARDED.with_borrow_mut(|all| all.retain(|it| it.start != self.start));
+        guarded().retain(|it| it.start != self.start.addr());
         // SAFETY: the range is this value's own, and every slice of it has ended.
         let _ = unsafe { munmap(self.start, self.mapped) };
     }
@@ -110,15 +115,17 @@ fn install_handler() -> libc::sigaction {
 extern "C" fn handle_sigbus(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
     // SAFETY: the kernel passes a valid `siginfo_t`, and for SIGBUS it holds an address.
     let address = unsafe { (*info).si_addr() }.addr();
-    let replace = |all: &RefCell<Vec<Guarded>>| {
-        let all = all.try_borrow().ok()?;
-        let hit = all.iter().find(|it| address.wrapping_sub(it.start.addr()) < it.length)?;
+    let replace = |all: &[Guarded]| {
+        let hit = all.iter().find(|it| address.wrapping_sub(it.start) < it.length)?;
         hit.fuse.0.store(true, Ordering::Relaxed);
         let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
         // SAFETY: the range is a live mapping's, whose users expect its bytes to change.
-        unsafe { mmap_anonymous(hit.start, hit.length, READ_WRITE, flags) }.ok()
+        unsafe {
+            mmap_anonymous(ptr::without_provenance_mut(hit.start), hit.length, READ_WRITE, flags)
+        }
+        .ok()
     };
-    if !matches!(GUARDED.try_with(replace), Ok(Some(_)))
+    if replace(&guarded()).is_none()
         && let Some(earlier) = EARLIER_HANDLER.get()
     {
         // SAFETY: this puts back what `sigaction` returned, which will get the repeated fault.

@@ -12,7 +12,7 @@ use holdfast_block::VolumeId;
 use crate::GuestId;
 pub use simulated::SimulatedHost;
 
-pub trait Host {
+pub trait Host: Send {
     /// The volumes that have a region, on any lane.
     fn regions(&self) -> Vec<VolumeId>;
 
@@ -82,7 +82,7 @@ pub struct Resident {
 }
 
 /// Bytes in memory. The process can be killed between any two calls, or part way through `write`.
-pub trait Region {
+pub trait Region: Send {
     fn length(&self) -> usize;
 
     /// New bytes are zero, and once this succeeds storing to them cannot fail. The length is at

@@ -2,10 +2,9 @@
 //!
 //! Invariant: once the chosen store has been reached, nothing changes until [`SimulatedHost::revive`].
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use holdfast_block::VolumeId;
 
@@ -14,7 +13,7 @@ use crate::GuestId;
 
 /// Clones share their contents: give a restarted lane a clone, and a rebooted machine a new one.
 #[derive(Clone, Default)]
-pub struct SimulatedHost(Rc<RefCell<Machine>>);
+pub struct SimulatedHost(Arc<Mutex<Machine>>);
 
 #[derive(Default)]
 struct Machine {
@@ -43,20 +42,24 @@ impl Machine {
 }
 
 impl SimulatedHost {
+    fn machine(&self) -> MutexGuard<'_, Machine> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Lets `stores` more stores through and kills the process at the next.
     pub fn kill_after(&self, stores: u64) {
-        self.0.borrow_mut().stores_left = Some(stores);
+        self.machine().stores_left = Some(stores);
     }
 
     /// Check this after every call into the lane. If it is true, drop the lane with whatever it has
     /// not yet put out, and call [`Self::revive`].
     pub fn is_killed(&self) -> bool {
-        self.0.borrow().at_kill.is_some()
+        self.machine().at_kill.is_some()
     }
 
     /// Readies the host for a new process, and calls off a kill that has not happened.
     pub fn revive(&self) {
-        let mut machine = self.0.borrow_mut();
+        let mut machine = self.machine();
         if let Some(at_kill) = machine.at_kill.take() {
             (machine.regions, machine.barred) = (at_kill.regions, at_kill.barred);
             machine.residents = at_kill.residents;
@@ -66,82 +69,82 @@ impl SimulatedHost {
 
     /// While the memory is full, no region can grow.
     pub fn set_full(&self, full: bool) {
-        self.0.borrow_mut().full = full;
+        self.machine().full = full;
     }
 
     pub fn end_guest(&self, guest: GuestId) {
-        self.0.borrow_mut().ended.insert(guest);
+        self.machine().ended.insert(guest);
     }
 
     /// A guest is otherwise a QEMU that came by migration.
     pub fn set_program(&self, guest: GuestId, program: Program) {
-        self.0.borrow_mut().programs.insert(guest, program);
+        self.machine().programs.insert(guest, program);
     }
 
     /// A guest otherwise has its disks from its start.
     pub fn set_hot_plugged(&self, guest: GuestId) {
-        self.0.borrow_mut().hot_plugged.insert(guest);
+        self.machine().hot_plugged.insert(guest);
     }
 
     pub fn used_bytes(&self) -> usize {
-        self.0.borrow().regions.values().map(Vec::len).sum()
+        self.machine().regions.values().map(Vec::len).sum()
     }
 }
 
 impl Host for SimulatedHost {
     fn regions(&self) -> Vec<VolumeId> {
-        self.0.borrow().regions.keys().copied().collect()
+        self.machine().regions.keys().copied().collect()
     }
 
     fn open(&mut self, volume: VolumeId) -> io::Result<Box<dyn Region>> {
-        self.0.borrow_mut().regions.entry(volume).or_default();
+        self.machine().regions.entry(volume).or_default();
         Ok(Box::new(SimulatedRegion { host: self.clone(), volume }))
     }
 
     fn remove(&mut self, volume: VolumeId) {
-        let mut machine = self.0.borrow_mut();
+        let mut machine = self.machine();
         machine.step();
         machine.regions.remove(&volume);
     }
 
     fn bar(&mut self, guest: GuestId, name: &str) -> io::Result<()> {
-        let mut machine = self.0.borrow_mut();
+        let mut machine = self.machine();
         machine.step();
         machine.barred.insert((guest, name.to_owned()));
         Ok(())
     }
 
     fn is_barred(&self, guest: GuestId, name: &str) -> bool {
-        self.0.borrow().barred.contains(&(guest, name.to_owned()))
+        self.machine().barred.contains(&(guest, name.to_owned()))
     }
 
     fn residents(&self) -> Vec<Resident> {
-        self.0.borrow().residents.iter().copied().collect()
+        self.machine().residents.iter().copied().collect()
     }
 
     fn add_resident(&mut self, resident: Resident) -> io::Result<()> {
-        let mut machine = self.0.borrow_mut();
+        let mut machine = self.machine();
         machine.step();
         machine.residents.insert(resident);
         Ok(())
     }
 
     fn remove_resident(&mut self, resident: Resident) {
-        let mut machine = self.0.borrow_mut();
+        let mut machine = self.machine();
         machine.step();
         machine.residents.remove(&resident);
     }
 
     fn is_running(&self, guest: GuestId) -> bool {
-        !self.0.borrow().ended.contains(&guest)
+        !self.machine().ended.contains(&guest)
     }
 
     fn program(&self, guest: GuestId) -> Program {
-        self.0.borrow().programs.get(&guest).copied().unwrap_or(Program::IncomingQemu)
+        self.machine().programs.get(&guest).copied().unwrap_or(Program::IncomingQemu)
     }
 
     fn was_started_with(&self, guest: GuestId, _: &str) -> bool {
-        !self.0.borrow().hot_plugged.contains(&guest)
+        !self.machine().hot_plugged.contains(&guest)
     }
 }
 
@@ -152,7 +155,7 @@ struct SimulatedRegion {
 
 impl SimulatedRegion {
     fn change(&mut self, change: impl FnOnce(&mut Vec<u8>)) {
-        let mut machine = self.host.0.borrow_mut();
+        let mut machine = self.host.machine();
         machine.step();
         change(machine.regions.get_mut(&self.volume).expect("a removed region is not used"));
     }
@@ -164,11 +167,11 @@ impl SimulatedRegion {
 
 impl Region for SimulatedRegion {
     fn length(&self) -> usize {
-        self.host.0.borrow().regions[&self.volume].len()
+        self.host.machine().regions[&self.volume].len()
     }
 
     fn resize(&mut self, length: usize) -> io::Result<()> {
-        if length > self.length() && self.host.0.borrow().full {
+        if length > self.length() && self.host.machine().full {
             return Err(io::ErrorKind::StorageFull.into());
         }
         self.change(|region| region.resize(length, 0));
@@ -176,7 +179,7 @@ impl Region for SimulatedRegion {
     }
 
     fn read(&self, offset: usize, into: &mut [u8]) {
-        into.copy_from_slice(&self.host.0.borrow().regions[&self.volume][offset..][..into.len()]);
+        into.copy_from_slice(&self.host.machine().regions[&self.volume][offset..][..into.len()]);
     }
 
     /// In two halves, the later first, so that a kill can tear it.

@@ -1,4 +1,4 @@
-//! One thread's share of a gateway: its volumes, their clients, and the inputs that reach them.
+//! One event loop's share of a gateway: its volumes, their clients, and the inputs that reach them.
 //!
 //! Invariant: a client belongs to one stay of one volume on this gateway, and gets only errors once
 //! that has ended. The work for one request or reply does not grow with the number of volumes.
@@ -112,8 +112,8 @@ impl Lane {
         }
     }
 
-    /// Removes the regions that hold nothing. The rest stay for the next process.
-    pub fn close(mut self) {
+    /// Removes the regions that hold nothing. The rest stay for the next process. Drop the lane next.
+    pub fn close(&mut self) {
         self.volumes.values_mut().for_each(|volume| volume.close(&mut self.cx));
     }
 

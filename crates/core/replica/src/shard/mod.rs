@@ -1,4 +1,4 @@
-//! One thread's share of a server: a few drives, and the links that their groups need.
+//! One event loop's share of a server: a few drives, and the links that their groups need.
 //!
 //! Invariant: when `advance` returns, nothing more can be done without a new input or a timer.
 //! Drives are given their work only once all of a batch is known, so it shares a barrier.

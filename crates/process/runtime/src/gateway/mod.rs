@@ -1,7 +1,7 @@
-//! The gateway process: one thread for each lane, with NBD and vhost-user-blk in front.
+//! The gateway process: a few lanes, with NBD and vhost-user-blk in front.
 //! docs/design/gateway.md explains it.
 //!
-//! Invariant: a guest's request is read, sent on and answered by one thread, which takes no lock
+//! Invariant: a guest's request is read, sent on and answered by one lane, which takes no lock
 //! to do so. Lanes share only the directory of sockets, when volumes come and go.
 
 mod connection;
@@ -22,9 +22,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use std::{io, process};
+use std::{io, thread};
 
 use holdfast_gateway::{Lane, Limits, Timing};
 use holdfast_map::{Endpoint, GatewayId, LaneId};
@@ -40,7 +39,7 @@ pub use self::remote::NbdAccess;
 use self::shared_host::SharedHost;
 use crate::http_server::HttpServer;
 use crate::tls::Task;
-use crate::{ClusterFile, Reactor, entropy, listen, metrics, now};
+use crate::{ClusterFile, Reactor, entropy, listen, metrics, now, workers};
 
 /// A killed predecessor keeps its locks until the kernel has torn it down.
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
@@ -102,7 +101,8 @@ struct Door {
 pub struct Gateway {
     shared: Arc<Shared>,
     host: SharedHost,
-    threads: Vec<JoinHandle<()>>,
+    /// Each lane holds a sender until it has stopped.
+    lanes: mpsc::Receiver<Infallible>,
     _remote: Option<Task>,
     _metrics: Option<HttpServer>,
 }
@@ -128,8 +128,7 @@ impl Gateway {
         };
         let (mut doors, mut lanes) = (Vec::new(), Vec::new());
         for id in (0..config.lanes).map(|index| LaneId { gateway, index }) {
-            let mut reactor = Reactor::new(Endpoint::Lane(id), cluster, &keyring, None)?;
-            reactor.poll_for(config.poll);
+            let reactor = Reactor::new(Endpoint::Lane(id), cluster, &keyring, None)?;
             let (arrivals, door) = mpsc::sync_channel(lane_thread::MAX_CONNECTIONS);
             doors
                 .push(Door { arrivals, waker: Waker::new(reactor.registry(), lane_thread::DOOR)? });
@@ -146,7 +145,7 @@ impl Gateway {
 
         let (metrics, boards) = metrics::serve(config.metrics_listen, &keyring, lanes.len())
             .map_err(GatewayError::Metrics)?;
-        let mut threads = Vec::new();
+        let (mut loops, poll, (running, stopped)) = (Vec::new(), config.poll, mpsc::channel());
         for ((id, reactor, door), board) in lanes.into_iter().zip(boards) {
             let config = holdfast_gateway::Config {
                 id,
@@ -157,24 +156,24 @@ impl Gateway {
                 limits,
                 entropy: entropy(),
             };
-            let (shared, host) = (shared.clone(), host.clone());
-            let run = move || {
-                let lane = Lane::new(now(), config, Box::new(host));
-                let thread = LaneThread::new(lane, reactor, shared, door);
-                if let Err(error) = thread.and_then(|thread| thread.run(board)) {
-                    tracing::error!("lane {} cannot go on: {error}. Restart the gateway", id.index);
-                    process::exit(1);
-                }
-            };
-            threads.push(thread::Builder::new().name(format!("lane-{}", id.index)).spawn(run)?);
+            let lane = Lane::new(now(), config, Box::new(host.clone()));
+            loops.push(LaneThread::new(
+                lane,
+                reactor,
+                shared.clone(),
+                door,
+                board,
+                running.clone(),
+            )?);
         }
+        workers::start(loops, poll)?;
         tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri_template);
-        Ok(Self { shared, host, threads, _remote, _metrics: metrics })
+        Ok(Self { shared, host, lanes: stopped, _remote, _metrics: metrics })
     }
 
     /// Takes no more requests, and gives those in progress a moment to finish. Writes that are
     /// still not durable then stay retained for the next process, just as after a kill.
-    pub fn stop(mut self) -> io::Result<()> {
+    pub fn stop(self) -> io::Result<()> {
         self.stop_lanes()?;
         self.shared.directory.close();
         self.host.close();
@@ -182,19 +181,17 @@ impl Gateway {
     }
 
     /// Stops likewise, and becomes `program`, with the same arguments.
-    pub fn replace_with(mut self, program: &Path) -> io::Result<Infallible> {
+    pub fn replace_with(self, program: &Path) -> io::Result<Infallible> {
         self.stop_lanes()?;
         let mut sockets = self.shared.directory.take_nbd_sockets();
         sockets.retain(|_| !holdfast_plant::planted("reload-closes-sockets"));
         Err(succession::exec(program, &sockets))
     }
 
-    fn stop_lanes(&mut self) -> io::Result<()> {
+    fn stop_lanes(&self) -> io::Result<()> {
         self.shared.stopping.store(true, Ordering::Relaxed);
         self.shared.doors.iter().try_for_each(|door| door.waker.wake())?;
-        for thread in self.threads.drain(..) {
-            thread.join().map_err(|_| io::Error::other("a lane panicked"))?;
-        }
+        let Err(mpsc::RecvError) = self.lanes.recv();
         Ok(())
     }
 }

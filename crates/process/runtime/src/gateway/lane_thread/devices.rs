@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::mem;
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_block::{Time, VolumeId};
@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 use super::{LaneThread, client};
 use crate::gateway::guest_process;
-use crate::{Watched, now};
+use crate::now;
 
 /// Set in a device's token, it stands for that device's kicks.
 const KICK: usize = 1 << 61;
@@ -46,7 +46,7 @@ enum Attention {
 }
 
 pub struct Devices {
-    registry: Rc<Registry>,
+    registry: Arc<Registry>,
     /// A device's token is also its `ClientId`, as a connection's is.
     all: FxHashMap<Token, Served>,
     watched: Vec<Token>,
@@ -62,7 +62,7 @@ impl Devices {
         let (all, watched, to_converse, to_notify, failed) = Default::default();
         let (to_retry, retry_at) = Default::default();
         Self {
-            registry: Rc::new(registry),
+            registry: Arc::new(registry),
             all,
             watched,
             to_converse,
@@ -178,15 +178,16 @@ impl Served {
     }
 }
 
-impl Watched for Devices {
-    fn has_work(&self) -> bool {
+impl Devices {
+    pub fn has_work(&self) -> bool {
         let has_requests = |token| self.all.get(token).is_some_and(|it| it.device.has_requests());
         !self.to_converse.is_empty()
             || !self.failed.is_empty()
             || self.watched.iter().any(has_requests)
     }
 
-    fn may_sleep(&mut self) -> bool {
+    /// Asks every guest to kick. Returns `false` if a request has come already.
+    pub fn may_sleep(&mut self) -> bool {
         self.review(|_, served, _| served.await_kick());
         self.watched.is_empty() && !self.has_work()
     }

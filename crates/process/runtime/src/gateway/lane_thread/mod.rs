@@ -7,6 +7,8 @@ mod admission;
 mod devices;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -27,6 +29,7 @@ use super::connection::{Connection, Pause};
 use super::directory::Frontend;
 use super::remote::Knock;
 use crate::metrics::{Board, LaneFigures};
+use crate::workers::{EventLoop, Next};
 use crate::{Reactor, now};
 
 pub const DOOR: Token = Token(0);
@@ -60,10 +63,53 @@ pub struct LaneThread {
     undelivered: BTreeSet<Token>,
     /// Token, and whether the client has stopped sending and has stopped listening.
     signals: Vec<(Token, bool, bool)>,
+    board: Board<LaneFigures>,
+    /// Set once the gateway is stopping. No more requests are taken then.
+    stop_by: Option<Time>,
+    /// Dropped last, which tells the gateway that this lane has let go of everything.
+    _running: mpsc::Sender<Infallible>,
 }
 
 fn client(token: Token) -> ClientId {
     ClientId(token.0 as u64)
+}
+
+impl EventLoop for LaneThread {
+    fn reactor(&mut self) -> &mut Reactor {
+        &mut self.reactor
+    }
+
+    fn turn(&mut self, now: Time) -> ControlFlow<(), Next> {
+        self.listen(now);
+        if self.stop_by.is_none() {
+            self.accept_clients();
+            self.read_requests();
+        }
+        self.speak();
+        self.board.pin_if_due(self.lane.now(), || LaneFigures::of(&self.lane));
+        if self.shared.stopping.load(Ordering::Relaxed) {
+            let stop_by = *self.stop_by.get_or_insert(now + STOP_PATIENCE);
+            if self.is_done() || now >= stop_by {
+                self.lane.close();
+                return ControlFlow::Break(());
+            }
+        }
+        let can_read = || self.to_read.iter().any(|&token| self.lane.has_room(client(token)));
+        let read_at = self.stop_by.or_else(|| can_read().then_some(now));
+        let wake_at =
+            [read_at, self.lane.wake_at(), self.devices.retry_at, self.look_at_undelivered_at()]
+                .into_iter()
+                .flatten();
+        ControlFlow::Continue(Next { wake_at: wake_at.min(), outlook: self.lane.outlook() })
+    }
+
+    fn has_work(&self) -> bool {
+        self.devices.has_work()
+    }
+
+    fn may_sleep(&mut self) -> bool {
+        self.devices.may_sleep()
+    }
 }
 
 impl LaneThread {
@@ -72,6 +118,8 @@ impl LaneThread {
         reactor: Reactor,
         shared: Arc<Shared>,
         door: mpsc::Receiver<Knock>,
+        board: Board<LaneFigures>,
+        running: mpsc::Sender<Infallible>,
     ) -> io::Result<Self> {
         Ok(Self {
             devices: Devices::new(reactor.registry().try_clone()?),
@@ -90,40 +138,20 @@ impl LaneThread {
             to_write: Vec::new(),
             undelivered: BTreeSet::new(),
             signals: Vec::new(),
+            board,
+            stop_by: None,
+            _running: running,
         })
     }
 
-    pub fn run(mut self, mut board: Board<LaneFigures>) -> io::Result<()> {
-        while !self.shared.stopping.load(Ordering::Relaxed) {
-            let can_read = self.to_read.iter().any(|&token| self.lane.has_room(client(token)));
-            self.listen(if can_read { Some(Time(0)) } else { self.lane.wake_at() })?;
-            self.accept_clients();
-            self.read_requests();
-            self.speak();
-            board.pin_if_due(self.lane.now(), || LaneFigures::of(&self.lane));
-        }
-        let deadline = now() + STOP_PATIENCE;
-        let is_done = |this: &Self| {
-            this.lane.is_drained() && !this.connections.values().any(Connection::has_output)
-        };
-        while !is_done(&self) && now() < deadline {
-            self.listen(self.lane.wake_at().into_iter().chain([deadline]).min())?;
-            self.speak();
-        }
-        self.lane.close();
-        Ok(())
+    /// Whether a stopping lane has nothing more to wait for.
+    fn is_done(&self) -> bool {
+        self.lane.is_drained() && !self.connections.values().any(Connection::has_output)
     }
 
-    /// Waits, hears the servers, and answers the guests at once, so that they can be working while
-    /// the lane reads their requests.
-    fn listen(&mut self, wake_at: Option<Time>) -> io::Result<()> {
-        let wake_at = wake_at
-            .into_iter()
-            .chain(self.devices.retry_at)
-            .chain(self.look_at_undelivered_at())
-            .min();
-        self.reactor.expect(self.lane.outlook());
-        let now = self.reactor.wait_watching(wake_at, &mut self.devices)?;
+    /// Hears the servers, and answers the guests at once, so that they can be working while the lane
+    /// reads their requests.
+    fn listen(&mut self, now: Time) {
         self.reactor.deliver(now, &mut self.lane);
         let mut signals = mem::take(&mut self.signals);
         let events = self.reactor.events();
@@ -147,7 +175,6 @@ impl LaneThread {
         if self.review_at.is_some_and(|at| now >= at) {
             self.review_certificates(now);
         }
-        Ok(())
     }
 
     fn speak(&mut self) {

@@ -1,0 +1,166 @@
+//! When a thread should keep looking for work instead of going to sleep.
+//!
+//! Invariant: it looks only if waits of the same kind have lately been short, and only while the
+//! machine has cores to spare. So an idle process never spins, and a crowded one takes nobody's
+//! turn. journal/polling.md has the measurements.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_gateway::Outlook;
+
+/// More than one commit brings, so that rare commits cannot pass for load.
+const WAITS_AVERAGED: u32 = 16;
+/// In units of the limit. It lets spinning resume after a few dozen requests, however long the lull.
+const LONGEST_WAIT_COUNTED: u32 = 8;
+const COUNT_RUNNABLE_EVERY: Duration = Duration::from_millis(10);
+/// A guest that is about to ask again does so quickly, so it gets only this share of the limit.
+const GUESTS_DIVISOR: u32 = 2;
+
+/// What a thread waits for, with the most urgent first. Each has its own record of waits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Awaited {
+    Answer,
+    Flush,
+    Request,
+}
+
+pub(super) struct Polling {
+    limit: Duration,
+    mean_waits: [Duration; 3],
+    /// The present wait, which began when the last guest's work was done.
+    wait: Option<(Time, Awaited)>,
+    cores: usize,
+    load: Option<File>,
+    has_spare_cores: bool,
+    counted_at: Time,
+}
+
+impl Polling {
+    /// Spins for at most `limit` before each sleep.
+    pub fn new(limit: Duration) -> Self {
+        Self {
+            limit,
+            mean_waits: [limit.saturating_mul(LONGEST_WAIT_COUNTED); _],
+            wait: None,
+            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            load: File::open("/proc/loadavg").ok(),
+            has_spare_cores: false,
+            counted_at: Time(0),
+        }
+    }
+
+    /// For a thread whose loops expect these things.
+    pub fn may_spin(&mut self, now: Time, outlooks: impl Iterator<Item = Outlook>) -> bool {
+        self.is_worth_spinning(now, outlooks) && self.has_spare_cores(now)
+    }
+
+    fn is_worth_spinning(&mut self, now: Time, outlooks: impl Iterator<Item = Outlook>) -> bool {
+        let awaited = outlooks.filter_map(|outlook| match outlook {
+            Outlook::Answer => Some(Awaited::Answer),
+            Outlook::Flush => Some(Awaited::Flush),
+            Outlook::Request => Some(Awaited::Request),
+            Outlook::Flood(_) => None,
+        });
+        let Some(awaited) = awaited.min() else { return false };
+        let (since, awaited) = *self.wait.get_or_insert((now, awaited));
+        self.mean_waits[awaited as usize].max(now - since) < self.allowance(awaited)
+    }
+
+    /// Call it when work has come for a guest. Heartbeats and the thread's own timers are no sign of
+    /// load: they would cut one long wait into several that look short.
+    pub fn end_wait(&mut self, now: Time) {
+        let Some((since, awaited)) = self.wait.take() else { return };
+        let waited =
+            (now - since).min(self.allowance(awaited).saturating_mul(LONGEST_WAIT_COUNTED));
+        let mean = &mut self.mean_waits[awaited as usize];
+        *mean = *mean - *mean / WAITS_AVERAGED + waited / WAITS_AVERAGED;
+    }
+
+    /// The longest that it may spin.
+    fn allowance(&self, awaited: Awaited) -> Duration {
+        if awaited == Awaited::Answer { self.limit } else { self.limit / GUESTS_DIVISOR }
+    }
+
+    fn has_spare_cores(&mut self, now: Time) -> bool {
+        if now - self.counted_at >= COUNT_RUNNABLE_EVERY {
+            self.counted_at = now;
+            self.has_spare_cores = self.runnable().is_some_and(|it| leaves_room(it, self.cores));
+        }
+        self.has_spare_cores
+    }
+
+    /// The threads that want a core at this instant on the whole machine, this one included.
+    fn runnable(&self) -> Option<usize> {
+        let mut line = [0; 128];
+        let length = self.load.as_ref()?.read_at(&mut line, 0).ok()?;
+        let field = str::from_utf8(&line[..length]).ok()?.split(' ').nth(3)?;
+        field.split_once('/')?.0.parse().ok()
+    }
+}
+
+fn leaves_room(runnable: usize, cores: usize) -> bool {
+    runnable + 2 + cores / 8 <= cores
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: Duration = Duration::from_millis(1);
+
+    /// Waits for so long, and returns whether it began by spinning.
+    fn wait(polling: &mut Polling, now: &mut Time, outlook: Outlook, span: Duration) -> bool {
+        let spins = polling.is_worth_spinning(*now, [outlook].into_iter());
+        *now = *now + span;
+        polling.end_wait(*now);
+        spins
+    }
+
+    #[test]
+    fn load_starts_it_and_heartbeats_do_not_keep_it_going() {
+        let (mut polling, mut now) = (Polling::new(LIMIT), Time(0));
+        let mut wait = |span| wait(&mut polling, &mut now, Outlook::Answer, span);
+        (0..100).for_each(|_| _ = wait(LIMIT / 2));
+        for round in 0..100 {
+            let spins = wait(LIMIT * 25);
+            assert!(if round == 0 { spins } else { round < 4 || !spins });
+            wait(LIMIT * 25);
+            (0..8).for_each(|_| _ = wait(Duration::ZERO));
+        }
+    }
+
+    #[test]
+    fn timers_between_rare_messages_do_not_pass_for_load() {
+        let (mut polling, mut now) = (Polling::new(LIMIT), Time(0));
+        for _message in 0..100 {
+            for _timer in 0..4 {
+                assert!(!polling.is_worth_spinning(now, [Outlook::Answer].into_iter()));
+                now = now + LIMIT / 2;
+            }
+            polling.end_wait(now);
+        }
+    }
+
+    #[test]
+    fn quick_answers_are_awaited_and_rare_requests_are_not() {
+        let (mut polling, mut now) = (Polling::new(LIMIT), Time(0));
+        let waits = [(Outlook::Request, 5), (Outlook::Answer, 1), (Outlook::Flush, 1)];
+        for round in 0..100 {
+            for (outlook, eighths) in waits {
+                let spins = wait(&mut polling, &mut now, outlook, LIMIT * eighths / 8);
+                assert!(round < 90 || spins == (outlook != Outlook::Request));
+            }
+        }
+    }
+
+    #[test]
+    fn it_is_off_when_told_so_and_on_small_or_crowded_machines() {
+        let mut polling = Polling::new(Duration::ZERO);
+        assert!((0..2).all(|_| !wait(&mut polling, &mut Time(0), Outlook::Answer, Duration::ZERO)));
+        assert!(polling.runnable().is_some_and(|count| count >= 1));
+        assert!(!leaves_room(1, 2) && !leaves_room(30, 32) && leaves_room(16, 32));
+    }
+}

@@ -1,0 +1,206 @@
+//! One thread, and the event loops that it has at present.
+//!
+//! Invariant: it sleeps only when none of its loops has anything to do, and a loop's sockets are
+//! looked at just before each of its turns. After a pause, a loop would otherwise see a long silence
+//! while its peers' messages lay unread.
+
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{io, mem, thread};
+
+use holdfast_block::Time;
+use holdfast_gateway::Outlook;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use smallvec::SmallVec;
+
+use super::polling::Polling;
+use super::{EventLoop, Next, Pool};
+use crate::{Reactor, now};
+
+/// Long enough that a database's checkpoint does not pass for a lasting load.
+const REPORT_LOAD_EVERY: Duration = Duration::from_millis(100);
+/// By default the kernel lets a sleep last this much longer.
+const TIMER_SLACK: Duration = Duration::from_micros(50);
+
+/// A loop, and what its worker knows of it.
+pub(super) struct Slot<L> {
+    pub index: usize,
+    event_loop: L,
+    deadline: Option<Time>,
+    outlook: Outlook,
+    turn_began: Time,
+    /// The time that its turns have taken since `reported_at`.
+    busy: Duration,
+    reported_at: Time,
+    has_ended: bool,
+}
+
+impl<L: EventLoop> Slot<L> {
+    pub fn new(index: usize, event_loop: L) -> Self {
+        let now = now();
+        Self {
+            index,
+            event_loop,
+            deadline: Some(now),
+            outlook: Outlook::Request,
+            turn_began: now,
+            busy: Duration::ZERO,
+            reported_at: now,
+            has_ended: false,
+        }
+    }
+
+    fn reactor(&mut self) -> &Reactor {
+        self.event_loop.reactor()
+    }
+
+    fn is_due(&self, now: Time) -> bool {
+        self.deadline.is_some_and(|deadline| deadline <= now)
+    }
+
+    /// A flood's events are ignored for a while, so that they gather and nobody pays for a wake-up.
+    fn ignored_until(&self, now: Time) -> Option<Time> {
+        let Outlook::Flood(turn) = self.outlook else { return None };
+        let until = self.turn_began + turn.saturating_sub(TIMER_SLACK);
+        Some(self.deadline.map_or(until, |it| it.min(until))).filter(|&until| until > now)
+    }
+}
+
+pub(super) struct Worker<L> {
+    index: usize,
+    pool: Arc<Pool<L>>,
+    arrivals: mpsc::Receiver<Slot<L>>,
+    slots: Vec<Slot<L>>,
+    polling: Polling,
+}
+
+impl<L: EventLoop> Worker<L> {
+    pub fn new(
+        index: usize,
+        pool: Arc<Pool<L>>,
+        arrivals: mpsc::Receiver<Slot<L>>,
+        poll: Duration,
+    ) -> Self {
+        Self { index, pool, arrivals, slots: Vec::new(), polling: Polling::new(poll) }
+    }
+
+    pub fn run(mut self) -> io::Result<Infallible> {
+        loop {
+            self.exchange_loops()?;
+            let now = now();
+            let may_spin = self.polling.may_spin(now, self.slots.iter().map(|slot| slot.outlook));
+            if !may_spin && !self.slots.iter().any(|slot| slot.is_due(now)) {
+                self.sleep(now)?;
+            } else if !self.look_at_all(now)? {
+                // The kernel often puts a thread that we have just woken on our own core.
+                thread::yield_now();
+            }
+        }
+    }
+
+    /// Takes in the loops that it has been sent, and sends away those that belong elsewhere. It
+    /// stays here while it has none.
+    fn exchange_loops(&mut self) -> io::Result<()> {
+        self.slots.retain(|slot| !slot.has_ended);
+        loop {
+            self.slots.extend(self.arrivals.try_iter());
+            let pool = &self.pool;
+            for slot in self.slots.extract_if(.., |slot| pool.worker_for(slot) != self.index) {
+                pool.hand_over(pool.worker_for(&slot), slot)?;
+            }
+            if !self.slots.is_empty() {
+                return Ok(());
+            }
+            self.slots.push(self.arrivals.recv().expect("the pool keeps a sender"));
+        }
+    }
+
+    /// Returns whether any loop had a turn.
+    fn look_at_all(&mut self, now: Time) -> io::Result<bool> {
+        let mut any = false;
+        for place in 0..self.slots.len() {
+            if self.slots[place].ignored_until(now).is_none() {
+                any |= self.look(place, Some(Duration::ZERO))?;
+            }
+        }
+        Ok(any)
+    }
+
+    /// Sleeps until some loops have work, and gives them their turns.
+    fn sleep(&mut self, now: Time) -> io::Result<()> {
+        let mut heeded = SmallVec::<[usize; 8]>::new();
+        for (place, slot) in self.slots.iter_mut().enumerate() {
+            if slot.ignored_until(now).is_some() {
+                continue;
+            }
+            if !slot.event_loop.may_sleep() {
+                slot.deadline = Some(now);
+                return Ok(());
+            }
+            slot.event_loop.reactor().set_alarm(slot.deadline)?;
+            heeded.push(place);
+        }
+        let until = self.slots.iter().filter_map(|slot| slot.ignored_until(now)).min();
+        if let ([only], None) = (&heeded[..], until) {
+            return self.look(*only, None).map(drop);
+        }
+        for place in self.wait_for_any(&heeded, until.map(|until| until - now))? {
+            self.look(place, Some(Duration::ZERO))?;
+        }
+        Ok(())
+    }
+
+    /// Returns those of `places` whose reactors have events.
+    fn wait_for_any(
+        &mut self,
+        places: &[usize],
+        timeout: Option<Duration>,
+    ) -> io::Result<SmallVec<[usize; 8]>> {
+        let slots = self.slots.iter_mut().enumerate().filter(|(place, _)| places.contains(place));
+        let watch = |(_, slot): (_, _)| PollFd::new(Slot::reactor(slot), PollFlags::IN);
+        let mut reactors: SmallVec<[_; 8]> = slots.map(watch).collect();
+        let timeout = timeout.map(Timespec::try_from).transpose().map_err(io::Error::other)?;
+        match poll(&mut reactors, timeout.as_ref()) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let ready = places.iter().zip(&reactors).filter(|(_, it)| !it.revents().is_empty());
+        Ok(ready.map(|(&place, _)| place).collect())
+    }
+
+    /// Gives a loop a turn if it has work, or gets some within `timeout`. Returns whether it did.
+    fn look(&mut self, place: usize, timeout: Option<Duration>) -> io::Result<bool> {
+        let slot = &mut self.slots[place];
+        let has_events = slot.event_loop.reactor().collect_events(timeout)?;
+        let (began, has_work) = (now(), slot.event_loop.has_work());
+        if !has_events && !has_work && !slot.is_due(began) {
+            return Ok(false);
+        }
+        let heard_at = slot.event_loop.reactor().read_sockets();
+        let ControlFlow::Continue(Next { wake_at, outlook }) = slot.event_loop.turn(heard_at)
+        else {
+            slot.has_ended = true;
+            return Ok(true);
+        };
+        let reactor = slot.event_loop.reactor();
+        if reactor.take_sign_of_load() || has_work {
+            self.polling.end_wait(began);
+        }
+        (slot.deadline, slot.outlook, slot.turn_began) =
+            (reactor.deadline(wake_at), outlook, began);
+        let ended = now();
+        slot.busy += ended - began;
+        if ended - slot.reported_at >= REPORT_LOAD_EVERY {
+            let span = ended - mem::replace(&mut slot.reported_at, ended);
+            self.pool.report(
+                ended,
+                slot.index,
+                mem::take(&mut slot.busy).div_duration_f64(span),
+            )?;
+        }
+        Ok(true)
+    }
+}

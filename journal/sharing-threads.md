@@ -1,0 +1,1 @@
+# Threads that follow the load

@@ -304,7 +304,7 @@ mod tests {
         let blocks = (0..count).map(|n| Block { content: content(n), ..Block::ABSENT }).collect();
         let (group, volume, claim) = Default::default();
         let stream = StreamId { group, volume, claim, number: 1 };
-        let reply = Reply::Blocks { epoch: Epoch::ZERO, id: 1, blocks };
+        let reply = Reply::Blocks { epoch: Epoch::ZERO, id: 1, blocks, crowded: false };
         Message::ToLane(ToLane { stream, reply })
     }
 

@@ -142,6 +142,8 @@ pub enum Reply {
         epoch: Epoch,
         id: u64,
         blocks: Vec<Block>,
+        /// As in [`Progress`].
+        crowded: bool,
     },
     /// The stream is over, and what it had not reported durable may be lost.
     Closed(Closure),

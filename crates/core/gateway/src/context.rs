@@ -163,6 +163,7 @@ rare_paths! {
     BlockMerged => "gateway: partial block merged",
     BlockLost => "gateway: lost block reported",
     FloodRestrained => "gateway: flood held back for others",
+    BurstPaced => "gateway: burst acknowledged only when durable",
     FlushDoubted => "gateway: flush held by doubt",
     PrimaryMoved => "gateway: primary moved",
     GaveUp => "gateway: silent stream or link restarted",

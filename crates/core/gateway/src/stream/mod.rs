@@ -285,7 +285,10 @@ impl Stream {
             Reply::NoSpace { epoch, number } if epoch == open_in => {
                 self.pipeline.refuse(cx, outstanding, number)?;
             }
-            Reply::Blocks { epoch, id, blocks } if epoch == open_in => {
+            Reply::Blocks { epoch, id, blocks, crowded } if epoch == open_in => {
+                if crowded {
+                    outstanding.shares.reads.note_crowded();
+                }
                 self.pipeline.deliver(cx, outstanding, id, &blocks)?;
             }
             _ => return Ok(()),
@@ -383,6 +386,11 @@ impl Stream {
     /// Of writes that the present stream has sent, and that are not yet durable.
     pub fn blocks_in_flight(&self) -> u32 {
         self.pipeline.blocks_in_flight()
+    }
+
+    /// Of reads that the present stream has sent, and that are not yet answered.
+    pub fn blocks_being_read(&self) -> u32 {
+        self.pipeline.blocks_being_read()
     }
 
     pub fn set_heavy(&mut self, is_heavy: bool) {

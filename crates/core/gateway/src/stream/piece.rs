@@ -25,6 +25,8 @@ pub struct Piece {
     pub awaits_parents: bool,
     /// It is zeros, and they may have data there.
     pub covers_parents: bool,
+    /// It seems to be part of an append to a log, so a commit is waiting for it.
+    pub is_append: bool,
 }
 
 #[derive(Clone)]
@@ -51,6 +53,9 @@ pub enum Ack {
     /// Once every counted copy holds it and it has been retained for this guest.
     WhenHeld(GuestId),
     WhenDurable,
+    /// Likewise, but only to slow a burst down. The primary still reports when it is held, so that
+    /// the stream's window goes on timing the network and not the drives.
+    Paced,
     /// Likewise, but the write is the gateway's own, and copies a clone's parents.
     CopyUp,
 }
@@ -118,6 +123,7 @@ impl Piece {
             beneath,
             awaits_parents: false,
             covers_parents: false,
+            is_append: false,
         }
     }
 

@@ -177,7 +177,7 @@ impl Pipeline {
         report: &Progress,
     ) -> Result<(), OutOfStep> {
         if report.crowded {
-            outstanding.share.note_crowded();
+            outstanding.shares.writes.note_crowded();
         }
         let durable = if planted("held-taken-for-durable") { report.held } else { report.durable };
         self.writes.progress(cx, outstanding, (report.held, durable), report.refused)
@@ -221,6 +221,7 @@ impl Pipeline {
         let times = (sent_at, cx.now);
         self.read_window.note_answer(times, piece.window_blocks(), self.reading_blocks, false);
         self.reading_blocks -= piece.window_blocks();
+        outstanding.shares.reads.note_done(cx.now, sent_at, piece.window_blocks());
         let (request, extent) = (piece.request, piece.extent);
         let parents = piece.beneath.as_ref().and_then(|it| it.sources.clone());
         match parents.filter(|_| any_absent(blocks)) {
@@ -300,6 +301,10 @@ impl Pipeline {
 
     pub fn blocks_in_flight(&self) -> u32 {
         self.writes.blocks_in_flight()
+    }
+
+    pub fn blocks_being_read(&self) -> u32 {
+        self.reading_blocks
     }
 
     pub fn set_heavy(&mut self, is_heavy: bool) {

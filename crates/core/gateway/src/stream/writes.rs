@@ -207,7 +207,7 @@ impl Writes {
             let blocks = write.window_blocks();
             self.window_blocks -= blocks;
             cx.lateness.note_durable(cx.now - write.sent_at);
-            outstanding.share.note_durable(cx.now, write.sent_at, blocks);
+            outstanding.shares.writes.note_done(cx.now, write.sent_at, blocks);
             Self::settle(cx, outstanding, write.debt);
         }
         self.sent -= count;

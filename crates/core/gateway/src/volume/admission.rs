@@ -1,28 +1,35 @@
 //! When a volume's work may start: within the operator's limits, and within its fair share.
 //!
-//! Invariant: pieces reach their streams in the order in which they arrived. One is held back only
-//! while a write is in flight, whose end will look at it again.
+//! Invariant: pieces that overlap reach their streams in the order in which they arrived. So do all
+//! reads, all appends to logs, and all other writes, but each of these kinds may pass the others. A
+//! piece is held back only while another is in flight, whose end will look at it again.
 
-use holdfast_block::Time;
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use holdfast_block::{BLOCK_BYTES, Time};
 use holdfast_plant::planted;
-use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::Volume;
+use super::share::Shares;
 use crate::Request;
 use crate::context::{Context, Rare, Sleeper};
-use crate::stream::Stream;
+use crate::stream::{Piece, Stream};
 
-/// Smaller pieces would cost the servers more than they spare other tenants.
-const LEAST_PIECE_BLOCKS: u32 = 8;
+/// So that looking through them stays cheap.
+const MOST_HELD_BACK: usize = 512;
 
 impl Volume {
-    /// Whether its guests' next requests should stay unread for now.
+    /// Whether its guests' next requests should stay unread for now. While pieces are held back, it
+    /// is worth reading on only if the next request could pass them.
     pub fn must_wait(&self, now: Time) -> bool {
-        self.failure.is_none() && (!self.held_back.is_empty() || now < self.throttle.opens_at())
+        let may_be_passed = || self.appends.has_log() || self.held_back.iter().all(Piece::is_read);
+        let is_blocked = self.held_back.len() >= MOST_HELD_BACK || !may_be_passed();
+        self.failure.is_none() && (is_blocked || now < self.throttle.opens_at())
     }
 
     pub(super) fn charge(&mut self, cx: &mut Context, request: &Request) {
-        self.outstanding.share.note_request(request);
+        self.outstanding.shares.writes.note_request(request);
         self.throttle.charge(cx.now, self.grant.volume.limits, request);
         if cx.now < self.throttle.opens_at() {
             self.wake_when_open(cx);
@@ -48,37 +55,57 @@ impl Volume {
         is_ours && is_open
     }
 
-    /// A restrained volume's writes are cut smaller, or one piece would overshoot its window.
-    pub(super) fn piece_blocks(&self, cx: &Context) -> u16 {
-        let half =
-            self.outstanding.share.window(cx.now).map_or(u32::MAX, |window| window.div_ceil(2));
-        half.clamp(LEAST_PIECE_BLOCKS, MAX_WRITE_BLOCKS.into()) as u16
+    /// Without `data`, it is a write of zeros, which costs the drives as much as one block.
+    pub(super) fn may_acknowledge_early(&mut self, cx: &mut Context, data: &Option<Bytes>) -> bool {
+        let blocks = data.as_ref().map_or(1, |data| data.len().div_ceil(BLOCK_BYTES) as u32);
+        let in_flight = || self.streams.iter().map(Stream::blocks_in_flight).sum();
+        let is_early = self.outstanding.shares.writes.may_acknowledge_early(blocks, in_flight);
+        if !is_early {
+            cx.rare.count(Rare::BurstPaced);
+        }
+        is_early
     }
 
     /// Hands the streams all that may go now.
     pub(super) fn admit(&mut self, cx: &mut Context) {
-        let share = &mut self.outstanding.share;
-        if share.review(cx.now) {
-            self.streams.iter_mut().for_each(|stream| stream.set_heavy(!share.is_light()));
+        let Shares { writes, reads } = &mut self.outstanding.shares;
+        reads.review(cx.now);
+        if writes.review(cx.now) {
+            self.streams.iter_mut().for_each(|stream| stream.set_heavy(!writes.is_light()));
         }
-        let window = share.window(cx.now).filter(|_| !planted("flood-unrestrained"));
-        let is_full = |streams: &[Stream]| {
-            window.is_some_and(|it| streams.iter().map(Stream::blocks_in_flight).sum::<u32>() >= it)
-        };
-        while let Some(piece) = self
-            .held_back
-            .pop_front_if(|it| it.is_read() || share.has_credit(cx.now) || !is_full(&self.streams))
-        {
-            if !piece.is_read() {
-                share.note_admitted(cx.now, piece.window_blocks());
+        let (mut passed, mut reads_wait, mut appends_wait, mut others_wait) =
+            (0, false, false, false);
+        while let Some(piece) = self.held_back.get(passed) {
+            let (share, waits, in_flight): (_, _, fn(&Stream) -> u32) = match piece.is_read() {
+                true => (&mut *reads, &mut reads_wait, Stream::blocks_being_read),
+                false if piece.is_append => {
+                    (&mut *writes, &mut appends_wait, Stream::blocks_in_flight)
+                }
+                false => (&mut *writes, &mut others_wait, Stream::blocks_in_flight),
+            };
+            *waits = *waits
+                || follows_another(&self.held_back, passed)
+                || !share.try_admit(cx, piece, || self.streams.iter().map(in_flight).sum());
+            if *waits {
+                passed += 1;
+            } else {
+                let piece = self.held_back.remove(passed).expect("just seen");
+                self.streams[self.grant.volume.stripe_of(piece.extent.object.index)]
+                    .enqueue(cx, piece);
             }
-            self.streams[self.grant.volume.stripe_of(piece.extent.object.index)].enqueue(cx, piece);
         }
-        if !self.held_back.is_empty() {
-            let is_in_flight = self.streams.iter().any(|stream| stream.blocks_in_flight() > 0);
-            assert!(is_in_flight, "a piece is held back, and no write will end to release it");
-            share.note_held_back();
-            cx.rare.count(Rare::FloodRestrained);
-        }
+        let is_busy = |stream: &Stream| stream.blocks_in_flight() + stream.blocks_being_read() > 0;
+        assert!(
+            self.held_back.is_empty() || self.streams.iter().any(is_busy),
+            "a piece is held back, and no request will end to release it"
+        );
     }
+}
+
+/// Whether the piece at `position` must wait for one before it.
+fn follows_another(pieces: &VecDeque<Piece>, position: usize) -> bool {
+    if planted("held-back-piece-overtaken") {
+        return false;
+    }
+    pieces.range(..position).any(|earlier| earlier.conflicts_with(&pieces[position]))
 }

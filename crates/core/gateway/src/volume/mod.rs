@@ -4,6 +4,7 @@
 //! new attachment is a new `Volume`.
 
 mod admission;
+mod appends;
 mod flatten;
 mod flushes;
 mod layers;
@@ -29,12 +30,13 @@ use crate::retention::{Remains, Retention};
 use crate::sealed::{ParentRead, Purpose};
 use crate::stream::{Ack, Piece, Stream, Work};
 use crate::{Error, MAX_DATA_BYTES, Origin, Request, SECTOR_BYTES};
+use appends::Appends;
 use flatten::Copying;
 use flushes::Flushes;
 pub use layers::Beneath;
 pub use requests::{Caller, ClientCall, RequestKey};
 use requests::{Gathered, Requests};
-use share::Share;
+use share::Shares;
 use throttle::Throttle;
 
 pub struct Volume {
@@ -55,6 +57,7 @@ pub struct Volume {
     streams: Vec<Stream>,
     /// Pieces that wait for the volume's share, in order of arrival.
     held_back: VecDeque<Piece>,
+    appends: Appends,
     throttle: Throttle,
     outstanding: Outstanding,
     flushes: Flushes,
@@ -76,14 +79,14 @@ pub struct Volume {
 pub struct Outstanding {
     pub requests: Requests,
     pub retention: Retention,
-    pub share: Share,
+    pub shares: Shares,
 }
 
 impl Volume {
     /// Its streams open when their routes are known. Call `inherit`, if at all, and then `resume`.
     pub fn attach(cx: &mut Context, grant: Grant, start: u64) -> Self {
         let claim = Claim { generation: grant.generation, start };
-        let share = Share::new(cx.now, cx.config.limits.fairness);
+        let shares = Shares::new(cx.now, cx.config.limits.fairness);
         let handed_over =
             grant.visits.terms.previous.is_some() || planted("forced-attach-skips-lease");
         let streams = grant.volume.groups.iter().enumerate().map(|(stripe, &group)| {
@@ -113,8 +116,9 @@ impl Volume {
             is_at_rest: false,
             had_guest: false,
             held_back: VecDeque::new(),
+            appends: Appends::default(),
             throttle: Throttle::default(),
-            outstanding: Outstanding { requests: Requests::default(), retention, share },
+            outstanding: Outstanding { requests: Requests::default(), retention, shares },
             flushes: Flushes::default(),
             failure: None,
             used_at: cx.now,
@@ -158,6 +162,7 @@ impl Volume {
         let accepted = match request {
             _ if self.failure.is_some() => Err(Error::Revoked),
             Request::Flush => {
+                self.appends.note_flush();
                 self.flushes.push(cx, caller, &self.outstanding.retention);
                 self.answer_flushes(cx);
                 Ok(())
@@ -187,10 +192,10 @@ impl Volume {
             _ if self.spec().is_export() => Err(Error::ReadOnly),
             Request::Write { offset, data, fua } => self
                 .range(offset, data.len(), MAX_DATA_BYTES)
-                .map(|range| self.write(cx, caller, self.ack(origin, fua), range, Some(data))),
+                .map(|range| self.write(cx, caller, (origin, fua), range, Some(data))),
             Request::Zero { offset, length, fua } => self
                 .range(offset, length as usize, u32::MAX)
-                .map(|range| self.write(cx, caller, self.ack(origin, fua), range, None)),
+                .map(|range| self.write(cx, caller, (origin, fua), range, None)),
         };
         if let Err(error) = accepted {
             caller.answer(cx, Err(error));
@@ -233,8 +238,10 @@ impl Volume {
             return self.read_sources(cx, range, data, request, Purpose::Read(request));
         }
         let work = Work::Read { with_data: data, reader: origin };
+        let most_blocks = self.outstanding.shares.reads.piece_blocks(cx.now).filter(|_| data);
         let spec = &self.grant.volume;
-        let pieces = split::read(spec, range).map(|extent| (extent, work.clone()));
+        let pieces =
+            split::read_in_pieces(spec, range, most_blocks).map(|extent| (extent, work.clone()));
         self.held_back.extend(self.outstanding.requests.pieces(request, pieces, &self.beneath));
         self.admit(cx);
     }
@@ -258,14 +265,20 @@ impl Volume {
         &mut self,
         cx: &mut Context,
         to: Caller,
-        ack: Ack,
+        (origin, fua): (Origin, bool),
         at: Range<u64>,
         data: Option<Bytes>,
     ) {
         let request = self.outstanding.requests.begin(to, at.clone(), Gathered::Nothing);
-        let spec = &self.grant.volume;
-        let pieces = split::write(spec, at, data, ack, self.piece_blocks(cx));
-        self.held_back.extend(self.outstanding.requests.pieces(request, pieces, &self.beneath));
+        let most_blocks = self.outstanding.shares.writes.piece_blocks(cx.now);
+        let is_append = self.appends.note_write(&at, fua, self.held_back.len());
+        let ack = match self.ack(origin, fua) {
+            Ack::WhenHeld(_) if !is_append && !self.may_acknowledge_early(cx, &data) => Ack::Paced,
+            ack => ack,
+        };
+        let parts = split::write(&self.grant.volume, at, data, ack, most_blocks);
+        let pieces = self.outstanding.requests.pieces(request, parts, &self.beneath);
+        self.held_back.extend(pieces.map(|piece| Piece { is_append, ..piece }));
         self.admit(cx);
     }
 
@@ -327,7 +340,8 @@ impl Volume {
 
     fn is_saved(&self) -> bool {
         planted("released-before-durable")
-            || (self.held_back.is_empty() && !self.streams.iter().any(Stream::has_writes))
+            || (self.held_back.iter().all(Piece::is_read)
+                && !self.streams.iter().any(Stream::has_writes))
     }
 
     /// A detach is waiting, and no write stands in its way.

@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Extent, OBJECT_BLOCKS, ObjectKey};
 use holdfast_map::VolumeSpec;
+use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use crate::stream::{Ack, Work};
 
@@ -24,10 +25,18 @@ fn first_extent(volume: &VolumeSpec, blocks: Range<u64>, limit: u16) -> Extent {
 }
 
 pub fn read(volume: &VolumeSpec, bytes: Range<u64>) -> impl Iterator<Item = Extent> {
+    read_in_pieces(volume, bytes, None)
+}
+
+pub fn read_in_pieces(
+    volume: &VolumeSpec,
+    bytes: Range<u64>,
+    most_blocks: Option<u16>,
+) -> impl Iterator<Item = Extent> {
+    let limit = most_blocks.unwrap_or(OBJECT_BLOCKS);
     let mut blocks = bytes.start / BLOCK..bytes.end.div_ceil(BLOCK);
     std::iter::from_fn(move || {
-        let extent =
-            first_extent(volume, Some(blocks.clone()).filter(|b| !b.is_empty())?, u16::MAX);
+        let extent = first_extent(volume, Some(blocks.clone()).filter(|b| !b.is_empty())?, limit);
         blocks.start += u64::from(extent.count);
         Some(extent)
     })
@@ -39,8 +48,9 @@ pub fn write(
     mut bytes: Range<u64>,
     mut data: Option<Bytes>,
     ack: Ack,
-    most_blocks: u16,
+    most_blocks: Option<u16>,
 ) -> impl Iterator<Item = (Extent, Work)> {
+    let most_blocks = most_blocks.map_or(MAX_WRITE_BLOCKS, |most| most.min(MAX_WRITE_BLOCKS));
     std::iter::from_fn(move || {
         if bytes.is_empty() {
             return None;

@@ -176,7 +176,7 @@ impl Primary {
         let places = read.extent.indices().map(|index| read.extent.object.volume_block(index));
         let blocks = places.map(|block| self.read(read, block)).collect();
         self.garble = self.garble.saturating_sub(1);
-        Reply::Blocks { epoch: self.epoch, id: read.id, blocks }
+        Reply::Blocks { epoch: self.epoch, id: read.id, blocks, crowded: self.crowded }
     }
 
     fn find(&self, volume: VolumeId, layer: LayerId, block: u64) -> Option<Content> {

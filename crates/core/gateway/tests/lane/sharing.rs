@@ -176,3 +176,162 @@ fn held_back_writes_keep_their_place_before_reads_and_snapshots() {
     assert_eq!((rig.answer(long), rig.answer(last)), (Some(Ok(Answer::Done)), filled(7)));
     assert!(rig.groups[0].volatile.is_empty());
 }
+
+const LOG: u64 = 30_000;
+
+/// A database that writes scattered pages for ever, 128 at a time, beside other tenants.
+struct Checkpointing {
+    rig: Rig,
+    pages: u64,
+    unanswered: Vec<u64>,
+}
+
+impl Checkpointing {
+    /// It has lasted long enough to be restrained. The log's next block is `LOG + 2`.
+    fn new() -> Self {
+        let mut it = Self { rig: stingy(), pages: 0, unanswered: Vec::new() };
+        crowd(&mut it.rig, true);
+        for block in [LOG, LOG + 1] {
+            assert_eq!(it.rig.ask(write(block, 1)), DONE);
+            it.rig.save();
+            assert_eq!(it.rig.ask(Request::Flush), DONE);
+        }
+        (0..100).for_each(|_| it.round());
+        assert!(it.in_flight() <= 24, "the checkpoint is not held back");
+        it
+    }
+
+    fn in_flight(&self) -> u64 {
+        self.rig.groups.iter().map(|group| group.volatile.len() as u64).sum()
+    }
+
+    fn round(&mut self) {
+        self.rig.pass(queueing(self.in_flight()));
+        self.rig.save();
+        self.unanswered.retain(|tag| self.rig.answers.remove(tag).is_none());
+        while self.unanswered.len() < 128 {
+            self.pages += 1;
+            self.unanswered.push(self.rig.begin(write(self.pages * 7 % (LOG - 9), 1)));
+        }
+    }
+
+    /// How many rounds of the drives these take, one after another.
+    fn rounds_for<const N: usize>(&mut self, requests: [Request; N]) -> u32 {
+        let mut rounds = 0;
+        for request in requests {
+            assert!(self.rig.lane.has_room(CLIENT));
+            let tag = self.rig.begin(request);
+            while self.rig.answer(tag).is_none() {
+                self.round();
+                rounds += 1;
+            }
+        }
+        rounds
+    }
+}
+
+#[test]
+fn a_log_passes_its_own_volumes_checkpoint() {
+    let mut database = Checkpointing::new();
+    for block in LOG + 2..LOG + 20 {
+        assert_eq!(database.rounds_for([write(block, 2), Request::Flush]), 1);
+        (0..5).for_each(|_| database.round());
+    }
+    // It moves to another file, and is found again by its second append.
+    assert!(database.rounds_for([write(LOG + 500, 2), Request::Flush]) > 4);
+    assert_eq!(database.rounds_for([write(LOG + 501, 2), Request::Flush]), 1);
+}
+
+/// The lane's own rule lets a write start over an earlier read, and leaves their order to the pieces.
+#[test]
+fn a_write_does_not_pass_a_held_back_read_of_its_block() {
+    let mut rig = stingy();
+    crowd(&mut rig, true);
+    scan(&mut rig, 100);
+    let earlier = rig.submit_as(CLIENT, read(FAR));
+    let later = rig.submit_as(CLIENT, write(FAR, 1));
+    assert_eq!((rig.answer(earlier), rig.answer(later)), (filled(0), DONE));
+}
+
+#[test]
+fn a_flood_that_poses_as_a_log_gains_only_so_much() {
+    let mut database = Checkpointing::new();
+    for block in LOG + 2..LOG + 300 {
+        let data = vec![1; BLOCK as usize].into();
+        database.rig.begin(Request::Write { offset: block * BLOCK, data, fua: true });
+    }
+    assert!((128..160).contains(&database.in_flight()), "{}", database.in_flight());
+}
+
+/// How many of 200 writes are acknowledged before any is durable.
+fn acknowledged_early(rig: &mut Rig) -> usize {
+    let tags: Vec<_> = (0..200).map(|block| rig.begin(write(block, 1))).collect();
+    let early = tags.iter().filter(|&&tag| rig.answer(tag) == DONE).count();
+    rig.save();
+    assert_eq!(tags.iter().filter(|&&tag| rig.answer(tag) == DONE).count(), 200 - early);
+    early
+}
+
+#[test]
+fn beside_others_a_burst_is_acknowledged_only_as_it_drains() {
+    for (is_crowded, drive_ms, early) in [(false, 0, 200), (true, 0, 16), (true, 4, 80)] {
+        let mut rig = Rig::new();
+        crowd(&mut rig, is_crowded);
+        for _ in 0..10 {
+            assert_eq!(rig.ask(write(0, 1)), DONE);
+            rig.pass(drive_ms);
+            rig.save();
+            rig.pass(10);
+        }
+        assert_eq!(acknowledged_early(&mut rig), early);
+    }
+}
+
+#[test]
+fn a_flood_that_flushes_often_makes_way_too() {
+    let (mut rig, mut in_flight) = (stingy(), 0);
+    crowd(&mut rig, true);
+    for _ in 0..100 {
+        // It keeps 128 writes outstanding, and flushes after every fourth.
+        for block in 0..if in_flight == 0 { 128 } else { in_flight } {
+            rig.submit_as(CLIENT, write(block * 3 % 251, 1));
+            if block % 4 == 3 {
+                rig.submit_as(CLIENT, Request::Flush);
+            }
+        }
+        rig.settle();
+        in_flight = rig.groups[0].volatile.len() as u64;
+        rig.pass(in_flight.pow(2) / 1024 + 1);
+        rig.save();
+    }
+    assert!((32..=64).contains(&in_flight), "{in_flight}");
+}
+
+/// Like [`flood`], with 256 reads outstanding.
+fn scan(rig: &mut Rig, rounds: u32) -> usize {
+    let (mut in_flight, mut answered) = (0, 256);
+    for _ in 0..rounds {
+        (0..answered).for_each(|block| _ = rig.submit_as(CLIENT, read(block % FAR)));
+        rig.collect();
+        in_flight = rig.groups[0].inbox.len();
+        rig.now = rig.now + Duration::from_millis(queueing(in_flight as u64));
+        (0..in_flight).for_each(|_| assert!(rig.groups[0].step()));
+        while rig.deliver(0) {}
+        rig.collect();
+        answered = std::mem::take(&mut rig.answers).len() as u64;
+    }
+    in_flight
+}
+
+#[test]
+fn a_flood_of_reads_makes_way_for_others_and_for_its_own_commits() {
+    let mut rig = stingy();
+    assert_eq!(scan(&mut rig, 10), 256);
+    crowd(&mut rig, true);
+    // The least window takes 4 ms here, so it may grow until reads take about twice that.
+    assert!((32..=80).contains(&scan(&mut rig, 200)));
+    assert!(rig.lane.has_room(CLIENT));
+    rig.submit_as(CLIENT, write(FAR, 1));
+    rig.collect();
+    assert_eq!(rig.groups[1].inbox.len(), 1);
+}

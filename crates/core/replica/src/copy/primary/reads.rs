@@ -181,7 +181,8 @@ impl Reads {
             let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));
             lost.for_each(|block| *block = Block::given_up(epoch));
         }
-        let reply = Reply::Blocks { epoch, id: read.read.id, blocks };
+        let crowded = cx.shared.crowd.surrounds(cx.now(), read.stream.volume);
+        let reply = Reply::Blocks { epoch, id: read.read.id, blocks, crowded };
         self.answer(cx, judges.streams, read, reply);
     }
 

@@ -1,0 +1,68 @@
+//! Tells the appends to a database's log from its other writes, which nobody is waiting for.
+//!
+//! A write does not say whether a flush will follow it. But a log is written in order, with a flush
+//! after each append, so a write is taken for an append if it continues one that has been flushed.
+//!
+//! Invariant: it is a guess that changes no answer, only which of two unrelated writes goes first.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use holdfast_plant::planted;
+
+/// A log may begin its next append by rewriting the page in which the last one ended.
+const LOG_PAGE_BYTES: u64 = 8 << 10;
+/// While none is held back, few other writes come between two appends.
+const WRITES_REMEMBERED: usize = 16;
+/// A database's own log and its file system's, say, with some to spare for wrong guesses.
+const LOGS_REMEMBERED: usize = 4;
+
+/// Where a write ended, and how many flushes had come before it.
+#[derive(Clone, Copy)]
+struct Tail {
+    end: u64,
+    flushes: u64,
+}
+
+/// Both lists have the newest first.
+#[derive(Default)]
+pub struct Appends {
+    flushes: u64,
+    logs: VecDeque<Tail>,
+    others: VecDeque<Tail>,
+}
+
+impl Appends {
+    pub fn has_log(&self) -> bool {
+        !self.logs.is_empty()
+    }
+
+    pub fn note_flush(&mut self) {
+        self.flushes += 1;
+    }
+
+    /// Returns whether it is an append. A write with FUA brings its own flush.
+    ///
+    /// When a log moves to a new file, its first append there waits behind all that is `held_back`,
+    /// and as many more writes arrive meanwhile. It must still be remembered after those.
+    pub fn note_write(&mut self, bytes: &Range<u64>, fua: bool, held_back: usize) -> bool {
+        if planted("log-queues-behind-checkpoint") {
+            return false;
+        }
+        let own = Tail { end: bytes.end, flushes: self.flushes };
+        let is_continued = |tail: &Tail| {
+            tail.flushes < own.flushes
+                && (bytes.start..=bytes.end.min(bytes.start + LOG_PAGE_BYTES)).contains(&tail.end)
+        };
+        let take = |tails: &mut VecDeque<Tail>| tails.remove(tails.iter().position(is_continued)?);
+        let is_append = take(&mut self.logs).or_else(|| take(&mut self.others)).is_some();
+        let (tails, most) = match is_append {
+            true => (&mut self.logs, LOGS_REMEMBERED),
+            false => (&mut self.others, WRITES_REMEMBERED + 2 * held_back),
+        };
+        tails.truncate(most - 1);
+        tails.push_front(own);
+        self.flushes += u64::from(fua);
+        is_append
+    }
+}

@@ -7,7 +7,7 @@
 mod connection;
 mod directory;
 mod guest_process;
-mod lane_thread;
+mod lane_loop;
 mod mapped_region;
 mod no_descriptors;
 mod remote;
@@ -33,7 +33,7 @@ use mio::Waker;
 
 use self::directory::Directory;
 pub use self::directory::volume_at;
-use self::lane_thread::LaneThread;
+use self::lane_loop::LaneLoop;
 use self::remote::Knock;
 pub use self::remote::NbdAccess;
 use self::shared_host::SharedHost;
@@ -129,9 +129,8 @@ impl Gateway {
         let (mut doors, mut lanes) = (Vec::new(), Vec::new());
         for id in (0..config.lanes).map(|index| LaneId { gateway, index }) {
             let reactor = Reactor::new(Endpoint::Lane(id), cluster, &keyring, None)?;
-            let (arrivals, door) = mpsc::sync_channel(lane_thread::MAX_CONNECTIONS);
-            doors
-                .push(Door { arrivals, waker: Waker::new(reactor.registry(), lane_thread::DOOR)? });
+            let (arrivals, door) = mpsc::sync_channel(lane_loop::MAX_CONNECTIONS);
+            doors.push(Door { arrivals, waker: Waker::new(reactor.registry(), lane_loop::DOOR)? });
             lanes.push((id, reactor, door));
         }
         let shared = Arc::new(Shared {
@@ -157,14 +156,7 @@ impl Gateway {
                 entropy: entropy(),
             };
             let lane = Lane::new(now(), config, Box::new(host.clone()));
-            loops.push(LaneThread::new(
-                lane,
-                reactor,
-                shared.clone(),
-                door,
-                board,
-                running.clone(),
-            )?);
+            loops.push(LaneLoop::new(lane, reactor, shared.clone(), door, board, running.clone())?);
         }
         workers::start(loops, poll)?;
         tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri_template);

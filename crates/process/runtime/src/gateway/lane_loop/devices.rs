@@ -15,7 +15,7 @@ use mio::net::UnixStream;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 
-use super::{LaneThread, client};
+use super::{LaneLoop, client};
 use crate::gateway::guest_process;
 use crate::now;
 
@@ -193,7 +193,7 @@ impl Devices {
     }
 }
 
-impl LaneThread {
+impl LaneLoop {
     pub(super) fn admit_device(&mut self, socket: UnixStream, volume: VolumeId) {
         let (token, exported) = (self.new_token(), &self.volumes[&volume]);
         let export = &exported.export;

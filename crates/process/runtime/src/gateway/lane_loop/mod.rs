@@ -40,7 +40,7 @@ const DELIVERY_CHECK: Duration = Duration::from_millis(2);
 /// How long a stopping lane waits for its writes to become durable.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
 
-pub struct LaneThread {
+pub struct LaneLoop {
     lane: Lane,
     reactor: Reactor,
     shared: Arc<Shared>,
@@ -74,7 +74,7 @@ fn client(token: Token) -> ClientId {
     ClientId(token.0 as u64)
 }
 
-impl EventLoop for LaneThread {
+impl EventLoop for LaneLoop {
     fn reactor(&mut self) -> &mut Reactor {
         &mut self.reactor
     }
@@ -112,7 +112,7 @@ impl EventLoop for LaneThread {
     }
 }
 
-impl LaneThread {
+impl LaneLoop {
     pub fn new(
         lane: Lane,
         reactor: Reactor,

@@ -16,7 +16,7 @@ use holdfast_wire::notice::{Refusal, Refusals};
 use mio::net::UnixStream;
 use mio::{Interest, Token};
 
-use super::{DOOR, LaneThread, MAX_CONNECTIONS, client};
+use super::{DOOR, LaneLoop, MAX_CONNECTIONS, client};
 use crate::gateway::connection::Connection;
 use crate::gateway::directory::Frontend;
 use crate::gateway::remote::Knock;
@@ -49,7 +49,7 @@ fn yield_to_twin() -> ! {
     std::process::exit(EX_CONFIG);
 }
 
-impl LaneThread {
+impl LaneLoop {
     pub(super) fn new_token(&mut self) -> Token {
         self.last_token.0 += 1;
         self.last_token

@@ -19,8 +19,13 @@ use rand::{Rng, SeedableRng};
 
 use crate::{OpenOptions, Recovery, Stats};
 
+/// The one that the servers use. Turns, starts and memory all depend on it.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 static KEY: LazyLock<ChecksumKey> = LazyLock::new(|| ChecksumKey::new([1; 32]));
 const WRITES_PER_SECOND: f64 = 1670.0;
+const LONG_TURN: Duration = Duration::from_micros(250);
 const DRIVES: usize = 12;
 const CORES: usize = 6;
 
@@ -120,6 +125,14 @@ fn write_steadily(
     let [median, rare, rarer, longest] = [0.5, 0.999, 0.9999, 1.0].map(turn);
     println!(
         "  turns: p50 {median:.0?}, p99.9 {rare:.0?}, p99.99 {rarer:.0?}, longest {longest:.0?}"
+    );
+    // Percentiles alone would improve with any number of turns that do nothing.
+    let long = machine.turns.iter().filter(|turn| **turn > LONG_TURN).count() as f64;
+    println!(
+        "  {:.1} turns and {:.0?} of work for each write; {:.1} turns a second over {LONG_TURN:?}",
+        machine.turns.len() as f64 / writes,
+        machine.turns.iter().sum::<Duration>().div_f64(writes),
+        long / seconds
     );
 }
 

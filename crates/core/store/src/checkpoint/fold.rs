@@ -18,7 +18,7 @@ use crate::tree::Arrival;
 /// In one pass. Each rewrites the way down from the root, so fewer would waste writes, and more
 /// would make the root's visit a long turn.
 const MAX_BATCH_OBJECTS: u64 = 256;
-const MAX_BATCH_ENTRIES: usize = 4096;
+const MAX_BATCH_ENTRIES: usize = 1024;
 /// Gathering so many entries, or objects, takes about as long as rewriting a node. An object's blocks
 /// are usually neighbours in the bitmap, and different objects' are not.
 const OBJECTS_PER_UNIT: u64 = 8;
@@ -91,7 +91,7 @@ impl Folder {
     }
 
     pub fn step(&mut self, state: &mut State, pace: Pace) -> Progress {
-        match self.pass.as_mut().map(|pass| pass.step(state, pace.units)) {
+        match self.pass.as_mut().map(|pass| pass.step(state, pace)) {
             Some(Progress::Done) => self.end_pass(state),
             Some(progress) => return progress,
             None if !state.index.frozen.objects.is_empty() => self.gather(state, pace.units),

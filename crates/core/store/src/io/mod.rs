@@ -34,6 +34,13 @@ pub enum Purpose {
     ReadAsControl,
 }
 
+impl Purpose {
+    /// Whether a commit or a read is probably waiting for the request.
+    pub fn serves_caller(self) -> bool {
+        matches!(self, Self::Barrier | Self::WriteData | Self::WriteJournal | Self::ReadForCaller)
+    }
+}
+
 /// A completion, matched with its request.
 pub struct Finished {
     pub purpose: Purpose,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 
-use super::checkpoint_pace::{CheckpointPace, is_late};
+use super::checkpoint_pace::{CheckpointPace, Load, is_late};
 use super::compaction_pace::CompactionPace;
 use super::{Pace, Room, State};
 use crate::Audit;
@@ -49,6 +49,10 @@ pub struct Background {
     last_change: Option<(u64, Time)>,
     /// The same for changes to objects. Those to metadata may go on for ever, as a scrub's do.
     last_object_change: Option<(u64, Time)>,
+    /// The same for changes and reads together.
+    last_request: Option<(u64, Time)>,
+    /// When the drive last finished a request that the caller was waiting for.
+    served_at: Option<Time>,
     checkpoint_pace: CheckpointPace,
     compaction_pace: CompactionPace,
     wake_at: Option<Time>,
@@ -64,6 +68,8 @@ impl Background {
             audit: Auditing::No,
             last_change: None,
             last_object_change: None,
+            last_request: None,
+            served_at: None,
             checkpoint_pace: CheckpointPace::default(),
             compaction_pace: CompactionPace::default(),
             wake_at: Some(Time(0)),
@@ -116,6 +122,10 @@ impl Background {
             && state.index.active.weight > due + (due / 2).max(due.min(128 << 10)).max(4096)
     }
 
+    pub fn note_served(&mut self, now: Time) {
+        self.served_at = Some(now);
+    }
+
     pub fn finish(&mut self, state: &mut State, finished: Finished) {
         match (finished.purpose, &mut self.audit, &mut self.checkpoint) {
             (Purpose::ReadToMove | Purpose::WriteMoved, ..) => {
@@ -164,9 +174,13 @@ impl Background {
                 self.checkpoint_pace = CheckpointPace::begin(now, state);
             }
         }
-        let hurries = now - changed_at >= LULL || is_short;
+        let requested_at = last_grew(&mut self.last_request, submitted + state.io.stats.reads, now);
+        let load = Load {
+            is_serving: requested_at == now || self.served_at == Some(now),
+            hurries: now - changed_at >= LULL || is_short,
+        };
         let drains = is_short || drains_at_rest;
-        let has_stepped = self.step_checkpoint(now, state, room, hurries, drains);
+        let has_stepped = self.step_checkpoint(now, state, room, load, drains);
         if !is_late(state) && matches!(self.audit, Auditing::No | Auditing::Done(_)) {
             self.step_compaction(now, state);
         }
@@ -198,12 +212,12 @@ impl Background {
         now: Time,
         state: &mut State,
         room: &mut Room,
-        hurries: bool,
+        load: Load,
         drains: bool,
     ) -> bool {
         let Some(checkpoint) = &mut self.checkpoint else { return false };
         let (work_left, work_done) = (checkpoint.work_left(state, drains), checkpoint.work_done());
-        let pace = match self.checkpoint_pace.turn(now, state, work_left, hurries) {
+        let pace = match self.checkpoint_pace.turn(now, state, work_left, load) {
             Turn::Now(units) => Pace { units, is_late: is_late(state), drains },
             Turn::NotBefore(at) => {
                 self.wake(at);

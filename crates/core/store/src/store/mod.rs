@@ -250,6 +250,9 @@ impl Store {
             Ok(finished) => finished,
             Err(failure) => return state.fail(failure),
         };
+        if finished.purpose.serves_caller() {
+            self.background.note_served(now);
+        }
         match finished.purpose {
             Purpose::Barrier => state.journal.finish_barrier(now),
             Purpose::WriteData | Purpose::WriteJournal => state.journal.finish_write(finished.id),

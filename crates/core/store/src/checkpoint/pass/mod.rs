@@ -26,11 +26,9 @@ use super::Progress;
 use crate::Failure;
 use crate::disk::entry::{ALL_KEYS, Entry, Key, ObjectId};
 use crate::disk::node::{Child, Node};
-use crate::store::State;
+use crate::store::{Pace, State};
 use crate::tree::{Arrival, Waiter, entries};
 
-const MAX_READS: usize = 32;
-const MAX_WRITES: usize = 64;
 /// Freeing so many blocks takes about as long as rewriting a node.
 const FREED_PER_UNIT: u64 = 64;
 
@@ -102,13 +100,14 @@ impl Pass {
         self.output.nodes_made()
     }
 
-    /// Works until `work_done` has grown by about `units`. Once it is done, call `install`.
-    pub fn step(&mut self, state: &mut State, units: u64) -> Progress {
-        let (enough, mut progress) = (self.work_done + units, Progress::Waiting);
-        let may_read =
-            |pass: &Self, next| !matches!(next, Next::Read) || pass.reads_in_flight < MAX_READS;
+    /// Works until `work_done` has grown by about the pace's units. Once it is done, call `install`.
+    pub fn step(&mut self, state: &mut State, pace: Pace) -> Progress {
+        let (enough, mut progress) = (self.work_done + pace.units, Progress::Waiting);
+        let may_read = |pass: &Self, next| {
+            !matches!(next, Next::Read) || pass.reads_in_flight < pace.most_requests()
+        };
         while self.work_done < enough
-            && state.io.node_writes() < MAX_WRITES
+            && state.io.node_writes() < pace.most_requests()
             && !state.has_failed
             && let Some(&(id, next)) = self.ready.last()
             && may_read(self, next)

@@ -8,9 +8,10 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use holdfast_plant::planted;
 
-use super::Progress;
-use super::pass::{Pass, Task, Upkeep};
+use super::pass::{NODES_PER_UNIT, Pass, Task, Upkeep};
+use super::{Progress, take_last};
 use crate::disk::entry::{ALL_KEYS, Entry, Key, Prefix};
+use crate::disk::node::NodeRef;
 use crate::disk::rows::Usage;
 use crate::store::{Pace, State, most_nodes};
 use crate::tree::Arrival;
@@ -43,6 +44,8 @@ pub struct Folder {
     batch: Vec<Entry>,
     batch_objects: u64,
     pass: Option<Pass>,
+    /// Nodes that the last pass replaced, which have yet to be dropped from the cache.
+    replaced: Vec<NodeRef>,
     objects_folded: u64,
     upkeep_passes: u64,
     max_upkeep_passes: u64,
@@ -60,6 +63,7 @@ impl Folder {
             batch: Vec::new(),
             batch_objects: 0,
             pass: None,
+            replaced: Vec::new(),
             objects_folded: 0,
             upkeep_passes: 0,
             max_upkeep_passes: (checkpoint_blocks / 256).clamp(8, 1024),
@@ -94,6 +98,7 @@ impl Folder {
         match self.pass.as_mut().map(|pass| pass.step(state, pace)) {
             Some(Progress::Done) => self.end_pass(state),
             Some(progress) => return progress,
+            None if !self.replaced.is_empty() => self.forget_replaced(state, pace.units),
             None if !state.index.frozen.objects.is_empty() => self.gather(state, pace.units),
             None => {
                 match next_upkeep(state, pace.drains).filter(|_| self.may_do_upkeep(state, pace)) {
@@ -134,7 +139,9 @@ impl Folder {
         (self.work_done, self.objects_moved) = (self.work_done(), self.objects_moved());
         let pass = self.pass.take().expect("a pass is running");
         self.nodes_made += pass.nodes_made();
-        if let Some((upkeep, reached)) = pass.install(state) {
+        let upkeep_done = pass.upkeep_done();
+        self.replaced = pass.install(state);
+        if let Some((upkeep, reached)) = upkeep_done {
             note_progress(state, upkeep, reached);
         }
         self.objects_folded += self.batch_objects;
@@ -144,6 +151,12 @@ impl Folder {
         if planted("block-reused-early") {
             state.space.release_some(usize::MAX);
         }
+    }
+
+    fn forget_replaced(&mut self, state: &mut State, units: u64) {
+        let most = (units * NODES_PER_UNIT) as usize;
+        self.work_done += self.replaced.len().min(most) as u64 / NODES_PER_UNIT;
+        take_last(&mut self.replaced, most).for_each(|name| state.pager.forget(name));
     }
 
     /// No node that this checkpoint replaces is free before it ends, and the room that is kept for

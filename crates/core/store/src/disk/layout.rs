@@ -116,6 +116,7 @@ impl Layout {
         let sensible = blocks <= MAX_BLOCKS
             && reserves <= blocks
             && tuning.journal_blocks >= 4
+            && tuning.cache_bytes <= 1 << 36
             && tuning.flips_per_page <= MAX_FLIPS
             && (1..=blocks).contains(&tuning.checkpoint_blocks)
             && tuning.compaction_allowance_percent <= 1 << 20;

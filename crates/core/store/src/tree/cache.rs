@@ -17,6 +17,9 @@ use crate::disk::node::{Child, Node, NodeRef};
 pub const UPPER_HEIGHT: u8 = 2;
 /// What it costs to keep track of a node.
 const OVERHEAD_BYTES: usize = 192;
+/// The nodes are divided among hash tables, one for so much of the budget. A table that grows moves
+/// all of its contents at once, which took 30 ms when a large drive's nodes were all in one.
+const BYTES_PER_TABLE: usize = 1 << 20;
 
 struct Cached {
     node: Arc<Node>,
@@ -35,7 +38,7 @@ struct Queue {
 }
 
 pub struct NodeCache {
-    nodes: FxHashMap<NodeRef, Cached>,
+    tables: Vec<FxHashMap<NodeRef, Cached>>,
     /// For lower nodes, and for upper ones.
     queues: [Queue; 2],
     turns: u64,
@@ -44,11 +47,12 @@ pub struct NodeCache {
 
 impl NodeCache {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { nodes: FxHashMap::default(), queues: Default::default(), turns: 0, budget_bytes }
+        let tables = (0..=budget_bytes / BYTES_PER_TABLE).map(|_| FxHashMap::default()).collect();
+        Self { tables, queues: Default::default(), turns: 0, budget_bytes }
     }
 
     pub fn get(&self, node: NodeRef) -> Option<&Arc<Node>> {
-        let cached = self.nodes.get(&node)?;
+        let cached = self.tables[self.table_of(node)].get(&node)?;
         cached.was_used.set(true);
         Some(&cached.node)
     }
@@ -76,17 +80,23 @@ impl NodeCache {
         self.remove(node);
     }
 
+    fn table_of(&self, node: NodeRef) -> usize {
+        node.checksum.0 as usize % self.tables.len()
+    }
+
     fn enqueue(&mut self, name: NodeRef, node: Arc<Node>, is_upper: bool) {
         self.turns += 1;
         let queue = &mut self.queues[usize::from(is_upper)];
         queue.bytes += node.memory_bytes() + OVERHEAD_BYTES;
         queue.nodes.insert(self.turns, name);
-        self.nodes
+        let table = self.table_of(name);
+        self.tables[table]
             .insert(name, Cached { node, is_upper, turn: self.turns, was_used: false.into() });
     }
 
     fn remove(&mut self, node: NodeRef) -> Option<Cached> {
-        let cached = self.nodes.remove(&node)?;
+        let table = self.table_of(node);
+        let cached = self.tables[table].remove(&node)?;
         let queue = &mut self.queues[usize::from(cached.is_upper)];
         queue.bytes -= cached.node.memory_bytes() + OVERHEAD_BYTES;
         queue.nodes.remove(&cached.turn);

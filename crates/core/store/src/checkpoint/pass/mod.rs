@@ -25,12 +25,16 @@ use smallvec::{SmallVec, smallvec};
 use super::Progress;
 use crate::Failure;
 use crate::disk::entry::{ALL_KEYS, Entry, Key, ObjectId};
-use crate::disk::node::{Child, Node};
+use crate::disk::node::{Child, Node, NodeRef};
 use crate::store::{Pace, State};
 use crate::tree::{Arrival, Waiter, entries};
 
 /// Freeing so many blocks takes about as long as rewriting a node.
 const FREED_PER_UNIT: u64 = 64;
+/// So does dividing this many entries among a node's children.
+const ROUTED_PER_UNIT: u64 = 256;
+/// And so does claiming this many nodes, or dropping them from the cache.
+pub const NODES_PER_UNIT: u64 = 8;
 
 #[derive(Clone, Copy)]
 enum Next {
@@ -124,9 +128,16 @@ impl Pass {
             return progress;
         }
         if planted("root-installed-before-written") {
+            self.output.claim_some(state, usize::MAX);
             return Progress::Done;
         }
-        if state.io.node_writes() == 0 { Progress::Done } else { Progress::Waiting }
+        if state.io.node_writes() > 0 {
+            return Progress::Waiting;
+        }
+        let most = (pace.units * NODES_PER_UNIT) as usize;
+        let claimed = self.output.claim_some(state, most);
+        self.work_done += claimed as u64 / NODES_PER_UNIT;
+        if claimed == most { Progress::Worked } else { Progress::Done }
     }
 
     pub fn receive(&mut self, id: usize, arrival: &Arrival) {
@@ -140,12 +151,15 @@ impl Pass {
         }
     }
 
-    /// Puts the new tree in the place of the old. Returns the upkeep that the pass did, and the key
-    /// from which it has yet to be done.
-    pub fn install(self, state: &mut State) -> Option<(Upkeep, Key)> {
-        assert!(self.visits.is_empty(), "a pass ended with visits still open");
-        self.output.install(state, self.new_root.expect("the pass is done"));
+    /// The upkeep that the pass did, and the key from which it has yet to be done.
+    pub fn upkeep_done(&self) -> Option<(Upkeep, Key)> {
         self.upkeep.map(|upkeep| (upkeep, self.reached))
+    }
+
+    /// Puts the new tree in the place of the old, and returns the nodes that only the old one had.
+    pub fn install(self, state: &mut State) -> Vec<NodeRef> {
+        assert!(self.visits.is_empty(), "a pass ended with visits still open");
+        self.output.install(state, self.new_root.expect("the pass is done"))
     }
 
     fn read(&mut self, state: &mut State, id: usize) {
@@ -207,7 +221,7 @@ impl Pass {
                 kept.extend(volume.iter().filter(|it| !(is_leaf && it.slot.is_absent())));
             }
         }
-        self.work_done += freed / FREED_PER_UNIT;
+        self.work_done += freed / FREED_PER_UNIT + kept.len() as u64 / ROUTED_PER_UNIT;
         if compactor.sweep().is_some() {
             forward(state, &mut kept, &mut self.objects_moved);
         }

@@ -88,14 +88,20 @@ impl Output {
         self.unsent.iter_mut().for_each(|run| send(state, run));
     }
 
-    /// Makes `root` the tree's.
-    pub fn install(self, state: &mut State, root: Option<Child>) {
-        let Self { made, replaced, unsent, .. } = self;
-        assert!(unsent.iter().all(Vec::is_empty), "the tree names a node that was never written");
-        for copy in made.nodes.iter().flat_map(|name| name.copies) {
-            state.space.claim(copy.get());
+    /// Marks up to `most` of the new nodes as referenced, and returns how many. All must have been written.
+    pub fn claim_some(&mut self, state: &mut State, most: usize) -> usize {
+        assert!(self.unsent.iter().all(Vec::is_empty), "a node was claimed but never written");
+        let count = most.min(self.made.nodes.len());
+        for name in self.made.nodes.drain(self.made.nodes.len() - count..) {
+            name.copies.iter().for_each(|copy| state.space.claim(copy.get()));
         }
-        replaced.nodes.into_iter().for_each(|name| state.pager.forget(name));
+        count
+    }
+
+    /// Makes `root` the tree's, and returns the nodes that are no longer in it.
+    pub fn install(self, state: &mut State, root: Option<Child>) -> Vec<NodeRef> {
+        let Self { made, replaced, .. } = self;
+        assert!(made.nodes.is_empty(), "the tree names a node that the bitmap does not");
         let index = &mut state.index;
         index.tree.root = root;
         index.tree.totals.add(made.totals);
@@ -106,6 +112,7 @@ impl Output {
         for (prefix, removed) in replaced.usage {
             index.volumes.change_usage(prefix, |usage| usage.minus(removed));
         }
+        replaced.nodes
     }
 
     /// `None` if the store has failed.

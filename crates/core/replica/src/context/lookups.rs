@@ -35,7 +35,7 @@ pub enum Purpose {
         id: u64,
     },
     Inquiry(ManagerId, Inquiry),
-    /// Nothing but to bring a part of the index into memory, for a trim that waits.
+    /// To learn what lies beneath a trim that waits.
     Trim {
         id: u64,
     },
@@ -76,6 +76,7 @@ pub enum Found {
     Blocks {
         blocks: Vec<Block>,
         lost_in: Layers,
+        top_layer: Option<LayerId>,
     },
     Objects {
         objects: Vec<ObjectKey>,

@@ -107,8 +107,9 @@ fn answer(
             _ => *content = Content::Lost,
         }
     }
-    let lost = blocks.iter().zip(layers).filter(|(block, _)| block.content == Content::Lost);
-    let lost_in = lost.map(|(_, layer)| layer).collect();
+    let found = || blocks.iter().map(|block| &block.content).zip(layers.iter().copied());
+    let lost_in = found().filter(|(it, _)| **it == Content::Lost).map(|(_, layer)| layer).collect();
+    let top_layer = found().filter(|(it, _)| **it != Content::Absent).map(|(_, layer)| layer).max();
     state.reader.eras.leave(era);
-    state.events.push_back(Event::Read { token, blocks, lost_in });
+    state.events.push_back(Event::Read { token, blocks, lost_in, top_layer });
 }

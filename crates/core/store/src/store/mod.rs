@@ -133,7 +133,7 @@ impl Store {
     }
 
     /// The highest layer, from the object's own down, that has any block at its place. It looks
-    /// only at what is in memory. A read of all blocks through all of those layers brings that in.
+    /// only at what is in memory. A read of all blocks through all of those layers always tells.
     pub fn top_layer(&self, group: GroupId, object: ObjectKey) -> Peek {
         let State { index, pager, .. } = &*self.state;
         let Some(id) = index.id(group, object) else { return Peek::Nothing };

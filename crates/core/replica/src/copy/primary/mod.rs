@@ -198,8 +198,8 @@ impl Primary {
             (Found::Blocks { blocks, .. }, _) if cataloguer.awaits(id) => {
                 cataloguer.handle_blocks(&blocks, damage)
             }
-            _ if streams.handle_layers_loaded(id) => {}
-            (Found::Blocks { blocks, lost_in }, _) => {
+            (Found::Blocks { top_layer, .. }, _) if streams.handle_top_layer(id, top_layer) => {}
+            (Found::Blocks { blocks, lost_in, .. }, _) => {
                 reads.handle_blocks(
                     cx,
                     &mut Judges { sequencer, streams, fences },

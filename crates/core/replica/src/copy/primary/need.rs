@@ -3,14 +3,14 @@
 //! Invariant: all that makes a store grow is charged to the credits. A copy that had to refuse a
 //! numbered operation would end the epoch, and the resend would end the next one too.
 
-use holdfast_block::{LayerId, VolumeId};
+use holdfast_block::{LayerId, ObjectKey, VolumeId};
 use holdfast_plant::planted;
 use holdfast_store::Peek;
 use holdfast_wire::peer::{Operation, Room};
 use holdfast_wire::stream::{ParentRelation, Write};
 
 use super::sequencer::Sequencer;
-use crate::context::Context;
+use crate::context::{Context, Purpose, Rare};
 
 #[derive(Clone, Copy)]
 pub enum Need {
@@ -28,9 +28,43 @@ pub enum Need {
     Nothing,
 }
 
+/// What lies at and beneath a trim, where the store has to read its index to tell. The answer is
+/// kept here, because the store's cache may have dropped those nodes again by the trim's next turn.
+///
+/// It stays true while the trim waits. The volume's later writes wait behind the trim, and a merge
+/// of layers puts nothing where there was nothing.
+pub struct Beneath {
+    /// The store's read, until it has been answered.
+    read: Option<u64>,
+    top_layer: Option<LayerId>,
+}
+
+impl Beneath {
+    pub fn ask(cx: &mut Context, sequencer: &Sequencer, object: ObjectKey) -> Self {
+        let (id, group) = (cx.shared.nonce(), cx.group());
+        cx.count(Rare::TrimWaitedForIndex);
+        cx.local.load_layers(group, object, Purpose::Trim { id });
+        Self { read: Some(id), top_layer: sequencer.top_unapplied_layer(cx, object) }
+    }
+
+    /// False if that is not the answer to this read.
+    pub fn handle_answer(&mut self, id: u64, top_layer: Option<LayerId>) -> bool {
+        let is_awaited = self.read.take_if(|read| *read == id).is_some();
+        if is_awaited {
+            self.top_layer = self.top_layer.max(top_layer);
+        }
+        is_awaited
+    }
+}
+
 impl Need {
     /// `None` for a trim that has to wait until the store has read what lies beneath it.
-    pub fn of(cx: &Context, sequencer: &Sequencer, write: &Write) -> Option<Self> {
+    pub fn of(
+        cx: &Context,
+        sequencer: &Sequencer,
+        write: &Write,
+        beneath: Option<&Beneath>,
+    ) -> Option<Self> {
         let object = write.extent.object;
         let has_lost_data = cx.route.record.loss_of(object.volume).is_some();
         let is_copy_up = write.parent_relation == ParentRelation::CopyUp;
@@ -44,7 +78,7 @@ impl Need {
         }
         let top_layer = match sequencer.top_layer(cx, object) {
             Peek::Unknown if planted("unread-index-taken-for-empty") => None,
-            Peek::Unknown => return None,
+            Peek::Unknown => beneath.filter(|it| it.read.is_none())?.top_layer,
             Peek::Nothing => None,
             Peek::Layer(layer) => Some(layer),
         };

@@ -139,16 +139,22 @@ impl Sequencer {
     /// The highest layer, from the object's own down, that has anything at its place, or will once
     /// this copy has applied all that is numbered.
     pub fn top_layer(&self, cx: &Context, object: ObjectKey) -> Peek {
+        let stored = cx.local.store.top_layer(cx.group(), object);
+        match (stored, self.top_unapplied_layer(cx, object)) {
+            (Peek::Layer(stored), Some(written)) => Peek::Layer(stored.max(written)),
+            (Peek::Nothing, Some(written)) => Peek::Layer(written),
+            (stored, _) => stored,
+        }
+    }
+
+    /// The same for the writes alone that are numbered but not yet in this copy's store.
+    pub fn top_unapplied_layer(&self, cx: &Context, object: ObjectKey) -> Option<LayerId> {
         let head = cx.local.store.head(cx.group());
         let applied = if head.epoch == self.epoch { head.sequence } else { 0 };
         let unapplied = self.in_flight.iter().rev().take((self.last - applied) as usize);
         let keys = ObjectKey { layer: LayerId(0), ..object }..=object;
         let written = unapplied.filter_map(|it| it.writes).filter(|key| keys.contains(key));
-        match (cx.local.store.top_layer(cx.group(), object), written.map(|key| key.layer).max()) {
-            (Peek::Layer(stored), Some(written)) => Peek::Layer(stored.max(written)),
-            (Peek::Nothing, Some(written)) => Peek::Layer(written),
-            (stored, _) => stored,
-        }
+        written.map(|key| key.layer).max()
     }
 
     /// Whether an operation with this much data can be numbered now. If not, asks for the room.

@@ -16,10 +16,10 @@ use holdfast_wire::stream::{
 };
 
 use super::fences::Fences;
-use super::need::Need;
+use super::need::{Beneath, Need};
 use super::sequencer::{Origin, Sequencer};
 use crate::config::LEASE_WAIT;
-use crate::context::{Context, Purpose, Rare};
+use crate::context::{Context, Rare};
 
 /// A gateway's request to open a stream.
 #[derive(Clone, Copy)]
@@ -54,8 +54,6 @@ impl Opening {
 
 #[derive(Default)]
 pub struct Streams {
-    /// The reads of the index that trims wait for, and their volumes.
-    loading_layers: BTreeMap<u64, VolumeId>,
     streams: BTreeMap<VolumeId, Stream>,
     /// Volumes whose stream waits for its fence.
     fencing: Vec<VolumeId>,
@@ -77,6 +75,8 @@ pub struct Stream {
     stripe: Stripe,
     state: State,
     queue: VecDeque<Write>,
+    /// For the first in the queue, if that is a trim that has had to wait for the index.
+    beneath: Option<Beneath>,
     received: u64,
     /// The group's last operation before this stream, which may be a write that it sends again.
     opened_after: u64,
@@ -93,6 +93,11 @@ enum State {
 }
 
 impl Stream {
+    fn take_first(&mut self) -> Write {
+        self.beneath = None;
+        self.queue.pop_front().expect("the caller looked at it")
+    }
+
     pub fn reply(&self, cx: &mut Context, reply: Reply) {
         cx.reply(self.lane, self.id, reply);
     }
@@ -232,6 +237,7 @@ impl Streams {
             stripe,
             state: State::Fencing,
             queue: VecDeque::new(),
+            beneath: None,
             received: 0,
             opened_after: sequencer.last,
             progress: Progress {
@@ -323,8 +329,11 @@ impl Streams {
     }
 
     /// False if no trim asked for that read.
-    pub fn handle_layers_loaded(&mut self, id: u64) -> bool {
-        self.loading_layers.remove(&id).is_some()
+    pub fn handle_top_layer(&mut self, id: u64, top_layer: Option<LayerId>) -> bool {
+        self.turns.iter().any(|volume| {
+            let beneath = self.streams.get_mut(volume).and_then(|stream| stream.beneath.as_mut());
+            beneath.is_some_and(|it| it.handle_answer(id, top_layer))
+        })
     }
 
     fn take_turns(&mut self, cx: &mut Context, sequencer: &mut Sequencer, fences: &Fences) {
@@ -336,13 +345,9 @@ impl Streams {
             let volume = self.turns.pop_front().expect("checked above");
             let stream = self.streams.get_mut(&volume).expect("it has a stream");
             let Some(write) = stream.queue.front() else { continue };
-            let Some(need) = Need::of(cx, sequencer, write) else {
-                if !self.loading_layers.values().any(|waiting| *waiting == volume) {
-                    let (id, group) = (cx.shared.nonce(), cx.group());
-                    cx.count(Rare::TrimWaitedForIndex);
-                    cx.local.load_layers(group, write.extent.object, Purpose::Trim { id });
-                    self.loading_layers.insert(id, volume);
-                }
+            let Some(need) = Need::of(cx, sequencer, write, stream.beneath.as_ref()) else {
+                let ask = || Beneath::ask(cx, sequencer, write.extent.object);
+                stream.beneath.get_or_insert_with(ask);
                 self.turns.push_back(volume);
                 passed += 1;
                 continue;
@@ -449,7 +454,7 @@ fn window_cost(write: &Write) -> u32 {
 }
 
 fn refuse(cx: &mut Context, stream: &mut Stream) {
-    let write = stream.queue.pop_front().expect("the caller looked at it");
+    let write = stream.take_first();
     assert!(!write.acknowledged, "a write that succeeded for its guest is never refused");
     cx.count(Rare::WriteRefusedFull);
     stream.write_blocks -= window_cost(&write);
@@ -458,7 +463,7 @@ fn refuse(cx: &mut Context, stream: &mut Stream) {
 }
 
 fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need: Need) {
-    let write = stream.queue.pop_front().expect("the caller looked at it");
+    let write = stream.take_first();
     let blocks = window_cost(&write);
     let Write { number, extent, payload, report_held, acknowledged, .. } = write;
     assert!(stream.state == State::Open, "only a stream that is fenced in may write");

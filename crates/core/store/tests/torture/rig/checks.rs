@@ -17,7 +17,7 @@ impl Rig {
         self.history.acknowledge(|ticket| durable.covers(ticket));
         while let Some(event) = self.store().poll_event() {
             match event {
-                Event::Read { token, blocks, lost_in } => {
+                Event::Read { token, blocks, lost_in, .. } => {
                     assert_eq!(
                         lost_in.is_empty(),
                         blocks.iter().all(|it| it.content != Content::Lost)

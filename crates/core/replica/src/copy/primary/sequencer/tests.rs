@@ -251,7 +251,7 @@ fn a_trim_waits_until_the_store_knows_what_lies_beneath_it() {
         report_held: false,
         heavy: false,
     };
-    assert!(Need::of(&rig.it.cx(), &rig.sequencer, &trim).is_none());
+    assert!(Need::of(&rig.it.cx(), &rig.sequencer, &trim, None).is_none());
 }
 
 fn ten_blocks() -> Operation {

@@ -15,6 +15,7 @@ mod guest;
 mod nemesis;
 mod opened;
 mod outcome;
+mod paging;
 mod scenario;
 mod story;
 mod trace;

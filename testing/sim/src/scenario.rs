@@ -11,6 +11,7 @@ use holdfast_drive::sim::{Latency, Span};
 
 use crate::dice::{Dice, micros, millis};
 use crate::nemesis::Fault;
+use crate::paging::Paging;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Profile {
@@ -143,6 +144,7 @@ pub struct Scenario {
     pub faults_per_storm: u32,
     /// Whether the operator takes over, moves, grows, creates and deletes volumes during storms.
     pub meddling: bool,
+    pub paging: Paging,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -215,11 +217,12 @@ impl Scenario {
         } else if profile.has_one_drive_in_each_server() {
             timers.rebuild_grace = holdfast_manager::Config::default().rebuild_grace;
         }
+        let topology = Topology::draw(dice, profile);
         Self {
             seed,
             profile,
             loses_map,
-            topology: Topology::draw(dice, profile),
+            topology,
             physics: Physics::draw(dice, profile, haste),
             load: Load::draw(dice, profile, &timers),
             timers,
@@ -234,6 +237,11 @@ impl Scenario {
                 _ => dice.scale(2, 40) as u32,
             },
             meddling: dice.chance(if profile == Profile::Cuts { 0.15 } else { 0.5 }),
+            paging: if measured {
+                Paging::Never
+            } else {
+                Paging::draw(dice, topology.drive_blocks)
+            },
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use holdfast_block::{ChecksumKey, ClusterId};
 use holdfast_map::{ManagerId, PermitKey, ShardId};
+use holdfast_store::Tuning;
 
 /// How long a primary serves reads on the strength of one round of acknowledgements.
 pub const LEASE: Duration = Duration::from_millis(1000);
@@ -24,6 +25,8 @@ pub struct Config {
     pub permits: PermitKey,
     pub managers: Vec<ManagerId>,
     pub timing: Timing,
+    /// For a blank drive of so many blocks. Only tests want anything but [`Tuning::for_drive`].
+    pub tuning: fn(u64) -> Tuning,
     /// Fresh randomness for each start.
     pub entropy: u64,
 }

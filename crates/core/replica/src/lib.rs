@@ -17,4 +17,5 @@ pub use config::{Config, Timing};
 pub use copy::metadata::activated;
 pub use copy::saved_routes::count as route_rows;
 pub use drive::Activity;
+pub use holdfast_store::Tuning;
 pub use shard::{Bay, Shard};

@@ -128,6 +128,7 @@ impl ShardLoop {
             permits: permit_key(keyring),
             managers: cluster.manager_ids(),
             timing: config.timing.clone(),
+            tuning: holdfast_replica::Tuning::for_drive,
             entropy: entropy(),
         };
         Ok(Self {

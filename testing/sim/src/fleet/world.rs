@@ -145,6 +145,7 @@ impl World {
                     key,
                     managers,
                     timing: Default::default(),
+                    tuning: holdfast_store::Tuning::for_drive,
                     entropy,
                 };
                 let mut shard = Shard::new(now, config);

@@ -143,6 +143,7 @@ impl World<'_> {
                     key,
                     managers,
                     timing: scenario.timers.shard.clone(),
+                    tuning: scenario.paging.tuning(),
                     entropy,
                 };
                 let mut shard = Shard::new(now, config);

@@ -182,7 +182,8 @@ impl Drive {
         shared.rare.count(Rare::BlankDriveFormatted);
         let drive = DriveId(shared.nonce());
         let identity = Identity { cluster: config.cluster, drive, key: config.key.clone() };
-        let format = Format::new(self.blocks, identity).map_err(|error| error.to_string())?;
+        let format = Format::with_tuning(self.blocks, identity, (config.tuning)(self.blocks))
+            .map_err(|error| error.to_string())?;
         Ok(Stage::Formatting(Box::new(adapt(format))))
     }
 

@@ -56,6 +56,7 @@ fn new_shard() -> Shard {
         permits: PermitKey::new([7; 32]),
         managers: vec![ManagerId(0)],
         timing: Timing::default(),
+        tuning: holdfast_store::Tuning::for_drive,
         entropy: 1,
     };
     Shard::new(Time(0), config)

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use holdfast_block::{ChecksumKey, ClusterId};
 use holdfast_map::{ManagerId, PermitKey, ShardId};
-use holdfast_store::Tuning;
+use holdfast_store::{Recovery, Tuning};
+
+use crate::Recover;
 
 /// How long a primary serves reads on the strength of one round of acknowledgements.
 pub const LEASE: Duration = Duration::from_millis(1000);
@@ -27,6 +29,8 @@ pub struct Config {
     pub timing: Timing,
     /// For a blank drive of so many blocks. Only tests want anything but [`Tuning::for_drive`].
     pub tuning: fn(u64) -> Tuning,
+    /// Says where the work of a recovery is done, such as [`recover_in_place`](crate::recover_in_place).
+    pub recover: fn(Recovery) -> Box<dyn Recover>,
     /// Fresh randomness for each start.
     pub entropy: u64,
 }

@@ -16,6 +16,5 @@ mod shard;
 pub use config::{Config, Timing};
 pub use copy::metadata::activated;
 pub use copy::saved_routes::count as route_rows;
-pub use drive::Activity;
-pub use holdfast_store::Tuning;
+pub use drive::{Activity, Recover, recover_in_place};
 pub use shard::{Bay, Shard};

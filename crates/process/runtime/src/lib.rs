@@ -15,6 +15,7 @@ mod http_server;
 pub mod manager;
 mod metrics;
 mod reactor;
+mod recovery_thread;
 pub mod server;
 mod tls;
 mod transport;

@@ -25,6 +25,7 @@ use mio::{Interest, Token};
 use crate::credentials::permit_key;
 use crate::http_server::HttpServer;
 use crate::metrics::{self, BarrierClock, Board, ShardFigures};
+use crate::recovery_thread::recover_on_a_thread;
 use crate::workers::{self, EventLoop, Next};
 use crate::{ClusterFile, Reactor, entropy, listen, now};
 
@@ -128,7 +129,8 @@ impl ShardLoop {
             permits: permit_key(keyring),
             managers: cluster.manager_ids(),
             timing: config.timing.clone(),
-            tuning: holdfast_replica::Tuning::for_drive,
+            tuning: holdfast_store::Tuning::for_drive,
+            recover: recover_on_a_thread,
             entropy: entropy(),
         };
         Ok(Self {

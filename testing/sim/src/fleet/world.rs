@@ -146,6 +146,7 @@ impl World {
                     managers,
                     timing: Default::default(),
                     tuning: holdfast_store::Tuning::for_drive,
+                    recover: holdfast_replica::recover_in_place,
                     entropy,
                 };
                 let mut shard = Shard::new(now, config);

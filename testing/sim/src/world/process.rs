@@ -144,6 +144,7 @@ impl World<'_> {
                     managers,
                     timing: scenario.timers.shard.clone(),
                     tuning: scenario.paging.tuning(),
+                    recover: holdfast_replica::recover_in_place,
                     entropy,
                 };
                 let mut shard = Shard::new(now, config);

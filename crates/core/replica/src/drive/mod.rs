@@ -8,10 +8,12 @@ mod copies;
 mod description;
 mod enrolment;
 mod open;
+mod recover;
 mod scrub;
 mod stability;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
 use holdfast_drive::{Completion, Operation, Request};
@@ -20,8 +22,12 @@ use holdfast_wire::control::{DriveCounters, DriveReport, DriveState};
 
 pub use self::activity::Activity;
 pub use self::open::OpenDrive;
+pub use self::recover::{Recover, recover_in_place};
 use crate::config::Config;
 use crate::context::{Rare, Shared};
+
+/// While another thread works on it.
+const LOOK_AT_RECOVERY_EVERY: Duration = Duration::from_micros(500);
 
 pub struct Drive {
     slot: String,
@@ -34,7 +40,7 @@ pub struct Drive {
 }
 
 enum Stage {
-    Recovering(Box<Recovery>),
+    Recovering(Box<dyn Recover>),
     Formatting(Box<Format>),
     Open(Box<OpenDrive>),
     Failed { id: Option<DriveId>, reason: String },
@@ -87,6 +93,13 @@ impl Drive {
         }
     }
 
+    pub fn wake_at(&self, now: Time) -> Option<Time> {
+        match &self.stage {
+            Stage::Recovering(it) => it.is_computing().then(|| now + LOOK_AT_RECOVERY_EVERY),
+            _ => self.store()?.wake_at(),
+        }
+    }
+
     pub fn activity(&self) -> Activity {
         match &self.stage {
             Stage::Recovering(it) => {
@@ -102,10 +115,7 @@ impl Drive {
             self.in_flight.remove(at);
         }
         match &mut self.stage {
-            Stage::Recovering(recovery) => {
-                recovery.handle_completion(completion);
-                self.claimed = recovery.drive();
-            }
+            Stage::Recovering(recovery) => recovery.handle_completion(completion),
             Stage::Formatting(format) => format.handle_completion(completion),
             Stage::Open(open) => open.handle_completion(now, completion),
             Stage::Failed { .. } => {}
@@ -115,7 +125,7 @@ impl Drive {
     /// Says whether anything happened, in which case more may follow from it.
     pub fn advance(&mut self, shared: &mut Shared, config: &Config) -> bool {
         let next = match &mut self.stage {
-            Stage::Recovering(recovery) => match recovery.poll_done() {
+            Stage::Recovering(recovery) => match poll(recovery.as_mut(), &mut self.claimed) {
                 None => return false,
                 Some(Ok(store)) => {
                     tracing::info!(slot = self.slot, drive = %store.identity().drive, "drive recovered");
@@ -210,7 +220,7 @@ impl Drive {
     }
 
     /// This thread did not run for `span`, so completions may be waiting unread.
-    pub fn excuse(&mut self, span: std::time::Duration) {
+    pub fn excuse(&mut self, span: Duration) {
         self.in_flight.iter_mut().for_each(|(_, sent)| *sent = *sent + span);
     }
 
@@ -247,7 +257,16 @@ fn recover(shared: &mut Shared, config: &Config, blocks: u64) -> Stage {
     // What a salvage loses, the other copies have: it leaves the drive marked as outdated.
     let options =
         OpenOptions { cluster: Some(config.cluster), salvage: true, entropy: shared.nonce() };
-    Stage::Recovering(Box::new(Recovery::new(blocks, options)))
+    Stage::Recovering((config.recover)(Recovery::new(blocks, options)))
+}
+
+fn poll(
+    recovery: &mut dyn Recover,
+    claimed: &mut Option<DriveId>,
+) -> Option<Result<Store, OpenError>> {
+    let outcome = recovery.poll_done();
+    *claimed = recovery.drive();
+    outcome
 }
 
 fn count(counters: &mut DriveCounters, operation: &Operation) {

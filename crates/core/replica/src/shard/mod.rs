@@ -81,12 +81,18 @@ impl Shard {
 
     pub fn handle_completion(&mut self, now: Time, bay: Bay, completion: Completion) {
         self.set_time(now);
+        self.drives[bay.0].handle_completion(now, completion);
+    }
+
+    /// Says whether anything happened.
+    fn advance_drive(&mut self, bay: Bay) -> bool {
         let drive = &mut self.drives[bay.0];
         let was_unknown = drive.claimed().is_none();
-        drive.handle_completion(now, completion);
+        let has_worked = drive.advance(&mut self.shared, &self.config);
         if was_unknown && let Some(id) = drive.claimed() {
             self.refuse_twins(bay, id);
         }
+        has_worked
     }
 
     /// Routes and messages name a drive and its shard, so two with one name here would take turns
@@ -188,8 +194,8 @@ impl Shard {
             while let Some(envelope) = self.shared.post.local.pop_front() {
                 self.handle_peer(self.config.id, envelope);
             }
-            for drive in &mut self.drives {
-                is_working |= drive.advance(&mut self.shared, &self.config);
+            for bay in 0..self.drives.len() {
+                is_working |= self.advance_drive(Bay(bay));
             }
             if !is_working {
                 return has_worked;
@@ -348,7 +354,7 @@ impl Node for Shard {
     }
 
     fn wake_at(&self) -> Option<Time> {
-        let stores = self.drives.iter().filter_map(|drive| drive.store()?.wake_at());
-        stores.chain([self.tick_at]).min()
+        let drives = self.drives.iter().filter_map(|drive| drive.wake_at(self.shared.now));
+        drives.chain([self.tick_at]).min()
     }
 }

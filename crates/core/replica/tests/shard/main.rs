@@ -57,6 +57,7 @@ fn new_shard() -> Shard {
         managers: vec![ManagerId(0)],
         timing: Timing::default(),
         tuning: holdfast_store::Tuning::for_drive,
+        recover: holdfast_replica::recover_in_place,
         entropy: 1,
     };
     Shard::new(Time(0), config)

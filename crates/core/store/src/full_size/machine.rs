@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use holdfast_block::{BlockSet, ClusterId, Content, DriveId, Epoch, Extent, Payload, Time};
+use holdfast_block::{BlockSet, Content, Epoch, Extent, Payload, Time};
 use holdfast_drive::{Operation, blocking};
 
 use super::KEY;
@@ -18,7 +18,7 @@ use crate::disk::flips::{BITS_PER_PAGE, PAGES_PER_FLIP_PAGE};
 use crate::disk::rows::VolumeRow;
 use crate::space::{Allocator, BitmapChanges, Blocks};
 use crate::store::State;
-use crate::{Change, Entry, Event, Format, Identity, OpenOptions, Read, Recovery, Store};
+use crate::{Change, Entry, Event, Format, OpenOptions, Read, Recovery, Store};
 
 pub struct Machine {
     pub store: Store,
@@ -43,9 +43,8 @@ fn run_to_its_end<M: blocking::Machine>(drive: &mut ModelDrive, mut machine: M) 
 impl Machine {
     /// Formats a drive, puts the aged tree into its store, and has that checkpoint.
     pub fn aged_drive(blocks: u64) -> ModelDrive {
-        let identity = Identity { cluster: ClusterId(1), drive: DriveId(1), key: KEY.clone() };
         let mut drive = ModelDrive::default();
-        run_to_its_end(&mut drive, Format::new(blocks, identity).unwrap()).unwrap();
+        run_to_its_end(&mut drive, Format::new(blocks, super::identity()).unwrap()).unwrap();
         let mut machine = Self::start(drive, blocks);
         let layout = machine.store.layout().clone();
         let aged = Arc::new(Aged::new(&layout));

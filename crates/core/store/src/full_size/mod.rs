@@ -5,7 +5,9 @@
 //! are timed by the wall clock, with the drive's own time modelled.
 
 mod aged;
+mod capacity;
 mod drive;
+mod instant_drive;
 mod machine;
 
 use std::sync::LazyLock;
@@ -13,11 +15,11 @@ use std::time::{Duration, Instant};
 
 use aged::mix;
 use drive::ModelDrive;
-use holdfast_block::{ChecksumKey, Time};
+use holdfast_block::{ChecksumKey, ClusterId, DriveId, Time};
 use machine::Machine;
 use rand::{Rng, SeedableRng};
 
-use crate::{OpenOptions, Recovery, Stats};
+use crate::{Identity, OpenOptions, Recovery, Stats};
 
 /// The one that the servers use. Turns, starts and memory all depend on it.
 #[global_allocator]
@@ -30,6 +32,10 @@ const DRIVES: usize = 12;
 const CORES: usize = 6;
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;
+
+fn identity() -> Identity {
+    Identity { cluster: ClusterId(1), drive: DriveId(1), key: KEY.clone() }
+}
 
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| text.parse().expect("a whole number"))
@@ -52,6 +58,7 @@ fn measure() {
     let skewed = |random: &mut Random| {
         mix((random.random::<f64>().powf(7.2) * objects as f64) as u64) % objects
     };
+    return_free_memory();
     let memory_before = memory_bytes();
     let mut machine = Machine::start(aged.fork(), blocks);
     write_steadily("uniform", &mut machine, checkpoints, uniform);
@@ -188,6 +195,13 @@ fn start_a_server(cut: &mut ModelDrive, blocks: u64) {
         threads.into_iter().map(|thread| thread.join().unwrap().0).max().unwrap_or_default()
     });
     println!("{DRIVES} drives on {CORES} cores: serving after {:.2} s", slowest.as_secs_f64());
+}
+
+/// Otherwise the store would use it again, and seem to need less than it does.
+#[allow(unsafe_code)]
+fn return_free_memory() {
+    // SAFETY: it takes no pointers, and may be called on any thread at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) };
 }
 
 fn memory_bytes() -> u64 {

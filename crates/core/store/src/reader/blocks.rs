@@ -60,7 +60,7 @@ fn locate(state: &mut State, mut job: Locating) {
         return load(state, job.read, job.era, job.lookup.slots());
     }
     let place = state.reader.locating.vacant_entry();
-    job.awaited.let_go();
+    job.awaited.let_go(0);
     job.awaited.ask(&mut state.pager, &mut state.io, &missing, Waiter::Read(place.key()));
     place.insert(Box::new(job));
 }

@@ -12,6 +12,10 @@ use crate::store::State;
 use crate::tree::{Arrival, Awaited, Missing, Waiter, first_newer};
 use crate::{Event, List};
 
+/// The next object is usually in the same nodes as the last, or in those that were read ahead. A busy
+/// cache may have dropped them by then, so the listing keeps so many itself.
+const NODES_KEPT: usize = 48;
+
 pub struct Listing {
     /// Its `after` moves on to the last object that has been judged.
     list: List,
@@ -58,7 +62,7 @@ impl Listing {
                 self.objects.push(object);
             }
             self.list.after = Some(object);
-            self.awaited.let_go();
+            self.awaited.let_go(NODES_KEPT);
         }
         Ok(false)
     }

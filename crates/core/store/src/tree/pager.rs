@@ -201,7 +201,8 @@ impl Awaited {
         pager.cached(name).or_else(kept).map(Arc::as_ref)
     }
 
-    pub fn let_go(&mut self) {
-        self.arrived.clear();
+    /// Drops all but the `kept` nodes that arrived last.
+    pub fn let_go(&mut self, kept: usize) {
+        self.arrived.drain(..self.arrived.len().saturating_sub(kept));
     }
 }

@@ -218,12 +218,13 @@ impl Scenario {
             timers.rebuild_grace = holdfast_manager::Config::default().rebuild_grace;
         }
         let topology = Topology::draw(dice, profile);
+        let physics = Physics::draw(dice, profile, haste);
         Self {
             seed,
             profile,
             loses_map,
             topology,
-            physics: Physics::draw(dice, profile, haste),
+            physics,
             load: Load::draw(dice, profile, &timers),
             timers,
             faults: draw_faults(dice, profile),
@@ -237,7 +238,8 @@ impl Scenario {
                 _ => dice.scale(2, 40) as u32,
             },
             meddling: dice.chance(if profile == Profile::Cuts { 0.15 } else { 0.5 }),
-            paging: if measured {
+            // A spinning disk with no cache merges only 25 objects a second, and no story waits so long.
+            paging: if measured || physics.drive == Latency::HDD {
                 Paging::Never
             } else {
                 Paging::draw(dice, topology.drive_blocks)

@@ -40,6 +40,8 @@ enum Auditing {
 
 pub struct Background {
     checkpoint: Option<Checkpoint>,
+    /// Whether it may make room. One that only serves compaction makes none.
+    checkpoint_reclaims: bool,
     checkpoint_requested: bool,
     /// Where the newest checkpoint cut the journal.
     cut_sequence: u64,
@@ -62,6 +64,7 @@ impl Background {
     pub fn new(state: &State, needs_checkpoint: bool) -> Self {
         Self {
             checkpoint: None,
+            checkpoint_reclaims: false,
             checkpoint_requested: needs_checkpoint,
             cut_sequence: state.superblock.journal_start,
             cut_ticket: 0,
@@ -112,7 +115,7 @@ impl Background {
     }
 
     pub fn is_reclaiming(&self, state: &State) -> bool {
-        self.checkpoint.is_some() || could_reclaim(state)
+        self.checkpoint.is_some() && self.checkpoint_reclaims || could_reclaim(state)
     }
 
     /// Whether changes arrive so much faster than they are folded that memory would not hold them.
@@ -164,10 +167,11 @@ impl Background {
                 || state.journal.end() > self.cut_sequence
                 || state.compactor.is_active() && !wants_to_copy;
             let must_finish = matches!(self.audit, Auditing::Requested { .. })
-                || is_short && could_reclaim(state)
+                || is_short && (could_reclaim(state) || state.compactor.is_active())
                 || drains_at_rest
                 || has_work && self.is_due(now, changed_at + CHECKPOINT_AFTER);
             if must_finish || self.checkpoint_requested || self.checkpoint_is_due(state) {
+                self.checkpoint_reclaims = could_reclaim(state);
                 let checkpoint = self.checkpoint.insert(Checkpoint::begin(state, must_finish));
                 (self.cut_sequence, self.cut_ticket) = (checkpoint.cut().sequence, submitted);
                 self.checkpoint_requested = false;
@@ -261,6 +265,7 @@ impl Background {
         if let Auditing::Requested { with_data } = self.audit
             && self.checkpoint.is_none()
             && !has_unfinished_changes(state)
+            && !state.compactor.is_active()
         {
             self.audit = Auditing::Running(Box::new(Auditor::new(state, with_data)));
         }
@@ -302,7 +307,5 @@ fn could_reclaim(state: &State) -> bool {
 }
 
 fn has_unfinished_changes(state: &State) -> bool {
-    !state.index.active.objects.is_empty()
-        || state.index.volumes.has_graves()
-        || state.compactor.is_active()
+    !state.index.active.objects.is_empty() || state.index.volumes.has_graves()
 }

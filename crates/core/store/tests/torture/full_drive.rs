@@ -3,12 +3,12 @@
 //! Invariant: whatever frees space can always be accepted, made durable and checkpointed.
 
 use holdfast_block::{Block, Content, Extent, OBJECT_BLOCKS, Payload, VolumeId};
-use holdfast_store::{Change, Refusal};
+use holdfast_store::{Change, Refusal, Tuning};
 use rand::{Rng, SeedableRng};
 
 use crate::campaign::campaign;
 use crate::model::Step;
-use crate::rig::Rig;
+use crate::rig::{Rig, SMALL};
 use crate::workload::{Random, change, object, payload, pick, version, write};
 
 /// Fresh blocks, `stride` apart, in runs of up to `longest`.
@@ -200,4 +200,24 @@ fn a_nearly_full_drive_takes_overwrites_for_ever() {
         rig.expect_current();
         rig.audit();
     });
+}
+
+/// Compaction can go on for hours on a full drive. Writers would wait all that time for room that it
+/// does not make, instead of being refused.
+#[test]
+fn compaction_does_not_pass_for_room_on_its_way() {
+    const BLOCKS: u64 = 16 * SMALL;
+    let tuning = Tuning { free_run_blocks: BLOCKS, ..Tuning::for_drive(BLOCKS) };
+    let (mut rig, mut sequences) = (Rig::formatted(1, BLOCKS, tuning), 1..);
+    for (index, sequence) in (0..40).zip(&mut sequences) {
+        rig.commit(write(object(index), 0, OBJECT_BLOCKS, sequence));
+    }
+    for (block, sequence) in (0..40 * 256).step_by(4).zip(&mut sequences) {
+        let extent = Extent { object: object(block / 256), first: (block % 256) as u16, count: 1 };
+        rig.submit(change(Change::Zero { extent, version: version(sequence) }, sequence)).unwrap();
+    }
+    rig.run_until(|rig| !rig.store().space().reclaiming);
+    rig.run_until(|rig| rig.store().activity().objects_rewriting > 0);
+    assert!(rig.store().activity().compaction, "room was promised until compaction had ended");
+    assert!(!rig.store().space().reclaiming);
 }

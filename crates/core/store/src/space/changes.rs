@@ -44,13 +44,11 @@ impl BitmapChanges {
         Some(())
     }
 
-    /// Turns the saved pages into the saved bitmap.
-    pub fn apply_to(&self, bitmap: &mut [u64]) {
-        for (page, flips) in self.flips.iter().enumerate() {
-            for position in flips.iter().flatten() {
-                let block = Blocks::one((page * BITS_PER_PAGE) as u64 + u64::from(*position));
-                bitmap[block.segment] ^= block.mask;
-            }
+    /// Turns the `words` of a page as it was written into that page of the saved bitmap.
+    pub fn apply_to(&self, page: usize, words: &mut [u64]) {
+        for position in self.flips[page].iter().flatten() {
+            let block = Blocks::one((*position).into());
+            words[block.segment] ^= block.mask;
         }
     }
 

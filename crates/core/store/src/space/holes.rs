@@ -43,14 +43,17 @@ impl Holes {
     }
 
     /// Lists every segment of a page that had none listed. `busy` has a word for each.
+    // Inlined, so that it has the vector instructions that its caller was compiled for.
+    #[inline(always)]
     pub fn list_page(&mut self, page: usize, busy: &[u64]) {
         // For each class, the segments that have a run so long. This form suits vector registers.
-        let mut reaching = [0; CLASSES + 1];
+        let mut reaching = [0_u64; CLASSES + 1];
         for word in busy {
             let mut free = !word;
             for (class, count) in reaching[..CLASSES].iter_mut().enumerate() {
                 free &= free >> (RUN_BLOCKS[class] - RUN_BLOCKS[class.saturating_sub(1)]);
-                *count += (free | free.wrapping_neg()) >> 63;
+                // It cannot wrap, and a check for that would keep it out of vector registers.
+                *count = count.wrapping_add(u64::from(free != 0));
             }
         }
         for (class, [these, longer]) in reaching.array_windows().enumerate() {

@@ -14,6 +14,7 @@ mod changes;
 mod holes;
 mod placement;
 mod sparse_bits;
+mod survey;
 
 use std::ops::RangeInclusive;
 
@@ -23,6 +24,7 @@ use holes::{EMPTY, Holes, runs_of};
 pub use placement::{LARGE_WRITE_BLOCKS, Stream};
 use placement::{Placement, STREAMS};
 use sparse_bits::SparseBits;
+use survey::survey;
 
 use crate::disk::layout::{Layout, SEGMENT_BLOCKS, WORDS_PER_PAGE};
 
@@ -82,20 +84,10 @@ pub struct Allocator {
 impl Allocator {
     /// `referenced` has a word for every segment that the bitmap pages describe, as they have it.
     pub fn new(layout: &Layout, mut referenced: Vec<u64>, changes: BitmapChanges) -> Self {
-        changes.apply_to(&mut referenced);
         let segment_at = |address| (address / SEGMENT_BLOCKS) as usize;
         let segments = segment_at(layout.data.start)..segment_at(layout.data.end);
-        referenced[..segments.start].fill(u64::MAX);
-        referenced[segments.end..].fill(u64::MAX);
         let pages = layout.bitmap_pages.len();
-        let (mut by_free, mut holes) = ([0; _], Holes::new(pages));
-        for segment in segments.clone() {
-            by_free[referenced[segment].count_zeros() as usize] += 1;
-        }
-        referenced
-            .chunks(WORDS_PER_PAGE)
-            .enumerate()
-            .for_each(|(page, busy)| holes.list_page(page, busy));
+        let (by_free, holes) = survey(&mut referenced, &changes, &segments);
         Self {
             busy: referenced,
             held: SparseBits::new(pages),

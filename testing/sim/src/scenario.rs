@@ -41,7 +41,7 @@ pub enum Profile {
     Rebuild,
     /// Dozens of volumes come and go under faults, and then more than one drive can list.
     Churn,
-    /// Trims over snapshots and parents, in more places than a drive can list.
+    /// Trims over snapshots and parents, in far more places than were ever written.
     Discards,
     /// Guests migrate between three gateways, and faults, snapshots and mistakes fall in the middle.
     Migrations,

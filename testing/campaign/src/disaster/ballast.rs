@@ -1,9 +1,9 @@
 //! Volumes at rest, which give a rebuild and a replay something to do.
 //!
 //! Invariant: they have histories like any others. A sparse object is a whole-object trim over a
-//! snapshot: a row in the directory with no block behind it. A sample of them are all that hides
-//! real data, which would show if the row were lost. A trim over nothing leaves no row, so the rest
-//! are a pile: a few objects that are trimmed again over each of many snapshots.
+//! snapshot: a marker in the index with no block behind it. A sample of them are all that hides
+//! real data, which would show if the marker were lost. A trim over nothing leaves no marker, so the
+//! rest are a pile: a few objects that are trimmed again over each of many snapshots.
 
 use std::ops::Range;
 use std::thread;

@@ -94,7 +94,21 @@ impl Folder {
         self.pass.as_mut().expect("a pass asked for the node").receive(visit, arrival);
     }
 
+    /// Works until it has used the pace's units, or has to wait.
     pub fn step(&mut self, state: &mut State, pace: Pace) -> Progress {
+        let (enough, mut so_far) = (self.work_done() + pace.units, Progress::Waiting);
+        while let units @ 1.. = enough.saturating_sub(self.work_done()) {
+            match self.advance(state, Pace { units, ..pace }) {
+                Progress::Worked => so_far = Progress::Worked,
+                // The next phase begins with a step of its own.
+                Progress::Done if so_far == Progress::Waiting => return Progress::Done,
+                Progress::Done | Progress::Waiting => break,
+            }
+        }
+        so_far
+    }
+
+    fn advance(&mut self, state: &mut State, pace: Pace) -> Progress {
         match self.pass.as_mut().map(|pass| pass.step(state, pace)) {
             Some(Progress::Done) => self.end_pass(state),
             Some(progress) => return progress,
@@ -117,21 +131,23 @@ impl Folder {
     fn gather(&mut self, state: &mut State, units: u64) {
         let State { index, space, superblock, .. } = state;
         let after = self.batch.last().map_or(Unbounded, |entry| Excluded(entry.object));
-        let enough = self.batch.len() + (units * ENTRIES_PER_UNIT) as usize;
-        let enough_objects = self.batch_objects + units * OBJECTS_PER_UNIT;
+        let work_in = |entries: usize, objects| {
+            entries as u64 / ENTRIES_PER_UNIT + objects / OBJECTS_PER_UNIT
+        };
+        let enough = self.work_done + units;
         let most_objects = MAX_BATCH_OBJECTS.min(superblock.layout.tuning.checkpoint_blocks);
         for (_, entries) in index.frozen.objects.range((after, Unbounded)) {
             if self.batch_objects == most_objects || self.batch.len() >= MAX_BATCH_ENTRIES {
                 break;
-            } else if self.batch.len() >= enough || self.batch_objects >= enough_objects {
+            } else if self.work_done >= enough {
                 return;
             }
             entries.iter().filter_map(|entry| entry.slot.address()).for_each(|at| space.claim(at));
+            let before = work_in(self.batch.len(), self.batch_objects);
             self.batch.extend_from_slice(entries);
             self.batch_objects += 1;
+            self.work_done += work_in(self.batch.len(), self.batch_objects) - before;
         }
-        self.work_done +=
-            self.batch.len() as u64 / ENTRIES_PER_UNIT + self.batch_objects / OBJECTS_PER_UNIT;
         self.pass = Some(Pass::new(state, std::mem::take(&mut self.batch), None));
     }
 

@@ -67,6 +67,8 @@ impl Cluster {
                 permits: permits.clone(),
                 managers: vec![ManagerId(0)],
                 timing: Default::default(),
+                tuning: holdfast_store::Tuning::for_drive,
+                recover: holdfast_replica::recover_in_place,
                 entropy: u64::from(index) << 32,
             };
             let mut shard = Shard::new(now, config);

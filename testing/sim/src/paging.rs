@@ -1,11 +1,13 @@
 //! How much of its index a simulated drive keeps in memory.
 //!
-//! Invariant: most runs have to read the index from the drive as they go, as a real drive of 15 TB
+//! Invariant: many runs have to read the index from the drive as they go, as a real drive of 15 TB
 //! does. With the shipped tuning, the index of a drive as small as ours would always be cached.
 
+use holdfast_drive::sim::Latency;
 use holdfast_store::Tuning;
 
 use crate::dice::Dice;
+use crate::nemesis::Fault;
 
 /// Small nodes take more room, which the stories that fill smaller drives have no use for.
 const ROOMY_BLOCKS: u64 = 1 << 14;
@@ -23,8 +25,16 @@ pub enum Paging {
 }
 
 impl Paging {
+    /// Without a cache, a spinning disk merges only 25 objects a second, and no story waits so long.
+    /// And a drive that spoils blocks at random soon needs a node that has lost both copies. It then
+    /// goes offline, and no longer shows how the cluster copes with a drive that answers wrongly.
+    pub fn suits(drive: Latency, faults: &[(Fault, u32)]) -> bool {
+        let spoils = |it| matches!(it, Fault::RotDrive | Fault::LyingDrive | Fault::FailDrive);
+        drive != Latency::HDD && !faults.iter().any(|&(fault, _)| spoils(fault))
+    }
+
     pub fn draw(dice: &mut Dice, drive_blocks: u64) -> Self {
-        match dice.pick(&[Self::Never, Self::Often, Self::Always]) {
+        match dice.pick(&[Self::Often, Self::Always]) {
             Self::Always if drive_blocks >= ROOMY_BLOCKS => Self::AlwaysInATallTree,
             paging => paging,
         }

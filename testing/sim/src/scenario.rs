@@ -219,15 +219,17 @@ impl Scenario {
         }
         let topology = Topology::draw(dice, profile);
         let physics = Physics::draw(dice, profile, haste);
+        let (load, faults) = (Load::draw(dice, profile, &timers), draw_faults(dice, profile));
+        let may_page = !measured && Paging::suits(physics.drive, &faults);
         Self {
             seed,
             profile,
             loses_map,
             topology,
             physics,
-            load: Load::draw(dice, profile, &timers),
+            load,
             timers,
-            faults: draw_faults(dice, profile),
+            faults,
             storms: match profile {
                 Profile::Mixed | Profile::Reshape => dice.within(1..=3),
                 Profile::Snapshots => dice.within(1..=2),
@@ -238,11 +240,9 @@ impl Scenario {
                 _ => dice.scale(2, 40) as u32,
             },
             meddling: dice.chance(if profile == Profile::Cuts { 0.15 } else { 0.5 }),
-            // A spinning disk with no cache merges only 25 objects a second, and no story waits so long.
-            paging: if measured || physics.drive == Latency::HDD {
-                Paging::Never
-            } else {
-                Paging::draw(dice, topology.drive_blocks)
+            paging: match may_page {
+                true => Paging::draw(dice, topology.drive_blocks),
+                false => Paging::Never,
             },
         }
     }

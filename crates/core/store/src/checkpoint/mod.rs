@@ -22,8 +22,8 @@ use crate::tree::Arrival;
 
 /// So many rows or segments, in memory alone, take about as long as a unit of work on the tree.
 const ITEMS_PER_UNIT: u64 = 12;
-/// A page is two requests, where a node shares its requests with its neighbours.
-const UNITS_PER_PAGE: u64 = 2;
+/// A page is two requests. At this price, pages make about as many requests a second as folding does.
+const UNITS_PER_PAGE: u64 = 3;
 
 #[derive(Clone, Copy, Debug)]
 enum Phase {
@@ -186,10 +186,11 @@ impl Checkpoint {
                 self.next_unless(has_more, pace, Phase::WritePages)
             }
             Phase::WritePages => {
-                match pages::write_some(state, pace.units.div_ceil(UNITS_PER_PAGE)) {
+                let most = pace.units.div_ceil(UNITS_PER_PAGE);
+                match pages::write_some(state, most) {
                     Some(writes) => {
                         self.writes_in_flight = writes;
-                        self.work_done += pace.units;
+                        self.work_done += most * UNITS_PER_PAGE;
                         Step::Stop(Progress::Worked)
                     }
                     None => Step::Next(Phase::FlushPages(state.journal.barriers.request())),

@@ -98,3 +98,40 @@ impl Recover for RecoveryThread {
         self.unanswered > 0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_block::{ChecksumKey, ClusterId, Time};
+    use holdfast_drive::sim::{SimConfig, SimDrive};
+    use holdfast_drive::{Drive, Operation, blocking};
+    use holdfast_store::{Format, Identity, OpenOptions};
+
+    use super::*;
+
+    #[test]
+    fn the_drive_is_named_before_it_is_written_to_and_its_store_comes_back() {
+        const BLOCKS: u64 = 1024;
+        let (mut drive, mut now) = (SimDrive::new(BLOCKS, SimConfig::default()), Time(0));
+        let key = ChecksumKey::new([1; 32]);
+        let identity = Identity { cluster: ClusterId(1), drive: DriveId(7), key };
+        let format = Format::new(BLOCKS, identity.clone()).unwrap();
+        blocking::run(&mut drive, &mut now, format).unwrap();
+
+        let mut recovery = recover_on_a_thread(Recovery::new(BLOCKS, OpenOptions::default()));
+        let store = loop {
+            if let Some(outcome) = recovery.poll_done() {
+                break outcome.unwrap();
+            }
+            while let Some(request) = recovery.poll_io() {
+                let writes = matches!(request.operation, Operation::Write { .. });
+                assert!(!writes || recovery.drive() == Some(identity.drive));
+                drive.submit(now, request);
+            }
+            match blocking::wait(&mut drive, &mut now) {
+                Some(completion) => recovery.handle_completion(completion),
+                None => assert!(recovery.is_computing(), "nothing would wake the shard"),
+            }
+        };
+        assert_eq!(*store.identity(), identity);
+    }
+}

@@ -16,6 +16,7 @@ Those commands are now in `holdfast-lab`.
 - [Three ways to reach a drive](drive-engines.md)
 - [The store's layout](store-layout.md)
 - [An index that pages](store-index.md)
+- [Why commits waited for the paged index](checkpoint-steps.md)
 - [Compaction without a reverse map](store-compaction.md)
 - [Where writes go on an aged drive](store-placement.md)
 - [A lone commit's barrier, on the caller's own core](barriers-on-the-callers-core.md)

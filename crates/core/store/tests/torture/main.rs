@@ -22,4 +22,5 @@ mod first_format;
 mod full_drive;
 mod fuzz;
 mod index;
+mod pacing;
 mod power_cuts;

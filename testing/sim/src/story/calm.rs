@@ -123,6 +123,7 @@ impl World<'_> {
     }
 
     pub(super) fn accept_losses(&mut self, status: &Status) -> Result<(), Failure> {
+        let losses = self.nemesis.lost_map.losses();
         for &group in &status.stalled_groups {
             if !self.excuses.need_of_operator(group) {
                 return Err(self.explain("a sound group needs an operator", String::new()));
@@ -134,18 +135,25 @@ impl World<'_> {
                 (vec![group], self.nemesis.operator_knows_of_old_image);
             if status.groups_with_survivor.contains(&group) && !distrust_survivors {
                 self.tally.add("operator", "trust-survivor", 1);
-                self.call(Request::TrustSurvivors(TrustSurvivors { groups }))?;
+                self.decide(Request::TrustSurvivors(TrustSurvivors { groups }), losses)?;
             } else {
                 self.tally.add("operator", "accept-loss", 1);
                 self.excuses.given_up.extend(self.disks.iter().map(|disk| (group, disk.info.id)));
-                self.call(Request::AcceptLoss(AcceptLoss {
-                    groups,
-                    distrust_survivors,
-                    ..AcceptLoss::default()
-                }))?;
+                let loss = AcceptLoss { groups, distrust_survivors, ..AcceptLoss::default() };
+                self.decide(Request::AcceptLoss(loss), losses)?;
             }
         }
         Ok(())
+    }
+
+    /// Gives a decision that rests on a status from when the map had been lost so many times. If it
+    /// has been lost again since, drives may be restarting, and the managers rightly wait for those.
+    fn decide(&mut self, request: Request, losses: u32) -> Result<(), Failure> {
+        let Err(error) = self.ask(request.clone())? else { return Ok(()) };
+        if self.nemesis.lost_map.losses() > losses && error.message.contains("is still there") {
+            return Ok(());
+        }
+        Err(self.failure("a call was refused", format!("{request:?}: {error}")))
     }
 
     pub(super) fn scrub(&mut self) -> Result<(), Failure> {

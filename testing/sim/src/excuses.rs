@@ -56,6 +56,9 @@ pub enum Excuse {
     OldMapExposedLate,
     /// A forced detach that no group could save was undone by a rebuild of the map.
     UnsavedDetachUndone,
+    /// A rebuild of the map asked only for drives that the nemesis had harmed. It could not rule out
+    /// that they had gone on alone, or the managers never saw the record that made them needed.
+    HarmedDriveNeeded,
 }
 
 impl Excuse {
@@ -77,6 +80,7 @@ impl Excuse {
             Self::AnswerFromAFork => "answer-from-a-fork",
             Self::OldMapExposedLate => "old-map-exposed-late",
             Self::UnsavedDetachUndone => "unsaved-detach-undone",
+            Self::HarmedDriveNeeded => "harmed-drive-needed",
         }
     }
 
@@ -190,8 +194,9 @@ impl Excuses {
     }
 
     /// Whether the map may have to be rebuilt with `--accept-missing`.
-    pub fn rebuild_without_drives(&mut self) -> bool {
+    pub fn rebuild_without_drives(&mut self, needs_only_harmed_drives: bool) -> bool {
         self.grant(Excuse::OperatorNeeded, self.has_exposed_groups())
+            || self.grant(Excuse::HarmedDriveNeeded, needs_only_harmed_drives)
     }
 
     pub fn late_refusal(&mut self, is_map_unrepaired: bool) -> bool {

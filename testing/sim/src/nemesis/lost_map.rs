@@ -158,9 +158,13 @@ impl World<'_> {
             }
             Some(State::Refused) => {
                 self.tally.add("operator", "map-rebuild-refused", 1);
+                let findings = answer.iter().flat_map(|it| &it.findings);
+                let needed: Vec<_> = findings.flat_map(|it| &it.needed_drives).collect();
+                let are_all_harmed = !needed.is_empty()
+                    && needed.iter().all(|it| self.nemesis.harmed.contains(&it.drive));
                 // Only harm to a drive can leave a group without enough votes for good.
                 rebuild.accept_missing = self.now - rebuild.troubled_at > millis(20_000)
-                    && self.excuses.rebuild_without_drives();
+                    && self.excuses.rebuild_without_drives(are_all_harmed);
             }
             None => rebuild.manager = self.dice.pick(&self.machines_of(Role::Manager)),
             _ => {}

@@ -71,6 +71,13 @@ impl World<'_> {
         }
     }
 
+    /// A manager that refuses its map says so, and lists what that map has. Nobody should act on that.
+    pub(super) fn current_status(&mut self) -> Result<Status, Failure> {
+        self.insist("no manager has a current map", |world| {
+            Ok(Some(world.status()?).filter(|status| status.map_current))
+        })
+    }
+
     pub(super) fn await_health(&mut self) -> Result<(), Failure> {
         let began = self.now;
         self.insist("the cluster does not become healthy", |world| {

@@ -195,10 +195,10 @@ impl World<'_> {
 
     fn remove_what_is_drained(&mut self) -> Result<(), Failure> {
         self.await_balance()?;
-        for drain in self.status()?.drains {
+        for drain in self.current_status()?.drains {
             self.call(Request::Remove { place: drain.place })?;
         }
-        let drives = self.status()?.drives;
+        let drives = self.current_status()?.drives;
         for server in self.working_servers() {
             let mut own = drives.iter().filter(|it| it.server == self.machines[server].name);
             let slots = (0..self.slots.len()).filter(|&it| self.machine_of_slot(it) == server);

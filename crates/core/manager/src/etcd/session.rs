@@ -37,6 +37,7 @@ const OUT_OF_TOUCH: Duration = Duration::from_secs(5);
 pub enum Priority {
     /// Guests or operators are waiting.
     Urgent,
+    /// It waits for the transactions that are under way, so that more edits share the next.
     Background,
 }
 
@@ -412,10 +413,13 @@ impl<T> Session<T> {
     }
 
     fn next_send(&self) -> Option<Time> {
-        let idle = self.urgent.is_empty() && self.background.is_empty();
-        // Probes leave most flights free, so that edits need not wait for lost ones to time out.
-        let room = self.flights.len() < if idle { MAX_FLIGHTS / 2 } else { MAX_FLIGHTS };
-        (self.is_following() && room).then_some(if idle { self.probe_at } else { self.send_at })
+        let (most_flights, at) = match (self.urgent.is_empty(), self.background.is_empty()) {
+            (false, _) => (MAX_FLIGHTS, self.send_at),
+            (true, false) if self.flights.is_empty() => (1, self.send_at),
+            // Probes leave most flights free, so that edits need not wait for lost ones to time out.
+            (true, _) => (MAX_FLIGHTS / 2, self.probe_at),
+        };
+        (self.is_following() && self.flights.len() < most_flights).then_some(at)
     }
 
     fn draw_id(&mut self) -> u64 {

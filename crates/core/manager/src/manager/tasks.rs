@@ -109,9 +109,14 @@ impl Manager {
 
     pub(super) fn submit(&mut self, now: Time, task: Task, edit: Edit) {
         let is_saved = matches!(task.job, Job::Fulfil(_));
+        // New volumes come in thousands, and no guest waits for one.
+        let priority = match task.job {
+            Job::Fulfil(subject) if self.map.is_creating(subject) => Priority::Background,
+            _ => Priority::Urgent,
+        };
         match if is_saved { Ok(edit) } else { self.map.write_ahead(edit) } {
             Err(lock) => self.wait_for(now, task, lock),
-            Ok(edit) if now < task.deadline => self.session.submit(task, edit, Priority::Urgent),
+            Ok(edit) if now < task.deadline => self.session.submit(task, edit, priority),
             Ok(_) => self.abandon(now, task.job),
         }
     }

@@ -85,6 +85,10 @@ impl Mirror {
         self.lock_on(Subject::Volume(*id))
     }
 
+    pub fn is_creating(&self, subject: Subject) -> bool {
+        self.intents.get(&subject).is_some_and(|intent| intent.promise.is_some())
+    }
+
     pub fn intent_version(&self, subject: Subject) -> Option<Revision> {
         self.modified.get(&Key::Intent(subject)).copied()
     }

@@ -37,6 +37,7 @@ use self::upkeep::Upkeep;
 use crate::chronicle::Chronicle;
 use crate::etcd::Session;
 use crate::fleet::{Fleet, View};
+use crate::map_rebuild::UNKNOWN_SHARD;
 use crate::mirror::Mirror;
 use crate::peers::Peers;
 use crate::{Config, api, diagnosis, etcd};
@@ -279,8 +280,7 @@ impl Manager {
             self.saves.to_refresh.append(&mut self.map.saved_in(group));
         }
         if news.scrub {
-            // A rebuilt map may know of no server for a stand-in. If it has one, that will report.
-            for drive in self.map.drives.values().filter(|drive| !drive.is_stand_in()) {
+            for drive in self.map.drives.values() {
                 self.orders.entry(drive.shard).or_default();
             }
         }
@@ -297,6 +297,7 @@ impl Manager {
     }
 
     fn send_orders(&mut self) {
+        self.orders.remove(&UNKNOWN_SHARD);
         for (shard, pending) in std::mem::take(&mut self.orders) {
             let orders = Orders {
                 routes: self.map.routes(pending.routes),

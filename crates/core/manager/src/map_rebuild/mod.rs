@@ -18,6 +18,6 @@ mod recovery;
 mod refill;
 mod survey;
 
-pub use recovery::Recovered;
+pub use recovery::{Recovered, UNKNOWN_SHARD};
 pub use refill::{Refill, RefillOutcome};
 pub use survey::Survey;

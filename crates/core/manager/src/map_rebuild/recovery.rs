@@ -23,7 +23,7 @@ use crate::diagnosis::some;
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
-    DriveRecord, Intent, Key, LaneStart, PurgeRecord, Record, VolumeRecord, find_unsound,
+    DriveRecord, Intent, Key, LaneStart, PurgeRecord, Record, Scope, VolumeRecord, find_unsound,
     read_entry,
 };
 
@@ -32,6 +32,8 @@ const CONFIGS_SKIPPED: u32 = 1 << 10;
 const IDS_SKIPPED: u32 = 1 << 16;
 /// Stand for the members of a group of which nothing was found, so that it stalls.
 const UNKNOWN_DRIVES: [DriveId; 2] = [DriveId(0), DriveId(1)];
+/// Where those are said to be. Nothing may be sent there.
+pub const UNKNOWN_SHARD: ShardId = ShardId { server: ServerId(0), index: 0 };
 
 pub struct Recovered {
     pub(super) records: BTreeMap<Key, Record>,
@@ -68,6 +70,7 @@ impl Recovered {
         it.found = FoundGroups::new(&survey.drives, &old_images);
         it.take_volumes(survey);
         it.take_groups(view);
+        it.drop_stray_notices();
         it.take_revocations(view, survey);
         it.take_counters(view);
         it.note_forks();
@@ -287,8 +290,7 @@ impl Recovered {
     }
 
     fn stand_in_for(&mut self, id: GroupId) {
-        let (shard, address) =
-            (ShardId { server: ServerId(0), index: 0 }, SocketAddr::from((Ipv4Addr::LOCALHOST, 1)));
+        let (shard, address) = (UNKNOWN_SHARD, SocketAddr::from((Ipv4Addr::LOCALHOST, 1)));
         let members = UNKNOWN_DRIVES.map(|drive| {
             let record = DriveRecord::stand_in(&Site { drive, shard, address });
             let rack = RackId::named(&record.rack);
@@ -300,6 +302,18 @@ impl Recovered {
             ..GroupRecord::found(id, &members)
         }));
         self.doubtful.insert(id);
+    }
+
+    /// Nobody could end a drain or a maintenance of a drive that the map does not know.
+    fn drop_stray_notices(&mut self) {
+        let Some(Record::Notices(mut notices)) = self.records.remove(&Key::Notices) else { return };
+        let is_known = |scope: &Scope| match *scope {
+            Scope::Drive(id) => self.drive(id).is_some(),
+            Scope::Server(_) | Scope::Rack(_) => true,
+        };
+        notices.draining.retain(is_known);
+        notices.maintenance.retain(|scope, _| is_known(scope));
+        self.put(Record::Notices(notices));
     }
 
     fn take_revocations(&mut self, view: View, survey: &Survey) {

@@ -2,7 +2,8 @@
 
 use holdfast_block::DriveId;
 use holdfast_manager::api::{
-    MapRebuild, MapRebuildState as State, RebuildMap, Request, Response, SnapshotName,
+    MapRebuild, MapRebuildState as State, Place, PlaceKind, RebuildMap, Request, Response,
+    SnapshotName,
 };
 use holdfast_map::{Claim, GroupRecord, Member, Proposal, Route, Site};
 use holdfast_wire::catalog::Subject;
@@ -381,4 +382,19 @@ fn every_volume_with_snapshots_can_be_changed_after_a_rebuild() {
         let resized = world.volume(0, Request::Resize { name, size_bytes: 2 * SIZE });
         assert_eq!(resized.size_bytes, 2 * SIZE);
     }
+}
+
+#[test]
+fn the_drain_of_a_drive_whose_record_is_lost_is_forgotten() {
+    let mut world = World::healthy(3, 4, 1);
+    let place = Place { kind: PlaceKind::Drive, name: "server3:slot0".into() };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(60);
+    lose_etcd_and_managers(&mut world);
+    world.servers[3].up = false;
+    let is_its = |bytes: &[u8]| bytes.windows(7).any(|it| it == b"server3");
+    world.catalogs.entries.retain(|_, entry| !is_its(&entry.bytes));
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.run_until_healthy(10);
+    assert_eq!(world.status(0).drains.len(), 0);
 }

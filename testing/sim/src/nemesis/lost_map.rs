@@ -3,6 +3,7 @@
 //! Invariant: it counts as a fault in force until a manager says that the map is current again. So
 //! no calm begins without a map, and every check of the calm applies to the rebuilt one.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::Time;
@@ -27,6 +28,8 @@ pub struct LostMap {
     rebuild: Option<Rebuild>,
     /// The last loss has not been followed by a rebuild, because the map seemed current.
     is_unrepaired: bool,
+    /// By the volume's name, with how often the map had been lost by then.
+    pub unsaved_detaches: BTreeMap<String, u32>,
 }
 
 impl LostMap {

@@ -20,6 +20,7 @@ mod reckoning;
 mod reshaping;
 mod snapshots;
 mod succession;
+mod unsaved_detaches;
 mod witnesses;
 
 use std::time::Duration;

@@ -19,8 +19,6 @@ use crate::trace::trace;
 use crate::world::{Input, MachineId, Role, World};
 use crate::{Failure, Profile};
 
-/// A forced detach returns after this long, even if no group could save it.
-const LONGEST_WAIT_FOR_SAVING: Duration = Duration::from_secs(2);
 const LIMITS: RateLimits =
     RateLimits { iops: NonZeroU64::new(200), bytes_per_second: NonZeroU64::new(4 << 20) };
 const MAX_VOLUMES: usize = 5;
@@ -92,6 +90,9 @@ impl World<'_> {
             assert_eq!(answered, id, "a call is answered only once");
             trace!(world, "operator", "is told {response:?}");
             if world.excuses_answer((pid, asked_at), &request, &response) {
+                return Ok(None);
+            }
+            if world.repeats_undone_detach(&request, asked_at, &response)? {
                 return Ok(None);
             }
             match &response {
@@ -220,23 +221,10 @@ impl World<'_> {
 
     pub(super) fn delete_volume(&mut self, disk: usize) -> Result<(), Failure> {
         self.depose_guest(disk);
-        let (began, losses) = (self.now, self.nemesis.lost_map.losses());
         self.detach(disk, true)?;
-        let may_be_unsaved = self.now - began >= LONGEST_WAIT_FOR_SAVING;
         let VolumeInfo { name, id, .. } = self.disks[disk].info.clone();
         self.disks[disk].deleted = true;
-        let delete = Request::Delete { name, id: Some(id) };
-        if may_be_unsaved && self.scenario.loses_map {
-            match self.ask(delete.clone())? {
-                Ok(_) => return Ok(()),
-                // docs/guides/backup.md says that such a detach may have to be ordered again.
-                Err(_) if self.excuses.undone_detach(self.nemesis.lost_map.losses() > losses) => {
-                    return self.delete_volume(disk);
-                }
-                Err(_) => {}
-            }
-        }
-        self.call(delete).map(drop)
+        self.call(Request::Delete { name, id: Some(id) }).map(drop)
     }
 
     /// One thing that operators do, at a bad time.

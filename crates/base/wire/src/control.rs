@@ -140,6 +140,9 @@ pub struct Orders {
     /// Each tells a drive that, with `routes`, it has all its routes as of the announcement with this
     /// revision. Repeated until `Announced`.
     pub announcements: Vec<(DriveId, u64)>,
+    /// Drives that are up although the map lacks them, and must enrol again. A blank drive can have
+    /// enrolled in an emptied etcd, which leaves it no version to show that.
+    pub unknown_drives: Vec<DriveId>,
     /// Raised by `holdfast scrub`. A drive that has not finished this round scrubs at once.
     pub scrub_round: u64,
     /// Of the map that these come from. A drive obeys nothing unless that contains its own version.

@@ -85,6 +85,7 @@ struct PendingOrders {
     entries: Vec<(GroupId, Entry)>,
     entry_bytes: usize,
     announcements: BTreeMap<DriveId, etcd::Revision>,
+    unknown_drives: BTreeSet<DriveId>,
 }
 
 impl Manager {
@@ -307,6 +308,7 @@ impl Manager {
                 layer_tasks: pending.layer_tasks.into_iter().collect(),
                 entries: pending.entries,
                 announcements: pending.announcements.into_iter().collect(),
+                unknown_drives: pending.unknown_drives.into_iter().collect(),
                 scrub_round: self.map.scrub_round,
                 versions: self.map.version_vector(&self.fleet.versions_known_to(shard)),
             };

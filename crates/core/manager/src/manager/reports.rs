@@ -28,6 +28,9 @@ impl Manager {
             for bay in &report.drives {
                 let Some(drive) = bay.drive else { continue };
                 self.check_drive(now, drive, bay, &mut orders);
+                if bay.state == DriveState::Up && !self.map.drives.contains_key(&drive) {
+                    self.orders.entry(shard).or_default().unknown_drives.insert(drive);
+                }
                 is_behind |= bay.scrubbed_round < self.map.scrub_round
                     || bay.map_versions.newest < self.map.version();
             }

@@ -322,3 +322,12 @@ fn a_copy_from_the_middle_of_a_change_does_not_deny_that_change() {
     world.catalogs.deaf_groups.clear();
     assert_eq!(world.volume(0, Request::Show { name: "db".into() }).snapshots, 1);
 }
+
+#[test]
+fn a_blank_drive_that_enrolled_in_an_emptied_etcd_enrols_again() {
+    let mut world = World::healthy(3, 3, 1);
+    world.servers[2].bays[0] = Bay { known_starts: Some(1), ..Bay::blank(DriveId(99)) };
+    world.run(2);
+    world.run_until_healthy(20);
+    assert!(world.load(DriveId(99)) > 0);
+}

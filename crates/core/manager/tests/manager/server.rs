@@ -139,6 +139,8 @@ impl Server {
                 self.merged_under.extend(tidying.map(|(_, layer_task)| layer_task.sealed_below));
                 self.layer_tasks.extend(orders.layer_tasks);
                 self.scrub_round = self.scrub_round.max(orders.scrub_round);
+                let is_unknown = |it: &&mut Bay| orders.unknown_drives.contains(&it.drive);
+                self.bays.iter_mut().filter(is_unknown).for_each(|bay| bay.known_starts = None);
                 for (drive, revision) in orders.announcements {
                     let takes_it = |it: &&mut Bay| it.drive == drive && it.takes_announcements;
                     let Some(bay) = self.bays.iter_mut().find(takes_it) else { continue };

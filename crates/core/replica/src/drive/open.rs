@@ -145,6 +145,9 @@ impl OpenDrive {
         }
         orders.routes.iter().for_each(|route| self.learn(shared, route, false));
         let id = self.id();
+        if orders.unknown_drives.contains(&id) {
+            self.enrolment.refresh(shared);
+        }
         for &(_, revision) in orders.announcements.iter().filter(|it| it.0 == id) {
             self.announcements.take(&mut self.copies, revision);
         }

@@ -20,6 +20,8 @@ use crate::space::{Allocator, BitmapChanges, Blocks};
 use crate::store::State;
 use crate::{Change, Entry, Event, Format, OpenOptions, Read, Recovery, Store};
 
+static WHOLE_OBJECT: [[u8; DATA.len()]; 256] = [DATA; 256];
+
 pub struct Machine {
     pub store: Store,
     pub drive: ModelDrive,
@@ -41,11 +43,15 @@ fn run_to_its_end<M: blocking::Machine>(drive: &mut ModelDrive, mut machine: M) 
 }
 
 impl Machine {
-    /// Formats a drive, puts the aged tree into its store, and has that checkpoint.
-    pub fn aged_drive(blocks: u64) -> ModelDrive {
+    pub fn blank(blocks: u64) -> Self {
         let mut drive = ModelDrive::default();
         run_to_its_end(&mut drive, Format::new(blocks, super::identity()).unwrap()).unwrap();
-        let mut machine = Self::start(drive, blocks);
+        Self::start(drive, blocks)
+    }
+
+    /// Formats a drive, puts the aged tree into its store, and has that checkpoint.
+    pub fn aged_drive(blocks: u64) -> ModelDrive {
+        let mut machine = Self::blank(blocks);
         let layout = machine.store.layout().clone();
         let aged = Arc::new(Aged::new(&layout));
         let state = machine.store.state_mut();
@@ -101,19 +107,22 @@ impl Machine {
     }
 
     pub fn write(&mut self, object: u64, first: u16) {
-        let (group, object) = aged::object(object);
-        self.sequence += 1;
-        let (extent, version) = (
-            Extent { object, first, count: 1 },
-            Epoch { config: 201, round: 1 }.at((1 << 30) + self.sequence),
-        );
-        let payload = Payload::checksummed(&KEY, extent, Bytes::from_static(&DATA));
-        let entry = Entry {
-            group,
-            change: Change::Write { extent, version, payload },
-            head: Some(version),
+        self.write_together([(object, first, 1)]);
+    }
+
+    /// Each write is an object, a first block and a count.
+    pub fn write_together(&mut self, writes: impl IntoIterator<Item = (u64, u16, u16)>) {
+        let entry = |(object, first, count)| {
+            let (group, object) = aged::object(object);
+            self.sequence += 1;
+            let extent = Extent { object, first, count };
+            let version = Epoch { config: 201, round: 1 }.at((1 << 30) + self.sequence);
+            let bytes = Bytes::from_static(WHOLE_OBJECT[..count.into()].as_flattened());
+            let payload = Payload::checksummed(&KEY, extent, bytes);
+            Entry { group, change: Change::Write { extent, version, payload }, head: Some(version) }
         };
-        self.turn(|store| _ = store.submit(entry).unwrap());
+        let entries: Vec<_> = writes.into_iter().map(entry).collect();
+        self.turn(|store| entries.into_iter().for_each(|entry| _ = store.submit(entry).unwrap()));
     }
 
     /// Reads the object's first block, and returns how many requests that took.

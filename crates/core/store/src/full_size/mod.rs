@@ -5,6 +5,7 @@
 //! are timed by the wall clock, with the drive's own time modelled.
 
 mod aged;
+mod ageing;
 mod capacity;
 mod drive;
 mod instant_drive;

@@ -39,6 +39,8 @@ type Due = (Time, u32, u64);
 const WRITING: u32 = u32::MAX;
 /// A discard takes as long as so many writes, one after another.
 const DISCARD_IN_WRITES: u32 = 20;
+/// The blocks that one discard can change.
+const MOST_ERASED: u64 = 128;
 
 /// A drive with a volatile cache, which completes requests out of order and fails on request.
 pub struct SimDrive<M = Memory> {
@@ -50,6 +52,8 @@ pub struct SimDrive<M = Memory> {
     faults: Faults,
     pending: BTreeMap<Due, Pending>,
     busy: FxHashMap<u64, u32>,
+    /// Discards in flight, which are too long to list block by block.
+    discarding: Vec<Range<u64>>,
     submitted: u64,
     latest_completed: u64,
     /// When the last barrier that was scheduled starts and ends.
@@ -69,6 +73,7 @@ impl<M: Medium> SimDrive<M> {
             faults: Faults::default(),
             pending: BTreeMap::new(),
             busy: FxHashMap::default(),
+            discarding: Vec::new(),
             submitted: 0,
             latest_completed: 0,
             flushing: Default::default(),
@@ -109,6 +114,7 @@ impl<M: Medium> SimDrive<M> {
 
     pub(super) fn abandon_requests(&mut self) -> Vec<Operation> {
         self.busy.clear();
+        self.discarding.clear();
         (self.flushing, self.next_turn) = Default::default();
         let operations = std::mem::take(&mut self.pending).into_values();
         let operations = operations.map(|pending| pending.request.operation);
@@ -138,7 +144,18 @@ impl<M: Medium> SimDrive<M> {
     }
 
     fn claim(&mut self, operation: &Operation) {
-        let writing = matches!(operation, Operation::Write { .. } | Operation::Discard { .. });
+        let range = operation.range();
+        let overlaps = |other: &Range<u64>| other.start < range.end && range.start < other.end;
+        assert!(
+            !self.discarding.iter().any(overlaps),
+            "{operation:?} overlaps a request in flight"
+        );
+        if let Operation::Discard { .. } = operation {
+            let is_busy = self.busy.keys().any(|block| range.contains(block));
+            assert!(!is_busy, "{operation:?} overlaps a request in flight");
+            return self.discarding.push(range);
+        }
+        let writing = matches!(operation, Operation::Write { .. });
         for block in operation.range() {
             let users = self.busy.entry(block).or_default();
             assert!(
@@ -150,6 +167,9 @@ impl<M: Medium> SimDrive<M> {
     }
 
     fn release(&mut self, operation: &Operation) {
+        if let Operation::Discard { .. } = operation {
+            return self.discarding.retain(|range| *range != operation.range());
+        }
         for block in operation.range() {
             if let Some(readers) = self.busy.remove(&block).filter(|n| (2..WRITING).contains(n)) {
                 self.busy.insert(block, readers - 1);
@@ -253,13 +273,15 @@ impl<M: Medium> SimDrive<M> {
     }
 
     /// What a discard does. It goes through the cache as a write of zeros or of ones, to all, some
-    /// or none of the blocks, so a power cut can undo or tear it. Blank blocks stay blank, which
-    /// keeps large drives cheap to simulate.
+    /// or none of the blocks, so a power cut can undo or tear it. Blank blocks stay blank, and of a
+    /// long range only evenly spaced blocks change, which keeps large drives cheap to simulate.
     pub(super) fn erase(&mut self, blocks: Range<u64>) -> io::Result<()> {
         let filling = [if self.random.random() { 0 } else { 0xFF }; BLOCK_BYTES];
         let share = [0.0, 0.5, 1.0, 1.0][self.random.random_range(0..4)];
         let mut before = [0; BLOCK_BYTES];
-        for block in blocks {
+        let spacing = (blocks.end - blocks.start).div_ceil(MOST_ERASED).max(1);
+        let first = blocks.start + self.random.random_range(0..spacing);
+        for block in (first..blocks.end).step_by(spacing as usize) {
             self.medium.read(block, &mut before)?;
             if before != [0; BLOCK_BYTES] && before != filling && self.happens(share) {
                 self.counters.blocks_erased += 1;

@@ -8,7 +8,6 @@
 //! overlays alone, so it cannot replace newer data. It journals nothing: a crash forgets the round,
 //! and each block is then wherever the last checkpoint's index says.
 
-use holdfast_block::BLOCK_BYTES;
 use holdfast_drive::Buffer;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -16,7 +15,7 @@ use smallvec::SmallVec;
 use crate::Stats;
 use crate::disk::entry::{ALL_KEYS, Key};
 use crate::disk::layout::{SEGMENT_BLOCKS, Tuning};
-use crate::io::{Finished, Io, Purpose};
+use crate::io::{Finished, Io, Purpose, runs};
 use crate::space::{Allocator, Blocks, Stream};
 
 /// A fuller segment has long extents left, which copying it into holes would break up.
@@ -28,21 +27,20 @@ const NODES_PER_VICTIM: u64 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
-    /// A round may start. Only a checkpoint leads back here, so fruitless rounds cannot spin.
+    /// A search for victims may start. Only a checkpoint leads back here, so it cannot spin.
     Ready,
     Copying {
         wanted: usize,
         least_free: u32,
         unscanned: usize,
     },
-    /// No more segments are taken on, but copies may be in flight.
-    Copied,
     /// No part of the index below the key `from` refers to a victim.
     Sweeping {
         from: Key,
     },
     /// Nothing in the index refers to a victim.
     Swept,
+    /// No more segments are taken on before the next checkpoint ends, but a copy may be in flight.
     Resting,
 }
 
@@ -61,6 +59,14 @@ struct Victim {
 }
 
 impl Victim {
+    /// The requests that put the blocks of `segment` where their copies belong.
+    fn writes(&self, segment: &Buffer) -> Vec<(u64, Buffer)> {
+        let sources = Blocks { segment: 0, mask: self.copied }.addresses();
+        let targets = self.copies.iter().flat_map(|copies| copies.addresses());
+        let blocks: Vec<_> = targets.zip(sources.map(|n| segment.block(n as usize))).collect();
+        runs(&blocks).collect()
+    }
+
     /// Hands over the copy of `block`, once.
     fn take_copy(&mut self, block: Blocks) -> Option<u64> {
         if self.unclaimed & block.mask == 0 || self.requests_in_flight > 0 {
@@ -77,8 +83,13 @@ pub struct Compactor {
     phase: Phase,
     victims: Vec<Victim>,
     by_segment: FxHashMap<usize, usize>,
-    victims_in_flight: usize,
+    /// The last victim's writes that wait for their turn, and how many may be in flight.
+    unsent: Vec<(u64, Buffer)>,
+    most_writes: usize,
     scan_from: usize,
+    /// Segments' worth of the reserve that the round has used. They are free again only when the
+    /// checkpoint that retires its victims has ended.
+    reserve_used: u64,
     /// Hundredths of a block that background work may still write, as of `counted`.
     allowance: i64,
     /// All that had been earned by then, less all that had been spent.
@@ -92,8 +103,10 @@ impl Compactor {
             phase: Phase::Ready,
             victims: Vec::new(),
             by_segment: FxHashMap::default(),
-            victims_in_flight: 0,
+            unsent: Vec::new(),
+            most_writes: 1,
             scan_from: 0,
+            reserve_used: 0,
             allowance: 0,
             counted: 0,
         }
@@ -104,12 +117,18 @@ impl Compactor {
         self.victims.len() as u64 * SEGMENT_BLOCKS
     }
 
+    /// What is left of the reserve.
+    pub fn spare_segments(&self) -> u64 {
+        let reserve = self.tuning.compaction_blocks / SEGMENT_BLOCKS;
+        reserve.saturating_sub(self.reserve_used)
+    }
+
     pub fn is_active(&self) -> bool {
         !self.victims.is_empty()
     }
 
     pub fn is_copying(&self) -> bool {
-        self.victims_in_flight > 0
+        self.victims.last().is_some_and(|victim| victim.requests_in_flight > 0)
     }
 
     /// Whether there are segments to copy, and an allowance to do it with.
@@ -118,22 +137,16 @@ impl Compactor {
         self.allowance > 0
             && match self.phase {
                 Phase::Ready => self.victims_wanted(space, nodes).is_some(),
-                phase => matches!(phase, Phase::Copying { .. }),
+                Phase::Copying { .. } => self.spare_segments() > 0,
+                _ => false,
             }
     }
 
-    /// Starts copying, until `most` segments are in flight. Returns how many it started, or
-    /// `None` if it has to wait.
-    pub fn step(
-        &mut self,
-        io: &mut Io,
-        space: &mut Allocator,
-        nodes: u64,
-        most: usize,
-    ) -> Option<usize> {
-        if self.victims_in_flight >= most {
-            return None;
-        }
+    /// Looks for the next victim, and starts to copy it with at most so many writes in flight. Only
+    /// while there is work and no copying.
+    pub fn step(&mut self, io: &mut Io, space: &mut Allocator, nodes: u64, most_writes: usize) {
+        assert!(!self.is_copying(), "segments are copied one at a time");
+        self.most_writes = most_writes;
         if self.phase == Phase::Ready
             && let Some(wanted) = self.victims_wanted(space, nodes)
         {
@@ -144,55 +157,53 @@ impl Compactor {
                 unscanned: space.segments().len(),
             };
         }
-        let Phase::Copying { wanted, least_free, mut unscanned } = self.phase else { return None };
-        let (segments, before) = (space.segments(), self.victims.len());
+        let Phase::Copying { wanted, mut least_free, mut unscanned } = self.phase else { return };
+        let segments = space.segments();
         for _ in 0..unscanned.min(SCAN_SEGMENTS) {
-            if self.victims.len() == wanted || self.victims_in_flight >= most {
-                break;
-            }
             let segment = segments.start + self.scan_from;
             self.scan_from = (self.scan_from + 1) % segments.len();
             unscanned -= 1;
-            let is_worth_it = (least_free..SEGMENT_BLOCKS as u32).contains(&space.free_in(segment));
-            if is_worth_it && space.referenced(segment) != 0 && space.fence_off(segment) {
+            if space.free_in(segment) >= least_free && space.fence_off(segment) {
                 self.start_copy(io, space, segment);
+                break;
             }
         }
-        self.phase = match self.victims.len() {
-            taken if taken < wanted && unscanned > 0 => {
-                Phase::Copying { wanted, least_free, unscanned }
-            }
-            0 => Phase::Resting,
-            _ => Phase::Copied,
+        // Writers like the emptiest segments too, and may be in all of them. Fuller ones must do.
+        if unscanned == 0 && least_free > LEAST_FREE {
+            (least_free, unscanned) = ((least_free * 3 / 4).max(LEAST_FREE), segments.len());
+        }
+        self.phase = match self.victims.len() < wanted && unscanned > 0 {
+            true => Phase::Copying { wanted, least_free, unscanned },
+            false => Phase::Resting,
         };
-        Some(self.victims.len() - before)
     }
 
+    /// Takes in the last victim's read, or one of its writes, and sends the next writes.
     pub fn finish(&mut self, io: &mut Io, finished: Finished) {
-        let victim = &mut self.victims[finished.id as usize];
+        let victim = self.victims.last_mut().expect("a victim is being copied");
         victim.requests_in_flight -= 1;
         if finished.purpose == Purpose::ReadToMove {
             victim.failed = finished.buffer.is_empty();
             if !victim.failed {
-                let sources = Blocks { segment: 0, mask: victim.copied }.addresses();
-                let sources = sources.map(|n| &finished.buffer[n as usize * BLOCK_BYTES..]);
-                let targets = victim.copies.iter().flat_map(|copies| copies.addresses());
-                let blocks: Vec<_> = targets.zip(sources.map(|at| &at[..BLOCK_BYTES])).collect();
-                victim.requests_in_flight +=
-                    io.write_blocks(Purpose::WriteMoved, finished.id, &blocks);
+                self.unsent = victim.writes(&finished.buffer);
             }
         }
-        self.victims_in_flight -= usize::from(victim.requests_in_flight == 0);
+        while victim.requests_in_flight < self.most_writes
+            && let Some((address, buffer)) = self.unsent.pop()
+        {
+            io.write(Purpose::WriteMoved, 0, address, buffer);
+            victim.requests_in_flight += 1;
+        }
     }
 
     /// Tells of a new checkpoint, which sweeps if the round has enough to show or must end anyway.
     pub fn begin_checkpoint(&mut self, nodes: u64, must_end: bool) {
-        let is_worth_it = self.victims.len() as u64 * NODES_PER_VICTIM >= nodes;
-        let sweeps = match self.phase {
-            Phase::Copying { .. } => self.is_active() && (is_worth_it || must_end),
-            phase => phase == Phase::Copied,
-        };
-        if sweeps {
+        let has_enough = self.victims.len() as u64 * NODES_PER_VICTIM >= nodes
+            || 2 * self.borrowed() >= self.tuning.compaction_blocks;
+        let has_begun = matches!(self.phase, Phase::Sweeping { .. } | Phase::Swept);
+        if self.is_active() && !has_begun && (has_enough || must_end) {
+            // It reads every node, however few of them it has to rewrite.
+            self.allowance -= nodes as i64 * 100;
             self.phase = Phase::Sweeping { from: ALL_KEYS.start };
         }
     }
@@ -203,7 +214,7 @@ impl Compactor {
 
     pub fn end_checkpoint(&mut self) {
         if self.phase == Phase::Resting {
-            self.phase = Phase::Ready;
+            (self.phase, self.reserve_used) = (Phase::Ready, self.victims.len() as u64);
         }
     }
 
@@ -288,17 +299,17 @@ impl Compactor {
         self.counted = balance;
     }
 
-    /// How many segments a new round should take on, if one is called for.
+    /// How many victims the round should have, if more are called for.
     fn victims_wanted(&self, space: &Allocator, nodes: u64) -> Option<u64> {
         let in_empty_segments = space.empty_segments() * SEGMENT_BLOCKS;
         if in_empty_segments >= self.tuning.free_run_blocks {
             return None;
         }
-        let reserve = self.tuning.compaction_blocks / SEGMENT_BLOCKS;
         // Each takes a segment's worth of holes: its own, and those that its blocks go to.
         let in_holes = (space.free() - in_empty_segments).div_ceil(SEGMENT_BLOCKS);
-        let wanted = reserve.min(space.partial_segments(LEAST_FREE)).min(in_holes);
-        (wanted > 0 && wanted * NODES_PER_VICTIM >= nodes).then_some(wanted)
+        let more = self.spare_segments().min(space.partial_segments(LEAST_FREE)).min(in_holes);
+        let wanted = self.victims.len() as u64 + more;
+        (more > 0 && wanted * NODES_PER_VICTIM >= nodes).then_some(wanted)
     }
 
     fn start_copy(&mut self, io: &mut Io, space: &mut Allocator, segment: usize) {
@@ -312,9 +323,9 @@ impl Compactor {
         }
         let number = self.victims.len();
         let first = segment as u64 * SEGMENT_BLOCKS;
-        io.read(Purpose::ReadToMove, number as u64, first, Buffer::zeroed(SEGMENT_BLOCKS as usize));
+        io.read(Purpose::ReadToMove, 0, first, Buffer::zeroed(SEGMENT_BLOCKS as usize));
         self.by_segment.insert(segment, number);
-        self.victims_in_flight += 1;
+        self.reserve_used += 1;
         self.victims.push(Victim {
             segment,
             copied,

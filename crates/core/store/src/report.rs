@@ -10,10 +10,11 @@ use serde::Serialize;
 pub struct Stats {
     /// Data blocks accepted from the caller.
     pub guest_blocks: u64,
-    /// Those of them that came in writes of 128 KiB or more.
-    pub large_write_blocks: u64,
     /// Those of them that have been sent to the drive.
     pub data_blocks: u64,
+    /// Requests that medium and large writes would not have needed if they had found long runs.
+    pub extra_medium_pieces: u64,
+    pub extra_large_pieces: u64,
     pub journal_blocks: u64,
     pub index_blocks: u64,
     /// Pages and superblocks.

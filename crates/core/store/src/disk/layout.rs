@@ -64,6 +64,7 @@ impl Tuning {
     }
 
     pub fn for_drive(blocks: u64) -> Self {
+        let serves_tests = blocks < TEST_DRIVE_BLOCKS;
         let checkpoint_blocks = (blocks / 50).clamp(32, 256 << 10);
         // 4% of the drive, and up to 5% of a small one, where a sweep costs the most for each round.
         let for_compaction = (blocks / 25).max((blocks / 20).min(16 << 10));
@@ -74,8 +75,11 @@ impl Tuning {
             journal_blocks: (blocks / 64).clamp(48, 256 << 10),
             checkpoint_blocks,
             compaction_blocks,
-            free_run_blocks: 3 * compaction_blocks + checkpoint_blocks,
-            compaction_allowance_percent: if blocks < TEST_DRIVE_BLOCKS { 1000 } else { 220 },
+            free_run_blocks: match serves_tests {
+                true => blocks / 2,
+                false => 3 * compaction_blocks + checkpoint_blocks,
+            },
+            compaction_allowance_percent: if serves_tests { 1000 } else { 220 },
             node_bytes: BLOCK_BYTES as u64,
             // 64 MiB and 37 MB for each TB, which holds all nodes but the two lowest levels.
             cache_bytes: (64 << 20) + blocks * 3 / 20,
@@ -190,12 +194,6 @@ impl Layout {
     fn pass_blocks(&self) -> u64 {
         let nodes = self.node_size.most_nodes(self.blocks * MIN_DATA_BYTES as u64);
         2 * (nodes as u64).min(PASS_NODES)
-    }
-
-    /// What large writes need in order to live on the segments that they free: those that one
-    /// checkpoint is freeing, and those that fill meanwhile.
-    pub(crate) fn kept_segments(&self) -> u64 {
-        2 * self.tuning.checkpoint_blocks / SEGMENT_BLOCKS
     }
 
     pub(crate) fn serves_tests(&self) -> bool {

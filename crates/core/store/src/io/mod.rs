@@ -124,18 +124,7 @@ impl Io {
         id: u64,
         blocks: &[(u64, impl AsRef<[u8]>)],
     ) -> usize {
-        let runs = blocks.chunk_by(|before, after| before.0 + 1 == after.0);
-        let mut requests = 0;
-        for run in runs.flat_map(|run| run.chunks(MAX_REQUEST_BLOCKS)) {
-            let mut buffer = Buffer::with_capacity(run.len());
-            for (_, block) in run {
-                assert_eq!(block.as_ref().len(), BLOCK_BYTES);
-                buffer.append(block.as_ref());
-            }
-            self.write(purpose, id, run[0].0, buffer);
-            requests += 1;
-        }
-        requests
+        runs(blocks).map(|(address, buffer)| self.write(purpose, id, address, buffer)).count()
     }
 
     /// Writes one copy, in one request.
@@ -148,4 +137,17 @@ impl Io {
         let tag = self.pending.insert(pending) as u64;
         self.queue.push_back(Request { tag, operation });
     }
+}
+
+/// Gathers blocks that are neighbours on the drive, to be written by one request.
+pub fn runs(blocks: &[(u64, impl AsRef<[u8]>)]) -> impl Iterator<Item = (u64, Buffer)> {
+    let runs = blocks.chunk_by(|before, after| before.0 + 1 == after.0);
+    runs.flat_map(|run| run.chunks(MAX_REQUEST_BLOCKS)).map(|run| {
+        let mut buffer = Buffer::with_capacity(run.len());
+        for (_, block) in run {
+            assert_eq!(block.as_ref().len(), BLOCK_BYTES);
+            buffer.append(block.as_ref());
+        }
+        (run[0].0, buffer)
+    })
 }

@@ -66,7 +66,7 @@ pub struct Journal {
     submitted: u64,
     records: Vec<u8>,
     data: Vec<(u64, Bytes)>,
-    last_batch_blocks: usize,
+    last_batch_changes: u64,
     /// Data by address, until the drive can return it.
     unwritten: FxHashMap<u64, Bytes>,
     /// The last block's piece, for the next block to repeat.
@@ -98,7 +98,7 @@ impl Journal {
             submitted: 0,
             records: Vec::new(),
             data: Vec::new(),
-            last_batch_blocks: 0,
+            last_batch_changes: 0,
             unwritten: FxHashMap::default(),
             previous_piece,
             has_trailer: end.sequence == superblock.journal_start,
@@ -118,9 +118,9 @@ impl Journal {
         self.data.push((address, block));
     }
 
-    /// Whether the next block staged is likely to be all the data of its batch.
-    pub fn expects_lone_block(&self) -> bool {
-        self.data.is_empty() && self.last_batch_blocks <= 1
+    /// Whether the next write is likely to be all the data of its batch.
+    pub fn expects_lone_write(&self) -> bool {
+        self.data.is_empty() && self.last_batch_changes <= 1
     }
 
     pub fn append(&mut self, record: &Record) -> Ticket {
@@ -269,6 +269,7 @@ impl Journal {
         let number = self.first_batch + self.batches.len() as u64;
         let first = self.closed.sequence;
         let blocks = self.encode_frame();
+        self.last_batch_changes = self.submitted - self.closed.ticket;
         self.closed = Mark { sequence: first + blocks.blocks() as u64, ticket: self.submitted };
         self.batches.push_back(Batch {
             end: self.closed,
@@ -277,7 +278,6 @@ impl Journal {
             records_sent: false,
         });
         let writes = io.write_blocks(Purpose::WriteData, number, &self.data);
-        self.last_batch_blocks = self.data.len();
         self.data.clear();
         self.add_writes(number, writes);
         self.unsent.push_back(Frame { batch: number, first, blocks, throttled });

@@ -13,16 +13,17 @@
 mod changes;
 mod holes;
 mod placement;
+mod segment_set;
 mod sparse_bits;
 mod survey;
 
-use std::ops::RangeInclusive;
+use std::ops::Range;
 
 pub use changes::{BitmapChanges, Unsaved};
 use holdfast_block::BLOCK_BYTES;
-use holes::{EMPTY, Holes, runs_of};
-pub use placement::{LARGE_WRITE_BLOCKS, Stream};
-use placement::{Placement, STREAMS};
+use holes::{EMPTY, Holes, Pool, class_that_fits, first_run, runs_of};
+use placement::{Choice, Kept, STREAMS};
+pub use placement::{LONG_BLOCKS, Stream};
 use sparse_bits::SparseBits;
 use survey::survey;
 
@@ -69,12 +70,12 @@ pub struct Allocator {
     busy: Vec<u64>,
     held: SparseBits,
     retired: SparseBits,
-    segments: std::ops::Range<usize>,
+    segments: Range<usize>,
     free: u64,
     /// How many segments have each number of free blocks.
     by_free: [u64; ALL_FREE as usize + 1],
     holes: Holes,
-    placement: Placement,
+    kept: Kept,
     cursors: [Cursor; STREAMS],
     pub changes: BitmapChanges,
     /// Blocks on which the index and the bitmap were found to disagree.
@@ -92,7 +93,7 @@ impl Allocator {
             busy: referenced,
             held: SparseBits::new(pages),
             retired: SparseBits::new(pages),
-            placement: Placement::new(segments.len() as u64, layout.kept_segments()),
+            kept: Kept::new(layout.data.end - layout.data.start),
             segments,
             free: (0..).zip(by_free).map(|(free, segments)| free * segments).sum(),
             by_free,
@@ -107,7 +108,7 @@ impl Allocator {
         self.free
     }
 
-    pub fn segments(&self) -> std::ops::Range<usize> {
+    pub fn segments(&self) -> Range<usize> {
         self.segments.clone()
     }
 
@@ -138,8 +139,7 @@ impl Allocator {
     /// waits for compaction.
     pub fn allocate(&mut self, stream: Stream, most: u64) -> Blocks {
         assert!(self.free > 0, "space was promised that does not exist");
-        let Blocks { segment, mask: free } =
-            self.left_to(stream).unwrap_or_else(|| self.move_on(stream));
+        let Blocks { segment, mask: free } = self.blocks_for(stream, stream.wanted_run(most));
         let mut left = free;
         for _ in 0..most.min(SEGMENT_BLOCKS) {
             left &= left.wrapping_sub(1);
@@ -203,9 +203,13 @@ impl Allocator {
     }
 
     /// Holds all of a segment but its referenced blocks, so that nothing else is put there. Refuses
-    /// one with held blocks, whose writes may be in flight.
+    /// one with held blocks, whose writes may be in flight. It also refuses one that has nothing to
+    /// copy, or whose holes serve medium writes as they are.
     pub fn fence_off(&mut self, segment: usize) -> bool {
-        if self.held.get(segment) != 0 {
+        if self.holes.pool_of(segment) == Pool::Medium
+            || self.held.get(segment) != 0
+            || self.referenced(segment) == 0
+        {
             return false;
         }
         let retired = self.retired.remove(Blocks { segment, mask: u64::MAX });
@@ -255,7 +259,7 @@ impl Allocator {
 
     fn set_busy(&mut self, segment: usize, word: u64) {
         let (before, after) = (self.free_in(segment), word.count_zeros());
-        if !self.is_being_filled(segment) {
+        if self.is_listed(segment) {
             self.holes.unlist(segment, !self.busy[segment]);
             self.holes.list(segment, !word);
         }
@@ -265,8 +269,10 @@ impl Allocator {
         self.free = self.free + u64::from(after) - u64::from(before);
     }
 
-    fn is_being_filled(&self, segment: usize) -> bool {
-        self.cursors.iter().any(|cursor| cursor.filling.is_some_and(|it| it.segment == segment))
+    /// Whether [`Holes`] offers the segment's free blocks to streams.
+    fn is_listed(&self, segment: usize) -> bool {
+        let fills_it = |cursor: &Cursor| cursor.filling.is_some_and(|it| it.segment == segment);
+        !self.cursors.iter().any(fills_it)
     }
 
     /// What is still free of the holes that a stream chose.
@@ -282,40 +288,67 @@ impl Allocator {
     }
 
     fn listed_free(&self, segment: usize) -> u64 {
-        if self.is_being_filled(segment) { 0 } else { !self.busy[segment] }
+        if self.is_listed(segment) { !self.busy[segment] } else { 0 }
     }
 
-    /// Another segment and its classes, if `segment` is too near to where the stream's twin writes.
+    fn find(&self, from: usize, choice: &Choice) -> usize {
+        self.holes.next(from, choice.pool, choice.classes.clone(), |at| self.listed_free(at))
+    }
+
+    /// Another segment and its kind, if `segment` is too near to where the stream's twin writes.
     fn away_from_twin(
         &self,
         stream: Stream,
         segment: usize,
-        classes: &RangeInclusive<usize>,
-    ) -> Option<(usize, RangeInclusive<usize>)> {
+        choice: &Choice,
+    ) -> Option<(usize, Choice)> {
         let twin = self.cursors[stream.twin()? as usize].search_from;
         let is_near = |at: usize| at.abs_diff(twin) < self.segments.len() / LEAST_SHARE_APART;
         let opposite = (twin + self.segments.len() / 2) % self.segments.end;
-        let choices = [classes.clone(), EMPTY..=EMPTY].into_iter().filter(|_| is_near(segment));
-        choices
-            .filter(|classes| self.holes.count(classes.clone()) > 0)
-            .map(|it| (self.holes.next(opposite, it.clone(), |at| self.listed_free(at)), it))
+        let others =
+            [0..=EMPTY - 1, EMPTY..=EMPTY].map(|classes| Choice { pool: Pool::Common, classes });
+        std::iter::once(choice.clone())
+            .chain(others)
+            .filter(|it| is_near(segment) && self.holes.count(it.pool, it.classes.clone()) > 0)
+            .map(|it| (self.find(opposite, &it), it))
             .find(|(segment, _)| !is_near(*segment))
     }
 
+    fn choose(&self, stream: Stream, run: u64) -> Option<Choice> {
+        placement::choose(stream, run, &self.holes, self.kept.segments(self.free))
+    }
+
+    /// The blocks that a stream should fill next: a whole `run` of them if one is to be had.
+    fn blocks_for(&mut self, stream: Stream, run: u64) -> Blocks {
+        let with_run = |left: Blocks| match first_run(left.mask, run) {
+            0 => None,
+            mask => Some(if run > 1 { Blocks { mask, ..left } } else { left }),
+        };
+        let left = self.left_to(stream);
+        if let Some(blocks) = left.and_then(with_run) {
+            return blocks;
+        }
+        let is_better = |choice: Choice| *choice.classes.start() >= class_that_fits(run);
+        left.filter(|_| !self.choose(stream, run).is_some_and(is_better)).unwrap_or_else(|| {
+            let chosen = self.move_on(stream, run);
+            with_run(chosen).unwrap_or(chosen)
+        })
+    }
+
     /// Gives a stream new holes to fill.
-    fn move_on(&mut self, stream: Stream) -> Blocks {
+    fn move_on(&mut self, stream: Stream, run: u64) -> Blocks {
         self.leave_segment(stream as usize);
-        let classes = self.placement.classes(stream, &self.holes).unwrap_or_else(|| {
+        let choice = self.choose(stream, run).unwrap_or_else(|| {
             (0..STREAMS).for_each(|other| self.leave_segment(other));
-            self.placement.classes(stream, &self.holes).expect("some block is free")
+            self.choose(stream, run).expect("some block is free")
         });
-        let from = self.cursors[stream as usize].search_from;
-        let segment = self.holes.next(from, classes.clone(), |at| self.listed_free(at));
-        let (segment, classes) =
-            self.away_from_twin(stream, segment, &classes).unwrap_or((segment, classes));
-        let least = stream.least_class(*classes.start());
+        let segment = self.find(self.cursors[stream as usize].search_from, &choice);
+        let (segment, choice) =
+            self.away_from_twin(stream, segment, &choice).unwrap_or((segment, choice));
+        let least = stream.least_class(*choice.classes.start());
         let chosen = Blocks { segment, mask: runs_of(!self.busy[segment], least) };
         self.holes.unlist(segment, !self.busy[segment]);
+        self.holes.set_pool(segment, stream.pool_for(&choice));
         self.cursors[stream as usize] = Cursor { filling: Some(chosen), search_from: segment + 1 };
         chosen
     }

@@ -14,8 +14,8 @@ use super::room::{Cost, Room};
 use crate::disk::entry::growth_bytes;
 use crate::disk::record::{Action, Record, Restored, Run, Runs};
 use crate::disk::slot::Marker;
-use crate::space::{LARGE_WRITE_BLOCKS, Stream};
-use crate::{Change, Entry, MAX_METADATA_BYTES, Refusal, Ticket};
+use crate::space::{LONG_BLOCKS, Stream};
+use crate::{Change, Entry, MAX_METADATA_BYTES, Refusal, Stats, Ticket};
 
 pub fn admit(state: &mut State, room: &mut Room, entry: Entry) -> Result<Ticket, Refusal> {
     let Entry { group, change, head } = entry;
@@ -120,13 +120,14 @@ fn metadata_fits(state: &State, group: GroupId, change: &Change, head: Option<Ve
 fn place(state: &mut State, change: Change) -> Action {
     match change {
         Change::Write { extent, version, payload } => {
-            let stream = stream_for(state, extent.count.into());
+            let stream = Stream::for_write(extent, state.journal.expects_lone_write());
             let runs = place_blocks(state, stream, payload.bytes);
+            count_extra_pieces(&mut state.io.stats, stream, extent.count.into(), &runs);
             Action::Write { extent, version, checksums: payload.checksums, runs }
         }
         Change::Restore { object, blocks } if erases(&blocks) => Action::Erase { object },
         Change::Restore { object, blocks } => {
-            let stream = stream_for(state, data_in(&blocks) as u64);
+            let stream = Stream::for_restore(data_in(&blocks) as u64);
             let blocks = blocks.into_iter().map(|(index, Block { version, content })| {
                 let restored = match content {
                     Content::Absent => Restored::Marker(Marker::Absent),
@@ -149,17 +150,13 @@ fn place(state: &mut State, change: Change) -> Action {
     }
 }
 
-fn stream_for(state: &mut State, blocks: u64) -> Stream {
-    match blocks {
-        1 if state.journal.expects_lone_block() => Stream::Lone,
-        ..LARGE_WRITE_BLOCKS => Stream::Crowd,
-        _ => {
-            // A database's log reaches 64 KiB when it is being delayed. Compaction would add to that.
-            if blocks >= 2 * LARGE_WRITE_BLOCKS {
-                state.io.stats.large_write_blocks += blocks;
-            }
-            Stream::Large
-        }
+/// A write counts as whole if its pieces are long on average.
+fn count_extra_pieces(stats: &mut Stats, stream: Stream, blocks: u64, runs: &Runs) {
+    let extra = (runs.len() as u64).saturating_sub(1 + blocks / LONG_BLOCKS);
+    match stream {
+        Stream::Medium => stats.extra_medium_pieces += extra,
+        Stream::Large => stats.extra_large_pieces += extra,
+        _ => {}
     }
 }
 

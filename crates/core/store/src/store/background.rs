@@ -185,8 +185,11 @@ impl Background {
         };
         let drains = is_short || drains_at_rest;
         let has_stepped = self.step_checkpoint(now, state, room, load, drains);
-        if !is_late(state) && matches!(self.audit, Auditing::No | Auditing::Done(_)) {
-            self.step_compaction(now, state);
+        if matches!(self.audit, Auditing::No | Auditing::Done(_)) {
+            // Compaction makes no room, and a store that is short of it ends each round at once.
+            if !is_short || state.superblock.layout.serves_tests() {
+                self.step_compaction(now, state);
+            }
         }
         has_stepped
     }
@@ -245,17 +248,18 @@ impl Background {
 
     fn step_compaction(&mut self, now: Time, state: &mut State) {
         let turn = self.compaction_pace.turn(now, state);
-        if !has_copying_to_do(state) {
+        if state.compactor.is_copying() || !has_copying_to_do(state) {
             return;
         }
         let State { compactor, io, space, index, .. } = state;
         match turn {
             Turn::NotBefore(at) => self.wake(at),
-            Turn::Now(most) => {
-                if let Some(started) = compactor.step(io, space, index.tree.totals.nodes, most) {
-                    self.compaction_pace.took_turn(now, started);
-                    self.wake(now);
+            Turn::Now(most_writes) => {
+                compactor.step(io, space, index.tree.totals.nodes, most_writes);
+                if compactor.is_copying() {
+                    self.compaction_pace.started_copy(now);
                 }
+                self.wake(now);
             }
         }
     }

@@ -1,7 +1,8 @@
 //! When compaction may use the drive.
 //!
 //! Invariant: small writes and reads never pay for it. A block moved costs the drive as much as the
-//! request that it saves them, so it pays only in time that nobody wants, or for large writes.
+//! request that it saves them, so it pays only in time that nobody wants, or for larger writes
+//! that are being divided for want of long runs.
 
 use std::time::Duration;
 
@@ -17,10 +18,20 @@ const GAP: Duration = Duration::from_millis(10);
 const TRICKLE_PAUSE: Duration = Duration::from_millis(20);
 /// After this long, one copy follows another.
 const IDLE: Duration = Duration::from_millis(200);
-/// Segments being copied at once, for large writes.
-const MAX_COPIES: u64 = 4;
-/// On a test's drive, every write earns this many times what only large ones do otherwise.
+/// A move is about one request. So for medium writes, which commits wait for, compaction adds at
+/// most a quarter to the requests that their division has cost.
+const MEDIUM_PIECES_PER_MOVE: u64 = 4;
+/// A stream needs many long runs before it can live on those that it frees, and costs least in all
+/// if it gets them soon.
+const MOVES_PER_LARGE_PIECE: u64 = 2;
+/// Writes in flight, which a commit may find ahead of it. More than one segment is owed only beside
+/// a stream, and each write of that is already dozens of requests.
+const WRITES_PER_SEGMENT_OWED: usize = 4;
+/// On a test's drive, every block that is written earns this many moves.
 const TEST_DRIVE_ZEAL: u64 = 6;
+/// Nothing is copied during a sweep, so moves can be saved up. These are few enough that copying
+/// stops within some tens of milliseconds of the writes that earned it.
+const MOST_OWED: u64 = 32 * SEGMENT_BLOCKS;
 
 #[derive(Default)]
 pub struct CompactionPace {
@@ -28,38 +39,37 @@ pub struct CompactionPace {
     requests: u64,
     requested_at: Time,
     copied_at: Time,
-    /// The blocks written that have had their copies, or needed none.
-    settled_blocks: u64,
+    /// The moves that were earned and have been made, or have lapsed.
+    settled: u64,
 }
 
 impl CompactionPace {
-    /// How many segments may be copied at once.
+    /// Whether another segment may be copied, and with how many writes in flight.
     pub fn turn(&mut self, now: Time, state: &State) -> Turn<usize> {
         let (layout, stats) = (&state.superblock.layout, &state.io.stats);
         let requests = state.journal.submitted() + stats.reads;
-        if requests != self.requests {
+        // A caller that waits for a slow drive is not pausing.
+        if requests != self.requests || state.journal.durable_ticket() < state.journal.submitted() {
             (self.requests, self.requested_at) = (requests, now);
         }
-        let (written, is_wanted) = match layout.serves_tests() {
-            true => (stats.guest_blocks * TEST_DRIVE_ZEAL, true),
+        let earned = match layout.serves_tests() {
+            true => stats.guest_blocks * TEST_DRIVE_ZEAL,
             false => {
-                (stats.large_write_blocks, state.space.empty_segments() < layout.kept_segments())
+                stats.extra_medium_pieces / MEDIUM_PIECES_PER_MOVE
+                    + stats.extra_large_pieces * MOVES_PER_LARGE_PIECE
             }
         };
-        let most_owed =
-            if is_wanted { layout.tuning.checkpoint_blocks.max(SEGMENT_BLOCKS) } else { 0 };
-        self.settled_blocks = self.settled_blocks.clamp(written.saturating_sub(most_owed), written);
-        let earned = (written - self.settled_blocks) / SEGMENT_BLOCKS;
+        self.settled = self.settled.clamp(earned.saturating_sub(MOST_OWED), earned);
         let trickle_at = (self.requested_at + GAP).max(self.copied_at + TRICKLE_PAUSE);
         let next = trickle_at.min(self.requested_at + IDLE);
-        match earned {
+        match (earned - self.settled) / SEGMENT_BLOCKS {
             0 if now < next => Turn::NotBefore(next),
-            _ => Turn::Now(earned.clamp(1, MAX_COPIES) as usize),
+            owed => Turn::Now(owed.max(1) as usize * WRITES_PER_SEGMENT_OWED),
         }
     }
 
-    pub fn took_turn(&mut self, now: Time, started: usize) {
+    pub fn started_copy(&mut self, now: Time) {
         self.copied_at = now;
-        self.settled_blocks += started as u64 * SEGMENT_BLOCKS;
+        self.settled += SEGMENT_BLOCKS;
     }
 }

@@ -146,6 +146,7 @@ impl Allocator {
         }
         let blocks = Blocks { segment, mask: free & !left };
         self.hold(blocks);
+        self.kept.count(stream, blocks.mask.count_ones().into());
         blocks
     }
 

@@ -99,17 +99,32 @@ pub struct Choice {
 }
 
 /// How many empty segments small writes leave alone, for the larger writes that may come.
+///
+/// That packs a flood of small writes into fewer holes, and so costs it requests. A drive that has
+/// had its own size of them without one large write stops paying for what is never used.
 pub struct Kept {
     drive_blocks: u64,
+    crowd_blocks_since_large: u64,
 }
 
 impl Kept {
     pub fn new(drive_blocks: u64) -> Self {
-        Self { drive_blocks }
+        Self { drive_blocks, crowd_blocks_since_large: 0 }
+    }
+
+    pub fn count(&mut self, stream: Stream, blocks: u64) {
+        match stream {
+            Stream::Crowd => self.crowd_blocks_since_large += blocks,
+            Stream::Large => self.crowd_blocks_since_large = 0,
+            _ => {}
+        }
     }
 
     /// With so many blocks `free`.
     pub fn segments(&self, free: u64) -> u64 {
+        if self.crowd_blocks_since_large >= self.drive_blocks {
+            return 0;
+        }
         let percent = (free * KEPT_PERCENT_OF_FREE).min(self.drive_blocks * KEPT_PERCENT_OF_DRIVE);
         percent / 100 / SEGMENT_BLOCKS
     }

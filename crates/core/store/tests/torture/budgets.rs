@@ -29,10 +29,14 @@ struct Bare {
 
 impl Bare {
     fn new() -> Self {
-        let config = SimConfig { latency: Latency::DATACENTER_NVME, ..SimConfig::default() };
-        let (mut drive, mut now) = (SimDrive::new(BLOCKS, config), Default::default());
-        blocking::run(&mut drive, &mut now, Format::new(BLOCKS, identity(1)).unwrap()).unwrap();
-        let recovery = Recovery::new(BLOCKS, OpenOptions::default());
+        Self::of(BLOCKS, Latency::DATACENTER_NVME)
+    }
+
+    fn of(blocks: u64, latency: Latency) -> Self {
+        let config = SimConfig { latency, ..SimConfig::default() };
+        let (mut drive, mut now) = (SimDrive::new(blocks, config), Default::default());
+        blocking::run(&mut drive, &mut now, Format::new(blocks, identity(1)).unwrap()).unwrap();
+        let recovery = Recovery::new(blocks, OpenOptions::default());
         let store = blocking::run(&mut drive, &mut now, recovery).unwrap();
         Self { drive, store, now, sequence: 0 }
     }
@@ -92,12 +96,18 @@ struct Cost {
 
 impl Aged {
     fn new() -> Self {
+        let mut aged = Self::fresh();
+        aged.scatter(2 * (aged.bare.store.space().capacity * 80 / 100), 64);
+        aged
+    }
+
+    /// Filled in sequence, and not yet overwritten.
+    fn fresh() -> Self {
         let bare = Bare::new();
         let blocks = bare.store.space().capacity * 80 / 100;
         let objects = (blocks / u64::from(OBJECT_BLOCKS)) as u32;
         let mut aged = Self { bare, random: Random::seed_from_u64(1), objects };
         aged.stream(objects);
-        aged.scatter(2 * blocks, 64);
         aged
     }
 
@@ -110,6 +120,27 @@ impl Aged {
         let mut anywhere =
             || (random.random_range(0..*objects), random.random_range(0..OBJECT_BLOCKS), 1);
         (0..blocks / batch).for_each(|_| bare.commit((0..batch).map(|_| anywhere())));
+    }
+
+    /// A database's traffic, a commit at a time. An eighth of the objects are a log, whose appends
+    /// each begin with the last one's last block. One commit in four is a page from anywhere else.
+    fn run_database(&mut self, commits: u64) {
+        let Self { bare, random, objects } = self;
+        let (log_objects, mut index, mut tail) = (*objects / 8, 0, 0);
+        for _ in 0..commits {
+            if random.random_ratio(1, 4) {
+                let page = random.random_range(0..OBJECT_BLOCKS / 2);
+                let write = (random.random_range(log_objects..*objects), 2 * page, 2);
+                bare.commit([write].into_iter());
+                continue;
+            }
+            let count = random.random_range(3..=9);
+            if tail + count > OBJECT_BLOCKS {
+                (index, tail) = ((index + 1) % log_objects, 0);
+            }
+            bare.commit([(index, tail, count)].into_iter());
+            tail += count - 1;
+        }
     }
 
     fn cost_of(&mut self, work: impl FnOnce(&mut Self)) -> Cost {
@@ -166,4 +197,36 @@ fn large_writes_get_their_long_runs_back() {
     (0..4).for_each(|_| aged.stream(objects));
     let cost = aged.cost_of(|aged| aged.stream(objects));
     assert!(cost.blocks <= 1.5 && cost.requests <= 0.15, "{cost:?}");
+}
+
+#[test]
+fn a_database_that_never_pauses_costs_as_little_in_the_end_as_at_first() {
+    let mut aged = Aged::fresh();
+    let first = aged.cost_of(|aged| aged.run_database(BLOCKS / 8));
+    aged.run_database(2 * BLOCKS);
+    let last = aged.cost_of(|aged| aged.run_database(BLOCKS / 8));
+    assert!(last.moved == 0.0 && last.requests <= 1.1 * first.requests, "{first:?}, {last:?}");
+}
+
+#[test]
+fn a_stream_straight_after_a_flood_finds_long_runs() {
+    let mut aged = Aged::fresh();
+    aged.scatter(BLOCKS * 3 / 4, 64);
+    let objects = aged.objects / 16;
+    let cost = aged.cost_of(|aged| (0..4).for_each(|_| aged.stream(objects)));
+    assert!(cost.blocks <= 1.25 && cost.requests <= 0.1, "{cost:?}");
+}
+
+/// The simulator's drives are this small, and its power cuts have to land in compaction.
+#[test]
+fn compaction_goes_on_in_a_tiny_drive_whose_checkpoints_are_always_late() {
+    for latency in [Latency::DATACENTER_NVME, Latency::CONSUMER_NVME, Latency::HDD] {
+        let bare = Bare::of(2048, latency);
+        let mut aged = Aged { bare, random: Random::seed_from_u64(1), objects: 3 };
+        aged.scatter(4096, 32);
+        for _ in 0..10 {
+            let cost = aged.cost_of(|aged| aged.scatter(1024, 32));
+            assert!(cost.moved >= 0.05, "{cost:?}");
+        }
+    }
 }

@@ -250,6 +250,7 @@ pub struct DriveCounters {
     pub repaired_blocks: u64,
     pub scrubbed_blocks: u64,
     pub compacted_blocks: u64,
+    pub discarded_blocks: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -117,10 +117,10 @@ impl Compactor {
         self.victims.len() as u64 * SEGMENT_BLOCKS
     }
 
-    /// What is left of the reserve.
-    pub fn spare_segments(&self) -> u64 {
+    /// What is left of the reserve, which discards borrow from too.
+    pub fn spare_segments(&self, space: &Allocator) -> u64 {
         let reserve = self.tuning.compaction_blocks / SEGMENT_BLOCKS;
-        reserve.saturating_sub(self.reserve_used)
+        reserve.saturating_sub(self.reserve_used + space.discarding_segments())
     }
 
     pub fn is_active(&self) -> bool {
@@ -137,7 +137,7 @@ impl Compactor {
         self.allowance > 0
             && match self.phase {
                 Phase::Ready => self.victims_wanted(space, nodes).is_some(),
-                Phase::Copying { .. } => self.spare_segments() > 0,
+                Phase::Copying { .. } => self.spare_segments(space) > 0,
                 _ => false,
             }
     }
@@ -307,7 +307,7 @@ impl Compactor {
         }
         // Each takes a segment's worth of holes: its own, and those that its blocks go to.
         let in_holes = (space.free() - in_empty_segments).div_ceil(SEGMENT_BLOCKS);
-        let more = self.spare_segments().min(space.partial_segments(LEAST_FREE)).min(in_holes);
+        let more = self.spare_segments(space).min(space.partial_segments(LEAST_FREE)).min(in_holes);
         let wanted = self.victims.len() as u64 + more;
         (more > 0 && wanted * NODES_PER_VICTIM >= nodes).then_some(wanted)
     }

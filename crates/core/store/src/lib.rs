@@ -6,12 +6,14 @@
 //!
 //! A write goes to free blocks, and a record of it to the `journal`; one barrier covers both. Until
 //! a `checkpoint` folds it into the `tree`, a `reader` finds it in an overlay in the `index`.
-//! `compaction` keeps free `space` in long runs. docs/design/on-disk-format.md argues each crash case.
+//! `compaction` keeps free `space` in long runs, and `discard` tells the drive of them.
+//! docs/design/on-disk-format.md argues each crash case.
 
 mod api;
 mod audit;
 mod checkpoint;
 mod compaction;
+mod discard;
 mod disk;
 mod format;
 #[cfg(test)]

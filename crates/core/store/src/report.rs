@@ -20,6 +20,7 @@ pub struct Stats {
     /// Pages and superblocks.
     pub checkpoint_blocks: u64,
     pub compaction_blocks: u64,
+    pub discarded_blocks: u64,
     /// Reads accepted from the caller.
     pub reads: u64,
     pub read_blocks: u64,
@@ -49,6 +50,7 @@ pub struct Activity {
     pub barrier: bool,
     pub checkpoint: bool,
     pub compaction: bool,
+    pub discard: bool,
     /// Objects whose data compaction has moved, in a checkpoint that is not yet durable.
     pub objects_rewriting: u64,
     /// An estimate. It counts an object twice while changes to it wait for a checkpoint.

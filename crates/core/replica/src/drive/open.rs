@@ -364,6 +364,7 @@ impl OpenDrive {
             losses: losses.take(MAX_REPORTED_LOSSES).collect(),
             counters: DriveCounters {
                 compacted_blocks: local.store.stats().compaction_blocks,
+                discarded_blocks: local.store.stats().discarded_blocks,
                 ..local.counters
             },
         }

@@ -7,7 +7,7 @@ mod fetch;
 use std::collections::VecDeque;
 
 use holdfast_block::BLOCK_BYTES;
-use holdfast_drive::{Buffer, Completion, Operation, Request};
+use holdfast_drive::{Buffer, Completion, DriveError, Operation, Request};
 
 pub use fetch::{Expect, Fetched, Fetcher, Unavailable, Want};
 
@@ -26,6 +26,7 @@ pub enum Purpose {
     WriteNodes,
     WritePages,
     WriteMoved,
+    Discard,
     ReadForCaller,
     ReadNodes,
     ReadToMove,
@@ -47,6 +48,8 @@ pub struct Finished {
     pub id: u64,
     /// Empty if a read failed.
     pub buffer: Buffer,
+    /// Only a read or a discard can have failed.
+    pub result: Result<(), DriveError>,
 }
 
 struct Pending {
@@ -79,21 +82,29 @@ impl Io {
         self.node_writes
     }
 
-    /// A failed read is for its owner to deal with. Any other failure fails the drive.
+    /// A failed read or discard is for its owner to deal with. Any other failure fails the drive.
     pub fn finish(&mut self, completion: Completion) -> Result<Finished, Failure> {
         let Pending { purpose, id, writes } = self.pending.remove(completion.tag as usize);
         self.node_writes -= usize::from(purpose == Purpose::WriteNodes);
+        if purpose == Purpose::Discard && completion.result.is_ok() {
+            self.stats.discarded_blocks += id;
+        }
         match (completion.result, writes) {
-            (Ok(()), _) => Ok(Finished { purpose, id, buffer: completion.buffer }),
+            (Ok(()), _) => Ok(Finished { purpose, id, buffer: completion.buffer, result: Ok(()) }),
             (Err(source), Some(block)) => Err(Failure::Write { block, source }),
             (Err(source), None) if purpose == Purpose::Barrier => Err(Failure::Barrier(source)),
-            (Err(_), None) => Ok(Finished { purpose, id, buffer: Buffer::default() }),
+            (result, None) => Ok(Finished { purpose, id, buffer: Buffer::default(), result }),
         }
     }
 
     pub fn barrier(&mut self) {
         self.stats.barriers += 1;
         self.push(Pending { purpose: Purpose::Barrier, id: 0, writes: None }, Operation::Barrier);
+    }
+
+    pub fn discard(&mut self, block: u64, blocks: u64) {
+        let pending = Pending { purpose: Purpose::Discard, id: blocks, writes: None };
+        self.push(pending, Operation::Discard { block, blocks });
     }
 
     pub fn read(&mut self, purpose: Purpose, id: u64, block: u64, buffer: Buffer) {

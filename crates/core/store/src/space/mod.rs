@@ -21,9 +21,11 @@ use std::ops::Range;
 
 pub use changes::{BitmapChanges, Unsaved};
 use holdfast_block::BLOCK_BYTES;
+use holdfast_plant::planted;
 use holes::{EMPTY, Holes, Pool, class_that_fits, first_run, runs_of};
 use placement::{Choice, Kept, STREAMS};
 pub use placement::{LONG_BLOCKS, Stream};
+use segment_set::SegmentSet;
 use sparse_bits::SparseBits;
 use survey::survey;
 
@@ -77,6 +79,11 @@ pub struct Allocator {
     holes: Holes,
     kept: Kept,
     cursors: [Cursor; STREAMS],
+    /// Empty segments that the drive has been told of, and those that it is being told of. The
+    /// latter count as free, but are not listed in [`Holes`].
+    discarded: SegmentSet,
+    discarding: Range<usize>,
+    emptied: u64,
     pub changes: BitmapChanges,
     /// Blocks on which the index and the bitmap were found to disagree.
     pub contradictions: u64,
@@ -99,6 +106,9 @@ impl Allocator {
             by_free,
             holes,
             cursors: Default::default(),
+            discarded: SegmentSet::new(pages * WORDS_PER_PAGE),
+            discarding: 0..0,
+            emptied: by_free[ALL_FREE as usize],
             changes,
             contradictions: 0,
         }
@@ -253,6 +263,43 @@ impl Allocator {
         self.busy[segment]
     }
 
+    /// How many times a segment has become empty, counting those that were at the start.
+    pub fn emptied(&self) -> u64 {
+        self.emptied
+    }
+
+    /// Whether a segment is empty, and the drive has yet to hear of that.
+    pub fn needs_discard(&self, segment: usize) -> bool {
+        if planted("discard-before-checkpoint") && self.busy[segment] != 0 {
+            return self.busy[segment] == self.retired.get(segment) && self.is_listed(segment);
+        }
+        self.busy[segment] == 0 && !self.discarded.contains(segment) && self.is_listed(segment)
+    }
+
+    /// Keeps every write out of these segments, until [`Self::end_discard`].
+    pub fn begin_discard(&mut self, segments: Range<usize>) {
+        assert!(self.discarding.is_empty(), "one discard runs at a time");
+        for segment in segments.clone() {
+            assert!(self.needs_discard(segment), "segment {segment} must not be discarded");
+            self.discarded.set(segment, true);
+        }
+        if planted("write-races-discard") {
+            return;
+        }
+        segments.clone().for_each(|segment| self.holes.unlist(segment, !self.busy[segment]));
+        self.discarding = segments;
+    }
+
+    pub fn end_discard(&mut self) {
+        for segment in std::mem::take(&mut self.discarding) {
+            self.holes.list(segment, !self.busy[segment]);
+        }
+    }
+
+    pub fn discarding_segments(&self) -> u64 {
+        self.discarding.len() as u64
+    }
+
     fn hold(&mut self, blocks: Blocks) {
         self.set_busy(blocks.segment, self.busy[blocks.segment] | blocks.mask);
         self.held.insert(blocks);
@@ -265,6 +312,8 @@ impl Allocator {
             self.holes.list(segment, !word);
         }
         self.busy[segment] = word;
+        self.discarded.set(segment, false);
+        self.emptied += u64::from(word == 0);
         self.by_free[before as usize] -= 1;
         self.by_free[after as usize] += 1;
         self.free = self.free + u64::from(after) - u64::from(before);
@@ -273,7 +322,7 @@ impl Allocator {
     /// Whether [`Holes`] offers the segment's free blocks to streams.
     fn is_listed(&self, segment: usize) -> bool {
         let fills_it = |cursor: &Cursor| cursor.filling.is_some_and(|it| it.segment == segment);
-        !self.cursors.iter().any(fills_it)
+        !self.cursors.iter().any(fills_it) && !self.discarding.contains(&segment)
     }
 
     /// What is still free of the holes that a stream chose.

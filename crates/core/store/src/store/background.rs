@@ -1,4 +1,4 @@
-//! When to checkpoint, compact and write a trailer, and how fast.
+//! When to checkpoint, compact, discard and write a trailer, and how fast.
 //!
 //! Invariant: one poll does at most one bounded step of each job. Every job is set off by a change
 //! and ends, so a store that is left alone goes quiet.
@@ -13,6 +13,7 @@ use super::{Pace, Room, State};
 use crate::Audit;
 use crate::audit::Auditor;
 use crate::checkpoint::{Checkpoint, Progress};
+use crate::discard::Discarder;
 use crate::io::{Finished, Purpose};
 use crate::tree::Arrival;
 
@@ -57,6 +58,7 @@ pub struct Background {
     served_at: Option<Time>,
     checkpoint_pace: CheckpointPace,
     compaction_pace: CompactionPace,
+    discarder: Discarder,
     wake_at: Option<Time>,
 }
 
@@ -75,6 +77,7 @@ impl Background {
             served_at: None,
             checkpoint_pace: CheckpointPace::default(),
             compaction_pace: CompactionPace::default(),
+            discarder: Discarder::new(&state.superblock.layout),
             wake_at: Some(Time(0)),
         }
     }
@@ -85,6 +88,10 @@ impl Background {
 
     pub fn checkpoint(&self) -> Option<&Checkpoint> {
         self.checkpoint.as_ref()
+    }
+
+    pub fn is_discarding(&self) -> bool {
+        self.discarder.is_in_flight()
     }
 
     pub fn request_checkpoint(&mut self) {
@@ -129,11 +136,12 @@ impl Background {
         self.served_at = Some(now);
     }
 
-    pub fn finish(&mut self, state: &mut State, finished: Finished) {
+    pub fn finish(&mut self, now: Time, state: &mut State, finished: Finished) {
         match (finished.purpose, &mut self.audit, &mut self.checkpoint) {
             (Purpose::ReadToMove | Purpose::WriteMoved, ..) => {
                 state.compactor.finish(&mut state.io, finished);
             }
+            (Purpose::Discard, ..) => self.discarder.finish(now, &mut state.space, finished.result),
             (Purpose::ReadForAudit, Auditing::Running(auditor), _) => {
                 auditor.finish(state, finished)
             }
@@ -190,6 +198,7 @@ impl Background {
             if !is_short || state.superblock.layout.serves_tests() {
                 self.step_compaction(now, state);
             }
+            self.step_discards(now, state);
         }
         has_stepped
     }
@@ -261,6 +270,13 @@ impl Background {
                 }
                 self.wake(now);
             }
+        }
+    }
+
+    fn step_discards(&mut self, now: Time, state: &mut State) {
+        let spare = state.compactor.spare_segments(&state.space);
+        if let Some(at) = self.discarder.step(now, &mut state.io, &mut state.space, spare) {
+            self.wake(at);
         }
     }
 

@@ -258,7 +258,7 @@ impl Store {
             Purpose::WriteData | Purpose::WriteJournal => state.journal.finish_write(finished.id),
             Purpose::ReadForCaller => blocks::finish(state, finished),
             Purpose::ReadNodes => self.finish_node_read(finished),
-            _ => self.background.finish(state, finished),
+            _ => self.background.finish(now, state, finished),
         }
     }
 
@@ -301,6 +301,7 @@ impl Store {
             barrier: state.journal.barriers.in_flight(),
             checkpoint: checkpoint.is_some(),
             compaction: state.compactor.is_active() || objects_rewriting > 0,
+            discard: self.background.is_discarding(),
             objects_rewriting,
             objects: state.index.objects(),
             reading_index: state.pager.is_loading(),

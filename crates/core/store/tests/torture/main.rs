@@ -16,6 +16,7 @@ mod workload;
 mod bad_drives;
 mod bad_input;
 mod damage;
+mod discards;
 mod edges;
 mod every_crash;
 mod first_format;

@@ -20,12 +20,14 @@ fn a_hundred_thousand_cuts_lose_nothing_acknowledged() {
         "cuts during a barrier",
         "cuts during a checkpoint",
         "cuts during a compaction",
+        "cuts during a discard",
         "cuts during a journal wrap",
         "cuts during a recovery",
         "cuts of a full store",
         "cuts while nodes were read",
         "cuts while nodes were written",
         "cuts of a tree of three levels",
+        "blocks erased by discards",
         "blocks left unreadable",
         "crashes that took changes",
         "kills",
@@ -71,6 +73,7 @@ fn live_and_crash(seed: u64, tally: &mut Tally) -> Rig {
     tally.add("writes dropped", counters.volatile_writes.dropped);
     tally.add("writes torn", counters.volatile_writes.torn);
     tally.add("blocks left unreadable", counters.volatile_writes.unreadable);
+    tally.add("blocks erased by discards", counters.blocks_erased);
     tally.add("writes that landed after a kill", counters.landed_after_kill);
     rig
 }
@@ -103,6 +106,7 @@ fn crash(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
     tally.add("cuts during a barrier", flushing);
     tally.add("cuts during a checkpoint", activity.checkpoint);
     tally.add("cuts during a compaction", activity.compaction);
+    tally.add("cuts during a discard", activity.discard);
     tally.add("cuts during a journal wrap", activity.journal_wrapping);
     tally.add("cuts while nodes were read", activity.reading_index);
     tally.add("cuts while nodes were written", activity.writing_index);

@@ -59,7 +59,7 @@ impl Figures for ShardFigures {
         for (name, help, pick) in gauges {
             page.gauges(name, help, drives().map(|drive| (slot(drive), pick(drive))));
         }
-        let counters: [(_, _, Pick<DriveCounters>); 7] = [
+        let counters: [(_, _, Pick<DriveCounters>); 8] = [
             ("drive_reads", "Read requests", |it| it.reads),
             ("drive_writes", "Write requests", |it| it.writes),
             ("drive_barriers", "Flushes of its cache", |it| it.barriers),
@@ -67,6 +67,9 @@ impl Figures for ShardFigures {
             ("drive_repaired_blocks", "Found damaged, and repaired", |it| it.repaired_blocks),
             ("drive_scrubbed_bytes", "Checked by scrubs", |it| bytes(it.scrubbed_blocks)),
             ("drive_compacted_bytes", "Moved by compaction", |it| bytes(it.compacted_blocks)),
+            ("drive_discarded_bytes", "Free space that it was told of", |it| {
+                bytes(it.discarded_blocks)
+            }),
         ];
         for (name, help, pick) in counters {
             page.counters(name, help, drives().map(|drive| (slot(drive), pick(&drive.counters))));

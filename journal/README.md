@@ -19,6 +19,8 @@ Those commands are now in `holdfast-lab`.
 - [Why commits waited for the paged index](checkpoint-steps.md)
 - [Compaction without a reverse map](store-compaction.md)
 - [Where writes go on an aged drive](store-placement.md)
+- [Placement on a drive that never pauses](store-ageing.md)
+- [Telling the drive what is free](store-discards.md)
 - [A lone commit's barrier, on the caller's own core](barriers-on-the-callers-core.md)
 
 ## Replication

@@ -107,4 +107,4 @@ failed.** None returned wrong data. The aim is a million seeds with no failure, 
 | 3102009377, 3112002714 | A server that only gateways cannot reach stalls a guest for 1.1 and 1.4 s, against a budget of 1 s. |
 | 3103001206, and seven like it | Something is still on probation for limping when the story's 60 s run out. A third probation is longer than that by design. We ended such probations in the story, and took that back because it also forgave false convictions. |
 | 3103007532, 3092006388, 3094005012 | When one server loses packets, a healthy server or path is blamed as well. |
-| 3100005087 | The story never reaches its dangerous state. In six such seeds of an earlier build, compaction on the smallest drives copied almost nothing while guests never paused. We made the guests pause, and took that back because it hid the starvation. |
+| 3100005087 | The story never reaches its dangerous state. In six such seeds of an earlier build, compaction on the smallest drives copied almost nothing while guests never paused. We made the guests pause, and took that back because it hid the starvation. It has [since been mended](store-ageing.md#compaction-on-the-smallest-drives). |

@@ -1,5 +1,7 @@
 # Where writes go on an aged drive
 
+Writes of more than two blocks, and what earns compaction, [changed later](store-ageing.md).
+
 ## The problem
 
 With six drives on one virtual disk, 64 committers made 36,000 commits a second on fresh drives and a third of that later.

@@ -196,7 +196,7 @@ impl Background {
         if matches!(self.audit, Auditing::No | Auditing::Done(_)) {
             // Compaction makes no room, and a store that is short of it ends each round at once.
             if !is_short || state.superblock.layout.serves_tests() {
-                self.step_compaction(now, state);
+                self.step_compaction(now, requested_at, state);
             }
             self.step_discards(now, state);
         }
@@ -255,8 +255,8 @@ impl Background {
         true
     }
 
-    fn step_compaction(&mut self, now: Time, state: &mut State) {
-        let turn = self.compaction_pace.turn(now, state);
+    fn step_compaction(&mut self, now: Time, requested_at: Time, state: &mut State) {
+        let turn = self.compaction_pace.turn(now, requested_at, state);
         if state.compactor.is_copying() || !has_copying_to_do(state) {
             return;
         }

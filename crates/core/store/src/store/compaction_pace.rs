@@ -35,9 +35,8 @@ const MOST_OWED: u64 = 32 * SEGMENT_BLOCKS;
 
 #[derive(Default)]
 pub struct CompactionPace {
-    /// The caller's reads and changes, as last counted, and when that count last grew.
-    requests: u64,
-    requested_at: Time,
+    /// When the caller last wanted the drive.
+    busy_at: Time,
     copied_at: Time,
     /// The moves that were earned and have been made, or have lapsed.
     settled: u64,
@@ -45,13 +44,11 @@ pub struct CompactionPace {
 
 impl CompactionPace {
     /// Whether another segment may be copied, and with how many writes in flight.
-    pub fn turn(&mut self, now: Time, state: &State) -> Turn<usize> {
+    pub fn turn(&mut self, now: Time, requested_at: Time, state: &State) -> Turn<usize> {
         let (layout, stats) = (&state.superblock.layout, &state.io.stats);
-        let requests = state.journal.submitted() + stats.reads;
         // A caller that waits for a slow drive is not pausing.
-        if requests != self.requests || state.journal.durable_ticket() < state.journal.submitted() {
-            (self.requests, self.requested_at) = (requests, now);
-        }
+        let is_waiting = state.journal.durable_ticket() < state.journal.submitted();
+        self.busy_at = self.busy_at.max(if is_waiting { now } else { requested_at });
         let earned = match layout.serves_tests() {
             true => stats.guest_blocks * TEST_DRIVE_ZEAL,
             false => {
@@ -60,8 +57,8 @@ impl CompactionPace {
             }
         };
         self.settled = self.settled.clamp(earned.saturating_sub(MOST_OWED), earned);
-        let trickle_at = (self.requested_at + GAP).max(self.copied_at + TRICKLE_PAUSE);
-        let next = trickle_at.min(self.requested_at + IDLE);
+        let trickle_at = (self.busy_at + GAP).max(self.copied_at + TRICKLE_PAUSE);
+        let next = trickle_at.min(self.busy_at + IDLE);
         match (earned - self.settled) / SEGMENT_BLOCKS {
             0 if now < next => Turn::NotBefore(next),
             owed => Turn::Now(owed.max(1) as usize * WRITES_PER_SEGMENT_OWED),

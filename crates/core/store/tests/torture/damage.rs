@@ -222,7 +222,7 @@ fn rot_under_a_running_store_is_never_served() {
 
 #[test]
 fn all_space_comes_back_after_much_damage() {
-    let tally = campaign(303, |seed, tally| {
+    let tally = campaign(1515, |seed, tally| {
         let mut rig = Rig::varied(seed);
         let room = rig.store().space();
         let mut work = Workload::new(seed, room.capacity);
@@ -239,8 +239,9 @@ fn all_space_comes_back_after_much_damage() {
         tally.hit("stores that survived");
     });
     tally.require_each(&["damaged objects"]);
-    // So much damage takes both copies of some node from about one store in 300.
-    tally.require("stores that survived", 300);
+    // So much damage takes both copies of some node from about one store in 200. The limit is one in
+    // 101, and there are seeds enough that chance seldom reaches it.
+    tally.require("stores that survived", 1500);
 }
 
 #[test]

@@ -122,6 +122,8 @@ fn every_rare_path_runs() {
     tally.merge(&run(Some(Profile::Witness), 360..480));
     tally.merge(&run(Some(Profile::Succession), 160..200));
     tally.merge(&run(Some(Profile::LostMap), 300..380));
+    // Only one migration in thirty ends with its volume taken back.
+    tally.merge(&run(Some(Profile::Migrations), 500..800));
     // Only one ambush in fifty needs a delete to make room for a sync.
     tally.merge(&run(Some(Profile::Ambush), 1500..1900));
     tally

@@ -52,18 +52,29 @@ microseconds, with the write requests in brackets. The journal and the index are
 
 | | Before | **A: chosen** | B: empty segments kept for good | C: none kept, and no compaction |
 |---|--:|--:|--:|--:|
-TABLE
+| A database with large commits, first period | 5.2 (0.37) | 5.2 (0.37) | 5.2 (0.37) | 5.0 (0.35) |
+| The same, sixth period | 7.6 (0.61) | 5.7 (0.42) | 5.7 (0.42) | 5.4 (0.39) |
+| A database with small commits, first period | 7.8 (0.62) | 7.6 (0.60) | 7.6 (0.60) | 7.2 (0.56) |
+| The same, sixth period | 10.1 (0.84) | 8.3 (0.67) | 8.5 (0.69) | 8.4 (0.67) |
+| Lone writes, sixth period | 23.4 (2.05) | 23.6 (2.08) | 23.6 (2.08) | 23.6 (2.08) |
+| A flood of half a period | 6.3 (0.48) | 7.6 (0.61) | 7.6 (0.61) | 5.1 (0.36) |
+| Then a stream, first pass | 7.4 (0.48) | 2.0 (0.06) | 2.0 (0.06) | 7.1 (0.57) |
+| Third pass | 6.8 (0.40) | 1.6 (0.03) | 1.6 (0.03) | 5.3 (0.40) |
+| A flood, sixth period | 9.5 (0.80) | 9.4 (0.79) | 11.2 (0.96) | 9.4 (0.79) |
+| Then a stream, first pass | 13.1 (1.06) | 13.3 (1.08) | 2.1 (0.07) | 7.8 (0.65) |
+| Fourth pass | 8.4 (0.54) | 4.9 (0.32) | 2.6 (0.11) | 7.2 (0.59) |
+| Then large commits, sixth period | 10.2 (0.87) | 5.8 (0.43) | 5.7 (0.42) | 9.6 (0.81) |
 
-B is the commit COMMIT_B, and the next one made it A. C is A with `Kept::segments` and `free_run_blocks` both zero.
+"Before" is fe02cbe. B is the commit "Keep medium writes apart and in one piece", and the next one made it A. C is A with `Kept::segments` and `free_run_blocks` both zero.
 
 B is much better for a stream after a long flood, and a fifth worse for the flood itself. We chose A because small writes are the main job,
-and because it is no worse than before for a drive that takes nothing else. The test that holds a long flood to 0.56 requests for each block
-fails under B, with 0.77.
+and because in the long run it is no worse than before for a drive that takes nothing else. The test that holds a long flood to 0.56 requests for each block
+fails under B, with 0.85.
 
 A drive of 15 TB cannot be aged like this, even in virtual time. Its shares of free space are the same, so we expect the same counts
 for the data. The kept segments there are over a terabyte, which is more than most streams.
 
-[performance.md](../docs/performance.md#drives-that-never-pause) has the runs on real disks.
+[performance.md](../docs/performance.md) has the runs on real disks.
 
 ## Compaction on the smallest drives
 
@@ -80,9 +91,9 @@ sweep's reads count against the allowance, and no segment is copied while the dr
 
 ## What it costs
 
-- **A short flood takes a quarter longer on that disk**, since it no longer uses up the empty segments. A lone write takes one request wherever it
+- **A short flood takes a fifth longer on that disk**, since it no longer uses up the empty segments. A lone write takes one request wherever it
   goes, so a drive under Harrowgate's load pays next to nothing.
-- **A stream after a long flood is still slow**, and at first slower than it would be with no compaction. It is no worse than before.
+- **A stream after a long flood is still slow**, and at first slower than it would be with no compaction. It is about as slow as before.
 - A start forgets which segments are the medium writes'. They claim them again as they write.
 - A drive that was filled by unaligned large writes has all its segments marked as medium. Small writes then take them over one by one,
   the log's among them.

@@ -49,20 +49,17 @@ impl Reservations {
     /// What `room` would say if this much more were granted.
     pub fn room_for(&self, space: Space, blocks: u64) -> Room {
         if self.spare(space) >= reserve(space) + blocks {
-            Room::Plenty
-        } else if space.reclaiming || self.expects_credits_back(space) {
-            Room::Reclaiming
-        } else {
-            Room::Full
+            return Room::Plenty;
         }
+        if planted("idle-credits-fill-a-drive") && !space.reclaiming {
+            return Room::Full;
+        }
+        if self.is_full(space) { Room::Full } else { Room::Reclaiming }
     }
 
     /// Idle groups hand their credits back as soon as room is short. No guest may be refused for want
     /// of that room, which is as much as 2% of the drive.
     fn expects_credits_back(&self, space: Space) -> bool {
-        if planted("idle-credits-fill-a-drive") {
-            return false;
-        }
         space.writable >= reserve(space) + ROOM_FOR_A_WRITE && !self.are_credits_stuck
     }
 

@@ -46,4 +46,5 @@ With the six rules that remain, the model passes 4.1 million states with two cha
 ## What it costs
 
 Nothing while a group has two whole copies. With one, each epoch begins with one more round of listing and one more flush, and deleted snapshots keep their
-space until another copy is whole.
+space until another copy is whole. If the new member is itself replaced, writes wait while its replacement takes all that has been written since
+the base. That has not been timed at real size.

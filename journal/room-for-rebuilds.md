@@ -37,10 +37,15 @@ Status names the three groups that cannot be rebuilt, and warns of it while the 
 after all. A witness now stays until 95%. That takes nothing from guests for long, because its writes are erased once the group serves without it. The
 simulator's `fullstandbys` profile fills every drive to 87% first.
 
-**Writes were refused while up to 2% of the drive was still free.** Each group holds credits for some room, and idle groups hand theirs back only once
-the drive is short. The drive said "full" in that same instant, a guest got ENOSPC, and a moment later the room was back and `status` showed nothing
-wrong. That made `space::deleting_brings_a_full_cluster_back` fail now and then. Our first cure made `status` remember the refusal, which only hid the
-cause. Writes now wait for those credits, for at most the time in which a silent peer is given up.
+**A write could be refused while `status` showed no full drive.** That made `space::deleting_brings_a_full_cluster_back` fail now and then. Our first
+cure made `status` remember the refusal, which hid the cause. Each group holds credits for some room, and hands the unused ones back once the drive is
+short. The refusal was judged with those credits taken off, and `status` after they had come back. In three runs of nine, logging both showed a drive that
+refused with about 110 blocks left, and a moment later had room for a large write again. Both are now judged by the store's own free room. While
+only credits are lacking, writes wait for them, for at most the time in which a silent peer is given up.
+
+**A new member that was also a witness could fill its drive.** A blank drive is often a group's standby before it is made a member. It then began its sync
+during peering, where guests usually wait for a copy and so no limit applies. It now leaves the headroom alone like any other, and stops being a witness
+when it is short of room, unless a lone survivor needs it.
 
 ## What is left
 

@@ -53,6 +53,8 @@ four seeds lost saved writes; the fourth failed only because such flushes never 
 - They lay on 36 drives, and one drive's 1.8 million were rebuilt in each round, in 460 s and 290 s. Not 20 TB's worth.
 - The real bytes were 4 GiB, to fit in memory beside other work. The drives were simulated ones, in files.
 - Guests and the operator worked through both cuts and the recovery, then rested while the rebuild finished.
+- On two cores the flush storm never built up. Every wait there is over 100 ms, after which a guest audits its last writes, and those reads took the
+  places of its flushes. Audits now wait until the storm is over, and the drives are slowed further for as long as it has not built up.
 - Drives were slowed to hold each state open: by 20 ms in the flush storm, 100 ms in the rebuild and 300 ms in replay.
 - The sparse run took 8.5 GB of memory and 21 GB of files, and 32 GB of files while everything was being deleted.
 

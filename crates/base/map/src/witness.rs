@@ -57,6 +57,11 @@ impl GroupRecord {
         !self.suffices(&self.counted().collect::<Vec<_>>())
     }
 
+    /// Whether the drive is a witness without which a lone survivor might take no writes.
+    pub fn needs_witness(&self, drive: DriveId) -> bool {
+        self.is_witness(drive) && self.member(drive).is_some() && self.has_one_whole_copy()
+    }
+
     /// The drives that every write waits for: the counted copies, and then the witnesses.
     pub fn awaited(&self) -> impl Iterator<Item = DriveId> + '_ {
         self.counted().chain(self.witnesses())

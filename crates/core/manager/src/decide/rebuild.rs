@@ -186,7 +186,7 @@ fn is_needed(group: &GroupRecord, drive: DriveId) -> bool {
     if planted("needed-witness-gives-way") {
         return group.counts(drive);
     }
-    group.counts(drive) || (group.is_witness(drive) && group.has_one_whole_copy())
+    group.counts(drive) || group.needs_witness(drive)
 }
 
 /// The position of the member that the group can best do without.

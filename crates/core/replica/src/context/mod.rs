@@ -213,6 +213,13 @@ impl Context<'_> {
         self.route.record.member(self.me()).is_none()
     }
 
+    /// Whether it is a standby or a witness, is short of room, and is not needed for guests to write.
+    pub fn declines_to_witness(&self) -> bool {
+        let (record, me) = (&self.route.record, self.me());
+        (self.is_standby() || (record.is_witness(me) && !record.needs_witness(me)))
+            && !self.local.has_room_to_witness(self.now())
+    }
+
     /// All that is proposed for a group goes to one manager, which makes one swap of it. Only after
     /// a long wait is the next tried.
     pub fn propose(&mut self, proposal: Proposal, waited: Duration) {

@@ -58,7 +58,7 @@ impl Reservations {
     }
 
     /// Idle groups hand their credits back as soon as room is short. No guest may be refused for want
-    /// of that room, which is as much as 2% of the drive.
+    /// of that room.
     fn expects_credits_back(&self, space: Space) -> bool {
         space.writable >= reserve(space) + ROOM_FOR_A_WRITE && !self.are_credits_stuck
     }

@@ -72,7 +72,7 @@ pub fn judge(record: &GroupRecord, answers: &[(DriveId, &ReplicaInfo)]) -> Verdi
         voters.contains(&drive) || (has_caught_up && record.member(drive).is_some())
     };
     let able_counted = drives(&|drive, said| record.counts(drive) && is_able(drive, said));
-    let is_willing = |drive, said: &ReplicaInfo| !said.resting || record.member(drive).is_some();
+    let is_willing = |drive, said: &ReplicaInfo| !said.resting || record.needs_witness(drive);
     let witnesses = drives(&|drive, said| record.is_witness(drive) && is_willing(drive, said));
     // Copies that were counted apart may since have been carried into one rack.
     if able_counted.len() == record.counted().count()

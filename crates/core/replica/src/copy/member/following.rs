@@ -47,6 +47,7 @@ pub struct Following {
     /// The base of the group's deltas, if this copy holds all up to it and has yet to record that.
     holds_through: Option<Version>,
     has_one_whole_copy: bool,
+    is_witness: bool,
     /// The history that the sync leads to.
     lineage: Lineage,
     unflushed: VecDeque<Unflushed>,
@@ -109,6 +110,7 @@ impl Following {
             delta,
             holds_through: follow.base.filter(|&base| successor::holds_through(record, own, base)),
             has_one_whole_copy: record.has_one_whole_copy(),
+            is_witness: record.is_witness(cx.me()),
             lineage: follow.lineage.clone(),
             unflushed: VecDeque::new(),
             credits: Credits::default(),
@@ -307,7 +309,7 @@ impl Following {
         damage: &mut Damage,
     ) -> Result<(), Broken> {
         // Before any ack could pass the shortage on to the group's guests.
-        if matches!(self.stage, Stage::Witnessing) && !cx.local.has_room_to_witness(cx.now()) {
+        if self.is_witness && cx.declines_to_witness() {
             // Leaving frees its credits, which could make it seem to have room again at once.
             cx.local.no_witness_until = cx.now() + cx.timing().silence * SHORT_OF_ROOM_FOR;
             cx.count(Rare::WitnessOutOfRoom);

@@ -279,8 +279,7 @@ impl Member {
             outdated: hard_state.outdated,
             unbroken: unbroken || record.trusted == Some(cx.me()),
             caught_up_in,
-            resting: cx.now() < cx.local.resting_until
-                || (cx.is_standby() && !cx.local.has_room_to_witness(cx.now())),
+            resting: cx.now() < cx.local.resting_until || cx.declines_to_witness(),
             hears_primary: self.incarnation.is_some()
                 && cx.now() - self.last_contact < cx.timing().silence
                 && !cx.suspects(record.primary),

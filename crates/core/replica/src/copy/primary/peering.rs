@@ -6,7 +6,7 @@
 
 use holdfast_block::{DriveId, Epoch, Time};
 use holdfast_plant::planted;
-use holdfast_wire::control::Stall;
+use holdfast_wire::control::{Headroom, Stall};
 use holdfast_wire::peer::{Ack, Follow, Lineage, Order, ReplicaInfo, Supplier};
 
 use super::progress::FollowerProgress;
@@ -54,7 +54,12 @@ impl Syncing {
     /// A witness that is a member catches up while the group serves.
     fn follow_for(&self, cx: &Context, drive: DriveId) -> Follow {
         match self.is_witness(cx, drive) {
-            true => Follow { background: true, may_object: false, ..self.follow.clone() },
+            true => Follow {
+                background: true,
+                may_object: false,
+                may_use_headroom: cx.local.headroom() != Headroom::Enough,
+                ..self.follow.clone()
+            },
             false => self.follow.clone(),
         }
     }

@@ -17,6 +17,8 @@ pub struct FollowerProgress {
     pub incarnation: u64,
     /// Writes wait for it: it is a counted copy or a witness.
     pub is_awaited: bool,
+    /// What it was told when it began to follow.
+    pub may_use_headroom: bool,
     /// Only a copy on probation has one. Writes do not even wait for its credits.
     pub backlog: Option<Backlog>,
     /// The first operation that the stopwatch times on it. One that is catching up is not timed.
@@ -48,6 +50,7 @@ impl FollowerProgress {
             drive,
             incarnation,
             is_awaited,
+            may_use_headroom: follow.may_use_headroom,
             backlog: is_on_probation.then(Backlog::default),
             timed_from: None,
             ack: Ack { held: follow.after, durable: follow.after, ..Ack::default() },

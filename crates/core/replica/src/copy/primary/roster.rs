@@ -44,8 +44,6 @@ struct Joiner {
     /// Once caught up, it must show that it keeps pace: this operation, numbered by this time.
     trial: Option<(u64, Time)>,
     has_passed: bool,
-    /// What it was told when it began to follow.
-    may_use_headroom: bool,
     /// Counted only while it is on probation.
     dismissals: u32,
     /// An operation that it has yet to make durable, and when that was the latest.
@@ -105,14 +103,13 @@ impl Roster {
             cx.shared.timings.note_resting(cx.shared.now, drive);
             return None;
         }
-        joiner.may_use_headroom = cx.local.headroom() != Headroom::Enough;
         let follow = Follow {
             source: cx.me(),
             lineage: sequencer.lineage(),
             after: sequencer.last,
             background: true,
             may_object: false,
-            may_use_headroom: joiner.may_use_headroom,
+            may_use_headroom: cx.local.headroom() != Headroom::Enough,
             roll_forward: Vec::new(),
             base: cx
                 .route
@@ -247,9 +244,12 @@ impl Roster {
             return self.dismiss(cx, sequencer, drive);
         }
         // This drive has filled up too, so a copy that waits for headroom would wait for ever.
-        let needs_new_terms = !joiner.may_use_headroom && cx.local.headroom() != Headroom::Enough;
-        if needs_new_terms && !progress.is_awaited && !progress.ack.ready {
-            return self.dismiss(cx, sequencer, drive);
+        let needs_new_terms = !progress.may_use_headroom && cx.local.headroom() != Headroom::Enough;
+        if needs_new_terms && !progress.ack.ready {
+            return match progress.is_awaited {
+                true => self.config_proposal.renew(cx),
+                false => self.dismiss(cx, sequencer, drive),
+            };
         }
         if joiner.has_passed && progress.backlog.is_some() {
             cx.shared.timings.note_keeping_up(cx.route.record.id);

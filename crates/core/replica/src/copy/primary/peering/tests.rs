@@ -194,3 +194,13 @@ fn the_last_round_is_used_and_then_a_new_config_is_proposed() {
         assert_eq!(rig.it.proposed().is_none(), is_used);
     }
 }
+
+/// No guest waits for its older blocks, so it has no claim on the room that its drive's guests need.
+#[test]
+fn a_member_that_is_a_witness_leaves_its_drives_headroom_alone() {
+    let answers = [(A, at(5)), (B, at(5)), (C, ReplicaInfo::default())];
+    let mut rig = Rig::new(Fixture::new(record(&[A, B], &[C])), &[], &answers);
+    let follows = rig.told_to_follow().into_iter();
+    let told: Vec<_> = follows.map(|(drive, follow)| (drive, follow.may_use_headroom)).collect();
+    assert_eq!(told, [(A, true), (B, true), (C, false)]);
+}

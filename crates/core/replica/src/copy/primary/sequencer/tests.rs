@@ -27,6 +27,7 @@ impl Rig {
             drive,
             incarnation: 1,
             is_awaited: counted.contains(&drive),
+            may_use_headroom: true,
             backlog: None,
             timed_from: None,
             ack: Ack { credits: 10, ..Ack::default() },

@@ -74,10 +74,68 @@ Each cell is the neighbours' p99 without and with the flood in ms, and the flood
 - A volume that writes deeply and never waits makes no crowd, even if it is not heavy. Otherwise, of sixteen equal floods, the
   slower would restrain the faster.
 
+## Bursts, reads, and a volume's own log
+
+Three kinds of bulk work still got in the way of commits. The figures in this section are of `holdfast bench --shape database` on aged drives
+with TLS, in single runs of 5 or 6 s unless a range is given. [docs/performance.md](../docs/performance.md) has longer runs of what we shipped.
+
+### A checkpoint is over before it can be judged
+
+A write is acknowledged as soon as the copies hold it, which is far sooner than the drives can save it. So a guest that keeps 32 pages
+outstanding has hundreds in the drives' queues within 10 ms.
+
+We did not want to hold its writes back, since the next might be a commit's. **We hold back the answers instead.** Once 16 blocks are unflushed
+and not yet durable, further writes are answered only when they are durable, and the guest's own queue depth then bounds what is in flight.
+A write that a flush is already waiting for does not count. On slow drives the bound is what the assured rate writes while one write is saved.
+
+| Commit p99 at 5,000 a second, ms; a quiet 32-core machine | tmpfs | Disk, three runs |
+|---|--:|--:|
+| No bound | 3.2 | 7.9–8.0 |
+| A bound that grows while writes stay quick | 3.1–3.3 | 7.2–8.2 |
+| **A bound that does not grow** | 2.6 | 6.5–8.8 |
+| That, and the burst's writes also held to 16 blocks in flight | 2.5 | 7.3–7.7 |
+
+**We expected far more.** On this disk the median commit already takes 2 ms at that rate, because six aged drives share its requests, and the
+checkpoints add little to that. The growing bound failed because it grew during the calm between checkpoints. Holding the burst's writes
+back as well bought nothing that we could see, so it is not shipped.
+
+A write that waits in this way still asks for a report that it is held. Without that, the stream's own window took the drives' time for
+a queue in the network, and shrank.
+
+### A long checkpoint held up its own log
+
+A real checkpoint lasts long enough to be restrained as a flood. Its volume's requests then stayed unread, and the log's appends with them.
+Nothing in a write says that a flush will follow, but a log gives itself away: each append continues the last, with a flush between. Such a
+write now passes those that are held back, by at most 128 blocks beyond the window, so that a flood gains little by posing as a log.
+
+With an endless checkpoint of 32 pages on the busiest database's own volume, p99 over all volumes fell from 50 to 19 ms (8 cores, disk,
+2,000 commits a second; 3 to 5 ms without it). A tenth of that load's commits are small writes to scattered pages. They are no appends, so they
+still wait their turn, and we take them to be what is left.
+
+### Floods of reads, and floods that flush often
+
+Answers to reads now say whether the shard is crowded, and a volume's reads have a window of their own. Someone waits for a read, as for a
+commit, so both kinds are heavy only with 96 blocks in flight, and their least window is 32. With a least window of 4, neighbours did better
+beside floods of reads, with a p99 of 3.4 ms against 2.6 alone. But a database that reads pages on 16 threads could then have lost most of its
+throughput.
+
+### The flood's third
+
+We want a flood to keep a third of its rate, and commits' p99 at most to double. On a disk that the commits already keep busy, floods of writes
+cannot have both. With 2,000 commits a second, on 8 cores, where p99 was 3.2 to 3.9 ms with no flood:
+
+| Least window, blocks | p99 beside 4 KiB writes, ms | Their MiB/s, of 237 | p99 beside 1 MiB writes | Their MiB/s, of 778 |
+|---|--:|--:|--:|--:|
+| **4** | 7.2 | 19 | 5.9 | 57 |
+| 16 | 7.7 | 35 | 4.5 | 61 |
+| 48 | 10.4 | 72 | 6.6 | 120 |
+
+That machine was noisy. We kept 4, for the commits' sake.
+
 ## Not covered
 
-- A flood that flushes after every few writes, and keeps under 1 MiB in flight, is not restrained. It takes an operator's limit.
-- Floods of reads are not restrained, and readers do not make a shard crowded.
+- Reads of snapshots, and a clone's reads of its parents, are not restrained. Readers do not make a shard crowded.
+- A commit that is not an append waits behind its own volume's flood.
 - Only a primary's shard reports a crowd, so a tenant that shares nothing but a follower's drive is not seen.
 - Floods on different hypervisors do not probe at the same moment, so each may take the others' queues for the drives' own
   delay. We have measured only one flood at a time.

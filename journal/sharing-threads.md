@@ -61,8 +61,9 @@ keeps each server more than half a core busy with real work, so the rule rightly
 would meet our target of 4.5 cores on tmpfs, but it raised p99 by up to two thirds, and the commit wait comes first. The saving is
 larger at lighter loads, and for servers with more shards.
 
-**With `--poll 0s` loops are not shared**, although the last row shows that sharing saved 18% there. A worker that sleeps for several loops needs
-one more system call for each wake-up, which is a loss at light loads, and we did not want a second rule for it.
+**Loops are shared only while the workers can poll**: not with `--poll 0s`, and not on a machine that has no cores to spare. The last row shows
+that this gives up a saving of 18%. But a worker that sleeps for several loops needs one more system call for each wake-up. And on eight cores, which
+Harrowgate's load overwhelms, shared loops had a p99 of 8 to 10 ms where a thread for each had about 6, for 7% less CPU.
 
 ## The price
 

@@ -53,8 +53,7 @@ pub(crate) struct Next {
 
 /// What the workers share. They touch it a few times a second, apart from reading `at_work`.
 struct Pool<L> {
-    /// Absent if nobody polls. A sleeping thread costs nothing, so each loop then keeps its own.
-    staffing: Option<Mutex<Staffing>>,
+    staffing: Mutex<Staffing>,
     /// The workers below this number are at work, and the loops are dealt out to them in turn.
     at_work: AtomicUsize,
     inboxes: Vec<mpsc::Sender<Slot<L>>>,
@@ -72,9 +71,11 @@ impl<L> Pool<L> {
         self.ring()
     }
 
-    fn report(&self, now: Time, index: usize, load: f64) -> io::Result<()> {
-        let Some(staffing) = &self.staffing else { return Ok(()) };
-        let mut staffing = staffing.lock().expect("a panic ends the process");
+    fn report(&self, now: Time, index: usize, load: f64, can_poll: bool) -> io::Result<()> {
+        let mut staffing = self.staffing.lock().expect("a panic ends the process");
+        if !can_poll {
+            staffing.call_all(now);
+        }
         let needed = staffing.review(now, index, load);
         if self.at_work.swap(needed, Ordering::Relaxed) != needed {
             tracing::debug!("the load now needs {needed} threads");
@@ -93,7 +94,7 @@ impl<L> Pool<L> {
 pub(crate) fn start<L: EventLoop>(loops: Vec<L>, poll: Duration) -> io::Result<()> {
     let (inboxes, arrivals): (_, Vec<_>) = loops.iter().map(|_| mpsc::channel()).unzip();
     let pool = Arc::new(Pool {
-        staffing: (!poll.is_zero()).then(|| Mutex::new(Staffing::new(now(), loops.len()))),
+        staffing: Mutex::new(Staffing::new(now(), loops.len())),
         at_work: loops.len().into(),
         inboxes,
         bell: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,

@@ -54,7 +54,7 @@ impl Polling {
 
     /// For a thread whose loops expect these things.
     pub fn may_spin(&mut self, now: Time, outlooks: impl Iterator<Item = Outlook>) -> bool {
-        self.is_worth_spinning(now, outlooks) && self.has_spare_cores(now)
+        self.is_worth_spinning(now, outlooks) && self.can_poll(now)
     }
 
     fn is_worth_spinning(&mut self, now: Time, outlooks: impl Iterator<Item = Outlook>) -> bool {
@@ -84,8 +84,9 @@ impl Polling {
         if awaited == Awaited::Answer { self.limit } else { self.limit / GUESTS_DIVISOR }
     }
 
-    fn has_spare_cores(&mut self, now: Time) -> bool {
-        if now - self.counted_at >= COUNT_RUNNABLE_EVERY {
+    /// Whether it would spin if its waits were short.
+    pub fn can_poll(&mut self, now: Time) -> bool {
+        if !self.limit.is_zero() && now - self.counted_at >= COUNT_RUNNABLE_EVERY {
             self.counted_at = now;
             self.has_spare_cores = self.runnable().is_some_and(|it| leaves_room(it, self.cores));
         }

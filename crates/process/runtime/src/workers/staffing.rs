@@ -29,6 +29,11 @@ impl Staffing {
         Self { loads: vec![0.0; loops], workers: loops, all_needed_at: now, needed_since: 1 }
     }
 
+    /// For when nobody polls. A sleeping thread costs nothing, and sharing one only adds a queue.
+    pub fn call_all(&mut self, now: Time) {
+        (self.workers, self.all_needed_at) = (self.loads.len(), now);
+    }
+
     /// Takes one loop's latest load, and returns how many workers there should be.
     pub fn review(&mut self, now: Time, index: usize, load: f64) -> usize {
         self.loads[index] = load;
@@ -86,6 +91,17 @@ mod tests {
         assert_eq!(carry(staffing, now, [0.5; 4], 1), 4);
         assert_eq!(carry(staffing, now, [0.0; 4], 5), 4);
         assert_eq!(carry(staffing, now, [0.0; 4], 20), 1);
+    }
+
+    #[test]
+    fn without_polling_each_loop_has_its_own_worker() {
+        let (staffing, now) = (&mut Staffing::new(Time(0), 4), &mut Time(0));
+        assert_eq!(carry(staffing, now, [0.0; 4], 10), 1);
+        for _ in 0..30 {
+            staffing.call_all(*now);
+            assert_eq!(carry(staffing, now, [0.0; 4], 1), 4);
+        }
+        assert_eq!(carry(staffing, now, [0.0; 4], 10), 1);
     }
 
     #[test]

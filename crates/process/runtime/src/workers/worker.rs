@@ -195,11 +195,8 @@ impl<L: EventLoop> Worker<L> {
         slot.busy += ended - began;
         if ended - slot.reported_at >= REPORT_LOAD_EVERY {
             let span = ended - mem::replace(&mut slot.reported_at, ended);
-            self.pool.report(
-                ended,
-                slot.index,
-                mem::take(&mut slot.busy).div_duration_f64(span),
-            )?;
+            let load = mem::take(&mut slot.busy).div_duration_f64(span);
+            self.pool.report(ended, slot.index, load, self.polling.can_poll(ended))?;
         }
         Ok(true)
     }

@@ -115,9 +115,11 @@ still wait their turn, and we take them to be what is left.
 ### Floods of reads, and floods that flush often
 
 Answers to reads now say whether the shard is crowded, and a volume's reads have a window of their own. Someone waits for a read, as for a
-commit, so both kinds are heavy only with 96 blocks in flight, and their least window is 32. With a least window of 4, neighbours did better
-beside floods of reads, with a p99 of 3.4 ms against 2.6 alone. But a database that reads pages on 16 threads could then have lost most of its
-throughput.
+commit, so both get gentler terms than other floods. A volume that is committing is heavy with 96 blocks in flight, and keeps a window of 32.
+
+We first gave reads the same terms, and a flood of 128 small reads then often went unnoticed: most of its queue stands in the guest's socket,
+where we do not count it. So reads are heavy with 32 blocks in flight, and keep 16. With a least window of 4, neighbours did better still, with a
+p99 of 3.4 ms against 2.6 alone. But a database that reads pages on many threads could then have lost most of its throughput.
 
 ### The flood's third
 

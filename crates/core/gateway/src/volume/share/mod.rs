@@ -29,10 +29,6 @@ const WRITES_PER_COMMIT: usize = 8;
 const BYTES_PER_WRITE: usize = 64 << 10;
 /// In flight on average: more than a few writers that each wait for their writes would have.
 const DEEP_BLOCKS: u32 = 16;
-/// In flight on average: heavy for commits and reads, if they also exceed the assured rate.
-const DEEP_AWAITED_BLOCKS: u32 = 96;
-/// Their least window. A busy database's commits or page reads fit in it.
-const LEAST_AWAITED_BLOCKS: u32 = 32;
 /// How far appends to a log may go beyond the window. It bounds what a flood gains by posing as a log.
 const APPEND_BLOCKS: u32 = 128;
 /// In flight on average: heavy at any rate. Commits and reads may have twice as much.
@@ -40,6 +36,18 @@ const FLOOD_BLOCKS: u32 = 128;
 
 /// Smaller pieces would cost the servers more than they spare other tenants.
 const LEAST_PIECE_BLOCKS: u32 = 8;
+
+/// The gentler terms for requests that someone is waiting for, in blocks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Awaited {
+    /// In flight on average: heavy, if the volume also exceeds its assured rate.
+    deep: u32,
+    least_window: u32,
+}
+
+const COMMITS: Awaited = Awaited { deep: 96, least_window: 32 };
+/// Much of a deep queue of reads stands in the guest's socket, where it is not counted.
+const READS: Awaited = Awaited { deep: 32, least_window: 16 };
 
 /// Reads and writes are judged apart, since they take such different times.
 pub struct Shares {
@@ -51,7 +59,7 @@ impl Shares {
     pub fn new(now: Time, rules: Fairness) -> Self {
         Self {
             writes: Share::new(now, rules),
-            reads: Share { is_for_reads: true, ..Share::new(now, rules) },
+            reads: Share { awaited: Some(READS), ..Share::new(now, rules) },
         }
     }
 }
@@ -62,9 +70,8 @@ pub struct Share {
     is_heavy: bool,
     /// It writes deeply and waits for none of it, though not so much as to be heavy.
     is_bulk: bool,
-    /// Its guest feels every delay, because it is committing or because these are reads.
-    is_awaited: bool,
-    is_for_reads: bool,
+    /// Present if its guest waits for these requests, and so feels every delay.
+    awaited: Option<Awaited>,
     periods_against: u8,
     /// Written since the last flush, to be acknowledged early, and perhaps not durable yet.
     unflushed_blocks: u32,
@@ -92,8 +99,7 @@ impl Share {
             period,
             is_heavy: false,
             is_bulk: false,
-            is_awaited: false,
-            is_for_reads: false,
+            awaited: None,
             periods_against: 0,
             unflushed_blocks: 0,
             assured_until: Time(0),
@@ -112,7 +118,7 @@ impl Share {
             return None;
         }
         let window = self.window.as_ref().filter(|_| self.is_heavy)?.at(now, &self.rules);
-        Some(if self.is_awaited { window.max(LEAST_AWAITED_BLOCKS) } else { window })
+        Some(self.awaited.map_or(window, |it| window.max(it.least_window)))
     }
 
     /// A restrained volume's requests are cut to this size, or one piece would overshoot its window.
@@ -204,17 +210,19 @@ impl Share {
         // By Little's law, `delay / span` is the mean number of blocks in flight.
         let kept_in_flight = |blocks: u32| saved.delay >= span * blocks;
         let is_fast = rules.assured_block_gap * saved.blocks >= span;
-        let is_awaited = self.is_for_reads || is_committing(writes, flushes);
-        let is_deep = !is_awaited && kept_in_flight(DEEP_BLOCKS);
-        let looks_heavy = match is_awaited {
-            true => {
+        if self.awaited != Some(READS) {
+            self.awaited = is_committing(writes, flushes).then_some(COMMITS);
+        }
+        let is_deep = self.awaited.is_none() && kept_in_flight(DEEP_BLOCKS);
+        let looks_heavy = match self.awaited {
+            Some(Awaited { deep, .. }) => {
                 kept_in_flight(2 * FLOOD_BLOCKS)
-                    || (is_fast && (was_held_back || kept_in_flight(DEEP_AWAITED_BLOCKS)))
+                    || (is_fast && (was_held_back || kept_in_flight(deep)))
             }
-            false => was_held_back || kept_in_flight(FLOOD_BLOCKS) || (is_deep && is_fast),
+            None => was_held_back || kept_in_flight(FLOOD_BLOCKS) || (is_deep && is_fast),
         };
         let was_light = self.is_light();
-        (self.is_bulk, self.is_awaited) = (is_deep, is_awaited);
+        self.is_bulk = is_deep;
 
         let agrees = looks_heavy == self.is_heavy;
         self.periods_against = if agrees { 0 } else { self.periods_against + 1 };

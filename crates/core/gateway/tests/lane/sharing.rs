@@ -328,8 +328,8 @@ fn a_flood_of_reads_makes_way_for_others_and_for_its_own_commits() {
     let mut rig = stingy();
     assert_eq!(scan(&mut rig, 10), 256);
     crowd(&mut rig, true);
-    // The least window takes 4 ms here, so it may grow until reads take about twice that.
-    assert!((32..=80).contains(&scan(&mut rig, 200)));
+    // The least window takes 2 ms here, so it may grow until reads take about twice that.
+    assert!((16..=40).contains(&scan(&mut rig, 200)));
     assert!(rig.lane.has_room(CLIENT));
     rig.submit_as(CLIENT, write(FAR, 1));
     rig.collect();

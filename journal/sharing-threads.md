@@ -59,13 +59,16 @@ gateway used. The rows on tmpfs have two runs, and the others one. The managers'
 **We had guessed that the eight cores were nearly all spinning. They were not.** With TLS, and appends of 20 KiB to aged drives, that load
 keeps each server more than half a core busy with real work, so the rule rightly gives it two workers. Leaving only a quarter of a core free
 would meet our target of 4.5 cores on tmpfs, but it raised p99 by up to two thirds, and the commit wait comes first. The saving is
-larger at lighter loads, and for servers with more shards.
+larger for servers with more shards.
 
 **Loops are shared only while the workers can poll**: not with `--poll 0s`, and not on a machine that has no cores to spare. The last row shows
 that this gives up a saving of 18%. But a worker that sleeps for several loops needs one more system call for each wake-up. And on eight cores, which
 Harrowgate's load overwhelms, shared loops had a p99 of 8 to 10 ms where a thread for each had about 6, for 7% less CPU.
 
 ## The price
+
+At a very light load, sharing can cost CPU. One worker hears all its loops' requests, so it starts to poll at a rate at which none of them would alone.
+At 300 commits a second on disk, three servers used 1.2 cores in all, against 0.8 or 0.9 before. It is never more than one core for each.
 
 A turn that takes long now delays the worker's other loops too, and a worker that is stuck in the kernel stops them all. To the rest of the
 cluster that is a silent server, which it already survives.

@@ -94,13 +94,22 @@ A ratio is vhost-user's over NBD's: the median, and range, of the three rounds' 
 | | Gateway's CPU per write | 423 | 397 | 0.95 (0.94–0.97) |
 | | Client's CPU per write | 82 | 67 | 0.81 (0.80–0.83) |
 
-The median commit is 11 to 17% shorter, and the client uses a fifth less CPU. **The database's p99 was worse in all three rounds**, and we
-have not found out why. The gateway's CPU includes its polling. A real guest's NBD requests also cross QEMU, which the benchmark's do not;
+The median commit is 11 to 17% shorter, and the client uses a fifth less CPU. **The database's p99 was worse in all three rounds**; the
+next section looks into that. The gateway's CPU includes its polling. A real guest's NBD requests also cross QEMU, which the benchmark's do not;
 that saving is unmeasured.
 
 Our first measurement, five rounds at `ba40125`, was on crowded cores (load average 70 to 81), where polling turns itself off. We expected a
 clear gain, and it showed none in p50 (ratios of 1.02, 0.90 and 0.99) and a clear one only in the database's p99 (0.78). A lane that sleeps must
 be woken, by an event descriptor just as by a socket, and a profile of the gateway was led by scheduling and by sends, with either kind of client.
+
+### The database's p99, again
+
+We could not make it happen again. With `e33b3c0` on 8 cores and tmpfs, six pairs of 2 s runs gave ratios from 0.09 to 1.08. One pair on 32 cores, at a
+later commit, gave 1.05. Longer runs on disk are in [docs/performance.md](../docs/performance.md#beside-the-floor).
+
+We did find one cost that only vhost-user has, and that falls mostly in a short run. The gateway takes a page fault the first time that it touches
+each page of a guest's memory, and a checkpoint's deep queue touches many new pages at once. In the second and third seconds of a run the gateway took
+about 500 faults a second, against under 40 over NBD. Five seconds later it took about 200. That may be what the runs of 2 s saw, but we have not shown it.
 
 ## What we got wrong in the tests
 

@@ -253,3 +253,19 @@ fn overwritten_blocks_come_back_though_metadata_goes_on_changing() {
     }
     assert_eq!(rig.store().space().used, 2 * u64::from(OBJECT_BLOCKS));
 }
+
+/// Compaction's sweep visits every node, and would otherwise rewrite the whole index.
+#[test]
+fn a_pass_rewrites_no_node_that_it_leaves_as_it_was() {
+    const BLOCKS: u64 = 32 * SMALL;
+    let mut rig = Rig::formatted(1, BLOCKS, Tuning::for_drive(BLOCKS));
+    (0..4).for_each(|n| rig.commit(write(object(2 * n), 0, OBJECT_BLOCKS, 1)));
+    rig.settle();
+    let before = rig.store().stats();
+    rig.commit(erase(object(3), 2));
+    rig.run_until(|rig| rig.store().activity().compaction);
+    let (after, activity) = (rig.store().stats(), rig.store().activity());
+    assert!(activity.index_levels > 1 && !activity.compaction, "{activity:?}");
+    assert!(after.checkpoints > before.checkpoints);
+    assert_eq!(after.index_blocks, before.index_blocks);
+}

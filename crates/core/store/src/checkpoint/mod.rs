@@ -107,11 +107,10 @@ impl Checkpoint {
         self.work_done + self.folder.work_done()
     }
 
-    /// An estimate, in the units of [`Pace`].
+    /// An estimate of the work until it is durable, in the units of [`Pace`].
     pub fn work_left(&self, state: &State, drains: bool) -> u64 {
         let rows = self.metadata.len() + self.volumes.len() + self.empty_volumes.len();
-        let items =
-            (rows + state.index.frozen.superseded.len()) as u64 + state.space.retired_segments();
+        let items = (rows + state.index.frozen.superseded.len()) as u64;
         let folding = match self.phase {
             Phase::Settle | Phase::SaveRows | Phase::Fold => self.folder.work_left(state, drains),
             _ => 0,

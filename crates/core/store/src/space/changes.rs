@@ -74,10 +74,10 @@ impl BitmapChanges {
         self.dirty_flip_pages.insert(flip_page);
     }
 
-    /// About how many pages are to be written. Under scattered changes, each flip page overflows
-    /// by a bitmap page or two.
+    /// About how many pages are to be written. Under scattered changes, about every other flip
+    /// page overflows by a bitmap page.
     pub fn unsaved_pages(&self) -> u64 {
-        self.stale_pages + 3 * self.dirty_flip_pages.len()
+        self.stale_pages + (3 * self.dirty_flip_pages.len()).div_ceil(2)
     }
 
     /// The next page to write, which from then on counts as saved. A flip page that would overflow

@@ -228,10 +228,6 @@ impl Allocator {
         true
     }
 
-    pub fn retired_segments(&self) -> u64 {
-        self.retired.segments()
-    }
-
     /// Frees the retired blocks of about `segments` segments. True if there may be more.
     pub fn release_some(&mut self, segments: usize) -> bool {
         let mut done = 0;

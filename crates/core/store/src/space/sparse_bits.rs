@@ -11,17 +11,11 @@ pub struct SparseBits {
     pages: Vec<Vec<Blocks>>,
     /// Includes every page that is not empty.
     touched: PageSet,
-    segments: u64,
 }
 
 impl SparseBits {
     pub fn new(pages: usize) -> Self {
-        Self { pages: vec![Vec::new(); pages], touched: PageSet::default(), segments: 0 }
-    }
-
-    /// How many have a block in the set.
-    pub fn segments(&self) -> u64 {
-        self.segments
+        Self { pages: vec![Vec::new(); pages], touched: PageSet::default() }
     }
 
     pub fn get(&self, segment: usize) -> u64 {
@@ -37,7 +31,6 @@ impl SparseBits {
             Err(_) if blocks.mask == 0 => {}
             Err(at) => {
                 page.insert(at, blocks);
-                self.segments += 1;
                 self.touched.insert(number as u32);
             }
         }
@@ -51,7 +44,6 @@ impl SparseBits {
         page[at].mask &= !removed;
         if page[at].mask == 0 {
             page.remove(at);
-            self.segments -= 1;
             if page.is_empty() {
                 *page = Vec::new();
             }
@@ -68,7 +60,6 @@ impl SparseBits {
         std::iter::from_fn(|| self.touched.pop_first())
             .map(|page| std::mem::take(&mut self.pages[page as usize]))
             .find(|page| !page.is_empty())
-            .inspect(|page| self.segments -= page.len() as u64)
     }
 }
 

@@ -233,6 +233,8 @@ impl Background {
     ) -> bool {
         let Some(checkpoint) = &mut self.checkpoint else { return false };
         let (work_left, work_done) = (checkpoint.work_left(state, drains), checkpoint.work_done());
+        // Once it is durable it only frees blocks, which needs no requests and holds up the next.
+        let load = Load { hurries: load.hurries || !checkpoint.will_trim(), ..load };
         let pace = match self.checkpoint_pace.turn(now, state, work_left, load) {
             Turn::Now(units) => Pace { units, is_late: is_late(state), drains },
             Turn::NotBefore(at) => {

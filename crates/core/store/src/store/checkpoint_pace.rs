@@ -70,6 +70,8 @@ pub struct Load {
 #[derive(Default)]
 pub struct CheckpointPace {
     owed: u64,
+    /// What the last steps did beyond what was owed, since work comes in whole nodes and pages.
+    overpaid: u64,
     paid_at: Time,
     /// Since when a step has been waiting for a turn of its own.
     waiting_since: Option<Time>,
@@ -81,7 +83,14 @@ pub struct CheckpointPace {
 impl CheckpointPace {
     pub fn begin(now: Time, state: &State) -> Self {
         let (due, guest_blocks) = (millionths_due(state), state.io.stats.guest_blocks);
-        Self { owed: SHORT_STEP * PARTS, paid_at: now, waiting_since: None, due, guest_blocks }
+        Self {
+            owed: SHORT_STEP * PARTS,
+            overpaid: 0,
+            paid_at: now,
+            waiting_since: None,
+            due,
+            guest_blocks,
+        }
     }
 
     /// The units for a step, of a checkpoint that has about `work_left` to do.
@@ -90,7 +99,9 @@ impl CheckpointPace {
         let checkpoint_blocks = state.superblock.layout.tuning.checkpoint_blocks;
         let tolerated = (checkpoint_blocks / BLOCKS_PER_TOLERATED_UNIT).min(MOST_TOLERATED);
         let added = self.new_debt(state, work_left, hurries);
-        self.owed = (self.owed + added).min((tolerated + WHEN_LATE) * PARTS);
+        let settled = added.min(self.overpaid);
+        self.overpaid -= settled;
+        self.owed = (self.owed + added - settled).min((tolerated + WHEN_LATE) * PARTS);
         let (owed, waiting_since) = (self.owed / PARTS, self.waiting_since.take().unwrap_or(now));
         if is_late(state) || state.journal.is_blocked() {
             Turn::Now(WHEN_LATE)
@@ -109,6 +120,8 @@ impl CheckpointPace {
     }
 
     pub fn took_turn(&mut self, now: Time, units: u64) {
+        let beyond = (units * PARTS).saturating_sub(self.owed);
+        self.overpaid = (self.overpaid + beyond).min(SHORT_STEP * PARTS);
         self.owed = self.owed.saturating_sub(units * PARTS);
         self.paid_at = now;
     }

@@ -269,3 +269,22 @@ fn a_pass_rewrites_no_node_that_it_leaves_as_it_was() {
     assert!(after.checkpoints > before.checkpoints);
     assert_eq!(after.index_blocks, before.index_blocks);
 }
+
+#[test]
+fn a_drain_and_a_search_for_recent_changes_pass_by_the_nodes_that_have_none() {
+    const BLOCKS: u64 = 32 * SMALL;
+    let mut rig = Rig::formatted(1, BLOCKS, Tuning { cache_bytes: 0, ..Tuning::for_drive(BLOCKS) });
+    (0..12).for_each(|n| rig.commit(write(object(n), 0, OBJECT_BLOCKS, 1)));
+    rig.settle();
+    let before = rig.store().stats().read_requests;
+    rig.list(GROUP, None, version(1), 100);
+    assert!(!rig.store().activity().reading_index);
+
+    rig.commit(write(object(5), 7, 1, 2));
+    rig.settle();
+    assert!(rig.store().activity().index_nodes > 12);
+    assert!(
+        rig.store().stats().read_requests - before <= 3,
+        "only the root and one leaf are needed"
+    );
+}

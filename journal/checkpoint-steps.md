@@ -54,11 +54,15 @@ thread that had yielded its core to one of them waited for the whole handshake. 
 - **The full-size benchmark used the wrong allocator.** It ran on glibc's, and the servers run on mimalloc. With mimalloc, the unchanged store's
   turns were already 187 µs at p99.9, not 368 to 459, though that was also on another machine.
 - **The longest turn, of 15 to 47 ms, was no step at all.** It was the hash table of the node cache, growing. The cache now has a table for each mebibyte of its budget.
-- **Counting more of folding's work made the pages hurry.** The pacer spreads units evenly, and a page was priced too low beside the new units. The
-  busiest second went from 2.7 to 3.75 times the mean, until a page cost three units and not two.
+- **The busiest second went from 2.7 to 3.75 times the mean, and we blamed the price of a page.** Raising that, correcting the estimate of pages
+  and crediting steps with their whole work brought it only to 2.98. The cause was older. A checkpoint's last phase frees blocks in memory, and by then
+  the journal has been trimmed, so nothing put it in debt. It crawled for some 25 s, and the next checkpoint began late and had to rush. That phase now hurries,
+  and the busiest second is 1.5 times the mean.
 
 ## What is left
 
-A flood of small writes on aged drives still runs at 125,000 a second, against 142,000 before the index was paged. And in two of three runs at 60,000
-commits a second on the 8-core machine, which is nearly all that it can carry, p99.9 was over 40 ms, against 8 to 14 before. It was 10 ms in the third,
-the only one in which we traced the cause, so we do not know it.
+- A flood of small writes on aged drives ran at 125,000 a second with these changes, against 142,000 before the index was paged.
+- At 60,000 commits a second on the 8-core machine, which is nearly all that it can carry, 5 of 11 runs of 20 s had a longest wait of 60 to 106 ms. None of
+  four runs of `e33b3c0` had one over 26 ms, and nor had the one run from just before these changes. We guessed that checkpoints were freeing space too slowly, and paced them by the room that was left, but the waits stayed,
+  so we did not keep that. In the one such run that we traced, no store was short of room, late or blocked, and none went 15 ms without a write. We have not found the cause.
+- A listing of up to 512 objects is made in one turn if its nodes are cached. We have not timed that.

@@ -101,6 +101,10 @@ The index of a simulated drive always fitted in its cache, so the cluster had ne
 `scripts/bench-capacity` found one more. A full drive said that room was on its way for as long as compaction went on, which could be hours, so guests
 waited where they should have been refused.
 
+A twentieth of the mutants that `scripts/mutants store` now makes (`MUTANTS_SHARD=3/20`, 67 of them) met its first stage of tests, and six survived. Three
+made the store read or write more than it needed, and two concerned what it says of itself. Those five now have tests. The
+sixth is explained. The other nineteen twentieths have not been run, and at that rate they hide about a hundred survivors.
+
 ## What we got wrong
 
 - **The first benchmark flattered the design.** Its buffers began 90% full, most never overflowed, and a write seemed to cost 2.51

@@ -4,6 +4,7 @@
 //! after the operator has been shown all that depends on them, and has confirmed.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use holdfast_block::GroupId;
@@ -14,6 +15,8 @@ use holdfast_runtime::client::Client;
 
 /// Few enough that a manager finishes with them well within one call's time.
 const GROUPS_PER_CALL: usize = 512;
+/// Several times what a group takes to find that it is stalled, and to tell every manager.
+const VERDICT_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Groups {
@@ -50,7 +53,7 @@ pub struct DismissLoss {
 
 pub fn trust_survivor(args: Groups, cluster: Option<&Path>) -> anyhow::Result<()> {
     let client = Client::new(&ClusterFile::find(cluster)?);
-    let groups = if args.all { client.status(true)?.groups_with_survivor } else { args.groups };
+    let groups = if args.all { all_stalls(&client)?.groups_with_survivor } else { args.groups };
     ensure!(!groups.is_empty(), "no group is waiting with one copy left; see `holdfast status`");
     explain_trust(&groups);
     ensure!(args.yes, "nothing was done. If none of those drives was, repeat it with --yes");
@@ -62,7 +65,7 @@ pub fn accept_loss(args: AcceptLoss, cluster: Option<&Path>) -> anyhow::Result<(
     let AcceptLoss { chosen, keep_old_data, distrust_survivors } = args;
     let (mut lost, mut surviving) = (chosen.groups, Vec::new());
     if chosen.all {
-        let status = client.status(true)?;
+        let status = all_stalls(&client)?;
         let is_given_up = |group: &GroupId| {
             distrust_survivors || status.groups_with_survivor.binary_search(group).is_err()
         };
@@ -102,6 +105,19 @@ pub fn dismiss_loss(args: DismissLoss, cluster: Option<&Path>) -> anyhow::Result
         eprintln!("{name} is no longer listed. Lost blocks that were not rewritten still fail.");
     }
     Ok(())
+}
+
+/// The status that `--all` goes by. It must not miss a group silently.
+fn all_stalls(client: &Client) -> anyhow::Result<api::Status> {
+    let status = client.wait_for_verdicts(VERDICT_PATIENCE)?;
+    let left_out = status.groups.not_serving - status.stalled_groups.len();
+    if left_out > 0 {
+        eprintln!(
+            "This leaves out groups that do not serve, but may yet start by themselves ({left_out} \
+             of them). Look at `holdfast status` afterwards."
+        );
+    }
+    Ok(status)
 }
 
 fn trust(client: &Client, groups: &[GroupId]) -> anyhow::Result<()> {

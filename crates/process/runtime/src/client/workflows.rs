@@ -151,6 +151,12 @@ impl Client {
         self.wait_until(timeout, observe, |status| status.control_plane_whole, complaint)
     }
 
+    /// Waits until each group either serves or is known to need an operator, or for `timeout`. Just
+    /// after a restart some are still finding out, and managers hear of that at different times.
+    pub fn wait_for_verdicts(&self, timeout: Duration) -> Result<Status, Error> {
+        self.watch_status(timeout, |_| {}, |it| it.groups.not_serving == it.stalled_groups.len())
+    }
+
     /// Waits until every drive that is running has finished the round, or for `timeout`.
     pub fn wait_scrubbed(
         &self,

@@ -55,7 +55,7 @@ impl Shell {
     /// Leaves one block durable in the journal, as a crash would.
     fn write_a_block(&self) {
         let mut drive = holdfast_drive::open(&self.drive(), Kind::File).unwrap();
-        let mut running = Running::open(&mut *drive).unwrap();
+        let mut running = Running::open(&mut *drive, Default::default()).unwrap();
         let extent = Extent { object: ObjectKey::default(), first: 3, count: 1 };
         let bytes = vec![FILLER; BLOCK_BYTES].into();
         let payload = Payload::checksummed(&running.store.identity().key, extent, bytes);
@@ -68,7 +68,7 @@ impl Shell {
 
     fn tidy(&self) {
         let mut drive = holdfast_drive::open(&self.drive(), Kind::File).unwrap();
-        Running::open(&mut *drive).unwrap().settle().unwrap();
+        Running::open(&mut *drive, Default::default()).unwrap().settle().unwrap();
     }
 
     fn overwrite(&self, offset: u64, bytes: &[u8]) {

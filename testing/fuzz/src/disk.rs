@@ -183,7 +183,8 @@ fn note(sequence: u64) -> Vec<u8> {
 impl Server {
     fn open(image: Image, salvage: bool) -> Option<Self> {
         let (mut drive, mut now) = (SimDrive::with_image(image, SimConfig::default()), Time(0));
-        let recovery = Recovery::new(BLOCKS, OpenOptions { cluster: None, salvage, entropy: 1 });
+        let recovery =
+            Recovery::new(BLOCKS, OpenOptions { salvage, entropy: 1, ..OpenOptions::default() });
         let store = blocking::run(&mut drive, &mut now, recovery).ok()?;
         Some(Self { store, drive, now })
     }

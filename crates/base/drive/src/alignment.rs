@@ -5,23 +5,23 @@
 //!
 //! Invariant: a device is refused only on the kernel's word. Where sysfs is missing, it is taken.
 
-use std::fs;
 use std::path::Path;
 
 use holdfast_block::BLOCK_BYTES;
-use rustix::fs::{major, minor};
+
+use crate::sysfs;
 
 /// The unit of a partition's `start`, whatever the device's sectors are.
 const SYSFS_SECTOR_BYTES: i64 = 512;
 
 pub(crate) fn is_aligned(device: u64) -> bool {
-    is_aligned_at(Path::new(&format!("/sys/dev/block/{}:{}", major(device), minor(device))))
+    is_aligned_at(&sysfs::of_device(device))
 }
 
-fn is_aligned_at(sysfs: &Path) -> bool {
-    let read = |name| fs::read_to_string(sysfs.join(name)).ok()?.trim().parse::<i64>().ok();
-    // A partition has no queue of its own.
-    let physical = read("queue/physical_block_size").or(read("../queue/physical_block_size"));
+fn is_aligned_at(device: &Path) -> bool {
+    let number = |text: Option<String>| text?.parse::<i64>().ok();
+    let read = |name| number(sysfs::setting(device, name));
+    let physical = number(sysfs::queue_setting(device, "physical_block_size"));
     let block = BLOCK_BYTES as i64;
     match physical.filter(|physical| *physical >= block) {
         // The offset is -1 for a stack of devices that disagree with each other.
@@ -33,6 +33,8 @@ fn is_aligned_at(sysfs: &Path) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     /// Judges a disk, or a partition of it that begins at `start`.

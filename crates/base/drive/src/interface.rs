@@ -1,6 +1,7 @@
 //! Invariant: every request gets exactly one completion, in any order, unless power or the
 //! process is lost. Addresses and lengths are in 4 KiB blocks, so nothing can be unaligned.
 
+use std::fmt;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
@@ -40,11 +41,6 @@ impl Operation {
             Self::Discard { block, blocks } => *block..block.saturating_add(*blocks),
             Self::Barrier => 0..0,
         }
-    }
-
-    /// Whether it must make something durable.
-    pub(crate) fn syncs(&self) -> bool {
-        matches!(self, Self::Barrier | Self::Write { fua: true, .. })
     }
 }
 
@@ -90,6 +86,26 @@ impl From<std::io::Error> for DriveError {
     }
 }
 
+/// How a commit's writes are made durable. Each is safe on every drive that offers it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SyncMethod {
+    /// Once they have completed, a barrier flushes the drive's whole cache.
+    #[default]
+    Barrier,
+    /// Each is sent with FUA, and is durable when it completes.
+    Fua,
+}
+
+impl fmt::Display for SyncMethod {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Barrier => "barrier",
+            Self::Fua => "fua",
+        })
+    }
+}
+
 /// A way by which a barrier, or a write's FUA, reaches the kernel. Each has power-cut tests beneath
 /// it in `testing/campaign/tests/barriers`, which do not compile until a new one has its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -102,14 +118,27 @@ pub enum Route {
     Flusher,
     /// An `fdatasync` by a thread of the pool.
     Pool,
+    /// A write with `RWF_DSYNC` by a thread of the pool.
+    PoolDsync,
     /// An `fdatasync` by the caller's own thread.
     Inline,
+    /// A write with `RWF_DSYNC` by the caller's own thread.
+    InlineDsync,
 }
 
 /// A drive that never blocks its caller.
 pub trait Drive {
     /// The capacity in blocks.
     fn blocks(&self) -> u64;
+
+    /// The sync methods that it offers, the cheapest first. Barriers are always among them.
+    fn sync_methods(&self) -> &'static [SyncMethod];
+
+    /// The `wanted` sync method if it offers that, and otherwise its cheapest.
+    fn sync_method(&self, wanted: Option<SyncMethod>) -> SyncMethod {
+        let offered = self.sync_methods();
+        wanted.filter(|wanted| offered.contains(wanted)).unwrap_or(offered[0])
+    }
 
     /// Queues a request. It may not start until [`Drive::kick`].
     fn submit(&mut self, now: Time, request: Request);

@@ -1,7 +1,7 @@
 //! What a drive is: read, write, barrier, discard.
 //!
-//! Invariant: a completed write is not a durable one. Only a barrier makes writes durable, and
-//! only those that completed before it was submitted.
+//! Invariant: a completed write is not a durable one. A barrier makes durable only the writes that
+//! completed before it was submitted, and a write with FUA makes durable only itself.
 
 mod access;
 mod alignment;
@@ -10,12 +10,13 @@ mod buffer;
 mod interface;
 pub mod real;
 pub mod sim;
+mod sysfs;
 
 use std::path::Path;
 
 pub use access::AccessError;
 pub use buffer::Buffer;
-pub use interface::{Completion, Drive, DriveError, Operation, Request, Route};
+pub use interface::{Completion, Drive, DriveError, Operation, Request, Route, SyncMethod};
 
 /// What stands between a process and the device or file at a path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

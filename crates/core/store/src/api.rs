@@ -1,13 +1,13 @@
 //! What callers hand to the store and get back.
 //!
-//! Invariant: only a successful barrier on this drive can make a [`Durable`] cover a [`Ticket`].
+//! Invariant: only this drive's word, for a barrier or for writes with FUA, can make a [`Durable`] cover a [`Ticket`].
 
 use bytes::Bytes;
 use holdfast_block::{
     Block, BlockSet, ChecksumKey, ClusterId, DriveId, Extent, GroupId, LayerId, Layers, ObjectKey,
     Payload, Version, VolumeId,
 };
-use holdfast_drive::DriveError;
+use holdfast_drive::{DriveError, SyncMethod};
 
 /// Whose drive this is. Fixed by the format.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -222,4 +222,7 @@ pub struct OpenOptions {
     pub salvage: bool,
     /// Fresh randomness for each opening, since the store has no source of its own.
     pub entropy: u64,
+    /// For commits. Checkpoints and recovery always use barriers. Nothing on the drive depends on
+    /// it, so it may differ at each opening.
+    pub sync_method: SyncMethod,
 }

@@ -4,7 +4,7 @@
 //! Invariant: changes take effect in the order submitted. After any crash the store holds exactly
 //! a prefix of them, and that prefix includes every change that [`Store::durable`] ever covered.
 //!
-//! A write goes to free blocks, and a record of it to the `journal`; one barrier covers both. Until
+//! A write goes to free blocks, and a record of it to the `journal`; one barrier, or FUA, saves both. Until
 //! a `checkpoint` folds it into the `tree`, a `reader` finds it in an overlay in the `index`.
 //! `compaction` keeps free `space` in long runs, and `discard` tells the drive of them.
 //! docs/design/on-disk-format.md argues each crash case.

@@ -15,6 +15,7 @@ use holdfast_store::{Audit, Identity};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
+use super::sync_method::SyncMethodFlag;
 use crate::units::{format_size, parse_size};
 
 /// More damaged objects than this are listed only with `--json`.
@@ -87,6 +88,8 @@ struct Bench {
     /// How long to measure each.
     #[arg(long, value_parser = humantime::parse_duration, default_value = "10s")]
     duration: Duration,
+    #[command(flatten)]
+    sync: SyncMethodFlag,
 }
 
 impl Drive {
@@ -169,6 +172,9 @@ impl Bench {
         let drive = open(&path);
         // It stays open, and is gone however this process ends.
         std::fs::remove_file(&path)?;
+        let mut drive = drive?;
+        let sync_method = drive.sync_method(self.sync.wanted());
+        eprintln!("committing by {sync_method}");
         let depths = self.depth.into_iter().map(|depth| Load::Depth(depth.into()));
         let plan = Plan {
             fill_percent: self.fill,
@@ -176,8 +182,9 @@ impl Bench {
             compaction: !self.no_compaction,
             loads: depths.chain(self.rate.into_iter().map(Load::Rate)).collect(),
             duration: self.duration,
+            sync_method,
         };
-        Ok(bench::run(&mut *drive?, &plan, |stage| eprintln!("{stage}"))?)
+        Ok(bench::run(&mut *drive, &plan, |stage| eprintln!("{stage}"))?)
     }
 }
 
@@ -191,6 +198,10 @@ fn print_summary(summary: &Summary) {
         "used      {} of {}",
         format_size(summary.used_bytes),
         format_size(summary.capacity_bytes)
+    );
+    println!(
+        "commits   by {}, unless the server's --sync-method says otherwise",
+        summary.sync_method
     );
     println!("objects   about {}", summary.objects);
     println!("starts    {}", summary.starts);

@@ -18,6 +18,7 @@ mod repair;
 mod server;
 mod snapshot;
 mod status;
+mod sync_method;
 mod top;
 mod tune_tcp;
 mod verify;

@@ -4,10 +4,11 @@ use std::io::{self, BufRead, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use holdfast_drive::Kind;
+use holdfast_drive::{Kind, SyncMethod};
 use holdfast_offline::pull_test::{self, Findings, Receipt, Writer};
 use holdfast_runtime::entropy;
 
+use super::sync_method::SyncMethodFlag;
 use crate::listing::print_json;
 
 #[derive(clap::Subcommand)]
@@ -18,6 +19,8 @@ pub enum Step {
         /// Erase whatever the drive holds.
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        sync: SyncMethodFlag,
     },
     /// Read the receipts from stdin, and fail if the drive has lost a write that it had flushed.
     Check { path: PathBuf },
@@ -27,9 +30,13 @@ impl Step {
     pub fn run(self, as_json: bool) -> Result<()> {
         let (Self::Write { path, .. } | Self::Check { path }) = &self;
         let mut drive = holdfast_drive::open(path, Kind::File)?;
-        if let Self::Write { force, .. } = self {
-            let mut writer = Writer::start(&mut *drive, entropy(), force)?;
-            eprintln!("Writing. Cut the power in ten seconds or more.");
+        if let Self::Write { force, sync, .. } = self {
+            let sync_method = drive.sync_method(sync.wanted());
+            let mut writer = Writer::start(&mut *drive, entropy(), sync_method, force)?;
+            if sync_method == SyncMethod::Fua {
+                eprintln!("Checkpoints rely on barriers, so also test with --sync-method barrier.");
+            }
+            eprintln!("Committing by {sync_method}. Cut the power in ten seconds or more.");
             loop {
                 writeln!(io::stdout(), "{}", writer.commit()?)
                     .context("nobody takes the receipts")?;

@@ -15,6 +15,8 @@ use holdfast_replica::Timing;
 use holdfast_runtime::server::{self, ServerConfig};
 use holdfast_runtime::{ClusterFile, become_daemon};
 
+use super::sync_method::SyncMethodFlag;
+
 const HEARTBEATS: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_secs(1);
 
 #[derive(Args)]
@@ -33,6 +35,8 @@ pub struct Server {
     drives: Vec<PathBuf>,
     #[arg(long, value_enum, default_value_t = DriveKind::File)]
     drive_kind: DriveKind,
+    #[command(flatten)]
+    sync: SyncMethodFlag,
     /// For simulated drives: a flush time such as 2ms, or a class such as consumer-nvme.
     #[arg(long, value_name = "PROFILE")]
     sim_latency: Option<Latency>,
@@ -109,6 +113,7 @@ impl Server {
                 address,
                 drives,
                 kind,
+                sync_method: self.sync.wanted(),
                 shards,
                 poll,
                 timing,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use holdfast_campaign::{Cluster, Drives, Role, Spec};
-use holdfast_drive::sim::{Faults, set_faults};
+use holdfast_drive::sim::{Faults, counters, set_faults};
 use holdfast_verify::Activity;
 
 use crate::support::{loaded, spec, spec_with};
@@ -39,6 +39,18 @@ fn all_servers_lose_power() -> Result<()> {
 fn all_servers_lose_power_on_the_real_drive_path() -> Result<()> {
     let spec = Spec { drives: Drives::Cached, drives_per_server: 1, ..spec() };
     guests_survive(spec, Cluster::cut_servers).map(drop)
+}
+
+#[test]
+fn all_servers_lose_power_while_committing_with_fua() -> Result<()> {
+    let spec = spec_with("--sim-latency 40ms --set server.sync-method=fua");
+    let strike = |cluster: &mut Cluster, round| {
+        let drives = cluster.drive_paths()?;
+        let fua_writes = drives.iter().map(|path| Ok(counters(path)?.fua_writes));
+        assert!(fua_writes.sum::<Result<u64>>()? > 0, "the servers did not commit with FUA");
+        cluster.cut_servers(round)
+    };
+    guests_survive(spec, strike).map(drop)
 }
 
 /// Slow flushes keep the gateway waiting. Fast ones keep it retaining and releasing.

@@ -13,7 +13,7 @@ use holdfast_block::{
     BLOCK_BYTES, ChecksumKey, ClusterId, DriveId, Epoch, Extent, GroupId, OBJECT_BLOCKS,
     OBJECT_BYTES, ObjectKey, Payload, Time,
 };
-use holdfast_drive::{Buffer, Drive, Operation, blocking};
+use holdfast_drive::{Buffer, Drive, Operation, SyncMethod, blocking};
 use holdfast_store::{Change, Entry, Failure, Format, Identity, Refusal, Ticket, Tuning};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -47,6 +47,7 @@ pub struct Plan {
     pub compaction: bool,
     pub loads: Vec<Load>,
     pub duration: Duration,
+    pub sync_method: SyncMethod,
 }
 
 #[derive(Debug, Serialize)]
@@ -98,7 +99,7 @@ pub fn run(
     }
     let format = Format::with_tuning(drive.blocks(), identity, tuning)?;
     blocking::run(drive, &mut Time(0), format)?;
-    let mut guest = Guest::new(Running::open(drive)?, plan.fill_percent);
+    let mut guest = Guest::new(Running::open(drive, plan.sync_method)?, plan.fill_percent);
 
     announce("filling");
     guest.fill()?;

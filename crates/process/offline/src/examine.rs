@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use holdfast_block::{BLOCK_BYTES, Time};
-use holdfast_drive::{Drive, blocking};
+use holdfast_drive::{Drive, SyncMethod, blocking};
 use holdfast_store::{Audit, FORMAT_VERSION, Format, Identity, Layout, OpenError, Store};
 use serde::Serialize;
 
@@ -19,6 +19,8 @@ pub struct Summary {
     pub cluster: String,
     pub format: u32,
     pub size_bytes: u64,
+    /// What a server would choose for this drive on this machine.
+    pub sync_method: SyncMethod,
     pub capacity_bytes: u64,
     /// Includes overwritten data that is still in the journal.
     pub used_bytes: u64,
@@ -62,8 +64,12 @@ pub(crate) fn ensure_blank(drive: &mut dyn Drive) -> Result<(), Error> {
 }
 
 pub fn inspect(drive: &mut dyn Drive) -> Result<Summary, Error> {
-    let started = Instant::now();
-    Ok(summarise(&Running::open(&mut Untouched::new(drive))?.store, started))
+    let (started, sync_method) = (Instant::now(), drive.sync_method(None));
+    Ok(summarise(
+        &Running::open(&mut Untouched::new(drive), sync_method)?.store,
+        sync_method,
+        started,
+    ))
 }
 
 /// Reads the whole index, and `with_data` every block. `progress` gets index nodes done and in all.
@@ -72,9 +78,10 @@ pub fn check(
     with_data: bool,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<(Summary, Audit), Error> {
+    let sync_method = drive.sync_method(None);
     let (started, mut drive) = (Instant::now(), Untouched::new(drive));
-    let mut running = Running::open(&mut drive)?;
-    let summary = summarise(&running.store, started);
+    let mut running = Running::open(&mut drive, sync_method)?;
+    let summary = summarise(&running.store, sync_method, started);
     running.store.start_audit(with_data);
     loop {
         running.turn(None)?;
@@ -100,7 +107,7 @@ fn contents(found: Result<Summary, Error>) -> String {
     }
 }
 
-fn summarise(store: &Store, started: Instant) -> Summary {
+fn summarise(store: &Store, sync_method: SyncMethod, started: Instant) -> Summary {
     let open_seconds = started.elapsed().as_secs_f64();
     let bytes = |blocks| blocks * BLOCK_BYTES as u64;
     let groups = store.groups().into_iter().map(|group| GroupSummary {
@@ -113,6 +120,7 @@ fn summarise(store: &Store, started: Instant) -> Summary {
         cluster: store.identity().cluster.to_string(),
         format: FORMAT_VERSION,
         size_bytes: bytes(store.layout().blocks),
+        sync_method,
         capacity_bytes: bytes(store.space().capacity),
         used_bytes: bytes(store.space().used),
         objects: store.activity().objects,

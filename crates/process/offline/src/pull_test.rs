@@ -1,13 +1,13 @@
 //! Finds out whether a drive lies about flushes, with the help of someone who pulls its plug.
 //!
-//! Invariant: a [`Receipt`] is given only after a barrier has covered every write that it counts,
+//! Invariant: a [`Receipt`] is given only once the drive has called every write that it counts durable,
 //! and each write's place and contents follow from its number. So a receipt is all a check needs.
 
 use std::fmt;
 use std::str::FromStr;
 
 use holdfast_block::Time;
-use holdfast_drive::{Buffer, Drive, DriveError, Operation, Request, blocking};
+use holdfast_drive::{Buffer, Drive, DriveError, Operation, Request, SyncMethod, blocking};
 use rand::{RngCore, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::Serialize;
@@ -40,13 +40,21 @@ pub struct Findings {
 
 pub struct Writer<'a> {
     drive: &'a mut dyn Drive,
+    sync_method: SyncMethod,
     now: Time,
     receipt: Receipt,
 }
 
 impl<'a> Writer<'a> {
     /// `run` is random. Without `force`, the drive must be blank or left by an earlier test.
-    pub fn start(drive: &'a mut dyn Drive, run: u64, force: bool) -> Result<Self, Error> {
+    ///
+    /// A run keeps to one `sync_method`, because a barrier would save what a false FUA had not.
+    pub fn start(
+        drive: &'a mut dyn Drive,
+        run: u64,
+        sync_method: SyncMethod,
+        force: bool,
+    ) -> Result<Self, Error> {
         ring(drive)?;
         let mut now = Time(0);
         if !force && !read(drive, &mut now, 0)?.starts_with(LABEL) {
@@ -54,23 +62,26 @@ impl<'a> Writer<'a> {
         }
         let mut buffer = Buffer::zeroed(1);
         buffer[..LABEL.len()].copy_from_slice(LABEL);
-        blocking::execute(drive, &mut now, Operation::Write { block: 0, buffer, fua: false })?;
-        Ok(Self { drive, now, receipt: Receipt { run, writes: 0 } })
+        blocking::execute(drive, &mut now, Operation::Write { block: 0, buffer, fua: true })?;
+        Ok(Self { drive, sync_method, now, receipt: Receipt { run, writes: 0 } })
     }
 
-    /// A few scattered writes and a barrier, as in a batch of commits.
+    /// A few scattered writes, with FUA or followed by a barrier, as in a batch of commits.
     pub fn commit(&mut self) -> Result<Receipt, Error> {
         let (Receipt { run, writes }, ring) = (self.receipt, ring(self.drive)?);
         let batch = writes..writes + 1 + random(run, writes).next_u64() % LARGEST_BATCH;
+        let fua = self.sync_method == SyncMethod::Fua;
         for tag in batch.clone() {
             let (block, buffer) = (place(tag, ring), contents(run, tag));
-            let operation = Operation::Write { block, buffer, fua: false };
+            let operation = Operation::Write { block, buffer, fua };
             self.drive.submit(self.now, Request { tag, operation });
         }
         for _ in batch.clone() {
             blocking::wait(self.drive, &mut self.now).expect("writes are in flight").result?;
         }
-        blocking::execute(self.drive, &mut self.now, Operation::Barrier)?;
+        if !fua {
+            blocking::execute(self.drive, &mut self.now, Operation::Barrier)?;
+        }
         self.receipt.writes = batch.end;
         Ok(self.receipt)
     }
@@ -145,14 +156,15 @@ mod tests {
     use super::*;
 
     /// The drive goes round its ring several times, and `faults` begin near the end.
-    fn pull(seed: u64, faults: Faults, receipts_lost: usize) -> Findings {
+    fn pull(seed: u64, sync_method: SyncMethod, faults: Faults, receipts_lost: usize) -> Findings {
         let mut drive = SimDrive::new(2000, SimConfig { seed, ..SimConfig::default() });
-        let mut writer = Writer::start(&mut drive, seed, false).unwrap();
+        let mut writer = Writer::start(&mut drive, seed, sync_method, false).unwrap();
         let mut receipts: Vec<_> = (0..200).map(|_| writer.commit().unwrap()).collect();
         let Writer { now, receipt, .. } = writer;
         drive.set_faults(faults);
-        let mut writer = Writer { drive: &mut drive, now, receipt };
+        let mut writer = Writer { drive: &mut drive, sync_method, now, receipt };
         receipts.extend((0..60).map(|_| writer.commit().unwrap()));
+        assert_eq!(drive.counters().barriers == 0, sync_method == SyncMethod::Fua);
         drive.power_cut();
         let last = receipts[receipts.len() - 1 - receipts_lost];
         check(&mut drive, last.to_string().parse().unwrap()).unwrap()
@@ -161,10 +173,12 @@ mod tests {
     #[test]
     fn an_honest_drive_passes_however_late_the_witness_is() {
         for receipts_lost in [0, 1, 50, 150] {
-            assert_eq!(
-                pull(1, Faults::default(), receipts_lost),
-                Findings { checked: 512, lost: 0 }
-            );
+            for sync_method in [SyncMethod::Barrier, SyncMethod::Fua] {
+                assert_eq!(
+                    pull(1, sync_method, Faults::default(), receipts_lost),
+                    Findings { checked: 512, lost: 0 }
+                );
+            }
         }
     }
 
@@ -172,6 +186,8 @@ mod tests {
     fn a_lying_drive_is_found_out() {
         let lies = Faults { ignored_barrier: 1.0, ..Faults::default() };
         // A cut may happen to spare a cache, which is why the guide asks for several pulls.
-        assert!((0..10).filter(|&seed| pull(seed, lies, 0).lost > 0).count() >= 5);
+        for sync_method in [SyncMethod::Barrier, SyncMethod::Fua] {
+            assert!((0..10).filter(|&seed| pull(seed, sync_method, lies, 0).lost > 0).count() >= 5);
+        }
     }
 }

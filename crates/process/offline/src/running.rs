@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use holdfast_block::Time;
-use holdfast_drive::{Drive, blocking};
+use holdfast_drive::{Drive, SyncMethod, blocking};
 use holdfast_store::{Event, OpenOptions, Recovery, Store};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -22,8 +22,9 @@ pub struct Running<'a> {
 }
 
 impl<'a> Running<'a> {
-    pub fn open(drive: &'a mut dyn Drive) -> Result<Self, Error> {
-        let options = OpenOptions { entropy: rand::random(), ..OpenOptions::default() };
+    pub fn open(drive: &'a mut dyn Drive, sync_method: SyncMethod) -> Result<Self, Error> {
+        let options =
+            OpenOptions { entropy: rand::random(), sync_method, ..OpenOptions::default() };
         let recovery = Recovery::new(drive.blocks(), options);
         let mut now = Time(0);
         let store = blocking::run(drive, &mut now, recovery)?;

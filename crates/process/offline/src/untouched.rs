@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::os::fd::BorrowedFd;
 
 use holdfast_block::{BLOCK_BYTES, Time};
-use holdfast_drive::{Buffer, Completion, Drive, Operation, Request};
+use holdfast_drive::{Buffer, Completion, Drive, Operation, Request, SyncMethod};
 
 pub struct Untouched<'a> {
     drive: &'a mut dyn Drive,
@@ -30,6 +30,10 @@ impl<'a> Untouched<'a> {
 impl Drive for Untouched<'_> {
     fn blocks(&self) -> u64 {
         self.drive.blocks()
+    }
+
+    fn sync_methods(&self) -> &'static [SyncMethod] {
+        self.drive.sync_methods()
     }
 
     fn submit(&mut self, now: Time, Request { tag, operation }: Request) {

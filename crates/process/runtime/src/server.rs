@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use holdfast_block::Time;
-use holdfast_drive::{AccessError, Drive, Kind};
+use holdfast_drive::{AccessError, Drive, Kind, SyncMethod};
 use holdfast_gateway::Outlook;
 use holdfast_map::{Endpoint, ServerId, ShardId};
 use holdfast_replica::{Bay, Shard, Timing};
@@ -43,6 +43,8 @@ pub struct ServerConfig {
     pub address: SocketAddr,
     pub drives: Vec<PathBuf>,
     pub kind: Kind,
+    /// For every drive that offers it. By default each uses the cheapest that it has.
+    pub sync_method: Option<SyncMethod>,
     /// By default [`default_shards`], as far as there are cores.
     pub shards: Option<u16>,
     /// How long a busy thread looks for more work before it sleeps.
@@ -66,7 +68,7 @@ pub fn start(cluster: &ClusterFile, config: &ServerConfig) -> io::Result<Server>
     let new_loop = |(index, board)| ShardLoop::new(cluster, &keyring, config, index, board);
     let mut loops = (0..).zip(boards).map(new_loop).collect::<io::Result<Vec<_>>>()?;
     for (index, (path, drive)) in config.drives.iter().zip(open_drives(config)).enumerate() {
-        loops[index % count].add_drive(path, drive)?;
+        loops[index % count].add_drive(path, drive, config.sync_method)?;
     }
     workers::start(loops, config.poll)?;
     let ServerConfig { name, rack, address, drives, .. } = config;
@@ -142,10 +144,21 @@ impl ShardLoop {
         })
     }
 
-    fn add_drive(&mut self, path: &Path, drive: Result<OpenDrive, AccessError>) -> io::Result<()> {
+    fn add_drive(
+        &mut self,
+        path: &Path,
+        drive: Result<OpenDrive, AccessError>,
+        wanted: Option<SyncMethod>,
+    ) -> io::Result<()> {
         let slot = path.display().to_string();
+        let mut clock = BarrierClock::default();
         let bay = match &drive {
-            Ok(drive) => self.shard.add_drive(slot, drive.blocks()),
+            Ok(drive) => {
+                let sync_method = drive.sync_method(wanted);
+                tracing::info!(slot, %sync_method, "drive opened");
+                clock.sync_method = sync_method;
+                self.shard.add_drive(slot, drive.blocks(), sync_method)
+            }
             Err(error) => {
                 tracing::error!("{error}. The server goes on without it until it is restarted");
                 self.shard.add_failed_drive(slot, error.to_string())
@@ -157,7 +170,7 @@ impl ShardLoop {
             self.reactor.registry().register(source, Token(bay.0), Interest::READABLE)?;
         }
         self.drives.push(drive.ok());
-        self.barriers.push(BarrierClock::default());
+        self.barriers.push(clock);
         Ok(())
     }
 
@@ -209,6 +222,7 @@ impl EventLoop for ShardLoop {
         self.board.pin_if_due(now, || ShardFigures {
             report: self.shard.report(),
             barriers: self.barriers.iter().map(|clock| clock.waits.clone()).collect(),
+            sync_methods: self.barriers.iter().map(|clock| clock.sync_method).collect(),
             rare_paths: self.shard.rare_paths(),
         });
         let drives_due = self.drives.iter().flatten().filter_map(|drive| drive.wake_at());

@@ -72,7 +72,7 @@ impl Cluster {
                 entropy: u64::from(index) << 32,
             };
             let mut shard = Shard::new(now, config);
-            shard.add_drive("drive".into(), DRIVE_BLOCKS);
+            shard.add_drive("drive".into(), DRIVE_BLOCKS, Default::default());
             let config = SimConfig { latency: Latency::INSTANT, ..SimConfig::default() };
             (id, shard, SimDrive::new(DRIVE_BLOCKS, config))
         };

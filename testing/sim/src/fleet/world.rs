@@ -150,7 +150,7 @@ impl World {
                     entropy,
                 };
                 let mut shard = Shard::new(now, config);
-                shard.add_drive(format!("slot{}", id.index), DRIVE_BLOCKS);
+                shard.add_drive(format!("slot{}", id.index), DRIVE_BLOCKS, Default::default());
                 Core::Shard(Box::new(shard))
             }
             Endpoint::Lane(id) => {

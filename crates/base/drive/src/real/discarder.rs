@@ -16,7 +16,7 @@ use holdfast_block::{BLOCK_BYTES, Time};
 use rustix::io::Errno;
 use rustix::ioctl::{Opcode, Setter, ioctl, opcode};
 
-use crate::{Completion, Drive, DriveError, Operation, Request, Route};
+use crate::{Completion, Drive, DriveError, Operation, Request, Route, SyncMethod};
 
 const BLKDISCARD: Opcode = opcode::none(0x12, 119);
 /// Nobody waits for a discard, so its completion is looked for now and then instead of signalled.
@@ -58,6 +58,10 @@ fn discard(device: &File, blocks: Range<u64>) -> Result<(), DriveError> {
 impl Drive for Discarder {
     fn blocks(&self) -> u64 {
         self.engine.blocks()
+    }
+
+    fn sync_methods(&self) -> &'static [SyncMethod] {
+        self.engine.sync_methods()
     }
 
     fn submit(&mut self, now: Time, request: Request) {

@@ -6,19 +6,19 @@ use std::collections::VecDeque;
 
 use holdfast_block::Time;
 
-use super::syscalls;
-use crate::access::Locked;
-use crate::{Completion, Drive, Request, Route};
+use super::Target;
+use super::syscalls::{self, Syncs};
+use crate::{Completion, Drive, Request, Route, SyncMethod};
 
 pub(super) struct Inline {
-    drive: Locked,
+    drive: Target,
     queue: VecDeque<Request>,
-    syncs: u64,
+    syncs: Syncs,
 }
 
 impl Inline {
-    pub fn new(drive: Locked) -> Self {
-        Self { drive, queue: VecDeque::new(), syncs: 0 }
+    pub fn new(drive: Target) -> Self {
+        Self { drive, queue: VecDeque::new(), syncs: Syncs::default() }
     }
 }
 
@@ -27,8 +27,12 @@ impl Drive for Inline {
         self.drive.blocks
     }
 
+    fn sync_methods(&self) -> &'static [SyncMethod] {
+        self.drive.sync_methods
+    }
+
     fn submit(&mut self, _now: Time, request: Request) {
-        self.syncs += u64::from(request.operation.syncs());
+        self.syncs.count(&self.drive, &request.operation);
         self.queue.push_back(request);
     }
 
@@ -37,7 +41,11 @@ impl Drive for Inline {
     }
 
     fn syncs(&self, route: Route) -> u64 {
-        if route == Route::Inline { self.syncs } else { 0 }
+        match route {
+            Route::Inline => self.syncs.fdatasyncs,
+            Route::InlineDsync => self.syncs.dsync_writes,
+            _ => 0,
+        }
     }
 
     fn wake_at(&self) -> Option<Time> {

@@ -16,9 +16,9 @@ use rustc_hash::FxHashMap;
 use rustix::event::PollFlags;
 use rustix::io::{Errno, ReadWriteFlags};
 
+use super::Target;
 use super::flusher::Flusher;
-use crate::access::Locked;
-use crate::{Completion, Drive, DriveError, Operation, Request, Route};
+use crate::{Completion, Drive, DriveError, Operation, Request, Route, SyncMethod};
 
 /// Requests in the kernel at once. Each has at most one entry in each queue, so neither overflows.
 const DEPTH: u32 = 256;
@@ -49,8 +49,7 @@ struct Slot {
 
 pub(super) struct Ring {
     ring: IoUring,
-    drive: Locked,
-    trust_fua: bool,
+    drive: Target,
     /// `None` if no thread was to be had.
     flusher: Option<Flusher>,
     /// The slot whose barrier the flusher is making.
@@ -68,7 +67,7 @@ pub(super) struct Ring {
 }
 
 impl Ring {
-    pub fn new(ring: IoUring, drive: Locked, trust_fua: bool) -> Self {
+    pub fn new(ring: IoUring, drive: Target) -> Self {
         Self {
             ring,
             flusher: drive.file.try_clone().and_then(Flusher::start).ok(),
@@ -76,7 +75,6 @@ impl Ring {
             requests_since_barrier: 0,
             syncs: FxHashMap::default(),
             drive,
-            trust_fua,
             slots: (0..DEPTH).map(|_| None).collect(),
             free: (0..DEPTH as usize).rev().collect(),
             backlog: VecDeque::new(),
@@ -118,7 +116,7 @@ impl Ring {
             }
             Operation::Write { buffer, fua, .. } if !slot.syncing => {
                 let mut flags = 0;
-                if *fua && self.trust_fua {
+                if *fua && self.drive.trusts_dsync {
                     *self.syncs.entry(Route::RingDsync).or_default() += 1;
                     flags = ReadWriteFlags::DSYNC.bits();
                 }
@@ -155,7 +153,7 @@ impl Ring {
             let slot = self.slots[index].as_mut().expect("a completion names an occupied slot");
             let result = match self.flusher.as_mut().filter(|_| self.flushing == Some(index)) {
                 Some(flusher) => flusher.take_outcome(),
-                None => slot.advance(entry.result(), self.trust_fua),
+                None => slot.advance(entry.result(), self.drive.trusts_dsync),
             };
             let Some(result) = result else {
                 self.push(index);
@@ -204,6 +202,10 @@ impl Slot {
 impl Drive for Ring {
     fn blocks(&self) -> u64 {
         self.drive.blocks
+    }
+
+    fn sync_methods(&self) -> &'static [SyncMethod] {
+        self.drive.sync_methods
     }
 
     fn submit(&mut self, now: Time, request: Request) {

@@ -3,21 +3,42 @@
 //! Invariant: success means that every byte was transferred.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt;
 
 use holdfast_block::BLOCK_BYTES;
 use holdfast_plant::planted;
+use rustix::io::{ReadWriteFlags, pwritev2};
 
-use crate::access::Locked;
+use super::Target;
 use crate::{Completion, DriveError, Operation, Request};
 
-pub(super) fn perform(drive: &Locked, mut request: Request) -> Completion {
-    let Locked { file, blocks, .. } = drive;
+/// How often an engine has asked the kernel for durability, in each of the two ways.
+#[derive(Default)]
+pub(super) struct Syncs {
+    pub fdatasyncs: u64,
+    pub dsync_writes: u64,
+}
+
+impl Syncs {
+    pub fn count(&mut self, drive: &Target, operation: &Operation) {
+        match operation {
+            Operation::Write { fua: true, .. } if drive.trusts_dsync => self.dsync_writes += 1,
+            Operation::Write { fua: true, .. } | Operation::Barrier => self.fdatasyncs += 1,
+            _ => {}
+        }
+    }
+}
+
+pub(super) fn perform(drive: &Target, mut request: Request) -> Completion {
+    let Target { file, blocks, .. } = drive;
     let result = match &mut request.operation {
         operation if operation.range().end > *blocks => Err(DriveError::OutOfRange),
         Operation::Read { block, buffer } => {
             transfer(*block, buffer.len(), |done, offset| file.read_at(&mut buffer[done..], offset))
+        }
+        Operation::Write { block, buffer, fua: true } if drive.trusts_dsync => {
+            transfer(*block, buffer.len(), |done, at| write_with_dsync(file, &buffer[done..], at))
         }
         Operation::Write { block, buffer, fua } => {
             transfer(*block, buffer.len(), |done, offset| file.write_at(&buffer[done..], offset))
@@ -27,6 +48,13 @@ pub(super) fn perform(drive: &Locked, mut request: Request) -> Completion {
         Operation::Discard { .. } => Err(DriveError::CannotDiscard),
     };
     request.complete(result)
+}
+
+fn write_with_dsync(file: &File, bytes: &[u8], offset: u64) -> io::Result<usize> {
+    if planted("blocking-fua-not-sent") {
+        return file.write_at(bytes, offset);
+    }
+    Ok(pwritev2(file, &[IoSlice::new(bytes)], offset, ReadWriteFlags::DSYNC)?)
 }
 
 fn sync(file: &File) -> Result<(), DriveError> {

@@ -11,16 +11,16 @@ use std::sync::{Arc, Mutex};
 use holdfast_block::Time;
 use rustix::event::{EventfdFlags, eventfd};
 
-use super::syscalls;
-use crate::access::Locked;
-use crate::{Completion, Drive, Request, Route};
+use super::Target;
+use super::syscalls::{self, Syncs};
+use crate::{Completion, Drive, Request, Route, SyncMethod};
 
 const TRANSFER_THREADS: usize = 8;
 /// Barriers have threads of their own, so that a commit never queues behind background work.
 const BARRIER_THREADS: usize = 2;
 
 struct Shared {
-    drive: Locked,
+    drive: Target,
     finished: Sender<Completion>,
     signal: OwnedFd,
 }
@@ -30,17 +30,17 @@ pub(super) struct Threads {
     transfers: Sender<Request>,
     barriers: Sender<Request>,
     finished: Receiver<Completion>,
-    syncs: u64,
+    syncs: Syncs,
 }
 
 impl Threads {
-    pub fn start(drive: Locked) -> io::Result<Self> {
+    pub fn start(drive: Target) -> io::Result<Self> {
         let signal = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let (sender, finished) = channel();
         let shared = Arc::new(Shared { drive, finished: sender, signal });
         let transfers = start_pool(&shared, TRANSFER_THREADS)?;
         let barriers = start_pool(&shared, BARRIER_THREADS)?;
-        Ok(Self { shared, transfers, barriers, finished, syncs: 0 })
+        Ok(Self { shared, transfers, barriers, finished, syncs: Syncs::default() })
     }
 }
 
@@ -68,8 +68,12 @@ impl Drive for Threads {
         self.shared.drive.blocks
     }
 
+    fn sync_methods(&self) -> &'static [SyncMethod] {
+        self.shared.drive.sync_methods
+    }
+
     fn submit(&mut self, _now: Time, request: Request) {
-        self.syncs += u64::from(request.operation.syncs());
+        self.syncs.count(&self.shared.drive, &request.operation);
         let pool =
             if request.operation.range().is_empty() { &self.barriers } else { &self.transfers };
         pool.send(request).expect("workers live as long as the drive");
@@ -83,7 +87,11 @@ impl Drive for Threads {
     }
 
     fn syncs(&self, route: Route) -> u64 {
-        if route == Route::Pool { self.syncs } else { 0 }
+        match route {
+            Route::Pool => self.syncs.fdatasyncs,
+            Route::PoolDsync => self.syncs.dsync_writes,
+            _ => 0,
+        }
     }
 
     fn wake_fd(&self) -> Option<BorrowedFd<'_>> {

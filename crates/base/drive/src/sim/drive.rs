@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::cut::{self, CutReport, Sector, UNREADABLE};
 use super::{Counters, Faults, Latency, Medium, Memory, Random};
-use crate::{Buffer, Completion, Drive, DriveError, Operation, Request};
+use crate::{Buffer, Completion, Drive, DriveError, Operation, Request, SyncMethod};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SimConfig {
@@ -238,6 +238,7 @@ impl<M: Medium> SimDrive<M> {
     fn write(&mut self, mut block: u64, buffer: &Buffer, mut fua: bool) -> Result<(), DriveError> {
         let blocks = buffer.blocks() as u64;
         self.counters.writes += 1;
+        self.counters.fua_writes += u64::from(fua);
         self.counters.blocks_written += blocks;
         if self.happens(self.faults.write_error) {
             self.counters.write_errors += 1;
@@ -310,6 +311,10 @@ impl<M: Medium> SimDrive<M> {
 impl<M: Medium> Drive for SimDrive<M> {
     fn blocks(&self) -> u64 {
         self.medium.blocks()
+    }
+
+    fn sync_methods(&self) -> &'static [SyncMethod] {
+        &[SyncMethod::Barrier, SyncMethod::Fua]
     }
 
     fn submit(&mut self, now: Time, request: Request) {

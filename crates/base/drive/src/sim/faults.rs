@@ -55,6 +55,8 @@ impl Faults {
 pub struct Counters {
     pub reads: u64,
     pub writes: u64,
+    /// Those among the writes that had FUA.
+    pub fua_writes: u64,
     pub barriers: u64,
     pub discards: u64,
     pub blocks_read: u64,

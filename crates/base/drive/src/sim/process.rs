@@ -20,7 +20,7 @@ use twox_hash::XxHash3_64;
 use super::files::Files;
 use super::{Counters, CutReport, Faults, Latency, SimConfig, SimDrive};
 use crate::access::{AccessError, beside};
-use crate::{Completion, Drive, Request};
+use crate::{Completion, Drive, Request, SyncMethod};
 
 pub const FAULT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const FAULTS_SUFFIX: &str = ".faults";
@@ -124,6 +124,10 @@ impl FileDrive {
 impl Drive for FileDrive {
     fn blocks(&self) -> u64 {
         self.drive.blocks()
+    }
+
+    fn sync_methods(&self) -> &'static [SyncMethod] {
+        self.drive.sync_methods()
     }
 
     fn submit(&mut self, now: Time, request: Request) {

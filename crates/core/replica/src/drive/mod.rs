@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
-use holdfast_drive::{Completion, Operation, Request};
+use holdfast_drive::{Completion, Operation, Request, SyncMethod};
 use holdfast_store::{Format, Identity, OpenError, OpenOptions, Recovery, Store};
 use holdfast_wire::control::{DriveCounters, DriveReport, DriveState};
 
@@ -32,6 +32,7 @@ const LOOK_AT_RECOVERY_EVERY: Duration = Duration::from_micros(500);
 pub struct Drive {
     slot: String,
     blocks: u64,
+    sync_method: SyncMethod,
     claimed: Option<DriveId>,
     stage: Stage,
     /// Requests that the drive has not finished, oldest first.
@@ -47,11 +48,18 @@ enum Stage {
 }
 
 impl Drive {
-    pub fn new(shared: &mut Shared, config: &Config, slot: String, blocks: u64) -> Self {
-        let stage = recover(shared, config, blocks);
+    pub fn new(
+        shared: &mut Shared,
+        config: &Config,
+        slot: String,
+        blocks: u64,
+        sync_method: SyncMethod,
+    ) -> Self {
+        let stage = recover(shared, config, blocks, sync_method);
         Self {
             slot,
             blocks,
+            sync_method,
             claimed: None,
             stage,
             in_flight: VecDeque::new(),
@@ -63,6 +71,7 @@ impl Drive {
         Self {
             slot,
             blocks: 0,
+            sync_method: SyncMethod::default(),
             claimed: None,
             stage: Stage::Failed { id: None, reason },
             in_flight: VecDeque::new(),
@@ -137,7 +146,7 @@ impl Drive {
             },
             Stage::Formatting(format) => match format.poll_done() {
                 None => return false,
-                Some(Ok(())) => Ok(recover(shared, config, self.blocks)),
+                Some(Ok(())) => Ok(recover(shared, config, self.blocks, self.sync_method)),
                 Some(Err(error)) => Err(error.to_string()),
             },
             Stage::Open(open) => match (open.advance(shared), open.displaced_by) {
@@ -253,10 +262,14 @@ impl Drive {
     }
 }
 
-fn recover(shared: &mut Shared, config: &Config, blocks: u64) -> Stage {
+fn recover(shared: &mut Shared, config: &Config, blocks: u64, sync_method: SyncMethod) -> Stage {
     // What a salvage loses, the other copies have: it leaves the drive marked as outdated.
-    let options =
-        OpenOptions { cluster: Some(config.cluster), salvage: true, entropy: shared.nonce() };
+    let options = OpenOptions {
+        cluster: Some(config.cluster),
+        salvage: true,
+        entropy: shared.nonce(),
+        sync_method,
+    };
     Stage::Recovering((config.recover)(Recovery::new(blocks, options)))
 }
 

@@ -9,7 +9,7 @@ mod managers;
 use std::collections::VecDeque;
 
 use holdfast_block::{DriveId, Time};
-use holdfast_drive::{Completion, Request};
+use holdfast_drive::{Completion, Request, SyncMethod};
 use holdfast_map::{Endpoint, RackId, ShardId};
 use holdfast_plant::planted;
 use holdfast_store::Store;
@@ -58,8 +58,8 @@ impl Shard {
     }
 
     /// Recovers the drive, or formats it if it is blank, and then serves it. Bays count from 0.
-    pub fn add_drive(&mut self, slot: String, blocks: u64) -> Bay {
-        let drive = Drive::new(&mut self.shared, &self.config, slot, blocks);
+    pub fn add_drive(&mut self, slot: String, blocks: u64, sync_method: SyncMethod) -> Bay {
+        let drive = Drive::new(&mut self.shared, &self.config, slot, blocks, sync_method);
         self.add(drive)
     }
 

@@ -46,7 +46,7 @@ fn a_copy_is_not_erased_on_the_word_of_a_fork() {
 
 fn enrolled() -> (Shard, [SimDrive; 1], Time) {
     let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive()], Time(0));
-    shard.add_drive("trimmed".into(), BLOCKS);
+    shard.add_drive("trimmed".into(), BLOCKS, Default::default());
     for _ in 0..3 {
         run(&mut shard, &mut drives, &mut now);
         enrol(&mut shard, now);

@@ -71,7 +71,7 @@ pub fn enrol(shard: &mut Shard, now: Time) {
 #[test]
 fn a_scrub_of_trimmed_blocks_takes_many_turns() {
     let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive()], Time(0));
-    shard.add_drive("trimmed".into(), BLOCKS);
+    shard.add_drive("trimmed".into(), BLOCKS, Default::default());
     for _ in 0..3 {
         run(&mut shard, &mut drives, &mut now);
         enrol(&mut shard, now);

@@ -14,12 +14,12 @@ fn twins_in_one_shard_both_fail_and_name_each_other() {
         let (mut shard, mut now) = (new_shard(), Time(0));
         let mut drives = [1, 2, 1].map(formatted);
         let writes = drives[2].counters().writes;
-        shard.add_drive("original".into(), BLOCKS);
-        shard.add_drive("neighbour".into(), BLOCKS);
+        shard.add_drive("original".into(), BLOCKS, Default::default());
+        shard.add_drive("neighbour".into(), BLOCKS, Default::default());
         if starts_late {
             run(&mut shard, &mut drives, &mut now);
         }
-        shard.add_drive("twin".into(), BLOCKS);
+        shard.add_drive("twin".into(), BLOCKS, Default::default());
         run(&mut shard, &mut drives, &mut now);
 
         let report = shard.report();

@@ -196,7 +196,11 @@ impl Checkpoint {
                 }
             }
             Phase::FlushPages(barrier) => {
-                if !state.journal.barriers.has_completed(barrier) {
+                let mut is_flushed = state.journal.barriers.has_completed(barrier);
+                if planted("fua-vouches-for-the-index") {
+                    is_flushed |= state.io.sync_method() == holdfast_drive::SyncMethod::Fua;
+                }
+                if !is_flushed {
                     return Step::Stop(Progress::Waiting);
                 }
                 self.superblock.root_pages = state.pages.root_pages(&self.superblock.layout);

@@ -7,7 +7,8 @@ mod fetch;
 use std::collections::VecDeque;
 
 use holdfast_block::BLOCK_BYTES;
-use holdfast_drive::{Buffer, Completion, DriveError, Operation, Request};
+use holdfast_drive::{Buffer, Completion, DriveError, Operation, Request, SyncMethod};
+use holdfast_plant::planted;
 
 pub use fetch::{Expect, Fetched, Fetcher, Unavailable, Want};
 
@@ -64,10 +65,30 @@ pub struct Io {
     queue: VecDeque<Request>,
     pending: slab::Slab<Pending>,
     node_writes: usize,
+    sync_method: SyncMethod,
     pub stats: Stats,
 }
 
 impl Io {
+    pub fn committing_by(sync_method: SyncMethod) -> Self {
+        Self { sync_method, ..Self::default() }
+    }
+
+    pub fn sync_method(&self) -> SyncMethod {
+        self.sync_method
+    }
+
+    fn has_fua(&self, purpose: Purpose) -> bool {
+        if planted("data-lacks-fua") && purpose == Purpose::WriteData {
+            return false;
+        }
+        if planted("record-lacks-fua") && purpose == Purpose::WriteJournal {
+            return false;
+        }
+        self.sync_method == SyncMethod::Fua
+            && matches!(purpose, Purpose::WriteData | Purpose::WriteJournal)
+    }
+
     pub fn pop(&mut self) -> Option<Request> {
         self.queue.pop_front()
     }
@@ -124,7 +145,7 @@ impl Io {
         } += buffer.blocks() as u64;
         self.stats.write_requests += 1;
         self.node_writes += usize::from(purpose == Purpose::WriteNodes);
-        let operation = Operation::Write { block, buffer, fua: false };
+        let operation = Operation::Write { block, buffer, fua: self.has_fua(purpose) };
         self.push(Pending { purpose, id, writes: Some(block) }, operation);
     }
 

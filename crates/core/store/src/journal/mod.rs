@@ -1,8 +1,9 @@
 //! The commit path. What was submitted since the last poll forms a batch: its data goes to the
-//! blocks it was given and its records to the ring, side by side, and then one barrier covers both.
+//! blocks it was given and its records to the ring, side by side. Then one barrier covers both, or
+//! else each of those writes has FUA and no barrier is needed.
 //!
 //! Invariant: `written` passes a batch only when all its writes, and all earlier batches', have
-//! completed. A ring block is overwritten only after a durable checkpoint has passed it.
+//! completed, and nothing beyond `written` is durable. A ring block is overwritten only after a durable checkpoint has passed it.
 
 mod barriers;
 
@@ -11,7 +12,7 @@ use std::collections::VecDeque;
 pub use barriers::{BarrierNumber, Barriers};
 use bytes::Bytes;
 use holdfast_block::Time;
-use holdfast_drive::Buffer;
+use holdfast_drive::{Buffer, SyncMethod};
 use holdfast_plant::planted;
 use rustc_hash::FxHashMap;
 
@@ -168,8 +169,16 @@ impl Journal {
         if !self.records.is_empty() && self.may_start_batch() {
             self.close_batch(io, throttle);
         }
-        let is_landing = self.batches_writing > 0 && !self.is_blocked();
+        let is_landing = self.expects_barrier(io.sync_method());
         self.barriers.poll(now, io, self.written, self.closed, is_landing);
+    }
+
+    /// Whether a batch that is being written will have a barrier of its own as soon as it lands.
+    fn expects_barrier(&self, sync_method: SyncMethod) -> bool {
+        if planted("checkpoint-waits-for-fua-batches") {
+            return self.batches_writing > 0 && !self.is_blocked();
+        }
+        sync_method == SyncMethod::Barrier && self.batches_writing > 0 && !self.is_blocked()
     }
 
     /// A batch costs two requests and a journal block however small it is, so a small one gathers
@@ -225,20 +234,24 @@ impl Journal {
             self.has_trailer = false;
         }
         self.unsent.iter_mut().for_each(|frame| frame.throttled = false);
-        self.advance_written();
+        self.advance_written(io);
         self.barriers.raise(cut);
         self.send_frames(io);
     }
 
-    pub fn finish_write(&mut self, batch: u64) {
+    pub fn finish_write(&mut self, io: &Io, batch: u64) {
         let batch = self.batch(batch);
         batch.writes_in_flight -= 1;
         if batch.writes_in_flight == 0 {
+            let end = batch.end;
             for address in std::mem::take(&mut batch.data) {
                 self.unwritten.remove(&address);
             }
             self.batches_writing -= 1;
-            self.advance_written();
+            self.advance_written(io);
+            if planted("fua-credits-past-a-gap") && io.sync_method() == SyncMethod::Fua {
+                self.barriers.raise(end);
+            }
         }
     }
 
@@ -257,11 +270,14 @@ impl Journal {
         self.batches_writing += usize::from(starts_writing);
     }
 
-    fn advance_written(&mut self) {
+    fn advance_written(&mut self, io: &Io) {
         let is_written = |batch: &mut Batch| batch.records_sent && batch.writes_in_flight == 0;
         while let Some(batch) = self.batches.pop_front_if(is_written) {
             self.first_batch += 1;
             self.written = batch.end;
+        }
+        if io.sync_method() == SyncMethod::Fua {
+            self.barriers.raise(self.written);
         }
     }
 

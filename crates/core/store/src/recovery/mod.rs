@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use control::Controls;
 use holdfast_block::DriveId;
 use holdfast_drive::blocking::Machine;
-use holdfast_drive::{Completion, Request};
+use holdfast_drive::{Completion, Request, SyncMethod};
 use pages::{Loaded, PageLoader};
 use replay::Replay;
 use superblocks::{Newest, Search};
@@ -213,7 +213,9 @@ impl Recovery {
                 let unsent = (end == End::Front).then_some(End::Back);
                 Stage::Commit { recovered, unsent, is_flushed: false }
             }
-            Stage::Commit { recovered, .. } => Stage::Done(Box::new(Ok(recovered.into_store()))),
+            Stage::Commit { recovered, .. } => {
+                Stage::Done(Box::new(Ok(recovered.into_store(self.options.sync_method))))
+            }
             Stage::Done(_) | Stage::Taken => stage,
         })
     }
@@ -242,12 +244,12 @@ impl Recovery {
 }
 
 impl Recovered {
-    fn into_store(self) -> Store {
+    fn into_store(self, sync_method: SyncMethod) -> Store {
         let Self { loaded, superblock, last_piece } = self;
         let Loaded { index, space, pages, needs_checkpoint, damaged_pages } = loaded;
         let mut state = State {
             identity: superblock.identity.clone(),
-            io: Io::default(),
+            io: Io::committing_by(sync_method),
             journal: Journal::new(&superblock, last_piece),
             index,
             space,

@@ -255,7 +255,9 @@ impl Store {
         }
         match finished.purpose {
             Purpose::Barrier => state.journal.finish_barrier(now),
-            Purpose::WriteData | Purpose::WriteJournal => state.journal.finish_write(finished.id),
+            Purpose::WriteData | Purpose::WriteJournal => {
+                state.journal.finish_write(&state.io, finished.id)
+            }
             Purpose::ReadForCaller => blocks::finish(state, finished),
             Purpose::ReadNodes => self.finish_node_read(finished),
             _ => self.background.finish(now, state, finished),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use holdfast_block::{BLOCK_BYTES, Time};
-use holdfast_drive::{Completion, Operation, Request};
+use holdfast_drive::{Completion, Operation, Request, SyncMethod};
 use holdfast_wire::control::{CopyState, DriveCounters, DriveReport, DriveState, Report};
 use holdfast_wire::traffic::Waits;
 use smallvec::SmallVec;
@@ -15,14 +15,16 @@ pub struct ShardFigures {
     pub report: Report,
     /// By bay, as the report's drives are.
     pub barriers: Vec<Waits>,
+    pub sync_methods: Vec<SyncMethod>,
     pub rare_paths: Vec<(&'static str, u64)>,
 }
 
-/// Times one drive's barriers, which are most of any commit's wait.
+/// Times one drive's barriers and writes with FUA, which are most of any commit's wait.
 #[derive(Default)]
 pub struct BarrierClock {
     running: SmallVec<[(u64, Time); 2]>,
     pub waits: Waits,
+    pub sync_method: SyncMethod,
 }
 
 impl BarrierClock {
@@ -59,6 +61,9 @@ impl Figures for ShardFigures {
         for (name, help, pick) in gauges {
             page.gauges(name, help, drives().map(|drive| (slot(drive), pick(drive))));
         }
+        let methods = shards.iter().flat_map(|shard| &shard.sync_methods);
+        let rows = drives().map(slot).zip(methods.map(|it| u64::from(*it == SyncMethod::Fua)));
+        page.gauges("drive_fua", "Whether it commits with FUA instead of barriers", rows);
         let counters: [(_, _, Pick<DriveCounters>); 8] = [
             ("drive_reads", "Read requests", |it| it.reads),
             ("drive_writes", "Write requests", |it| it.writes),

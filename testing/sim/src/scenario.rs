@@ -7,6 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
+use holdfast_drive::SyncMethod;
 use holdfast_drive::sim::{Latency, Span};
 
 use crate::dice::{Dice, micros, millis};
@@ -135,6 +136,8 @@ pub struct Scenario {
     pub loses_map: bool,
     pub topology: Topology,
     pub physics: Physics,
+    /// Of every drive. With a mix, the slower kind would rightly be found to limp.
+    pub sync_method: SyncMethod,
     pub timers: Timers,
     pub load: Load,
     /// With their weights.
@@ -228,6 +231,8 @@ impl Scenario {
             topology,
             physics,
             load,
+            sync_method: Dice::new(seed.reverse_bits())
+                .weighted(&[(SyncMethod::Barrier, 2), (SyncMethod::Fua, 1)]),
             timers,
             faults,
             storms: match profile {

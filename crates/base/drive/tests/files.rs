@@ -14,7 +14,8 @@ use holdfast_drive::blocking::{execute, wait};
 use holdfast_drive::real::{self, Engine};
 use holdfast_drive::sim::{self, CutReport, Faults, Latency, SimConfig, SimDrive};
 use holdfast_drive::{
-    AccessError, Buffer, Drive, DriveError, Kind, Operation, Request, Route, create, open,
+    AccessError, Buffer, Drive, DriveError, Kind, Operation, Request, Route, SyncMethod, create,
+    open,
 };
 use loop_device::LoopDevice;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll};
@@ -177,7 +178,15 @@ fn routes_of(drive: &mut dyn Drive, operations: Vec<Operation>) -> Vec<(Route, u
         execute(drive, &mut Time(0), operation).unwrap();
     }
     assert_eq!(drive.wake_at(), None, "an idle drive must let its caller sleep");
-    let routes = [Route::RingFsync, Route::RingDsync, Route::Flusher, Route::Pool, Route::Inline];
+    let routes = [
+        Route::RingFsync,
+        Route::RingDsync,
+        Route::Flusher,
+        Route::Pool,
+        Route::PoolDsync,
+        Route::Inline,
+        Route::InlineDsync,
+    ];
     routes.map(|it| (it, drive.syncs(it))).into_iter().filter(|(_, count)| *count > 0).collect()
 }
 
@@ -195,7 +204,7 @@ fn a_drive_takes_the_routes_that_suit_its_place_and_its_load() {
     drop(ring);
     assert_eq!(
         routes_of(&mut *open(&path, Kind::Threads).unwrap(), operations()),
-        [(Route::Pool, 5)]
+        [(Route::Pool, 3), (Route::PoolDsync, 2)]
     );
     assert_eq!(routes_of(&mut SimDrive::new(BLOCKS, SimConfig::default()), operations()), []);
 
@@ -203,7 +212,10 @@ fn a_drive_takes_the_routes_that_suit_its_place_and_its_load() {
     let path = memory.path().join("drive");
     create(&path, BYTES, Kind::File).unwrap();
     let mut inline = open(&path, Kind::File).unwrap();
-    assert_eq!(routes_of(&mut *inline, operations()), [(Route::Inline, 5)]);
+    assert_eq!(
+        routes_of(&mut *inline, operations()),
+        [(Route::Inline, 3), (Route::InlineDsync, 2)]
+    );
     assert!(!is_open_directly(&path));
 }
 
@@ -407,4 +419,13 @@ fn a_device_discards_exactly_the_blocks_named() {
         let beyond = Operation::Discard { block: BLOCKS - 1, blocks: 2 };
         assert_eq!(execute(drive, now, beyond).unwrap_err(), DriveError::OutOfRange);
     }
+}
+
+#[test]
+fn a_device_with_a_cache_and_no_fua_commits_by_barrier_unless_it_is_told_otherwise() {
+    let (_directory, path) = drive_file(Kind::File);
+    let Some(disk) = LoopDevice::attach(&path) else { return };
+    let drive = open(disk.path(), Kind::File).unwrap();
+    assert_eq!(drive.sync_method(None), SyncMethod::Barrier);
+    assert_eq!(drive.sync_method(Some(SyncMethod::Fua)), SyncMethod::Fua);
 }

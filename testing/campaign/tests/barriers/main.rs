@@ -24,6 +24,8 @@ fn way_to(route: Route) -> (Engine, Pattern) {
         Route::RingDsync => (Engine::Ring, Pattern::Fua),
         Route::Flusher => (Engine::Ring, Pattern::FrequentBarriers),
         Route::Pool => (Engine::Threads, Pattern::RareBarriers),
+        Route::PoolDsync => (Engine::Threads, Pattern::Fua),
+        Route::InlineDsync => (Engine::Inline, Pattern::Fua),
         Route::Inline => (Engine::Inline, Pattern::RareBarriers),
     }
 }
@@ -70,22 +72,25 @@ fn inline_barriers_survive_a_cut() -> Result<()> {
     cut_on_every_medium(Route::Inline)
 }
 
-/// FUSE is not trusted with `RWF_DSYNC`, so there the ring follows the write with an `Fsync`.
+/// FUSE is not trusted with `RWF_DSYNC`, so there each write is followed by a sync `on_fuse`.
+fn cut_fua_writes(route: Route, on_fuse: Route) -> Result<()> {
+    cut_beneath(route, way_to(route), &[Medium::Device, Medium::Ext4File])?;
+    cut_beneath(on_fuse, way_to(route), &[Medium::FuseFile])
+}
+
 #[test]
 fn the_rings_fua_writes_survive_a_cut() -> Result<()> {
-    let way = way_to(Route::RingDsync);
-    cut_beneath(Route::RingDsync, way, &[Medium::Device, Medium::Ext4File])?;
-    cut_beneath(Route::RingFsync, way, &[Medium::FuseFile])
+    cut_fua_writes(Route::RingDsync, Route::RingFsync)
 }
 
 #[test]
 fn the_thread_pools_fua_writes_survive_a_cut() -> Result<()> {
-    cut_beneath(Route::Pool, (Engine::Threads, Pattern::Fua), &Medium::ALL)
+    cut_fua_writes(Route::PoolDsync, Route::Pool)
 }
 
 #[test]
 fn inline_fua_writes_survive_a_cut() -> Result<()> {
-    cut_beneath(Route::Inline, (Engine::Inline, Pattern::Fua), &Medium::ALL)
+    cut_fua_writes(Route::InlineDsync, Route::Inline)
 }
 
 /// A drive file that vanished in a cut would take every saved write with it.

@@ -217,6 +217,7 @@ impl World<'_> {
                 ("cached-write-torn", counters.volatile_writes.torn),
                 ("cached-block-unreadable", counters.volatile_writes.unreadable),
                 ("write-landed-after-kill", counters.landed_after_kill),
+                ("write-with-fua", counters.fua_writes),
                 ("request-overtaken", counters.reordered),
                 ("request-delayed", counters.delayed),
                 ("read-error", counters.read_errors),

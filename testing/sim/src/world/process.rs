@@ -149,7 +149,8 @@ impl World<'_> {
                 };
                 let mut shard = Shard::new(now, config);
                 for slot in process.slots.clone() {
-                    shard.add_drive(format!("slot{slot}"), self.slots[slot].drive.blocks());
+                    let blocks = self.slots[slot].drive.blocks();
+                    shard.add_drive(format!("slot{slot}"), blocks, scenario.sync_method);
                 }
                 Core::Shard(Box::new(shard))
             }

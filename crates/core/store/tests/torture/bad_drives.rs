@@ -8,7 +8,7 @@ use holdfast_drive::sim::Faults;
 use holdfast_store::{Failure, OpenError, Refusal};
 use rand::Rng;
 
-use crate::campaign::{Tally, campaign};
+use crate::campaign::{Tally, campaign, campaign_by_method};
 use crate::model::{Damage, Step};
 use crate::rig::Rig;
 use crate::workload::{Workload, pick};
@@ -111,7 +111,7 @@ fn lies(work: &mut Workload) -> Faults {
 
 #[test]
 fn a_lying_drive_yields_a_prefix_or_an_error() {
-    let tally = campaign(6000, |seed, tally| {
+    let [tally, with_fua] = campaign_by_method(6000, |seed, tally| {
         let (mut rig, mut work) = warmed_up(seed);
         rig.damage = Damage::Possible;
         rig.drive.set_faults(lies(&mut work));
@@ -152,11 +152,21 @@ fn a_lying_drive_yields_a_prefix_or_an_error() {
             }
         }
     });
-    tally.require_each(&["lost writes", "misdirected writes", "ignored barriers", "rotted blocks"]);
-    tally.require_each(&["opened whole", "salvaged"]);
-    assert!(tally.count("nodes found lost late") <= 1 + tally.count("stores that answered") / 1000);
+    for tally in [&tally, &with_fua] {
+        tally.require_each(&[
+            "lost writes",
+            "misdirected writes",
+            "ignored barriers",
+            "rotted blocks",
+        ]);
+        tally.require_each(&["opened whole", "salvaged"]);
+        assert!(
+            tally.count("nodes found lost late") <= 1 + tally.count("stores that answered") / 1000
+        );
+    }
     // About 330 stores lose both copies of a page or a node. A store must not give up more readily.
     tally.require("stores that answered", 5600);
+    with_fua.require("stores that answered", 2750);
 }
 
 /// False if the store says that it cannot be opened at all.

@@ -29,7 +29,8 @@ pub fn used_image() -> Image {
 pub fn refusal(image: Image, cluster: ClusterId) -> OpenError {
     let [plain, salvaging] = [false, true].map(|salvage| {
         let Rig { mut drive, mut now, .. } = Rig::on(image.clone(), 0);
-        let options = OpenOptions { cluster: Some(cluster), salvage, entropy: 1 };
+        let options =
+            OpenOptions { cluster: Some(cluster), salvage, entropy: 1, ..OpenOptions::default() };
         let recovery = Recovery::new(drive.blocks(), options);
         let error = blocking::run(&mut drive, &mut now, recovery).err().expect("it is refused");
         assert_eq!(drive.counters().writes, 0, "a refused drive was written to");

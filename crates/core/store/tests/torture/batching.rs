@@ -8,6 +8,7 @@ use std::time::Duration;
 use holdfast_drive::{Completion, Operation, Request, blocking};
 use holdfast_store::Tuning;
 
+use crate::campaign::FUA_SEEDS;
 use crate::rig::Rig;
 use crate::workload::{object, write};
 
@@ -24,13 +25,25 @@ fn is_barrier(operation: &Operation) -> bool {
     matches!(operation, Operation::Barrier)
 }
 
+fn has_fua(operation: &Operation) -> bool {
+    matches!(operation, Operation::Write { fua: true, .. })
+}
+
 fn is_superblock(operation: &Operation) -> bool {
     matches!(operation, Operation::Write { block: 0 | 1, .. })
 }
 
 impl ByHand {
     fn new() -> Self {
-        let rig = Rig::formatted(1, BLOCKS, Tuning::for_drive(BLOCKS));
+        Self::from_seed(1)
+    }
+
+    fn with_fua() -> Self {
+        Self::from_seed(FUA_SEEDS.start)
+    }
+
+    fn from_seed(seed: u64) -> Self {
+        let rig = Rig::formatted(seed, BLOCKS, Tuning::for_drive(BLOCKS));
         let mut it = Self { rig, held: Vec::new(), writes: 0 };
         it.pass(Duration::ZERO);
         assert!(it.held.is_empty(), "a store with nothing to do uses its drive");
@@ -131,6 +144,35 @@ fn a_checkpoint_shares_the_barrier_of_a_batch_that_is_landing() {
     }
     it.complete(|operation| !is_barrier(operation));
     assert!(it.holds(is_barrier));
+}
+
+#[test]
+fn with_fua_a_lone_commit_is_two_writes_side_by_side_and_no_barrier() {
+    let mut it = ByHand::with_fua();
+    it.write(1);
+    assert!(it.held.len() == 2 && it.held.iter().all(|it| has_fua(&it.operation)));
+    it.complete(has_fua);
+    it.rig.start_one();
+    assert_eq!((it.rig.history.unacknowledged(), it.held.len()), (0, 0));
+}
+
+/// On a busy drive some batch is always landing, and with FUA none of them brings a barrier.
+#[test]
+fn with_fua_a_checkpoint_waits_for_no_later_batch() {
+    let mut it = ByHand::with_fua();
+    it.write(1);
+    it.complete(has_fua);
+    it.rig.store().request_checkpoint();
+    it.pass(Duration::ZERO);
+    it.write(1);
+    for _ in 0..500 {
+        it.complete(|operation| !has_fua(operation));
+        it.pass(Duration::from_micros(50));
+    }
+    assert!(it.holds(has_fua));
+    assert_eq!(it.rig.store().stats().checkpoints, 1);
+    it.rig.start_one();
+    assert_eq!(it.rig.history.unacknowledged(), 1, "a barrier vouched for the later batch");
 }
 
 #[test]

@@ -8,7 +8,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use holdfast_drive::SyncMethod;
+
 const MOST_THREADS: usize = 16;
+/// With these seeds the store commits with FUA.
+pub const FUA_SEEDS: Range<u64> = 1_000_000_000..2_000_000_000;
+
+pub fn sync_method_of(seed: u64) -> SyncMethod {
+    if FUA_SEEDS.contains(&seed) { SyncMethod::Fua } else { SyncMethod::Barrier }
+}
 
 #[derive(Default)]
 pub struct Tally(BTreeMap<&'static str, u64>);
@@ -45,9 +53,23 @@ fn chosen_seeds() -> Option<Range<u64>> {
     })
 }
 
-/// Runs `case` for each seed below `seeds`, and stops at the first failure.
+/// Runs `case` for each seed below `seeds`, which commit with barriers, and then for half as many
+/// that commit with FUA. Stops at the first failure, and returns what the first kind reached.
 pub fn campaign(seeds: u64, case: impl Fn(u64, &mut Tally) + Sync) -> Tally {
-    let seeds = chosen_seeds().unwrap_or(0..seeds);
+    let [with_barriers, _] = campaign_by_method(seeds, case);
+    with_barriers
+}
+
+/// The same, but it also returns what the seeds with FUA reached.
+pub fn campaign_by_method(seeds: u64, case: impl Fn(u64, &mut Tally) + Sync) -> [Tally; 2] {
+    let count = if chosen_seeds().is_some() { 0 } else { seeds.div_ceil(2) };
+    [
+        run(chosen_seeds().unwrap_or(0..seeds), &case),
+        run(FUA_SEEDS.start..FUA_SEEDS.start + count, &case),
+    ]
+}
+
+fn run(seeds: Range<u64>, case: impl Fn(u64, &mut Tally) + Sync) -> Tally {
     let (next, failed) = (AtomicU64::new(seeds.start), AtomicU64::new(u64::MAX));
     let total = Mutex::new(Tally::default());
     let work = || {

@@ -156,13 +156,13 @@ fn promised_room_is_there_however_the_writes_scatter() {
 #[test]
 fn the_last_promised_block_can_be_restored_beside_a_marker() {
     let tally = campaign(16, |seed, tally| {
-        let (mut rig, mut filler) = (Rig::small(0), Filler::new(0));
+        let (mut rig, mut filler) = (Rig::small(seed - seed % 16), Filler::new(0));
         filler.stride = 1;
         while rig.store().space().writable > 1 {
             filler.write(&mut rig, 1).unwrap();
         }
         // The promise is rounded down, so use up what the rounding hides, a little at a time.
-        for index in 0..seed as u32 {
+        for index in 0..(seed % 16) as u32 {
             let (extent, sequence) =
                 (Extent { object: object(500 + index), first: 0, count: 1 }, filler.tick());
             rig.submit(change(Change::Zero { extent, version: version(sequence) }, sequence))

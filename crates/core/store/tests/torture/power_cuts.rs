@@ -2,11 +2,11 @@
 //!
 //! Invariant: after every crash the store is compared, whole, with the model.
 
-use holdfast_drive::Operation;
+use holdfast_drive::{Operation, SyncMethod};
 use holdfast_store::Activity;
 use rand::Rng;
 
-use crate::campaign::{Tally, campaign};
+use crate::campaign::{Tally, campaign, campaign_by_method, sync_method_of};
 use crate::rig::Rig;
 use crate::workload::{Workload, pick};
 
@@ -14,9 +14,12 @@ const CRASHES_PER_SEED: u32 = 40;
 
 #[test]
 fn a_hundred_thousand_cuts_lose_nothing_acknowledged() {
-    let tally = campaign(2900, |seed, tally| drop(live_and_crash(seed, tally)));
+    let [tally, with_fua] =
+        campaign_by_method(2900, |seed, tally| drop(live_and_crash(seed, tally)));
     tally.require("power cuts", 100_000);
-    tally.require_each(&[
+    with_fua.require("power cuts", 50_000);
+    with_fua.require("cuts during a write with FUA", 10_000);
+    let moments = [
         "cuts during a barrier",
         "cuts during a checkpoint",
         "cuts during a compaction",
@@ -34,7 +37,9 @@ fn a_hundred_thousand_cuts_lose_nothing_acknowledged() {
         "writes dropped",
         "writes torn",
         "writes that landed after a kill",
-    ]);
+    ];
+    tally.require_each(&moments);
+    with_fua.require_each(&moments);
 }
 
 /// The short run that `scripts/planted-bugs` uses.
@@ -62,6 +67,11 @@ fn live_and_crash(seed: u64, tally: &mut Tally) -> Rig {
         work.run(&mut rig, actions);
         aim(&mut rig, &mut work);
         crash(&mut rig, &mut work, tally);
+        // An operator may change the method between one start and the next.
+        if sync_method_of(seed) == SyncMethod::Fua {
+            let is_changed = work.random.random_ratio(1, 8);
+            rig.sync_method = if is_changed { SyncMethod::Barrier } else { SyncMethod::Fua };
+        }
         recover(&mut rig, &mut work, tally);
         check(&mut rig, &mut work, tally);
     }
@@ -104,6 +114,8 @@ fn crash(rig: &mut Rig, work: &mut Workload, tally: &mut Tally) {
     let activity = rig.store().activity();
     let flushing = rig.drive.in_flight().any(|operation| matches!(operation, Operation::Barrier));
     tally.add("cuts during a barrier", flushing);
+    let has_fua = |operation: &Operation| matches!(operation, Operation::Write { fua: true, .. });
+    tally.add("cuts during a write with FUA", rig.drive.in_flight().any(has_fua));
     tally.add("cuts during a checkpoint", activity.checkpoint);
     tally.add("cuts during a compaction", activity.compaction);
     tally.add("cuts during a discard", activity.discard);

@@ -12,13 +12,14 @@ use holdfast_block::{
     BlockSet, ChecksumKey, ClusterId, Content, DriveId, GroupId, Layers, ObjectKey, Time, Version,
 };
 use holdfast_drive::sim::{Image, Latency, Sector, SimConfig, SimDrive};
-use holdfast_drive::{Drive, blocking};
+use holdfast_drive::{Drive, SyncMethod, blocking};
 use holdfast_store::{
     Change, Failure, Format, Identity, List, OpenError, OpenOptions, Read, Recovery, Refusal,
     Space, Store, Tuning,
 };
 use rand::{Rng, SeedableRng};
 
+use crate::campaign::sync_method_of;
 use crate::model::{Cell, Damage, History, Place, State, Step, Value};
 use crate::workload::{Random, pick};
 
@@ -63,6 +64,8 @@ enum Question {
 
 pub struct Rig {
     pub drive: SimDrive,
+    /// For the next opening of the store.
+    pub sync_method: SyncMethod,
     pub now: Time,
     pub history: History,
     pub damage: Damage,
@@ -92,6 +95,7 @@ impl Rig {
         let config = SimConfig { seed, sector, latency, power_loss_protection: false };
         Self {
             drive: SimDrive::with_image(image, config),
+            sync_method: sync_method_of(seed),
             now: Time(0),
             history: History::default(),
             damage: Damage::None,
@@ -154,7 +158,12 @@ impl Rig {
 
     /// Another machine, with the same expectations of `image` as this one has of its drive.
     pub fn twin(&self, image: Image, seed: u64) -> Self {
-        Self { history: self.history.clone(), damage: self.damage, ..Self::on(image, seed) }
+        Self {
+            history: self.history.clone(),
+            damage: self.damage,
+            sync_method: self.sync_method,
+            ..Self::on(image, seed)
+        }
     }
 
     pub fn store(&mut self) -> &mut Store {
@@ -176,8 +185,12 @@ impl Rig {
     }
 
     pub fn recovery(&mut self, salvage: bool) -> Recovery {
-        let options =
-            OpenOptions { cluster: Some(CLUSTER), salvage, entropy: self.random.random() };
+        let options = OpenOptions {
+            cluster: Some(CLUSTER),
+            salvage,
+            entropy: self.random.random(),
+            sync_method: self.sync_method,
+        };
         Recovery::new(self.drive.blocks(), options)
     }
 

@@ -34,6 +34,7 @@ pub struct Fixture {
     pub shared: Shared,
     pub local: Local,
     pub route: Route,
+    drive: SimDrive,
 }
 
 impl Fixture {
@@ -83,7 +84,7 @@ impl Fixture {
             rare: RarePaths::new(),
             last_nonce: 0,
         };
-        Self { shared, local: Local::new(now, A, store), route }
+        Self { shared, local: Local::new(now, A, store), route, drive }
     }
 
     pub fn cx(&mut self) -> Context<'_> {
@@ -92,6 +93,18 @@ impl Fixture {
 
     pub fn pass(&mut self, span: Duration) {
         self.shared.now = self.shared.now + span;
+    }
+
+    /// Does all that the store asks of its drive. No time passes.
+    pub fn finish_io(&mut self) {
+        let (store, now) = (&mut self.local.store, self.shared.now);
+        loop {
+            std::iter::from_fn(|| store.poll_io(now)).for_each(|it| self.drive.submit(now, it));
+            let Some(completion) = blocking::wait(&mut self.drive, &mut now.clone()) else {
+                return;
+            };
+            store.handle_completion(now, completion);
+        }
     }
 
     /// From now on, the drive's server seems dead.

@@ -14,6 +14,7 @@ mod peak;
 mod post;
 mod rare;
 mod room;
+mod save_time;
 mod stand_ins;
 mod timings;
 
@@ -37,6 +38,7 @@ pub use peak::Peak;
 pub use post::Post;
 pub use rare::{Rare, RarePaths};
 pub use room::Reservations;
+pub use save_time::SaveTime;
 pub use stand_ins::StandIns;
 pub use timings::{Measurement, Timings};
 
@@ -77,6 +79,7 @@ pub struct Local {
     pub lookups: Lookups,
     pub reservations: Reservations,
     pub pace: Pace,
+    pub save_time: SaveTime,
     pub counters: DriveCounters,
     /// Until then, copies that do not answer are waited for: they may be starting too.
     pub patient_until: Time,
@@ -105,6 +108,7 @@ impl Local {
             lookups: Default::default(),
             reservations: Default::default(),
             pace: Default::default(),
+            save_time: Default::default(),
             counters: Default::default(),
             patient_until: now,
             resting_until: now,

@@ -57,6 +57,9 @@ pub struct Following {
     repairs: Vec<Pull>,
     ack: Ack,
     ack_due: bool,
+    /// A guest waits to hear that an operation is held. On a quick drive that news waits for the ack
+    /// which calls it durable.
+    owes_held: bool,
 }
 
 enum Stage {
@@ -118,6 +121,7 @@ impl Following {
             repairs: Vec::new(),
             ack: Ack { held: follow.after, durable: follow.after, ..Ack::default() },
             ack_due: true,
+            owes_held: false,
         }
     }
 
@@ -143,7 +147,10 @@ impl Following {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.is_catching_up() || !self.repairs.is_empty() || self.ack.room == Room::Reclaiming
+        self.is_catching_up()
+            || self.owes_held
+            || !self.repairs.is_empty()
+            || self.ack.room == Room::Reclaiming
     }
 
     /// Whether it is whole, and has applied at least this many of the epoch's operations.
@@ -183,7 +190,7 @@ impl Following {
                     history.hard_state.outdated = false;
                     cx.submit(history.hard_state.as_change(), None)?;
                 }
-                self.ack_due |= report_held;
+                self.owes_held |= report_held;
                 // Riding with a write, the metadata costs no barrier of its own.
                 if self.knows_what_is_settled() {
                     history.save_if_due(cx)?;
@@ -334,6 +341,7 @@ impl Following {
             (self.stage, self.ack_due) = (Stage::Ready, true);
         }
         let oldest_applied = self.unflushed.front().map_or(cx.now(), |oldest| oldest.applied);
+        let (drive_time, durable_before) = (cx.now() - oldest_applied, self.ack.durable);
         let is_flushed = |next: &mut Unflushed| {
             cx.is_durable(next.ticket) || planted("follower-acks-without-flush")
         };
@@ -342,11 +350,15 @@ impl Following {
             (self.ack.durable, self.credits.flushed) = (flushed.sequence, flushed.credits_used);
             self.ack_due = true;
         }
+        if self.ack.durable > durable_before {
+            cx.local.save_time.note(drive_time);
+        }
+        self.ack_due |= self.owes_held && !cx.local.save_time.is_nearly_over(drive_time);
         if self.can_repair() && damage.has_suspects() {
             self.repair(cx, damage)?;
         }
         if self.ack_due {
-            self.send_ack(cx, cx.now() - oldest_applied);
+            self.send_ack(cx, drive_time);
         }
         Ok(())
     }
@@ -452,7 +464,7 @@ impl Following {
             credits: self.credits.granted,
             ..with_room(cx, self.ack)
         };
-        self.ack_due = false;
+        (self.ack_due, self.owes_held) = (false, false);
         let ack = Body::Ack { incarnation: self.incarnation, ack: self.ack };
         cx.send(cx.route.record.primary, self.position.epoch, ack);
     }

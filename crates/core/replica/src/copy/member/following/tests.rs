@@ -67,3 +67,80 @@ fn a_member_without_room_stays_a_witness_only_for_a_lone_survivor() {
         assert_eq!(outcome.is_ok(), stays);
     }
 }
+
+/// A whole copy on a drive that has lately saved writes in `usual`.
+struct Follower {
+    it: Fixture,
+    following: Following,
+    history: History,
+}
+
+impl Follower {
+    fn on_a_drive_that_takes(usual: Duration) -> Self {
+        let mut it = Fixture::new(record(&[A, B], &[]));
+        (0..50).for_each(|_| it.local.save_time.note(usual));
+        let history = History::new(HardState::default());
+        let (follow, own) = (Follow { after: 0, ..catching_up() }, ReplicaInfo::default());
+        let mut following = Following::start(&mut it.cx(), EPOCH, 1, &follow, &history, &own);
+        following.stage = Stage::Ready;
+        let mut follower = Self { it, following, history };
+        follower.acks();
+        follower
+    }
+
+    fn append(&mut self) {
+        let sequence = self.following.position.held + 1;
+        let header = AppendHeader { sequence, settled: Version::ZERO, sent: 0, map_version: None };
+        let order = Order::Append { header, operation: Operation::Nothing, report_held: true };
+        let Self { it, following, history } = self;
+        following.handle_order(&mut it.cx(), order, history, &mut Damage::default()).unwrap();
+    }
+
+    /// What it reports as held and as durable.
+    fn acks(&mut self) -> Vec<(u64, u64)> {
+        let Self { it, following, history } = self;
+        following.advance(&mut it.cx(), history, &mut Damage::default()).unwrap();
+        let ack = |(_, body)| match body {
+            Body::Ack { ack, .. } => Some((ack.held, ack.durable)),
+            _ => None,
+        };
+        it.sent().into_iter().filter_map(ack).collect()
+    }
+
+    fn commit_taking(&mut self, took: Duration) -> Vec<(u64, u64)> {
+        self.append();
+        let at_once = self.acks();
+        self.it.pass(took);
+        self.it.finish_io();
+        [at_once, self.acks()].concat()
+    }
+}
+
+const QUICK: Duration = Duration::from_micros(30);
+const SLOW: Duration = Duration::from_micros(500);
+
+#[test]
+fn a_quick_drive_reports_a_write_once_and_a_slow_one_twice() {
+    assert_eq!(Follower::on_a_drive_that_takes(QUICK).commit_taking(QUICK), [(1, 1)]);
+    assert_eq!(Follower::on_a_drive_that_takes(SLOW).commit_taking(SLOW), [(1, 0), (1, 1)]);
+}
+
+#[test]
+fn the_number_of_reports_follows_the_drives_speed_but_not_one_hiccup() {
+    let mut follower = Follower::on_a_drive_that_takes(QUICK);
+    let mut reports = |took| follower.commit_taking(took).len();
+    assert_eq!([SLOW, QUICK, SLOW, SLOW, SLOW].map(&mut reports), [1, 1, 1, 2, 2]);
+    assert_eq!([QUICK; 16].map(&mut reports).last(), Some(&1));
+}
+
+#[test]
+fn a_quick_drive_that_stalls_still_reports_what_it_holds() {
+    let mut follower = Follower::on_a_drive_that_takes(QUICK);
+    follower.append();
+    assert_eq!(follower.acks(), []);
+    assert!(follower.following.is_busy(), "only the next tick would look again");
+    follower.it.pass(SLOW);
+    assert_eq!(follower.acks(), [(1, 0)]);
+    follower.append();
+    assert_eq!(follower.acks(), [(2, 0)]);
+}

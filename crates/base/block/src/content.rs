@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BLOCK_BYTES, Checksum, ChecksumKey, Epoch, Extent, Version};
+use crate::{BLOCK_BYTES, Checksum, ChecksumKey, Epoch, Extent, ObjectKey, Version};
 
 /// One block of one copy, and the write that made it so.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,16 @@ impl Block {
     /// its version is the start of the present epoch.
     pub fn given_up(epoch: Epoch) -> Self {
         Self { version: epoch.at(0), content: Content::GivenUp }
+    }
+
+    /// If it has data, whether that is a whole block which matches its checksum at this place.
+    pub fn is_intact(&self, key: &ChecksumKey, object: ObjectKey, index: u16) -> bool {
+        match &self.content {
+            Content::Data { checksum, bytes } => {
+                bytes.len() == BLOCK_BYTES && key.of_block(object, index, bytes) == *checksum
+            }
+            _ => true,
+        }
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Payload, VolumeId};
+use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Padding, Payload, VolumeId};
 use holdfast_map::{Claim, Route, SavedReceipt, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -105,6 +105,8 @@ pub struct Write {
     pub extent: Extent,
     /// `None` writes zeros.
     pub payload: Option<Payload>,
+    /// Only if it begins or ends inside a block.
+    pub merge: Option<Box<Merge>>,
     pub parent_relation: ParentRelation,
     /// The guest has been told that it succeeded, so it waits for room and is never refused.
     pub acknowledged: bool,
@@ -112,6 +114,22 @@ pub struct Write {
     pub report_held: bool,
     /// Its volume is writing as much as it can, so other floods need not make way for it.
     pub heavy: bool,
+}
+
+/// Asks the primary to replace a write's padding with what those blocks hold. Like a read, it sees
+/// the writes that have been reported held, and takes the write's blocks from the window for reads.
+///
+/// The primary first answers `Blocks`, with just the blocks that have padding. If
+/// [`Padding::merge`] succeeds on them, it goes on as with any write. If not, the write has no
+/// effect and its number is used up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Merge {
+    /// Of the answer, as for a read.
+    pub id: u64,
+    pub padding: Padding,
+    pub below: Layers,
+    /// The volume is a clone, so a block that is absent here need not be zeros.
+    pub has_parents: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,7 +155,7 @@ pub enum Reply {
         epoch: Epoch,
         number: u64,
     },
-    /// One block for each in the extent. `Content::Lost` means that no copy has it.
+    /// One block for each that was read. `Content::Lost` means that no copy has it.
     Blocks {
         epoch: Epoch,
         id: u64,

@@ -128,6 +128,7 @@ fn write_of(count: u16) -> Message {
             count,
         },
         payload: Some(Payload { checksums: vec![Checksum(1); blocks], bytes }),
+        merge: None,
         parent_relation: stream::ParentRelation::Ground,
         acknowledged: false,
         report_held: false,

@@ -30,6 +30,7 @@ impl Intruder {
             number: 0,
             extent,
             payload,
+            merge: None,
             parent_relation: ParentRelation::Ground,
             acknowledged: true,
             report_held: false,

@@ -5,9 +5,7 @@
 
 use std::sync::Arc;
 
-use holdfast_block::{
-    BLOCK_BYTES, Block, ChecksumKey, Content, Extent, GroupId, ObjectKey, VolumeId,
-};
+use holdfast_block::{Block, ChecksumKey, Content, Extent, GroupId, ObjectKey, VolumeId};
 use holdfast_map::Source;
 use holdfast_plant::planted;
 use holdfast_wire::stream::{Read, Request};
@@ -114,11 +112,8 @@ impl ParentRead {
 
     pub fn accepts(&self, key: &ChecksumKey, answer: &[Block]) -> bool {
         let sought = self.sought();
-        let intact = |(index, block): (u16, &Block)| match &block.content {
-            Content::Data { checksum, bytes } if self.with_data => {
-                bytes.len() == BLOCK_BYTES && key.of_block(sought.object, index, bytes) == *checksum
-            }
-            _ => true,
+        let intact = |(index, block): (u16, &Block)| {
+            !self.with_data || block.is_intact(key, sought.object, index)
         };
         answer.len() == usize::from(sought.count) && sought.indices().zip(answer).all(intact)
     }

@@ -1,13 +1,18 @@
 //! The part of a guest's request that one message can carry.
 //!
-//! Invariant: a piece lies within one object, and a patch within one block.
+//! Invariant: a piece lies within one object, and its data is whole blocks.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Block, ChecksumKey, Content, Extent, LayerId, Payload};
+use holdfast_block::{
+    BLOCK_BYTES, Block, BlockSet, ChecksumKey, Content, Extent, LayerId, Layers, Padding, Payload,
+    Unmergeable,
+};
+use holdfast_map::Source;
 use holdfast_plant::planted;
 
+use crate::sealed::{ParentRead, Purpose};
 use crate::volume::{Beneath, RequestKey};
 use crate::{GuestId, Origin};
 
@@ -40,10 +45,11 @@ pub enum Work {
         data: Option<Bytes>,
         ack: Ack,
     },
-    /// Less than a block. It reads the block, and then becomes a write.
+    /// It begins or ends inside a block. It becomes a write once its padding has been replaced by
+    /// what those blocks hold.
     Patch {
-        at: usize,
-        data: Bytes,
+        padded: Bytes,
+        padding: Padding,
         ack: Ack,
     },
 }
@@ -101,10 +107,7 @@ impl Piece {
     ) -> Self {
         assert!(extent.is_valid(), "a piece must lie within one object");
         match &work {
-            Work::Patch { at, data, .. } => {
-                assert!(extent.count == 1 && at + data.len() <= BLOCK_BYTES)
-            }
-            Work::Write { data: Some(data), .. } => {
+            Work::Write { data: Some(data), .. } | Work::Patch { padded: data, .. } => {
                 assert_eq!(data.len(), usize::from(extent.count) * BLOCK_BYTES)
             }
             Work::Write { data: None, .. } | Work::Read { .. } => {}
@@ -147,26 +150,76 @@ impl Piece {
         if self.work.moves_data() { self.extent.count.into() } else { 1 }
     }
 
-    /// Whether `blocks` is an intact answer to this read or patch.
-    pub fn accepts(&self, key: &ChecksumKey, blocks: &[Block]) -> bool {
-        let intact = |(index, block): (u16, &Block)| match &block.content {
-            Content::Data { checksum, bytes } if self.work.moves_data() => {
-                bytes.len() == BLOCK_BYTES
-                    && (key.of_block(self.extent.object, index, bytes) == *checksum
-                        || planted("read-not-verified"))
-            }
-            _ => true,
-        };
-        blocks.len() == usize::from(self.extent.count)
-            && self.extent.indices().zip(blocks).all(intact)
+    /// The blocks that this read or patch needs to be told of.
+    pub fn sought(&self) -> BlockSet {
+        match self.work {
+            Work::Patch { padding, .. } => padding.blocks(self.extent),
+            _ => self.extent.blocks(),
+        }
     }
 
-    /// Turns a patch into a write of the whole block. No `base` means zeros.
-    pub fn merge(&mut self, base: Option<&Bytes>) {
-        let Work::Patch { at, data, ack } = &self.work else { unreachable!("only patches merge") };
-        let mut block = base.map_or_else(|| vec![0; BLOCK_BYTES], |base| base.to_vec());
-        block[*at..][..data.len()].copy_from_slice(data);
-        self.work = Work::Write { data: Some(block.into()), ack: *ack };
+    pub fn parents(&self) -> Option<&Arc<[Source]>> {
+        self.beneath.as_ref()?.sources.as_ref()
+    }
+
+    pub fn has_parents(&self) -> bool {
+        if planted("patch-ignores-parent") {
+            return false;
+        }
+        self.parents().is_some()
+    }
+
+    pub fn layers_below(&self) -> Layers {
+        self.beneath.as_ref().map(|it| it.layers.clone()).unwrap_or_default()
+    }
+
+    /// Asks a clone's parents for those of a patch's blocks that its own group has not `found`.
+    pub fn parent_read(&self, found: &[Block]) -> ParentRead {
+        let parents = self.parents().expect("only a clone has parents").clone();
+        let mut read = ParentRead::new(self.extent, true, Purpose::Piece(self.request), parents);
+        read.blocks.fill(Block { content: Content::Zero, ..Block::ABSENT });
+        for (index, block) in self.sought().iter().zip(found) {
+            read.blocks[usize::from(index - self.extent.first)].clone_from(block);
+        }
+        read
+    }
+
+    /// Whether `blocks` is an intact answer to this read or patch.
+    pub fn accepts(&self, key: &ChecksumKey, blocks: &[Block]) -> bool {
+        let sought = self.sought();
+        if planted("read-not-verified") {
+            return blocks.len() == sought.len();
+        }
+        let intact =
+            |(index, block): (u16, &Block)| block.is_intact(key, self.extent.object, index);
+        blocks.len() == sought.len()
+            && (!self.work.moves_data() || sought.iter().zip(blocks).all(intact))
+    }
+
+    /// Turns a patch into a write, given a block for each that it has [`Self::sought`].
+    pub fn merge(&mut self, found: &[Block], has_parents: bool) -> Result<(), Unmergeable> {
+        let Work::Patch { ref padded, padding, ack } = self.work else {
+            unreachable!("only patches merge")
+        };
+        let data = padding.merge(self.extent, padded, found, has_parents)?;
+        self.become_write(data, ack);
+        Ok(())
+    }
+
+    /// Gives a patch the contents of one block. If it needs no other, it becomes a write.
+    pub fn merge_block(&mut self, index: u16, old: &[u8]) {
+        let Work::Patch { ref padded, padding, ack } = self.work else {
+            unreachable!("only patches merge")
+        };
+        let mut padded = padded.to_vec();
+        match padding.fill(self.extent, &mut padded, index, old) {
+            padding if padding.is_empty() => self.become_write(padded.into(), ack),
+            padding => self.work = Work::Patch { padded: padded.into(), padding, ack },
+        }
+    }
+
+    fn become_write(&mut self, data: Bytes, ack: Ack) {
+        self.work = Work::Write { data: Some(data), ack };
         (self.merged, self.beneath, self.awaits_parents) = (true, None, false);
     }
 }

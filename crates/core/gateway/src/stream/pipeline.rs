@@ -2,14 +2,15 @@
 //!
 //! Invariant: overlapping pieces take effect in the order in which they arrived, whoever sent them.
 //! A write may follow a write straight away, since the primary keeps a stream's writes in order. A
-//! read never shares the wire with an overlapping write that could still vanish.
+//! read never shares the wire with an overlapping write that could still vanish. A patch is both a
+//! read and a write, until the primary has said what it read.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use holdfast_block::{Block, Content, Extent, LayerId, Payload, Time};
+use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, LayerId, Payload, Time, Unmergeable};
 use holdfast_plant::planted;
-use holdfast_wire::stream::{Progress, Read, Request, WINDOW_BLOCKS};
+use holdfast_wire::stream::{Merge, Progress, Read, Request, WINDOW_BLOCKS};
 
 use super::Channel;
 use super::piece::{Contents, Piece, Work, overlap};
@@ -90,9 +91,7 @@ impl Pipeline {
     /// Says whether the piece has begun to wait for their answer.
     fn ask_parents(&mut self, cx: &mut Context, position: usize) -> bool {
         let piece = &mut self.waiting[position];
-        if let (Work::Write { .. }, Some(beneath)) = (&piece.work, &piece.beneath)
-            && let Some(parents) = beneath.sources.clone()
-        {
+        if let (Work::Write { .. }, Some(parents)) = (&piece.work, piece.parents().cloned()) {
             let purpose = Purpose::Piece(piece.request);
             cx.parent_reads.push_back(ParentRead::new(piece.extent, false, purpose, parents));
             piece.awaits_parents = true;
@@ -133,37 +132,55 @@ impl Pipeline {
     fn send(&mut self, cx: &mut Context, channel: &Channel, mut piece: Piece) {
         let extent = piece.extent;
         if let (Work::Patch { .. }, Some((known, block))) = (&piece.work, &self.patched)
-            && *known == extent
+            && known.object == extent.object
+            && piece.sought().contains(known.first)
         {
-            piece.merge(Some(block));
+            piece.merge_block(known.first, block);
         }
+        if !piece.is_read() {
+            self.forget_patched(extent);
+        }
+        let (id, below) = (self.last_read_id + 1, piece.layers_below());
         match piece.work {
-            Work::Write { data, ack } => {
-                if piece.merged {
-                    cx.rare.count(Rare::BlockMerged);
-                    self.patched = data.clone().map(|block| (extent, block));
-                } else {
-                    self.forget_patched(extent);
-                }
-                let contents = match data {
-                    Some(data) => {
-                        Contents::Data(Payload::checksummed(&cx.config.key, extent, data))
-                    }
-                    None => Contents::Zeros { covers_parents: piece.covers_parents },
-                };
-                self.writes.send(cx, channel, extent, contents, (piece.request, ack));
+            Work::Write { ack, .. } => {
+                let contents = self.contents_of(cx, &piece);
+                return self.writes.send(
+                    cx,
+                    channel,
+                    extent,
+                    (contents, None),
+                    (piece.request, ack),
+                );
             }
-            Work::Read { .. } | Work::Patch { .. } => {
-                self.last_read_id += 1;
-                self.reading_blocks += piece.window_blocks();
-                assert!(self.reading_blocks <= WINDOW_BLOCKS, "a stream's reads exceed its window");
-                let (id, with_data) = (self.last_read_id, piece.work.moves_data());
-                let below = piece.beneath.as_ref().map(|it| it.layers.clone()).unwrap_or_default();
+            Work::Patch { padding, ack, .. } => {
+                let merge = Merge { id, padding, below, has_parents: piece.has_parents() };
+                let patch = (self.contents_of(cx, &piece), Some(Box::new(merge)));
+                self.writes.send(cx, channel, extent, patch, (piece.request, ack));
+            }
+            Work::Read { with_data, .. } => {
                 let read = Read { id, extent, below, with_data };
                 channel.ask(cx, Request::Read { epoch: channel.epoch, read });
-                self.readings.push_back(Reading { id, sent_at: cx.now, piece });
             }
         }
+        self.last_read_id = id;
+        self.reading_blocks += piece.window_blocks();
+        assert!(self.reading_blocks <= WINDOW_BLOCKS, "a stream's reads exceed its window");
+        self.readings.push_back(Reading { id, sent_at: cx.now, piece });
+    }
+
+    /// What a write or patch sends. If it has been merged, its last block is remembered.
+    fn contents_of(&mut self, cx: &mut Context, piece: &Piece) -> Contents {
+        let (Work::Write { data: Some(data), .. } | Work::Patch { padded: data, .. }) = &piece.work
+        else {
+            return Contents::Zeros { covers_parents: piece.covers_parents };
+        };
+        let extent = piece.extent;
+        if piece.merged {
+            cx.rare.count(Rare::BlockMerged);
+            let last = Extent { first: extent.first + extent.count - 1, count: 1, ..extent };
+            self.patched = Some((last, Bytes::copy_from_slice(&data[data.len() - BLOCK_BYTES..])));
+        }
+        Contents::Data(Payload::checksummed(&cx.config.key, extent, data.clone()))
     }
 
     fn forget_patched(&mut self, changed: Extent) {
@@ -196,7 +213,7 @@ impl Pipeline {
         Ok(())
     }
 
-    /// Takes the answer to a read. One that fails its checksums is asked again on a new stream.
+    /// Takes the answer to a read or a patch. One that fails its checksums is asked again on a new stream.
     pub fn deliver(
         &mut self,
         cx: &mut Context,
@@ -211,47 +228,60 @@ impl Pipeline {
         let intact = piece.accepts(&cx.config.key, blocks);
         if !intact {
             tracing::warn!(extent = ?piece.extent, "a primary's answer failed its checksums");
-            piece.bad_answers += 1;
-            if piece.bad_answers < MAX_BAD_ANSWERS {
+            piece.bad_answers = piece.bad_answers.saturating_add(1);
+            // A patch may have been carried out, so like any write it is sent until that is known.
+            if piece.bad_answers < MAX_BAD_ANSWERS || !piece.is_read() {
                 return Err(OutOfStep);
             }
         }
-        let Reading { mut piece, sent_at, .. } =
-            self.readings.remove(position).expect("just found");
+        let Reading { piece, sent_at, .. } = self.readings.remove(position).expect("just found");
         let times = (sent_at, cx.now);
         self.read_window.note_answer(times, piece.window_blocks(), self.reading_blocks, false);
         self.reading_blocks -= piece.window_blocks();
         outstanding.shares.reads.note_done(cx.now, sent_at, piece.window_blocks());
         let (request, extent) = (piece.request, piece.extent);
-        let parents = piece.beneath.as_ref().and_then(|it| it.sources.clone());
-        match parents.filter(|_| any_absent(blocks)) {
+        match piece.parents().filter(|_| any_absent(blocks)) {
             _ if !intact => outstanding.requests.finish(cx, request, Err(Error::Damaged)),
-            Some(parents) if piece.is_read() => {
+            _ if !piece.is_read() => self.follow_merge(cx, outstanding, id, piece, blocks),
+            Some(parents) => {
                 cx.rare.count(Rare::ReadFellThrough);
-                let mut parent_read = ParentRead::new(
-                    extent,
-                    piece.work.moves_data(),
-                    Purpose::Read(request),
-                    parents,
-                );
+                let (with_data, purpose) = (piece.work.moves_data(), Purpose::Read(request));
+                let mut parent_read = ParentRead::new(extent, with_data, purpose, parents.clone());
                 parent_read.blocks.clone_from_slice(blocks);
                 cx.parent_reads.push_back(parent_read);
             }
-            Some(parents) if !planted("patch-ignores-parent") => {
-                cx.rare.count(Rare::PatchFellThrough);
-                cx.parent_reads.push_back(ParentRead::new(
-                    extent,
-                    true,
-                    Purpose::Piece(request),
-                    parents,
-                ));
-                piece.awaits_parents = true;
-                self.waiting.push_front(piece);
-            }
-            _ if piece.is_read() => outstanding.requests.finish_read(cx, request, extent, blocks),
-            _ => self.merge(cx, outstanding, piece, &blocks[0].content),
+            None => outstanding.requests.finish_read(cx, request, extent, blocks),
         }
         Ok(())
+    }
+
+    /// Merges a patch just as the primary has, and so learns what became of it there.
+    fn follow_merge(
+        &mut self,
+        cx: &mut Context,
+        outstanding: &mut Outstanding,
+        id: u64,
+        mut patch: Piece,
+        found: &[Block],
+    ) {
+        match patch.merge(found, patch.has_parents()) {
+            Ok(()) => {
+                let merged = self.contents_of(cx, &patch);
+                self.writes.note_merged(id, merged);
+            }
+            Err(Unmergeable::Lost) => {
+                self.writes.note_dropped(id);
+                outstanding.requests.finish(cx, patch.request, Err(Error::Damaged));
+            }
+            Err(Unmergeable::InParent) => {
+                self.writes.note_dropped(id);
+                cx.rare.count(Rare::PatchFellThrough);
+                cx.parent_reads.push_back(patch.parent_read(found));
+                patch.awaits_parents = true;
+                // Whatever overlaps it has been waiting for it.
+                self.waiting.push_front(patch);
+            }
+        }
     }
 
     pub fn hear_parents(
@@ -270,27 +300,15 @@ impl Pipeline {
                 || !(blocks.iter().all(is_hole) || planted("trim-ignores-parent"));
             (piece.beneath, piece.awaits_parents) = (None, false);
         } else {
-            let patch = self.waiting.remove(position).expect("just found");
-            self.merge(cx, outstanding, patch, &blocks[0].content);
-        }
-    }
-
-    fn merge(
-        &mut self,
-        cx: &mut Context,
-        outstanding: &mut Outstanding,
-        mut patch: Piece,
-        base: &Content,
-    ) {
-        match base {
-            Content::Data { bytes, .. } => patch.merge(Some(bytes)),
-            Content::Absent | Content::Zero => patch.merge(None),
-            Content::Lost | Content::GivenUp => {
-                return outstanding.requests.finish(cx, patch.request, Err(Error::Damaged));
+            let sought = piece.sought();
+            let found =
+                piece.extent.indices().zip(blocks).filter(|(index, _)| sought.contains(*index));
+            let found: Vec<_> = found.map(|(_, block)| block.clone()).collect();
+            if piece.merge(&found, false).is_err() {
+                self.waiting.remove(position);
+                outstanding.requests.finish(cx, asker.0, Err(Error::Damaged));
             }
         }
-        // Whatever overlaps it has been waiting for it.
-        self.waiting.push_front(patch);
     }
 
     /// When the oldest request that the primary still owes something for was sent.

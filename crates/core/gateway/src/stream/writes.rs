@@ -2,13 +2,14 @@
 //!
 //! Invariant: they stay in the order in which they were first sent, and every new stream replays
 //! all of them in that order before any other write. They are retained in that order, and released
-//! in it too.
+//! in it too. A patch has a place here only on the stream that it was sent on, until it is merged:
+//! what is replayed or retained is always whole blocks.
 
 use std::collections::VecDeque;
 
 use holdfast_block::{Extent, LayerId, Time};
 use holdfast_plant::planted;
-use holdfast_wire::stream::{ParentRelation, Request, WINDOW_BLOCKS, Write};
+use holdfast_wire::stream::{Merge, ParentRelation, Request, WINDOW_BLOCKS, Write};
 
 use super::Channel;
 use super::piece::{Ack, Contents, overlap};
@@ -21,6 +22,8 @@ use crate::volume::{Outstanding, RequestKey};
 struct Unsaved {
     extent: Extent,
     contents: Contents,
+    /// Until the primary has said what replaces the padding in `contents`.
+    merge: Option<Box<Merge>>,
     debt: Debt,
     /// These two are of its latest sending.
     number: u64,
@@ -82,16 +85,17 @@ impl Unsaved {
 
 impl Writes {
     pub fn inherit(&mut self, Recovered { extent, contents, kept }: Recovered) {
-        self.push(extent, contents, Debt::Durability(kept));
+        self.push(extent, contents, None, Debt::Durability(kept));
     }
 
-    fn push(&mut self, extent: Extent, contents: Contents, debt: Debt) {
-        let write = Unsaved { extent, contents, debt, number: 0, sent_at: Time(0) };
+    fn push(&mut self, extent: Extent, contents: Contents, merge: Option<Box<Merge>>, debt: Debt) {
+        let write = Unsaved { extent, contents, merge, debt, number: 0, sent_at: Time(0) };
         self.queue.push_back(write);
     }
 
-    /// Forgets all that the last stream said.
+    /// Forgets all that the last stream said, and the patches that it had not merged.
     pub fn rewind(&mut self) {
+        self.queue.retain(|write| write.merge.is_none());
         self.window.reopen(self.unheld_blocks);
         *self = Self {
             queue: std::mem::take(&mut self.queue),
@@ -152,12 +156,46 @@ impl Writes {
         cx: &mut Context,
         channel: &Channel,
         extent: Extent,
-        contents: Contents,
+        (contents, merge): (Contents, Option<Box<Merge>>),
         (request, ack): (RequestKey, Ack),
     ) {
         assert!(self.all_sent(), "a new write must not overtake a resend");
-        self.push(extent, contents, Debt::Answer(request, ack));
+        self.push(extent, contents, merge, Debt::Answer(request, ack));
         self.transmit(cx, channel);
+    }
+
+    /// The primary has merged the patch that it was asked to under `id`, and writes this.
+    pub fn note_merged(&mut self, id: u64, merged: Contents) {
+        let position = self.position_of_patch(id);
+        let write = &mut self.queue[position];
+        (write.contents, write.merge) = (merged, None);
+    }
+
+    /// The primary could not merge that patch, and has dropped it.
+    pub fn note_dropped(&mut self, id: u64) {
+        self.remove_unheld(self.position_of_patch(id));
+    }
+
+    fn position_of_patch(&self, id: u64) -> usize {
+        let is_it = |write: &Unsaved| write.merge.as_ref().is_some_and(|merge| merge.id == id);
+        let position = self.queue.range(self.held..self.sent).position(is_it);
+        self.held + position.expect("a patch is not held until it is merged")
+    }
+
+    fn remove_unheld(&mut self, position: usize) {
+        let blocks = self.queue.remove(position).expect("it has been sent").window_blocks();
+        self.window_blocks -= blocks;
+        self.unheld_blocks -= blocks;
+        self.sent -= 1;
+    }
+
+    /// Whether a report on the writes up to `number` has overtaken the answer to a patch.
+    fn has_missed_a_merge(&self, number: u64) -> bool {
+        if planted("missed-merge-believed") {
+            return false;
+        }
+        let unheld = self.queue.range(self.held..self.sent);
+        unheld.take_while(|write| write.number <= number).any(|write| write.merge.is_some())
     }
 
     fn transmit(&mut self, cx: &mut Context, channel: &Channel) {
@@ -176,6 +214,7 @@ impl Writes {
             number: write.number,
             extent: write.extent,
             payload: write.contents.payload().cloned(),
+            merge: write.merge.clone(),
             parent_relation: write.parent_relation(),
             acknowledged: matches!(write.debt, Debt::Durability(_)),
             heavy: self.is_heavy,
@@ -193,11 +232,12 @@ impl Writes {
         refusals: u64,
     ) -> Result<(), OutOfStep> {
         let missed_refusal = refusals > self.refusals && !planted("missed-refusal-believed");
-        if missed_refusal || held.max(durable) > self.last_number {
+        let furthest = held.max(durable);
+        if missed_refusal || furthest > self.last_number || self.has_missed_a_merge(furthest) {
             return Err(OutOfStep);
         }
         let before = (self.sent, self.held);
-        self.note_arrivals(cx.now, held.max(durable));
+        self.note_arrivals(cx.now, furthest);
         let is_durable = |write: &&Unsaved| write.number <= durable;
         let count = self.queue.range(..self.sent).take_while(is_durable).count();
         if planted("released-newest-first") {
@@ -267,14 +307,11 @@ impl Writes {
         };
         let write = &self.queue[position];
         let Debt::Answer(request, _) = write.debt else { return Err(OutOfStep) };
-        if position < self.held {
+        if position < self.held || write.merge.is_some() {
             return Err(OutOfStep);
         }
         let extent = write.extent;
-        self.window_blocks -= write.window_blocks();
-        self.unheld_blocks -= write.window_blocks();
-        self.queue.remove(position);
-        self.sent -= 1;
+        self.remove_unheld(position);
         self.refusals += 1;
         cx.rare.count(Rare::WriteRefused);
         outstanding.requests.refuse(cx, request, extent);

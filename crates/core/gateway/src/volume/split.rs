@@ -1,19 +1,21 @@
 //! Cutting a guest's request into pieces that each fit one message to one group.
 //!
 //! Invariant: the pieces cover the request exactly and in order, and a write piece is either whole
-//! blocks or a patch within one block.
+//! blocks or a short patch.
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Extent, OBJECT_BLOCKS, ObjectKey};
+use bytes::{BufMut, Bytes};
+use holdfast_block::{BLOCK_BYTES, Extent, OBJECT_BLOCKS, ObjectKey, Padding};
 use holdfast_map::VolumeSpec;
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use crate::stream::{Ack, Work};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-static ZEROS: [u8; BLOCK_BYTES] = [0; _];
+/// An unaligned write up to this long is one patch. A longer one has a patch of one block at each
+/// end, so that the rest of it is never copied.
+const MOST_PATCH_BLOCKS: u16 = 17;
 
 /// The longest extent that starts at `blocks.start` and has at most `limit` of `blocks`.
 fn first_extent(volume: &VolumeSpec, blocks: Range<u64>, limit: u16) -> Extent {
@@ -42,6 +44,23 @@ pub fn read_in_pieces(
     })
 }
 
+/// What `extent` has before and after `bytes`, which begin in its first block.
+fn padding_of(bytes: &Range<u64>, extent: Extent) -> Padding {
+    let start = extent.object.volume_block(extent.first) * BLOCK;
+    let end = start + u64::from(extent.count) * BLOCK;
+    Padding { head: (bytes.start - start) as u16, tail: end.saturating_sub(bytes.end) as u16 }
+}
+
+/// Whole blocks that are zeros but for `data`.
+fn pad(extent: Extent, padding: Padding, data: &[u8]) -> Bytes {
+    let length = usize::from(extent.count) * BLOCK_BYTES;
+    let mut padded = Vec::with_capacity(length);
+    padded.put_bytes(0, padding.head.into());
+    padded.put_slice(data);
+    padded.resize(length, 0);
+    padded.into()
+}
+
 /// Without `data`, zeros are written. No piece carries more than `most_blocks` of data.
 pub fn write(
     volume: &VolumeSpec,
@@ -55,14 +74,20 @@ pub fn write(
         if bytes.is_empty() {
             return None;
         }
-        let (block, at) = (bytes.start / BLOCK, (bytes.start % BLOCK) as usize);
-        if at > 0 || bytes.end - bytes.start < BLOCK {
-            let length = (bytes.end - bytes.start).min((BLOCK_BYTES - at) as u64) as usize;
+        let (block, end_block) = (bytes.start / BLOCK, bytes.end.div_ceil(BLOCK));
+        let is_short = data.is_some() && end_block - block <= MOST_PATCH_BLOCKS.into();
+        let extent = first_extent(volume, block..end_block, if is_short { most_blocks } else { 1 });
+        let padding = padding_of(&bytes, extent);
+        if !padding.is_empty() {
+            let length =
+                usize::from(extent.count) * BLOCK_BYTES - usize::from(padding.head + padding.tail);
             bytes.start += length as u64;
-            let zeros = || Bytes::from_static(&ZEROS[..length]);
-            let data = data.as_mut().map_or_else(zeros, |data| data.split_to(length));
-            let extent = first_extent(volume, block..block + 1, 1);
-            return Some((extent, Work::Patch { at, data, ack }));
+            let padded = pad(
+                extent,
+                padding,
+                &data.as_mut().map(|data| data.split_to(length)).unwrap_or_default(),
+            );
+            return Some((extent, Work::Patch { padded, padding, ack }));
         }
         let limit = if data.is_some() { most_blocks } else { OBJECT_BLOCKS };
         let extent = first_extent(volume, block..bytes.end / BLOCK, limit);

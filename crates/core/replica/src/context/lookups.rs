@@ -121,10 +121,16 @@ impl Local {
         self.store.read(Read { token, group, object, blocks, with_data });
     }
 
-    pub fn read_through(&mut self, group: GroupId, read: &stream::Read, purpose: Purpose) {
+    pub fn read_through(
+        &mut self,
+        group: GroupId,
+        read: &stream::Read,
+        blocks: BlockSet,
+        purpose: Purpose,
+    ) {
         let (token, stream::Read { extent, below, .. }) =
             (self.lookups.start(group, purpose), read);
-        let (object, blocks, with_data) = (extent.object, extent.blocks(), read.with_data);
+        let (object, with_data) = (extent.object, read.with_data);
         self.store.read_through(Read { token, group, object, blocks, with_data }, below);
     }
 

@@ -66,6 +66,8 @@ rare_paths! {
     CatchUpPaused "catch-up paused to leave room for guests",
     MarkerSpared "trim over nothing in a higher layer",
     TrimWaitedForIndex "trim waited for the index to be read",
+    PaddedWriteMerged "unaligned write merged",
+    PaddedWriteDropped "unaligned write left to its gateway",
     WriteRefusedFull "write refused for space",
 }
 

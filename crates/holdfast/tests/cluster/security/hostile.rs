@@ -120,6 +120,7 @@ fn servers_and_managers_hold_a_hypervisor_to_its_own_volumes() -> Result<()> {
             number,
             extent,
             payload,
+            merge: None,
             parent_relation,
             acknowledged,
             report_held,

@@ -10,6 +10,7 @@ mod layer_merge;
 mod layer_tasks;
 mod manager_lease;
 mod need;
+mod padded_write;
 mod peering;
 mod progress;
 mod reads;
@@ -20,7 +21,7 @@ mod streams;
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{Block, BlockSet, DriveId, Epoch, ObjectKey, VolumeId};
+use holdfast_block::{Block, DriveId, Epoch, ObjectKey, VolumeId};
 use holdfast_map::LaneId;
 use holdfast_wire::catalog::Entry;
 use holdfast_wire::control::{CopyState, LayerTask, Purge, Stall};
@@ -347,19 +348,23 @@ impl Serving {
     fn handle_request(&mut self, cx: &mut Context, lane: LaneId, message: ToPrimary) {
         let Self { sequencer, streams, fences, reads, .. } = self;
         let stream = message.stream;
-        let (right, read) = match message.request {
+        let read = match message.request {
             Request::Open { .. } => return,
-            Request::Write(write) => return streams.write(cx, lane, stream, write),
+            Request::Write(write) => match streams.write(cx, lane, stream, write) {
+                Some(read_of_padding) => read_of_padding,
+                None => return,
+            },
             Request::Locate { .. } => {
                 return cx.reply(lane, stream, Reply::Located(Box::new(cx.route.clone())));
             }
             Request::Read { epoch, read } => match streams.addressed(cx, lane, stream, epoch) {
-                Some(_) => (Right::OpenStream, read),
+                Some(_) => GuestRead::new(lane, stream, Right::OpenStream, read),
                 None => return,
             },
-            Request::ReadSealed { read, shape } => (Right::SealedLayers { shape }, read),
+            Request::ReadSealed { read, shape } => {
+                GuestRead::new(lane, stream, Right::SealedLayers { shape }, read)
+            }
         };
-        let read = GuestRead { lane, stream, right, read, tried: BlockSet::EMPTY };
         reads.add(cx, &mut Judges { sequencer, streams, fences }, read);
     }
 
@@ -374,6 +379,8 @@ impl Serving {
         }
         if reads.is_waiting() {
             reads.advance(cx, &mut Judges { sequencer, streams, fences }, damage);
+            // A repair may have completed the merge that a write was waiting for.
+            streams.advance(cx, sequencer, fences);
         }
     }
 

@@ -1,5 +1,5 @@
 //! Guests' reads at the primary: of an attached volume through its stream, and of sealed layers by
-//! anyone.
+//! anyone. The ends of an unaligned write are read in the same way.
 //!
 //! Invariant: the store is read only under the lease, and a damaged block is reported lost only
 //! if the other counted copies have been asked for it and lack it too. No block that an accepted
@@ -7,10 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{Block, BlockSet, Content, Layers, ObjectKey, Time};
+use holdfast_block::{Block, BlockSet, Content, Layers, ObjectKey, Padding, Time};
 use holdfast_map::LaneId;
 use holdfast_plant::planted;
-use holdfast_wire::stream::{Closure, Read, Reply, StreamId, WINDOW_BLOCKS};
+use holdfast_wire::stream::{Closure, Merge, Read, Reply, StreamId, WINDOW_BLOCKS, Write};
 
 use super::fences::Fences;
 use super::sequencer::Sequencer;
@@ -19,12 +19,33 @@ use crate::context::{Context, Purpose, Rare, lost_among};
 use crate::copy::member::Damage;
 
 pub struct GuestRead {
-    pub lane: LaneId,
-    pub stream: StreamId,
-    pub right: Right,
-    pub read: Read,
+    lane: LaneId,
+    stream: StreamId,
+    right: Right,
+    read: Read,
+    /// The write that waits for it, by number, and that write's padding.
+    for_write: Option<(u64, Padding)>,
     /// The blocks that a repair has already been tried on.
-    pub tried: BlockSet,
+    tried: BlockSet,
+}
+
+impl GuestRead {
+    pub fn new(lane: LaneId, stream: StreamId, right: Right, read: Read) -> Self {
+        Self { lane, stream, right, read, for_write: None, tried: BlockSet::EMPTY }
+    }
+
+    /// `None` unless the write is padded.
+    pub fn of_padding(lane: LaneId, stream: StreamId, write: &Write) -> Option<Self> {
+        let Merge { id, padding, ref below, .. } = **write.merge.as_ref()?;
+        let read = Read { id, extent: write.extent, below: below.clone(), with_data: true };
+        let for_write = Some((write.number, padding));
+        Some(Self { for_write, ..Self::new(lane, stream, Right::OpenStream, read) })
+    }
+
+    fn blocks(&self) -> BlockSet {
+        let extent = self.read.extent;
+        self.for_write.map_or_else(|| extent.blocks(), |(_, padding)| padding.blocks(extent))
+    }
 }
 
 /// What entitles a read to its answer.
@@ -44,7 +65,7 @@ struct Damaged {
 
 impl Damaged {
     fn lost(&self) -> BlockSet {
-        lost_among(self.read.read.extent.blocks(), &self.blocks)
+        lost_among(self.read.blocks(), &self.blocks)
     }
 }
 
@@ -119,7 +140,7 @@ impl Reads {
         }
         let (id, group) = (cx.shared.nonce(), cx.group());
         cx.local.pace.note_guest(cx.shared.now);
-        cx.local.read_through(group, &read.read, Purpose::GuestRead { id });
+        cx.local.read_through(group, &read.read, read.blocks(), Purpose::GuestRead { id });
         self.in_store.insert(id, (read, cx.now()));
     }
 
@@ -154,7 +175,7 @@ impl Reads {
         damage: &mut Damage,
     ) {
         let Some((mut read, _)) = self.in_store.remove(&id) else { return };
-        let lost = lost_among(read.read.extent.blocks(), &blocks);
+        let lost = lost_among(read.blocks(), &blocks);
         if !lost.is_empty() {
             let top = read.read.extent.object;
             let objects: Vec<_> = lost_in.iter().map(|layer| ObjectKey { layer, ..top }).collect();
@@ -181,6 +202,9 @@ impl Reads {
             let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));
             lost.for_each(|block| *block = Block::given_up(epoch));
         }
+        if let Some(((number, _), stream)) = read.for_write.zip(judges.streams.get(read.stream)) {
+            stream.merge(cx, number, &blocks);
+        }
         let crowded = cx.shared.crowd.surrounds(cx.now(), read.stream.volume);
         let reply = Reply::Blocks { epoch, id: read.read.id, blocks, crowded };
         self.answer(cx, judges.streams, read, reply);
@@ -189,9 +213,9 @@ impl Reads {
     /// Waiting reads take the blocks from here, since the drive that lost them may do so again.
     pub fn handle_fetched(&mut self, object: ObjectKey, fetched: &[(u16, Block)]) {
         for damaged in self.for_repair.iter_mut().filter(|it| it.objects.contains(&object)) {
-            let (lost, read) = (damaged.lost(), &damaged.read.read);
+            let (lost, asked, read) = (damaged.lost(), damaged.read.blocks(), &damaged.read.read);
             for (index, block) in fetched.iter().filter(|(index, _)| lost.contains(*index)) {
-                let own = &mut damaged.blocks[usize::from(index - read.extent.first)];
+                let own = &mut damaged.blocks[asked.intersection(BlockSet::range(0..*index)).len()];
                 // Among several layers, only the version shows which one the read had reached.
                 if damaged.objects.len() == 1 || own.version == block.version {
                     own.clone_from(block);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use holdfast_block::{Content, Epoch, LayerId, VolumeId};
+use holdfast_block::{Block, Content, Epoch, LayerId, VolumeId};
 use holdfast_map::{LaneId, Right, SavedReceipt, Scope, Stripe};
 use holdfast_plant::planted;
 use holdfast_wire::peer::{Holder, Operation, Room};
@@ -17,6 +17,8 @@ use holdfast_wire::stream::{
 
 use super::fences::Fences;
 use super::need::{Beneath, Need};
+use super::padded_write;
+use super::reads::GuestRead;
 use super::sequencer::{Origin, Sequencer};
 use crate::config::LEASE_WAIT;
 use crate::context::{Context, Rare};
@@ -106,6 +108,38 @@ impl Stream {
         if std::mem::replace(&mut self.state, State::Closed) != State::Closed {
             self.queue = VecDeque::new();
             self.reply(cx, Reply::Closed(closure));
+        }
+    }
+
+    /// Whether this is the stream's next write, is well formed, and is within its permit.
+    fn may_take(&self, cx: &mut Context, lane: LaneId, write: &Write) -> bool {
+        let id = self.id;
+        if write.number != self.received + 1 && !planted("stream-gap-ignored") {
+            cx.count(Rare::StreamGap);
+            return false;
+        }
+        if !is_sound(cx, id, write) || self.write_blocks + window_cost(write) > WINDOW_BLOCKS {
+            tracing::warn!(?lane, volume = %id.volume, "refusing a malformed or damaged write");
+            return false;
+        }
+        let (object, is_underlay) =
+            (write.extent.object, write.parent_relation == ParentRelation::CopyUp);
+        let is_in_scope = self.scope.covers(object, is_underlay) || planted("scope-ignored");
+        if !is_in_scope || !self.stripe.has(object.index) {
+            let why = "it wrote beyond its permit";
+            cx.shared.post.note_refusal(cx.shared.now, lane, id.volume, why);
+            return false;
+        }
+        true
+    }
+
+    /// Takes the blocks that the padded write of this number has been waiting for.
+    pub fn merge(&mut self, cx: &mut Context, number: u64, found: &[Block]) {
+        let position = self.queue.binary_search_by_key(&number, |write| write.number);
+        let position = position.expect("a padded write stays queued until it is merged");
+        if !padded_write::merge(cx, &mut self.queue[position], found) {
+            self.write_blocks -= window_cost(&self.queue[position]);
+            self.queue.remove(position);
         }
     }
 
@@ -262,27 +296,23 @@ impl Streams {
         }
     }
 
-    pub fn write(&mut self, cx: &mut Context, lane: LaneId, id: StreamId, write: Write) {
-        let Some(stream) = self.addressed(cx, lane, id, write.epoch) else { return };
+    /// Queues a write. If it is padded, returns the read that it waits for.
+    pub fn write(
+        &mut self,
+        cx: &mut Context,
+        lane: LaneId,
+        id: StreamId,
+        write: Write,
+    ) -> Option<GuestRead> {
+        let stream = self.addressed(cx, lane, id, write.epoch)?;
         if write.number <= stream.received {
-            return;
+            return None;
         }
-        if write.number != stream.received + 1 && !planted("stream-gap-ignored") {
-            cx.count(Rare::StreamGap);
-            return stream.close(cx, Closure::Reset);
+        if !stream.may_take(cx, lane, &write) {
+            stream.close(cx, Closure::Reset);
+            return None;
         }
-        if !is_sound(cx, id, &write) || stream.write_blocks + window_cost(&write) > WINDOW_BLOCKS {
-            tracing::warn!(?lane, volume = %id.volume, "refusing a malformed or damaged write");
-            return stream.close(cx, Closure::Reset);
-        }
-        let (object, is_underlay) =
-            (write.extent.object, write.parent_relation == ParentRelation::CopyUp);
-        let is_in_scope = stream.scope.covers(object, is_underlay) || planted("scope-ignored");
-        if !is_in_scope || !stream.stripe.has(object.index) {
-            let why = "it wrote beyond its permit";
-            cx.shared.post.note_refusal(cx.shared.now, lane, id.volume, why);
-            return stream.close(cx, Closure::Reset);
-        }
+        let read = GuestRead::of_padding(lane, id, &write);
         if !write.heavy {
             cx.shared.crowd.note_light_write(cx.shared.now, id.volume);
         }
@@ -292,6 +322,7 @@ impl Streams {
         if stream.queue.len() == 1 && !self.turns.contains(&id.volume) {
             self.turns.push_back(id.volume);
         }
+        read
     }
 
     pub fn close_deleted(&mut self, cx: &mut Context, volume: VolumeId) {
@@ -345,6 +376,11 @@ impl Streams {
             let volume = self.turns.pop_front().expect("checked above");
             let stream = self.streams.get_mut(&volume).expect("it has a stream");
             let Some(write) = stream.queue.front() else { continue };
+            if write.merge.is_some() {
+                self.turns.push_back(volume);
+                passed += 1;
+                continue;
+            }
             let Some(need) = Need::of(cx, sequencer, write, stream.beneath.as_ref()) else {
                 let ask = || Beneath::ask(cx, sequencer, write.extent.object);
                 stream.beneath.get_or_insert_with(ask);
@@ -433,10 +469,11 @@ fn opened(sequencer: &Sequencer) -> Reply {
 }
 
 /// Checked here, before the write has a number, so that no copy can refuse it afterwards.
-fn is_sound(cx: &Context, id: StreamId, Write { extent, payload, .. }: &Write) -> bool {
+fn is_sound(cx: &Context, id: StreamId, write @ Write { extent, payload, .. }: &Write) -> bool {
     let key = &cx.local.store.identity().key;
     (extent.is_valid() || planted("write-extent-unchecked"))
         && extent.object.volume == id.volume
+        && padded_write::is_sound(write)
         && payload
             .as_ref()
             .is_none_or(|it| extent.count <= MAX_WRITE_BLOCKS && it.verifies(key, *extent))
@@ -465,7 +502,8 @@ fn refuse(cx: &mut Context, stream: &mut Stream) {
 fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need: Need) {
     let write = stream.take_first();
     let blocks = window_cost(&write);
-    let Write { number, extent, payload, report_held, acknowledged, .. } = write;
+    let Write { number, extent, payload, merge, report_held, acknowledged, .. } = write;
+    assert!(merge.is_none(), "only whole blocks are numbered");
     assert!(stream.state == State::Open, "only a stream that is fenced in may write");
     assert_eq!(extent.object.volume, stream.id.volume, "a stream writes only its own volume");
     if acknowledged {

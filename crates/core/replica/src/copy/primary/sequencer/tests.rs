@@ -247,6 +247,7 @@ fn a_trim_waits_until_the_store_knows_what_lies_beneath_it() {
         number: 1,
         extent: in_layer(1),
         payload: None,
+        merge: None,
         parent_relation: ParentRelation::Ground,
         acknowledged: false,
         report_held: false,

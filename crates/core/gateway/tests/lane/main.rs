@@ -13,3 +13,4 @@ mod retaining;
 mod rig;
 mod sharing;
 mod streams;
+mod unaligned;

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use holdfast_block::{
-    BLOCK_BYTES, Block, ChecksumKey, Content, DriveId, Epoch, GroupId, LayerId, Version, VolumeId,
+    BLOCK_BYTES, Block, BlockSet, ChecksumKey, Content, DriveId, Epoch, GroupId, LayerId, Payload,
+    Version, VolumeId,
 };
 use holdfast_map::{Claim, GroupRecord, RackId, Route, SavedReceipt, ServerId, ShardId, Site};
 use holdfast_wire::stream::*;
@@ -151,13 +152,32 @@ impl Primary {
         self.reply(Reply::Opened { epoch: self.epoch });
     }
 
-    fn write(&mut self, write: Write) {
+    /// Answers with the ends of a padded write, and merges it. `false` if it has to be dropped.
+    fn merge(&mut self, write: &mut Write) -> bool {
+        let Some(merge) = write.merge.take() else { return true };
+        let (Merge { id, padding, below, has_parents }, extent) = (*merge, write.extent);
+        assert!(padding.fits(extent) && !write.acknowledged);
+        let read = Read { id, extent, below, with_data: true };
+        let garble = std::mem::take(&mut self.garble);
+        let found = self.blocks(&read, padding.blocks(extent));
+        self.garble = garble;
+        let reply = self.answer_with(&read, padding.blocks(extent));
+        self.reply(reply);
+        let payload = write.payload.as_mut().unwrap();
+        let merged = padding.merge(extent, &payload.bytes, &found, has_parents);
+        merged.map(|merged| *payload = Payload::checksummed(&self.key, extent, merged)).is_ok()
+    }
+
+    fn write(&mut self, mut write: Write) {
         assert_eq!((write.epoch, write.number), (self.epoch, self.progress.held + 1));
         if let Some(payload) = &write.payload {
             assert!(write.extent.count <= MAX_WRITE_BLOCKS);
             assert!(payload.verifies(&self.key, write.extent));
         }
         (self.progress.held, self.last_was_heavy) = (write.number, write.heavy);
+        if !self.merge(&mut write) {
+            return;
+        }
         if self.full && !write.acknowledged && write.payload.is_some() {
             self.progress.refused += 1;
             return self.reply(Reply::NoSpace { epoch: self.epoch, number: write.number });
@@ -172,9 +192,16 @@ impl Primary {
     }
 
     fn answer(&mut self, read: &Read) -> Reply {
+        self.answer_with(read, read.extent.blocks())
+    }
+
+    fn blocks(&self, read: &Read, blocks: BlockSet) -> Vec<Block> {
+        blocks.iter().map(|index| self.read(read, read.extent.object.volume_block(index))).collect()
+    }
+
+    fn answer_with(&mut self, read: &Read, blocks: BlockSet) -> Reply {
         self.reads += 1;
-        let places = read.extent.indices().map(|index| read.extent.object.volume_block(index));
-        let blocks = places.map(|block| self.read(read, block)).collect();
+        let blocks = self.blocks(read, blocks);
         self.garble = self.garble.saturating_sub(1);
         Reply::Blocks { epoch: self.epoch, id: read.id, blocks, crowded: self.crowded }
     }

@@ -27,14 +27,15 @@ pub struct Breach {
 impl Fencing {
     pub fn overhear(&mut self, message: &Message) -> Option<Breach> {
         match *message {
-            Message::ToPrimary(ToPrimary {
-                stream,
-                request: Request::Read { ref read, .. },
-                ..
-            }) => {
+            Message::ToPrimary(ToPrimary { stream, ref request, .. }) => {
+                let id = match request {
+                    Request::Read { read, .. } => read.id,
+                    Request::Write(write) => write.merge.as_ref()?.id,
+                    _ => return None,
+                };
                 let (highest, _) = self.opened.get(&(stream.group, stream.volume))?;
                 if highest.generation > stream.claim.generation {
-                    self.too_late.insert((stream, read.id));
+                    self.too_late.insert((stream, id));
                 }
                 None
             }

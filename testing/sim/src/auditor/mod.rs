@@ -10,11 +10,13 @@ mod fencing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use holdfast_block::{DriveId, Epoch, Extent, GroupId, Version, VolumeId};
+use holdfast_block::{
+    Block, ChecksumKey, DriveId, Epoch, Extent, GroupId, Payload, Version, VolumeId,
+};
 use holdfast_map::GroupRecord;
 use holdfast_wire::Message;
 use holdfast_wire::peer::{Body, Envelope, Holder, Operation, Order};
-use holdfast_wire::stream::{ParentRelation, Reply, Request, StreamId, ToLane, ToPrimary};
+use holdfast_wire::stream::{ParentRelation, Reply, Request, StreamId, ToLane, ToPrimary, Write};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::fencing::{Breach, Fencing};
@@ -34,6 +36,8 @@ pub struct Auditor {
     slots: BTreeMap<DriveId, usize>,
     /// Writes of data that are not yet reported durable, with their numbers.
     sent: FxHashMap<StreamId, VecDeque<(u64, Data)>>,
+    /// Those among them that the primary has yet to merge, by the id of its answer.
+    padded: FxHashMap<(StreamId, u64), Write>,
     /// Saying so again vouches for no change that has been made to the fence since.
     opened: FxHashSet<(StreamId, Epoch)>,
     /// Of each group's newest epoch.
@@ -111,7 +115,7 @@ impl Auditor {
         self.records.values().any(|record| record.moving.is_some())
     }
 
-    pub fn overhear(&mut self, message: &Message) {
+    pub fn overhear(&mut self, key: &ChecksumKey, message: &Message) {
         self.breaches.extend(self.fencing.overhear(message));
         match message {
             Message::ToPrimary(ToPrimary { stream, request: Request::Write(write), .. }) => {
@@ -123,10 +127,39 @@ impl Auditor {
                     let data = (write.extent, payload.checksums[0]);
                     self.sent.entry(*stream).or_default().push_back((write.number, data));
                 }
+                if let Some(merge) = &write.merge {
+                    self.padded.insert((*stream, merge.id), write.clone());
+                }
             }
             Message::Peer(envelope) => self.overhear_copy(envelope),
+            Message::ToLane(ToLane { stream, reply: Reply::Blocks { id, blocks, .. } }) => {
+                if let Some(write) = self.padded.remove(&(*stream, *id)) {
+                    self.overhear_merge(key, *stream, write, blocks);
+                }
+            }
             Message::ToLane(ToLane { stream, reply }) => self.overhear_primary(*stream, reply),
             _ => {}
+        }
+    }
+
+    /// From here on, a padded write is known by the data that the primary owes for it, if any.
+    fn overhear_merge(
+        &mut self,
+        key: &ChecksumKey,
+        stream: StreamId,
+        write: Write,
+        found: &[Block],
+    ) {
+        let Write { number, extent, payload: Some(padded), merge: Some(merge), .. } = write else {
+            return;
+        };
+        let sent = self.sent.entry(stream).or_default();
+        let Some(position) = sent.iter().position(|(own, _)| *own == number) else { return };
+        match merge.padding.merge(extent, &padded.bytes, found, merge.has_parents) {
+            Ok(merged) => {
+                sent[position].1 = (extent, Payload::checksummed(key, extent, merged).checksums[0])
+            }
+            Err(_) => drop(sent.remove(position)),
         }
     }
 

@@ -290,7 +290,7 @@ impl World<'_> {
             if let Message::ToManager(ToManager::Report(report)) = &outgoing.message {
                 self.nemesis.overhear(report);
             }
-            self.auditor.overhear(&outgoing.message);
+            self.auditor.overhear(&self.key, &outgoing.message);
             self.send(pid, outgoing);
             worked = true;
         }

@@ -1,10 +1,25 @@
 //! Attacks that take too many steps for a fuzzer to find, written by hand.
 
-use holdfast_block::{Extent, LayerId, OBJECT_BLOCKS, ObjectKey, Version};
+use holdfast_block::{Extent, LayerId, OBJECT_BLOCKS, ObjectKey, Padding, Version};
 use holdfast_map::SavedReceipt;
-use holdfast_wire::stream::{ParentRelation, Write};
+use holdfast_wire::stream::{Merge, ParentRelation, Write};
 
 use super::*;
+
+/// A new write that calls itself acknowledged.
+fn false_resend(extent: Extent, payload: Option<Payload>) -> Write {
+    Write {
+        epoch: Epoch::ZERO,
+        number: 0,
+        extent,
+        payload,
+        merge: None,
+        parent_relation: ParentRelation::Ground,
+        acknowledged: true,
+        report_held: false,
+        heavy: false,
+    }
+}
 
 impl Intruder {
     /// The place of its permit for this volume, once it has asked for its grants again.
@@ -23,19 +38,9 @@ impl Intruder {
         self.take(Step::Wait { millis: 20 });
     }
 
-    /// Calls a new write acknowledged, on the stream that opened last.
+    /// On the stream that opened last.
     fn send_write(&mut self, extent: Extent, payload: Option<Payload>) {
-        self.take(Step::InTurn(Request::Write(Write {
-            epoch: Epoch::ZERO,
-            number: 0,
-            extent,
-            payload,
-            merge: None,
-            parent_relation: ParentRelation::Ground,
-            acknowledged: true,
-            report_held: false,
-            heavy: false,
-        })));
+        self.take(Step::InTurn(Request::Write(false_resend(extent, payload))));
     }
 
     /// Says whether the write was saved.
@@ -80,6 +85,38 @@ fn a_write_beyond_its_object_harms_nobody() {
     let request = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
     intruder.take(Step::Stream { permit, group: 0, number: 2, start: 1, astray: false, request });
     assert_eq!(intruder.opened.map(|(_, epoch)| epoch), Some(before), "the group peered again");
+    intruder.check_manager();
+}
+
+#[test]
+fn a_padded_write_is_saved_only_if_it_makes_sense() {
+    let mut intruder = Intruder::new();
+    let own = intruder.cluster.create("padder", HOSTILE);
+    let permit = intruder.permit_for(own);
+    let object = ObjectKey { volume: own, layer: LayerId(0), index: 0 };
+    let extent = Extent { object, first: OBJECT_BLOCKS - 1, count: 1 };
+    let data = Payload::checksummed(&intruder.cluster.key, extent, vec![6; BLOCK_BYTES].into());
+    let cases = [
+        (0, 0, Some(&data), false),
+        (4096, 0, Some(&data), false),
+        (1, u16::MAX, Some(&data), false),
+        (2048, 2048, Some(&data), false),
+        (512, 0, None, false),
+        (512, 512, Some(&data), true),
+    ];
+    for (number, (head, tail, payload, is_saved)) in (1..).zip(cases) {
+        let request = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
+        intruder.take(Step::Stream { permit, group: 0, number, start: 1, astray: false, request });
+        intruder.take(Step::Wait { millis: 20 });
+        let padding = Padding { head, tail };
+        let merge = Merge { id: 1, padding, below: Default::default(), has_parents: false };
+        let (merge, acknowledged) = (Some(Box::new(merge)), false);
+        let write = Write { merge, acknowledged, ..false_resend(extent, payload.cloned()) };
+        intruder.take(Step::InTurn(Request::Write(write)));
+        intruder.take(Step::Wait { millis: 100 });
+        let (stream, _) = intruder.opened.expect("it was open");
+        assert_eq!(intruder.durable.get(&stream) == Some(&1), is_saved, "{padding:?}");
+    }
     intruder.check_manager();
 }
 

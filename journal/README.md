@@ -78,6 +78,9 @@ Those commands are now in `holdfast-lab`.
 - [What a write costs above the store](cost-of-a-write.md)
 - [Four choices on the commit path, built both ways](commit-trade-offs.md)
 - [Where a database's commit waits](database-commits.md)
+- [Committing with FUA](fua.md)
+- [One report, and the system calls of a lone commit](lone-commit.md)
+- [Unaligned writes are merged at the primary](unaligned-writes.md)
 
 ## Evidence
 

@@ -1,6 +1,6 @@
 //! What one event loop listens to: its transport, its timer, and whatever else it registers.
 //!
-//! Invariant: it blocks only while it collects events, and only when nothing is left to do.
+//! Invariant: it blocks only in [`Reactor::sleep`], and only when nothing is left to do.
 
 use std::io;
 use std::net::TcpListener;
@@ -25,6 +25,9 @@ use crate::{ClusterFile, Incoming};
 pub const FIRST_RESERVED_TOKEN: usize = 1 << 62;
 const ALARM: Token = Token(FIRST_RESERVED_TOKEN);
 const EVENTS_PER_TURN: usize = 1024;
+/// If the sockets were last looked at longer ago, the owner could see a silence while its peers'
+/// messages lie unread.
+const LONGEST_UNHEARD: Duration = Duration::from_millis(1);
 
 /// Each turn is [`wait`](Self::wait), [`deliver`](Self::deliver), the owner's own
 /// [`events`](Self::events), the node's `advance`, and [`dispatch`](Self::dispatch). For a shard or a
@@ -61,19 +64,36 @@ impl Reactor {
     /// Blocks until something happens or `wake_at` has come, and perhaps not as long. Returns the
     /// time after the sockets were read.
     pub fn wait(&mut self, wake_at: Option<Time>) -> io::Result<Time> {
-        let deadline = self.deadline(wake_at);
-        if deadline.is_some_and(|deadline| deadline <= now()) {
-            self.collect_events(Some(Duration::ZERO))?;
+        if self.deadline(wake_at).is_some_and(|deadline| deadline <= now()) {
+            self.collect_events()?;
         } else {
-            self.set_alarm(deadline)?;
-            self.collect_events(None)?;
+            self.sleep(wake_at)?;
         }
         Ok(self.read_sockets())
     }
 
+    /// Blocks until a turn is needed, and collects the events for it.
+    pub(crate) fn sleep(&mut self, wake_at: Option<Time>) -> io::Result<()> {
+        self.set_alarm(wake_at.into_iter().chain(self.transport.wake_at()).min())?;
+        // Nearly every message asks for a sweep, and the next message usually comes first. A timeout
+        // costs no system call, as the alarm would. It is rounded up to a millisecond.
+        let began = now();
+        match self.poll.poll(&mut self.events, self.transport.sweep_at().map(|at| at - began)) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            result => return result,
+        }
+        // io_uring interrupts the call to post a completion, which the turn will find by itself.
+        // Resuming a stopped process does so too, and then the sockets must be looked at first.
+        self.has_seen_load = true;
+        if now() - began >= LONGEST_UNHEARD {
+            self.collect_events()?;
+        }
+        Ok(())
+    }
+
     /// When the next turn is due, if the owner wants one at `wake_at`.
     pub(crate) fn deadline(&self, wake_at: Option<Time>) -> Option<Time> {
-        wake_at.into_iter().chain(self.transport.wake_at()).min()
+        [wake_at, self.transport.wake_at(), self.transport.sweep_at()].into_iter().flatten().min()
     }
 
     pub(crate) fn set_alarm(&mut self, deadline: Option<Time>) -> io::Result<()> {
@@ -103,12 +123,11 @@ impl Reactor {
         std::mem::take(&mut self.has_seen_load)
     }
 
-    /// Returns whether there are any. If so, [`read_sockets`](Self::read_sockets) must follow.
-    pub(crate) fn collect_events(&mut self, timeout: Option<Duration>) -> io::Result<bool> {
-        // Resuming a stopped process interrupts the call. Returning then would show the owner a
-        // long silence while its peers' messages lie unread.
+    /// Does not block. Returns whether there are any. If so, [`read_sockets`](Self::read_sockets)
+    /// must follow.
+    pub(crate) fn collect_events(&mut self) -> io::Result<bool> {
         loop {
-            match self.poll.poll(&mut self.events, timeout) {
+            match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 result => return result.map(|()| !self.events.is_empty()),
             }

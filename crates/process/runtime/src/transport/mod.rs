@@ -135,10 +135,14 @@ impl Transport {
         let has_news = self.has_outcomes || self.keyring.changes() != self.changes_seen;
         if !has_news && self.inbox.is_empty() && self.to_read.is_empty() && self.to_flush.is_empty()
         {
-            let timer = self.timers.peek().map(|&Reverse((at, _))| at);
-            return timer.into_iter().chain(self.sweep_at).min();
+            return self.timers.peek().map(|&Reverse((at, _))| at);
         }
         Some(Time(0))
+    }
+
+    /// A further reason to wake, for which a millisecond more does no harm.
+    pub fn sweep_at(&self) -> Option<Time> {
+        self.sweep_at
     }
 
     pub fn handle_event(&mut self, event: &Event) {

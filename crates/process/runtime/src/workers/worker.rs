@@ -29,6 +29,9 @@ const TIMER_SLACK: Duration = Duration::from_micros(50);
 pub(super) struct Slot<L> {
     pub index: usize,
     event_loop: L,
+    /// What the loop last asked for.
+    wake_at: Option<Time>,
+    /// That, or its reactor's own need if that comes sooner.
     deadline: Option<Time>,
     outlook: Outlook,
     turn_began: Time,
@@ -44,6 +47,7 @@ impl<L: EventLoop> Slot<L> {
         Self {
             index,
             event_loop,
+            wake_at: Some(now),
             deadline: Some(now),
             outlook: Outlook::Request,
             turn_began: now,
@@ -123,7 +127,7 @@ impl<L: EventLoop> Worker<L> {
         let mut any = false;
         for place in 0..self.slots.len() {
             if self.slots[place].ignored_until(now).is_none() {
-                any |= self.look(place, Some(Duration::ZERO))?;
+                any |= self.look(place)?;
             }
         }
         Ok(any)
@@ -140,15 +144,20 @@ impl<L: EventLoop> Worker<L> {
                 slot.deadline = Some(now);
                 return Ok(());
             }
-            slot.event_loop.reactor().set_alarm(slot.deadline)?;
             heeded.push(place);
         }
         let until = self.slots.iter().filter_map(|slot| slot.ignored_until(now)).min();
         if let ([only], None) = (&heeded[..], until) {
-            return self.look(*only, None).map(drop);
+            let slot = &mut self.slots[*only];
+            slot.event_loop.reactor().sleep(slot.wake_at)?;
+            return self.give_turn(*only);
+        }
+        for &place in &heeded {
+            let slot = &mut self.slots[place];
+            slot.event_loop.reactor().set_alarm(slot.deadline)?;
         }
         for place in self.wait_for_any(&heeded, until.map(|until| until - now))? {
-            self.look(place, Some(Duration::ZERO))?;
+            self.look(place)?;
         }
         Ok(())
     }
@@ -171,26 +180,32 @@ impl<L: EventLoop> Worker<L> {
         Ok(ready.map(|(&place, _)| place).collect())
     }
 
-    /// Gives a loop a turn if it has work, or gets some within `timeout`. Returns whether it did.
-    fn look(&mut self, place: usize, timeout: Option<Duration>) -> io::Result<bool> {
+    /// Gives a loop a turn if it has work. Returns whether it did.
+    fn look(&mut self, place: usize) -> io::Result<bool> {
         let slot = &mut self.slots[place];
-        let has_events = slot.event_loop.reactor().collect_events(timeout)?;
-        let (began, has_work) = (now(), slot.event_loop.has_work());
-        if !has_events && !has_work && !slot.is_due(began) {
+        let has_events = slot.event_loop.reactor().collect_events()?;
+        if !has_events && !slot.event_loop.has_work() && !slot.is_due(now()) {
             return Ok(false);
         }
+        self.give_turn(place).map(|()| true)
+    }
+
+    /// For a loop whose events have just been collected.
+    fn give_turn(&mut self, place: usize) -> io::Result<()> {
+        let slot = &mut self.slots[place];
+        let (began, has_work) = (now(), slot.event_loop.has_work());
         let heard_at = slot.event_loop.reactor().read_sockets();
         let ControlFlow::Continue(Next { wake_at, outlook }) = slot.event_loop.turn(heard_at)
         else {
             slot.has_ended = true;
-            return Ok(true);
+            return Ok(());
         };
         let reactor = slot.event_loop.reactor();
         if reactor.take_sign_of_load() || has_work {
             self.polling.end_wait(began);
         }
-        (slot.deadline, slot.outlook, slot.turn_began) =
-            (reactor.deadline(wake_at), outlook, began);
+        (slot.wake_at, slot.deadline) = (wake_at, reactor.deadline(wake_at));
+        (slot.outlook, slot.turn_began) = (outlook, began);
         let ended = now();
         slot.busy += ended - began;
         if ended - slot.reported_at >= REPORT_LOAD_EVERY {
@@ -198,6 +213,6 @@ impl<L: EventLoop> Worker<L> {
             let load = mem::take(&mut slot.busy).div_duration_f64(span);
             self.pool.report(ended, slot.index, load, self.polling.can_poll(ended))?;
         }
-        Ok(true)
+        Ok(())
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// The longest that a write's answer is meant to wait, in order to spare three messages.
-const QUICK: Duration = Duration::from_micros(100);
+const QUICK: Duration = Duration::from_micros(50);
 /// One hiccup does not make a quick drive slow, and a few in a row do.
 const LONGEST_COUNTED: Duration = QUICK.saturating_mul(4);
 const SAVES_AVERAGED: u32 = 8;

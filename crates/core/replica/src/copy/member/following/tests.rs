@@ -116,7 +116,7 @@ impl Follower {
     }
 }
 
-const QUICK: Duration = Duration::from_micros(30);
+const QUICK: Duration = Duration::from_micros(20);
 const SLOW: Duration = Duration::from_micros(500);
 
 #[test]

@@ -113,7 +113,8 @@ impl Following {
             delta,
             holds_through: follow.base.filter(|&base| successor::holds_through(record, own, base)),
             has_one_whole_copy: record.has_one_whole_copy(),
-            is_witness: record.is_witness(cx.me()),
+            // Otherwise it is being recruited as the second counted copy, which it must not decline.
+            is_witness: record.is_witness(cx.me()) && follow.background,
             lineage: follow.lineage.clone(),
             unflushed: VecDeque::new(),
             credits: Credits::default(),

@@ -68,6 +68,19 @@ fn a_member_without_room_stays_a_witness_only_for_a_lone_survivor() {
     }
 }
 
+/// The record still counts a dead copy, and peering cannot drop that until it has this recruit.
+#[test]
+fn a_witness_without_room_may_still_be_recruited() {
+    let (group, counted, witnesses) = (GroupId(0), vec![B, C], vec![A]);
+    let proposal = Proposal { group, config: 2, primary: B, counted, witnesses, close_vote: true };
+    let mut it = Fixture::new(record(&[A, B, C], &[]).after(&proposal).unwrap());
+    it.local.no_witness_until = it.shared.now + Duration::from_secs(1);
+    let (mut history, own) = (History::new(HardState::default()), ReplicaInfo::default());
+    let follow = Follow { background: false, ..catching_up() };
+    let mut following = Following::start(&mut it.cx(), EPOCH, 1, &follow, &history, &own);
+    assert!(following.advance(&mut it.cx(), &mut history, &mut Damage::default()).is_ok());
+}
+
 /// A whole copy on a drive that has lately saved writes in `usual`.
 struct Follower {
     it: Fixture,

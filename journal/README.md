@@ -66,6 +66,7 @@ Those commands are now in `holdfast-lab`.
 
 - [Layers as sets, and who may read a parent](layers-as-sets.md)
 - [Snapshots without a pause](snapshots-without-a-pause.md)
+- [What managers cost while nothing changes](managers-at-rest.md)
 - [Snapshots in pages, and a map that nothing outgrows](snapshots-in-pages.md)
 - [Trims over nothing](trims-over-nothing.md)
 

@@ -232,3 +232,10 @@ The check was repeated on d023cb1, for 110 rounds and 1,172,391 requests. It saw
   but the whole check has not been repeated since, and the rule is evidence and not proof.
 - **Open:** a drive that was 99% full stayed on probation for limping for over two minutes, while its neighbour in the rack was empty.
 - **Open:** on overloaded cores, healthy servers were left out as limping. Twice a later cut of three others left groups with no counted copy.
+
+### After the quorums
+
+[Quorums for the map](quorums-for-the-map.md) replaced the rule that was evidence and not proof. Their author, who is not independent, then ran
+`check.py --seed 202 --rebuild-grace 2s --flush-time 20ms other-half` for 11 rounds with three racks and 11 with four, and 28 rounds of the
+other stories about the map, lone survivors and staggered cuts. None broke a promise. An earlier run had found
+[a stall](quorums-for-the-map.md#what-went-wrong), which was mended first.

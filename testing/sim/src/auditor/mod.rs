@@ -30,7 +30,7 @@ const EVENTS_PER_BLOCK: u64 = 12;
 pub struct Auditor {
     /// The newest that any manager has seen.
     records: BTreeMap<GroupId, GroupRecord>,
-    /// A different record with the same config, which only a fork of etcd can make.
+    /// A different record with the same config. Only an etcd that forks or goes back can make one.
     rivals: BTreeMap<GroupId, GroupRecord>,
     member_changes: BTreeMap<GroupId, u32>,
     slots: BTreeMap<DriveId, usize>,
@@ -83,7 +83,7 @@ enum Fact {
 }
 
 impl Auditor {
-    pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>, is_forked: bool) {
+    pub fn watch<'a>(&mut self, groups: impl Iterator<Item = &'a GroupRecord>, has_lost_map: bool) {
         for record in groups {
             if self.records.get(&record.id).is_none_or(|known| known.config < record.config) {
                 let known = self.records.insert(record.id, record.clone());
@@ -93,7 +93,7 @@ impl Auditor {
                 }) {
                     *self.member_changes.entry(record.id).or_default() += 1;
                 }
-            } else if is_forked
+            } else if has_lost_map
                 && self.records[&record.id].config == record.config
                 && self.records[&record.id] != *record
             {

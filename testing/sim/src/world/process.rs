@@ -355,7 +355,7 @@ impl World<'_> {
             any = true;
         }
         self.nemesis.watch(manager.groups(), &mut self.excuses);
-        self.auditor.watch(manager.groups(), self.etcd.fork.is_some());
+        self.auditor.watch(manager.groups(), self.nemesis.lost_map.losses() > 0);
         any
     }
 }

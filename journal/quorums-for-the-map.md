@@ -41,6 +41,12 @@ At first a read quorum could always lack one rack and a single drive. In a clust
 one copy more was a read quorum. The other half was then no write quorum, and the independent check found it stalled with half of the
 cluster running. `status` did not say why, either. The single drive is now allowed only to a majority of the drives.
 
+The simulator then found an older hole. A transaction was repeated late, after etcd had been taken back and its revision had overtaken the lost
+one. Its guards held in the old map, so it moved its writer's record beyond the lost changes, and the map was accepted without an attach that
+had been reported as done. A writer's record now names its previous revision. A count of transactions in each version would be tidier, and would
+let drives notice this too, but it changes every format that holds a version. One case is left: the late transaction lands on exactly the revision
+of the writer's last lost change.
+
 ## What it costs
 
 - A gateway's start, and a lone survivor's first write, wait for one more etcd transaction and one barrier on the fastest drives.

@@ -7,7 +7,7 @@ use holdfast_map::{MapVersion, WriterId};
 use holdfast_plant::planted;
 
 use super::{Change, Entry, Revision, Swap};
-use crate::mirror::{Key, Mirror, Record, Refusal, shuffle};
+use crate::mirror::{Key, LastChanges, Mirror, Record, Refusal, shuffle};
 
 /// One would do for an old etcd. Several also expose a mirror that two forks have both fed.
 const VERSIONS_REQUIRED: usize = 4;
@@ -47,8 +47,9 @@ impl Continuity {
             self.last_writer.0 = self.last_writer.0.wrapping_add(1);
             self.last_writer
         });
-        let (key, value) = (Key::Writer(writer).to_string(), Some(Record::Writer(writer).encode()));
-        let last = mirror.versions.of(writer).map_or(0, |it| in_etcd(mirror, it.revision));
+        let before = mirror.versions.of(writer).map_or(0, |it| it.revision);
+        let (key, last) = (Key::Writer(writer).to_string(), in_etcd(mirror, before));
+        let value = Some(Record::Writer(writer, before).encode());
         swaps.push(Swap { guards: Vec::new(), writes: vec![Change { key: key.clone(), value }] });
         swaps.iter_mut().for_each(|swap| swap.guards.push((key.clone(), last)));
         writer
@@ -112,7 +113,8 @@ pub fn requirements(mirror: &Mirror) -> Vec<(String, Revision)> {
     if planted("manager-writes-to-any-etcd") {
         return Vec::new();
     }
-    last_changes(mirror).map(|(key, revision)| (key, in_etcd(mirror, revision))).collect()
+    let last = mirror.versions.newest_first().take(VERSIONS_REQUIRED);
+    last.map(|it| (Key::Writer(it.writer).to_string(), in_etcd(mirror, it.revision))).collect()
 }
 
 /// As etcd itself counts. 0, which stands for an absent key, stays 0.
@@ -120,14 +122,16 @@ pub fn in_etcd(mirror: &Mirror, revision: Revision) -> Revision {
     revision.saturating_sub(mirror.revision_base)
 }
 
-fn last_changes(mirror: &Mirror) -> impl Iterator<Item = (String, Revision)> {
-    let last = mirror.versions.newest_first().take(VERSIONS_REQUIRED);
-    last.map(|it| (Key::Writer(it.writer).to_string(), it.revision))
-}
-
 fn has_last_changes_of(mirror: &Mirror, entries: &[Entry]) -> bool {
-    last_changes(mirror)
-        .all(|(key, at)| entries.iter().any(|it| it.key == key && it.modified >= at))
+    mirror.versions.newest_first().take(VERSIONS_REQUIRED).all(|version| {
+        let key = Key::Writer(version.writer);
+        let text = key.to_string();
+        let Some(entry) = entries.iter().find(|it| it.key == text) else { return false };
+        let Some(Record::Writer(_, before)) = Record::decode(key, &entry.value) else {
+            return false;
+        };
+        LastChanges { last: entry.modified, before }.include(version.revision)
+    })
 }
 
 /// One that cannot be read counts as none here, and is refused when the mirror reads it.

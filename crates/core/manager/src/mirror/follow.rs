@@ -199,7 +199,9 @@ impl Mirror {
         match record {
             Record::RevisionBase(base) => self.revision_base = base,
             Record::Horizon(horizon) => self.versions.set_horizon(horizon),
-            Record::Writer(writer) => self.versions.insert(MapVersion { revision, writer }),
+            Record::Writer(writer, before) => {
+                self.versions.insert(MapVersion { revision, writer }, before)
+            }
             Record::Drive(id, drive) => self.insert_drive(id, drive),
             Record::Group(group) => self.insert_group(group),
             Record::Gateway(gateway) => self.insert_gateway(gateway),

@@ -38,7 +38,7 @@ pub use records::{
     UNFINISHED, VolumeRecord,
 };
 pub use soundness::find_unsound;
-pub use versions::successor_of;
+pub use versions::{LastChanges, successor_of};
 
 use crate::etcd::{Change, Revision};
 
@@ -153,7 +153,7 @@ impl Mirror {
         self.has(key).then(|| match key {
             Key::RevisionBase => Record::RevisionBase(self.revision_base),
             Key::Horizon => Record::Horizon(self.versions.horizon()),
-            Key::Writer(id) => Record::Writer(id),
+            Key::Writer(id) => Record::Writer(id, self.versions.before_last(id)),
             Key::Drive(id) => Record::Drive(id, self.drives[&id].clone()),
             Key::Group(id) => Record::Group(self.groups[&id].clone()),
             Key::Gateway(id) => Record::Gateway(self.gateways[&id].clone()),

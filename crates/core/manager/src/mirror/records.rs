@@ -18,7 +18,7 @@ use twox_hash::XxHash3_64;
 use super::{History, Intent, Notices, SnapshotId};
 
 const PREFIX: &str = "holdfast/";
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 /// In the place of the format, it marks a map that is being rebuilt.
 pub const UNFINISHED: u8 = 0;
 
@@ -78,8 +78,9 @@ pub enum Record {
     RevisionBase(u64),
     /// See [`holdfast_map::VersionVector`].
     Horizon(u64),
-    /// Rewritten by each of the writer's transactions. Only its revision matters.
-    Writer(WriterId),
+    /// Rewritten by each of the writer's transactions. It holds the revision of the writer's
+    /// change before this one, or 0 if there was none.
+    Writer(WriterId, u64),
     Intent(Box<Intent>),
 }
 
@@ -258,7 +259,7 @@ impl Record {
         match self {
             Self::RevisionBase(_) => Key::RevisionBase,
             Self::Horizon(_) => Key::Horizon,
-            Self::Writer(id) => Key::Writer(*id),
+            Self::Writer(id, _) => Key::Writer(*id),
             Self::Drive(id, _) => Key::Drive(*id),
             Self::Group(group) => Key::Group(group.id),
             Self::Gateway(gateway) => Key::Gateway(gateway.id()),

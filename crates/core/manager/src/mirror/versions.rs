@@ -22,8 +22,26 @@ const REBUILD_MARGIN: Revision = 1 << 32;
 #[derive(Default)]
 pub struct Versions {
     horizon: Revision,
-    by_writer: BTreeMap<WriterId, Revision>,
+    by_writer: BTreeMap<WriterId, LastChanges>,
     by_age: BTreeSet<MapVersion>,
+}
+
+/// The revisions of a writer's last two changes.
+#[derive(Clone, Copy)]
+pub struct LastChanges {
+    pub last: Revision,
+    pub before: Revision,
+}
+
+impl LastChanges {
+    /// A transaction can be delayed until etcd has gone back, and then land at any revision. The
+    /// writer's changes that it seems to have passed are lost all the same.
+    pub fn include(self, revision: Revision) -> bool {
+        if planted("late-transaction-covers-lost-changes") {
+            return revision <= self.last;
+        }
+        revision == self.last || revision <= self.before
+    }
 }
 
 /// The records that make a rebuilt map the successor of every map that has not gone far beyond
@@ -31,7 +49,7 @@ pub struct Versions {
 /// etcd holds already.
 pub fn successor_of(highest_seen: Revision, entropy: u64) -> [Record; 3] {
     let base = highest_seen + REBUILD_MARGIN;
-    [Record::RevisionBase(base), Record::Horizon(base), Record::Writer(WriterId(entropy))]
+    [Record::RevisionBase(base), Record::Horizon(base), Record::Writer(WriterId(entropy), 0)]
 }
 
 impl Versions {
@@ -39,7 +57,8 @@ impl Versions {
         if planted("maps-compared-by-revision") {
             return self.newest_first().any(|it| it.revision >= version.revision);
         }
-        version.revision <= self.horizon || self.of(version.writer) >= Some(version)
+        version.revision <= self.horizon
+            || self.by_writer.get(&version.writer).is_some_and(|it| it.include(version.revision))
     }
 
     /// Each writer's last change.
@@ -49,7 +68,11 @@ impl Versions {
 
     /// The writer's last change.
     pub fn of(&self, writer: WriterId) -> Option<MapVersion> {
-        self.by_writer.get(&writer).map(|&revision| MapVersion { revision, writer })
+        self.by_writer.get(&writer).map(|it| MapVersion { revision: it.last, writer })
+    }
+
+    pub(super) fn before_last(&self, writer: WriterId) -> Revision {
+        self.by_writer[&writer].before
     }
 
     pub(super) fn horizon(&self) -> Revision {
@@ -60,13 +83,13 @@ impl Versions {
         self.horizon = horizon;
     }
 
-    pub(super) fn insert(&mut self, version: MapVersion) {
-        self.by_writer.insert(version.writer, version.revision);
+    pub(super) fn insert(&mut self, version: MapVersion, before: Revision) {
+        self.by_writer.insert(version.writer, LastChanges { last: version.revision, before });
         self.by_age.insert(version);
     }
 
     pub(super) fn remove(&mut self, writer: WriterId) {
-        if let Some(revision) = self.by_writer.remove(&writer) {
+        if let Some(LastChanges { last: revision, .. }) = self.by_writer.remove(&writer) {
             self.by_age.remove(&MapVersion { revision, writer });
         }
     }

@@ -2,8 +2,9 @@
 
 use holdfast_block::DriveId;
 use holdfast_manager::api::{ErrorKind, Request, SnapshotName};
-use holdfast_manager::etcd::{Change, Swap};
+use holdfast_manager::etcd::{self, Change, Swap};
 use holdfast_map::Endpoint;
+use holdfast_wire::Node;
 use holdfast_wire::catalog::Saved;
 use holdfast_wire::control::{DriveState, GatewayInfo, ToManager};
 
@@ -330,4 +331,36 @@ fn a_blank_drive_that_enrolled_in_an_emptied_etcd_enrols_again() {
     world.run(2);
     world.run_until_healthy(20);
     assert!(world.load(DriveId(99)) > 0);
+}
+
+/// It was sent before the copy's last moment, and has been on its way ever since.
+#[test]
+fn a_late_transaction_does_not_make_an_old_map_current() {
+    let mut world = World::healthy(3, 3, 1);
+    world.managers.truncate(1);
+    world.call(0, Request::Scrub).unwrap();
+    world.run(2);
+    let mut old = world.etcd.clone();
+    world.ask(0, Request::Scrub);
+    let (seat, mut late) = (&mut world.managers[0], Vec::new());
+    while late.is_empty() {
+        seat.core.advance(world.now);
+        let Some(etcd::Request::Transact { id, swaps, .. }) = seat.core.poll_etcd() else {
+            panic!()
+        };
+        world.etcd.transact(&swaps);
+        seat.core.handle_etcd(world.now, etcd::Event::Done { id, revision: world.etcd.revision() });
+        late = swaps;
+    }
+    (0..3).for_each(|_| drop(world.call(0, Request::Scrub).unwrap()));
+    world.run(2);
+    for value in 0..100 {
+        let writes = vec![Change { key: "other/key".into(), value: Some(vec![value]) }];
+        old.transact(&[Swap { guards: Vec::new(), writes }]);
+    }
+    old.transact(&late);
+    world.etcd = old;
+    restart_managers(&mut world);
+    world.run(3);
+    assert_says(&world.status(0), REBUILD);
 }

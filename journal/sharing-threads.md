@@ -63,7 +63,7 @@ larger for servers with more shards.
 
 **Loops are shared only while the workers can poll**: not with `--poll 0s`, and not on a machine that has no cores to spare. The last row shows
 that this gives up a saving of 18%. But a worker that sleeps for several loops needs one more system call for each wake-up. And on eight cores, which
-Harrowgate's load overwhelms, shared loops had a p99 of 8 to 10 ms where a thread for each had about 6, for 7% less CPU.
+Harrowgate's load overwhelms, shared loops had a p99 of 8 to 10 ms where a thread for each had 6 to 8, for 8% less CPU.
 
 ## The price
 

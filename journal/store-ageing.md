@@ -65,16 +65,16 @@ microseconds, with the write requests in brackets. The journal and the index are
 | Fourth pass | 8.4 (0.54) | 4.9 (0.32) | 2.6 (0.11) | 7.2 (0.59) |
 | Then large commits, sixth period | 10.2 (0.87) | 5.8 (0.43) | 5.7 (0.42) | 9.6 (0.81) |
 
-"Before" is fe02cbe. B is the commit "Keep medium writes apart and in one piece", and the next one made it A. C is A with `Kept::segments` and `free_run_blocks` both zero.
+"Before" is fe02cbe. B is 70f7011c, and a50e9c0f made it A. C is A with `Kept::segments` and `free_run_blocks` both zero.
 
 B is much better for a stream after a long flood, and a fifth worse for the flood itself. We chose A because small writes are the main job,
 and because in the long run it is no worse than before for a drive that takes nothing else. The test that holds a long flood to 0.56 requests for each block
 fails under B, with 0.85.
 
 A drive of 15 TB cannot be aged like this, even in virtual time. Its shares of free space are the same, so we expect the same counts
-for the data. The kept segments there are over a terabyte, which is more than most streams.
+for the data. Lone writes cost there what they did: 2.79 blocks in 2.29 requests, in `scripts/bench-full-size`. The kept segments there are over a terabyte, which is more than most streams.
 
-[performance.md](../docs/performance.md) has the runs on real disks.
+[performance.md](../docs/performance.md#drives-that-never-pause) has the runs on real disks.
 
 ## Compaction on the smallest drives
 
@@ -101,6 +101,9 @@ sweep's reads count against the allowance, and no segment is copied while the dr
 ## What we got wrong
 
 - **We first counted every write of 128 KiB as large.** A database with a backlog makes such appends, and they left the log's segments.
+- **The first 15-minute run still decayed**, from 6.4 to 8.0 requests for each commit, after a stall of half a second. Compaction then moved little, and the drives
+  wrote twenty times as much more. We put that down to the point above and to sweeps for single segments. The model reproduced neither, and
+  two later runs with stalls of their own did not decay.
 - **We blamed held blocks for the starving compaction**, and built a way to set a segment aside until its writes had settled. It changed
   nothing in 600 seeds, and we did not keep it.
 - **Mild compaction for streams is the worst choice.** With one move for each extra request, a stream in the budget test still took 0.17

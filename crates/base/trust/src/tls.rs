@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::ring::{self, cipher_suite};
+use rustls::crypto::ring::{self, cipher_suite, kx_group};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::NoServerSessionStorage;
@@ -39,6 +39,12 @@ pub static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider { cipher_suites, ..provider })
 });
 
+/// Given the choice, rustls answers with P-384, which makes a handshake several times as costly. A
+/// failover waits for handshakes with the standbys.
+static FOR_DIALLING: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider { kx_groups: vec![kx_group::X25519], ..(**PROVIDER).clone() })
+});
+
 /// Whether a caller may finish the handshake without a certificate, to show a token afterwards.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Anonymous {
@@ -49,7 +55,7 @@ pub enum Anonymous {
 impl Trust {
     /// For dialling a process in this role.
     pub fn dialling(self: &Arc<Self>, role: Role) -> Arc<ClientConfig> {
-        let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        let mut config = ClientConfig::builder_with_provider(FOR_DIALLING.clone())
             .with_protocol_versions(&[&version::TLS13])
             .expect("the provider has TLS 1.3")
             .dangerous()

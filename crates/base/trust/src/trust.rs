@@ -107,8 +107,10 @@ impl Trust {
 
 #[cfg(test)]
 mod tests {
+    use rustls::{ClientConnection, NamedGroup, ServerConnection};
+
     use super::*;
-    use crate::{Authority, Terms};
+    use crate::{Anonymous, Authority, Role, Terms};
 
     fn holder(authority: &Authority, identity: &str) -> Trust {
         let own = authority.issue(&identity.parse().unwrap(), &Terms::default()).unwrap();
@@ -133,6 +135,22 @@ mod tests {
         new.revoked.extend(third.predecessors());
         assert_eq!([verdict(&new, &peer), verdict(&new, &old)], [Ok(()), Err(Distrust::Foreign)]);
         assert!(new.own.permit_key == old.own.permit_key && peer.own.permit_key.is_none());
+    }
+
+    #[test]
+    fn keys_are_exchanged_by_x25519() {
+        let dir = tempfile::tempdir().unwrap();
+        let trust =
+            std::sync::Arc::new(holder(&Authority::create(dir.path()).unwrap(), "server-a"));
+        let (dialling, answering) =
+            (trust.dialling(Role::Server), trust.answering(Anonymous::Refused));
+        let mut dialler = ClientConnection::new(dialling, "a".try_into().unwrap()).unwrap();
+        let (mut answerer, mut hello) = (ServerConnection::new(answering).unwrap(), Vec::new());
+        dialler.write_tls(&mut hello).unwrap();
+        answerer.read_tls(&mut &hello[..]).unwrap();
+        answerer.process_new_packets().unwrap();
+        let group = answerer.negotiated_key_exchange_group().map(|group| group.name());
+        assert_eq!(group, Some(NamedGroup::X25519));
     }
 
     #[test]

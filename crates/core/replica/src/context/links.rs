@@ -145,9 +145,19 @@ impl Links {
     }
 
     /// Returns whether that shows the peer to be dead, so that a tick is due at once.
-    pub fn handle_down(&mut self, now: Time, shard: ShardId, post: &mut Post) -> bool {
+    pub fn handle_down(
+        &mut self,
+        now: Time,
+        shard: ShardId,
+        timing: &Timing,
+        post: &mut Post,
+    ) -> bool {
         let Some(link) = self.peers.get_mut(&shard) else { return false };
         link.is_connected = false;
+        // Neither end needs the other at present, so the transport has closed their connection.
+        if link.owed_since.is_none() && now - link.heard > timing.idle_check() * 2 {
+            return false;
+        }
         link.is_refusing = link.down_since.is_some();
         if !link.is_refusing {
             link.down_since = Some(now);

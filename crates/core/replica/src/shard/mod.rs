@@ -316,7 +316,8 @@ impl Node for Shard {
         match peer {
             Endpoint::Manager(manager) => return self.managers.handle_down(manager),
             Endpoint::Shard(shard) => {
-                if self.shared.links.handle_down(now, shard, &mut self.shared.post) {
+                let Shared { links, timing, post, .. } = &mut self.shared;
+                if links.handle_down(now, shard, timing, post) {
                     self.tick_at = self.tick_at.min(now);
                 }
             }

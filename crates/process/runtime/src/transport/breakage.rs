@@ -21,6 +21,8 @@ pub(super) enum Breakage {
     Closed,
     #[error("the other end has started a new one")]
     Replaced,
+    #[error("it has not been used for a long time")]
+    Unused,
     #[error("no answer came in time")]
     TimedOut,
     #[error("the other end takes messages more slowly than they are queued")]

@@ -33,6 +33,8 @@ pub(super) struct Connection {
     pub peer: Endpoint,
     pub standing: Standing,
     pub recovery: Recovery,
+    /// How many times the transport has tidied up since this last carried anything.
+    pub unused_for: u32,
     stream: Stream,
     sending: FrameKey,
     reader: FrameReader,
@@ -55,7 +57,8 @@ impl Connection {
         let Session { peer, sending, receiving } = session;
         let reader = FrameReader::new(receiving);
         let recovery = Recovery::default();
-        Self { peer, standing, recovery, stream, sending, reader, writable: true, closing: false }
+        let (unused_for, writable, closing) = (0, true, false);
+        Self { peer, standing, recovery, unused_for, stream, sending, reader, writable, closing }
     }
 
     pub fn socket(&self) -> &TcpStream {
@@ -84,6 +87,7 @@ impl Connection {
         landing: &mut Landing,
         accept: impl FnMut(Message),
     ) -> Result<bool, Breakage> {
+        self.unused_for = 0;
         match self.read_frames(landing, accept) {
             Ok((0, _)) => Err(Breakage::Closed),
             Ok((bytes, room)) => Ok(bytes == room || self.closing),
@@ -125,6 +129,7 @@ impl Connection {
             };
             drop(parts);
             outbox.mark_sent(sent);
+            self.unused_for = 0;
             self.recovery.note_written(now());
             self.writable = sent == offered && !self.has_unsent();
         }

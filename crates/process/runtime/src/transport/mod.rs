@@ -14,6 +14,8 @@ mod recovery;
 mod short_timer;
 mod socket;
 mod standing;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -47,6 +49,9 @@ const MAX_UNSENT_BYTES: usize = 256 << 20;
 /// So much is written without waiting for the end of the turn, while it is still in the cache.
 const WRITE_EARLY_BYTES: usize = 128 << 10;
 const TIDY_EVERY: Duration = Duration::from_secs(10);
+/// Two minutes. Whoever needs a peer speaks to it every ten seconds at least, so a connection that is
+/// this quiet was opened for a failover or a move that is over.
+const TIDIES_UNTIL_CLOSED: u32 = 12;
 
 #[derive(Debug, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "a box would cost every message an allocation")]
@@ -292,11 +297,21 @@ impl Transport {
     /// Forgets the peers that have gone, and frees the buffers that bursts have grown.
     fn tidy(&mut self, now: Time) {
         self.expel_expired();
+        self.close_unused();
         self.landing.shrink();
         self.links.retain(|_, link| {
             link.outbox.shrink();
             link.state != State::Idle || link.listed || now - link.dial_from < TIDY_EVERY
         });
         self.set_timer(now + TIDY_EVERY, Timer::Tidy);
+    }
+
+    /// Both ends report the link down as usual, because a message could be just on its way.
+    fn close_unused(&mut self) {
+        self.connections.values_mut().for_each(|connection| connection.unused_for += 1);
+        let unused = self.connections.values().filter(|it| it.unused_for > TIDIES_UNTIL_CLOSED);
+        for peer in unused.map(|connection| connection.peer).collect::<Vec<_>>() {
+            self.break_link(peer, Breakage::Unused);
+        }
     }
 }

@@ -164,10 +164,18 @@ fn the_first_slow_answers_to_a_roll_call_convict_nobody() {
 fn a_peer_that_refuses_the_redial_is_given_up_at_once() {
     let (Watcher { mut links, mut post, now }, timing) = (Watcher::new(), &Timing::default());
     for is_second in [false, true] {
-        assert_eq!(links.handle_down(at(now), VICTIM, &mut post), is_second);
+        assert_eq!(links.handle_down(at(now), VICTIM, timing, &mut post), is_second);
         links.tick(at(now), timing, &mut post);
         assert_eq!(links.suspects(VICTIM), is_second);
     }
+}
+
+#[test]
+fn a_peer_is_not_dialled_again_when_a_connection_that_nobody_used_is_closed() {
+    let (Watcher { mut links, mut post, now }, timing) = (Watcher::new(), &Timing::default());
+    assert!(!links.handle_down(at(now + 120_000), VICTIM, timing, &mut post));
+    links.tick(at(now + 121_000), timing, &mut post);
+    assert!(post.outgoing.is_empty() && !links.suspects(VICTIM));
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod failovers;
 mod layer_tasks;
 mod map_rebuilds;
 mod newcomers;
+mod proposals;
 mod reports;
 mod saves;
 mod tasks;
@@ -31,6 +32,7 @@ use self::creations::Creations;
 use self::doubts::Confirmation;
 use self::failovers::Failovers;
 use self::map_rebuilds::MapRebuilds;
+use self::proposals::Proposals;
 use self::saves::Saves;
 use self::tasks::{Job, Task};
 use self::upkeep::Upkeep;
@@ -61,6 +63,7 @@ pub struct Manager {
     saves: Saves,
     map_rebuilds: MapRebuilds,
     failovers: Failovers,
+    proposals: Proposals,
     /// Calls that wait for fresh reports.
     parked: Vec<Call>,
     parked_check_at: Time,
@@ -105,6 +108,7 @@ impl Manager {
             saves: Saves::default(),
             map_rebuilds: MapRebuilds::default(),
             failovers: Failovers::default(),
+            proposals: Proposals::default(),
             parked: Vec::new(),
             parked_check_at: now,
             orders: BTreeMap::new(),
@@ -223,7 +227,7 @@ impl Manager {
             ToManager::Propose(proposals) => {
                 for proposal in proposals {
                     self.failovers.note_proposal(now);
-                    self.begin(now, Job::Propose(shard, proposal));
+                    self.proposals.push(shard, proposal);
                 }
             }
             ToManager::Saved(saved) => {
@@ -346,6 +350,9 @@ impl Node for Manager {
             self.step(now, task);
         }
         self.advance_announcements(now);
+        for (shard, proposal) in self.proposals.take_due(now) {
+            self.begin(now, Job::Propose(shard, proposal));
+        }
         self.begin_creations(now);
         self.check_parked(now);
         if self.session.has_map() {
@@ -382,6 +389,7 @@ impl Node for Manager {
             parked,
             self.saves_wake_at(),
             self.announcements_wake_at(),
+            self.proposals.wake_at(),
             self.map_rebuilds.wake_at(),
         ]
         .into_iter()

@@ -257,11 +257,20 @@ impl Mirror {
             self.groups_by_drive.entry(member.drive).or_default().insert(id);
             self.news.routes.insert((member.drive, id));
         }
-        for standby in old.iter().flat_map(|old| old.pure_standbys()) {
+        // A standby that stays idle is in no hurry: its next report gets it the route, and so does any
+        // question that it is asked.
+        let stays_idle = |drive| {
+            let is_idle = |it: &GroupRecord| {
+                it.pure_standbys().any(|it| it == drive) && !it.is_witness(drive)
+            };
+            old.is_some_and(is_idle) && is_idle(&group)
+        };
+        for standby in old.iter().flat_map(|old| old.pure_standbys()).filter(|&it| !stays_idle(it))
+        {
             self.standbys_by_drive.entry(standby).or_default().remove(&id);
             self.news.routes.insert((standby, id));
         }
-        for standby in group.pure_standbys() {
+        for standby in group.pure_standbys().filter(|&it| !stays_idle(it)) {
             self.standbys_by_drive.entry(standby).or_default().insert(id);
             self.news.routes.insert((standby, id));
         }

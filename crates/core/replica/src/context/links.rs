@@ -16,8 +16,8 @@ mod tests;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use holdfast_block::Time;
-use holdfast_map::{Endpoint, ShardId};
+use holdfast_block::{DriveId, Time};
+use holdfast_map::{Endpoint, Route, ShardId};
 use holdfast_plant::planted;
 use holdfast_wire::Message;
 use holdfast_wire::peer::Body;
@@ -42,10 +42,21 @@ pub struct Links {
 }
 
 /// A shard that shares a group with this one.
+#[derive(Clone, Copy)]
 pub struct Peer {
     pub address: SocketAddr,
     /// It has a counted copy or a witness of a group that is led from here.
     pub is_follower: bool,
+}
+
+impl Peer {
+    /// As the drive `me` sees the route's drives, its own included.
+    pub fn all_in(route: &Route, me: DriveId) -> impl Iterator<Item = (ShardId, Self)> {
+        route.sites.iter().map(move |site| {
+            let is_follower = route.record.primary == me && route.record.awaits(site.drive);
+            (site.shard, Self { address: site.address, is_follower })
+        })
+    }
 }
 
 struct Link {
@@ -79,12 +90,17 @@ impl Links {
     pub fn watch(&mut self, now: Time, peers: FxHashMap<ShardId, Peer>) {
         self.peers.retain(|shard, _| peers.contains_key(shard));
         for (shard, peer) in peers {
-            let link = self.peers.entry(shard).or_insert_with(|| Link::new(peer.address));
-            // A new follower means a new epoch, which serves only on answers that are yet to come.
-            if peer.is_follower && !link.peer.is_follower {
-                link.echoed = now;
-            }
-            link.peer = peer;
+            self.watch_also(now, shard, peer);
+            self.peers.entry(shard).and_modify(|link| link.peer = peer);
+        }
+    }
+
+    /// For a new route, whose peers cannot wait for the next tick as those that it has lost can.
+    pub fn watch_also(&mut self, now: Time, shard: ShardId, peer: Peer) {
+        let link = self.peers.entry(shard).or_insert_with(|| Link::new(peer.address));
+        // A new follower means a new epoch, which serves only on answers that are yet to come.
+        if peer.is_follower && !link.peer.is_follower {
+            (link.echoed, link.peer.is_follower) = (now, true);
         }
     }
 

@@ -12,7 +12,7 @@ use holdfast_plant::planted;
 use holdfast_store::{Change, Entry, Refusal};
 
 use super::stability::Stability;
-use crate::context::{Context, Local, Rare, Shared};
+use crate::context::{Context, Local, Peer, Rare, Shared};
 use crate::copy::metadata::HardState;
 use crate::copy::{Roles, saved_routes};
 
@@ -161,6 +161,9 @@ impl Copies {
         }
         // After a refusal the copy describes itself as newer than its route, which a rebuild notices.
         let _ = saved_routes::save(&mut self.local.store, route);
+        for (shard, peer) in Peer::all_in(route, me).filter(|(shard, _)| *shard != shared.post.me) {
+            shared.links.watch_also(shared.now, shard, peer);
+        }
         let cx = &mut Context { shared, local: &mut self.local, route };
         let is_new_config =
             old.as_ref().is_none_or(|(old, _)| old.record.config != route.record.config);

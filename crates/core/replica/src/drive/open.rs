@@ -107,11 +107,7 @@ impl OpenDrive {
     /// Each with the revision that gave its address.
     pub fn peers(&self) -> impl Iterator<Item = (ShardId, Peer, u64)> {
         self.copies.iter().flat_map(move |(route, _)| {
-            route.sites.iter().map(move |site| {
-                let record = &route.record;
-                let is_follower = record.primary == self.id() && record.awaits(site.drive);
-                (site.shard, Peer { address: site.address, is_follower }, route.sites_revision)
-            })
+            Peer::all_in(route, self.id()).map(|(shard, peer)| (shard, peer, route.sites_revision))
         })
     }
 

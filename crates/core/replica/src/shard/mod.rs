@@ -3,6 +3,7 @@
 //! Invariant: when `advance` returns, nothing more can be done without a new input or a timer.
 //! Drives are given their work only once all of a batch is known, so it shares a barrier.
 
+mod challenges;
 mod gate;
 mod managers;
 
@@ -20,6 +21,7 @@ use holdfast_wire::{Message, Node, Outgoing};
 
 use rustc_hash::FxHashMap;
 
+use self::challenges::Challenges;
 use self::gate::Denial;
 use self::managers::Managers;
 use crate::config::Config;
@@ -35,6 +37,7 @@ pub struct Shard {
     shared: Shared,
     drives: Vec<Drive>,
     managers: Managers,
+    challenges: Challenges,
     io: VecDeque<(Bay, Request)>,
     tick_at: Time,
 }
@@ -54,7 +57,8 @@ impl Shard {
             last_nonce: config.entropy,
         };
         let managers = Managers::new(&config.managers, config.entropy);
-        Self { config, shared, drives: Vec::new(), managers, io: VecDeque::new(), tick_at: now }
+        let (drives, challenges, io) = Default::default();
+        Self { config, shared, drives, managers, challenges, io, tick_at: now }
     }
 
     /// Recovers the drive, or formats it if it is blank, and then serves it. Bays count from 0.
@@ -169,6 +173,7 @@ impl Shard {
     }
 
     fn tick(&mut self) {
+        self.watch_peers();
         let shared = &mut self.shared;
         shared.links.tick(shared.now, &shared.timing, &mut shared.post);
         self.managers.tick(shared);
@@ -211,16 +216,22 @@ impl Shard {
         }
     }
 
+    /// It looks at every route, which is too slow to do for each of a failover's many.
     fn watch_peers(&mut self) {
         if std::mem::take(&mut self.shared.links.are_outdated) {
             let open = self.drives.iter_mut().filter_map(Drive::open);
-            let mut sites: Vec<_> = open.flat_map(|drive| drive.peers()).collect();
-            sites.sort_by_key(|&(.., revision)| revision);
-            let mut peers = FxHashMap::<_, Peer>::default();
-            for (shard, mut peer, _) in sites {
-                peer.is_follower |= peers.get(&shard).is_some_and(|it| it.is_follower);
-                peers.insert(shard, peer);
+            let mut newest = FxHashMap::<_, (Peer, u64)>::default();
+            for drive in open {
+                drive.peers().for_each(|(shard, peer, revision)| {
+                    let (known, known_revision) = newest.entry(shard).or_insert((peer, revision));
+                    known.is_follower |= peer.is_follower;
+                    if revision >= *known_revision {
+                        (known.address, *known_revision) = (peer.address, revision);
+                    }
+                });
             }
+            let mut peers: FxHashMap<_, _> =
+                newest.into_iter().map(|(shard, (peer, _))| (shard, peer)).collect();
             peers.remove(&self.config.id);
             self.shared.links.watch(self.shared.now, peers);
         }
@@ -255,9 +266,8 @@ impl Node for Shard {
             (Endpoint::Shard(shard), Message::Pong { sent }) => {
                 links.handle_pong(now, shard, Time(sent), timing);
             }
-            (Endpoint::Lane(_), Message::Challenge { sent }) => {
-                let age = links.vouch(now, timing, post);
-                post.send(from, None, Message::LivenessProof { sent, age });
+            (Endpoint::Lane(lane), Message::Challenge { sent }) => {
+                self.challenges.handle(now, lane, sent);
             }
             (Endpoint::Manager(id), Message::Pong { sent }) => {
                 self.managers.handle_pong(id, Time(sent))
@@ -321,7 +331,7 @@ impl Node for Shard {
                     self.tick_at = self.tick_at.min(now);
                 }
             }
-            Endpoint::Lane(_) => {}
+            Endpoint::Lane(lane) => self.challenges.handle_lane_down(lane),
         }
         for drive in self.drives.iter_mut().filter_map(Drive::open) {
             drive.handle_link_down(&mut self.shared, peer);
@@ -344,7 +354,7 @@ impl Node for Shard {
             }
         }
         self.managers.flush(&mut self.shared);
-        self.watch_peers();
+        self.challenges.advance(&mut self.shared);
         if self.shared.post.has_news {
             self.tick_soon();
         }
@@ -356,6 +366,6 @@ impl Node for Shard {
 
     fn wake_at(&self) -> Option<Time> {
         let drives = self.drives.iter().filter_map(|drive| drive.wake_at(self.shared.now));
-        drives.chain([self.tick_at]).min()
+        drives.chain(self.challenges.wake_at()).chain([self.tick_at]).min()
     }
 }

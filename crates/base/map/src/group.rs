@@ -35,6 +35,9 @@ pub struct GroupRecord {
     /// What [`Self::succeeding`] needs to know of earlier changes.
     pub last_drop: Option<Dropped>,
     pub moving: Option<Relocation>,
+    /// The moves that managers mean to make next, in order, to bring the group to another copyset.
+    /// Each is checked again when its turn comes.
+    pub onward: Vec<Relocation>,
     /// Drives that are about to be stopped, or that limp. Writes do not wait for them while two
     /// others can serve.
     pub excused: Vec<DriveId>,
@@ -123,6 +126,7 @@ impl GroupRecord {
             unannounced: false,
             last_drop: None,
             moving: None,
+            onward: Vec::new(),
             excused: Vec::new(),
             on_probation: None,
             standbys: Vec::new(),

@@ -19,7 +19,12 @@ pub struct Config {
     /// The most groups to aim for on a drive. A cluster of fewer drives than this aims for as
     /// many groups on each as it has drives.
     pub groups_per_drive: usize,
+    /// How many copysets to found at most, or one for each drive if that is more.
+    pub copysets: usize,
+    /// In a small cluster, and for the largest volumes.
     pub groups_per_volume: usize,
+    /// What that falls to as the cluster grows.
+    pub fewest_groups_per_volume: usize,
     /// How often an idle manager checks that etcd answers.
     pub probe_period: Duration,
     /// At most etcd's `--max-txn-ops`, less eight for the operations inside a swap.
@@ -38,7 +43,9 @@ impl Default for Config {
             balance_after: Duration::from_secs(10),
             moves_per_drive: 2,
             groups_per_drive: 32,
+            copysets: 3600,
             groups_per_volume: 16,
+            fewest_groups_per_volume: 4,
             probe_period: Duration::from_millis(200),
             swaps_per_transaction: 120,
             etcd_quota_bytes: 8 << 30,

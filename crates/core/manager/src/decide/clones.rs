@@ -8,6 +8,7 @@ use holdfast_plant::planted;
 use holdfast_wire::control::Parents;
 
 use super::{Step, affected, checks, layers, lookup, volumes};
+use crate::Config;
 use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
 use crate::fleet::View;
 use crate::mirror::{Edit, Mirror, Record, VolumeRecord};
@@ -19,7 +20,7 @@ pub fn create<'a>(
     view: View<'a>,
     of: &SnapshotName,
     (new, token): (&NewClone, u64),
-    stripes: usize,
+    config: &Config,
     entropy: u64,
 ) -> Result<Step<&'a VolumeRecord>, Error> {
     let map = view.map;
@@ -35,7 +36,7 @@ pub fn create<'a>(
         )));
     }
     let (name, size_bytes) = (new.name.clone(), snapshot.size_bytes);
-    let mut clone = volumes::Creation::new(view, 1, stripes, entropy).blank(
+    let mut clone = volumes::Creation::new(view, 1, config, entropy).blank(
         &NewVolume { name, size_bytes, cache: new.cache, limits: Default::default(), token: None },
         token,
     )?;

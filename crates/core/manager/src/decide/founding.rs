@@ -9,10 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_block::{DriveId, GroupId};
 use holdfast_map::GroupRecord;
 
+use super::balance::levels;
+use super::copysets::{Copyset, Copysets};
 use super::placement::{Candidate, Placer};
-use crate::COPIES;
 use crate::api::Duty;
 use crate::fleet::View;
+use crate::{COPIES, Config};
 
 /// No drive is taken past this many times its share just to partner the drives of a larger rack.
 const MOST_SHARES: usize = 3;
@@ -20,44 +22,109 @@ const MOST_SHARES: usize = 3;
 pub struct Founder<'a> {
     view: View<'a>,
     placer: Placer<'a>,
+    /// In a cluster that is large enough to limit them.
+    copysets: Option<Copysets>,
+    /// That of the group that was founded last.
+    latest: Option<Copyset>,
+    /// How many groups each rack's drives are to have for each of their blocks.
+    levels: BTreeMap<&'a str, f64>,
     wanted: usize,
     next: GroupId,
     /// How many groups prefer each drive as their primary.
     preferred: BTreeMap<DriveId, usize>,
 }
 
+pub fn is_due(view: View, config: &Config) -> bool {
+    (view.map.next_group().0 as usize) < wanted(view, config.groups_per_drive)
+        && Founder::new(view, config).choose().is_some()
+}
+
 impl<'a> Founder<'a> {
-    pub fn new(view: View<'a>, groups_per_drive: usize) -> Self {
+    pub fn new(view: View<'a>, config: &Config) -> Self {
         // A replacement drive is kept for the groups of the one it replaces.
         let heirs: BTreeSet<_> = (view.map.drives.keys())
             .filter(|&&drive| view.map.load(drive) > 0)
             .filter_map(|&drive| view.bay(drive)?.drive.filter(|&heir| heir != drive))
             .collect();
         let in_service = |drive| view.map.duty(drive) == Duty::InService;
+        let wanted = wanted(view, config.groups_per_drive);
+        let placer = Placer::new(view, |drive| in_service(drive) && !heirs.contains(&drive));
         Self {
             view,
-            placer: Placer::new(view, |drive| in_service(drive) && !heirs.contains(&drive)),
-            wanted: wanted(view, groups_per_drive),
+            levels: levels(&placer.size_by_rack(), (wanted * COPIES) as f64, wanted as f64),
+            placer,
+            latest: view.map.groups.values().next_back().and_then(Copyset::of),
+            copysets: Copysets::limited(view, config, wanted),
+            wanted,
             next: view.map.next_group(),
             preferred: BTreeMap::new(),
         }
-    }
-
-    pub fn is_due(&self) -> bool {
-        self.choose().is_some()
     }
 
     fn choose(&self) -> Option<Vec<Candidate<'a>>> {
         if self.next.0 as usize >= self.wanted {
             return None;
         }
+        self.existing_copyset().or_else(|| self.new_copyset())
+    }
+
+    /// A new copyset is given its groups one after another. After growth, most drives lack too few
+    /// groups to be worth a copyset, and those that they have take a few more.
+    fn existing_copyset(&self) -> Option<Vec<Candidate<'a>>> {
+        let copysets = self.copysets.as_ref()?;
+        let open = |set: Copyset| {
+            let drives: Vec<_> = set.drives().filter_map(|it| self.placer.candidate(it)).collect();
+            let racks: BTreeSet<_> = drives.iter().map(|drive| drive.rack).collect();
+            (racks.len() == COPIES && copysets.has_room(set)).then_some(drives)
+        };
+        let all_lack =
+            |drives: &[Candidate], groups| drives.iter().all(|it| self.lack(it) > groups);
+        let unfinished =
+            self.latest.filter(|&it| copysets.groups(it).len() < copysets.usual_groups);
+        if let Some(drives) = unfinished.and_then(open).filter(|drives| all_lack(drives, 0.0)) {
+            return Some(drives);
+        }
+        let emptiest = self.placer.best_outside(&BTreeSet::new())?;
+        if self.lack(&emptiest) * 2.0 > copysets.usual_groups as f64 {
+            return None;
+        }
+        let its_own = copysets.on(emptiest.drive).iter().copied().filter_map(open);
+        let best = its_own.min_by_key(|drives| drives.iter().max().copied())?;
+        (all_lack(&best, -1.0) || copysets.count() >= copysets.most()).then_some(best)
+    }
+
+    /// How many more groups are its due. Negative if it has too many.
+    fn lack(&self, drive: &Candidate) -> f64 {
+        (self.levels[drive.rack] * drive.size as f64).round() - drive.load as f64
+    }
+
+    fn new_copyset(&self) -> Option<Vec<Candidate<'a>>> {
         let (mut racks, mut drives) = (BTreeSet::new(), Vec::new());
         for _ in 0..COPIES {
-            let best = self.placer.best_outside(&racks)?;
+            let best = match &self.copysets {
+                Some(copysets) => self.best_stranger(copysets, &racks, &drives)?,
+                None => self.placer.best_outside(&racks)?,
+            };
             assert!(racks.insert(best.rack), "a new group would have two copies in one rack");
             drives.push(best);
         }
         Some(drives)
+    }
+
+    /// It takes the drive whose server shares the fewest copysets with those of the `chosen`. A lost
+    /// server's groups are then rebuilt from as many other servers as possible.
+    fn best_stranger(
+        &self,
+        copysets: &Copysets,
+        racks: &BTreeSet<&str>,
+        chosen: &[Candidate],
+    ) -> Option<Candidate<'a>> {
+        self.placer.few_outside(racks).min_by_key(|&new| {
+            let is_too_close =
+                chosen.iter().any(|it| !copysets.may_have_another(it.drive, new.drive));
+            let shared = chosen.iter().map(|it| copysets.between_servers_of(it.drive, new.drive));
+            (new.is_last_resort, is_too_close, new.density, shared.max(), new)
+        })
     }
 
     fn preferred(&mut self, drive: DriveId) -> &mut usize {
@@ -104,6 +171,10 @@ impl Iterator for Founder<'_> {
         let drives: Vec<_> = drives.iter().map(|&it| (it, self.view.map.rack_id(it))).collect();
         let group = GroupRecord::found(self.next, &drives);
         assert!(!self.view.map.groups.contains_key(&group.id), "a group would be founded twice");
+        self.latest = Copyset::of(&group);
+        if let Some((copysets, set)) = self.copysets.as_mut().zip(self.latest) {
+            copysets.add(group.id, set);
+        }
         self.next.0 += 1;
         Some(group)
     }

@@ -7,6 +7,7 @@ pub mod affected;
 pub mod balance;
 mod checks;
 pub mod clones;
+pub mod copysets;
 pub mod founding;
 pub mod layers;
 pub mod limps;

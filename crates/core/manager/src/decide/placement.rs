@@ -18,6 +18,7 @@ use crate::mirror::shuffle;
 /// Sizes are compared to this many binary digits. Otherwise drives of nearly one size would always
 /// come in the same order, and meet the same partners.
 const SIZE_DIGITS: u32 = 5;
+const FEW_IN_A_RACK: usize = 4;
 
 /// Built once for a batch of choices, each of which it counts towards the next.
 pub struct Placer<'a> {
@@ -33,14 +34,14 @@ pub struct Placer<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Candidate<'a> {
     /// It is draining, in maintenance, limping or nearly full, which is still better than no copy.
-    is_last_resort: bool,
-    density: u128,
+    pub is_last_resort: bool,
+    pub density: u128,
     /// Drawn afresh at each load, so that a drive meets other partners in each of its groups.
     lot: u64,
     pub drive: DriveId,
     pub rack: &'a str,
     pub load: usize,
-    size: u64,
+    pub size: u64,
 }
 
 impl<'a> Placer<'a> {
@@ -94,6 +95,12 @@ impl<'a> Placer<'a> {
         self.racks.iter().map(|(&rack, drives)| (rack, room(drives))).collect()
     }
 
+    /// Likewise.
+    pub fn size_by_rack(&self) -> BTreeMap<&'a str, f64> {
+        let size = |drives: &BTreeSet<Candidate>| drives.iter().map(|it| it.size as f64).sum();
+        self.racks.iter().map(|(&rack, drives)| (rack, size(drives))).collect()
+    }
+
     fn insert(&mut self, candidate: Candidate<'a>, load: usize) {
         let density = ((2 * load as u128 + 1) << 64) / u128::from(candidate.size);
         let lot = shuffle(candidate.drive.0, load as u64);
@@ -111,7 +118,13 @@ impl<'a> Placer<'a> {
         others.filter_map(|(_, drives)| drives.first()).min().copied()
     }
 
-    /// The same, among the drives that have room for a whole copy of the group.
+    /// The best few of each other rack.
+    pub fn few_outside(&self, racks: &BTreeSet<&str>) -> impl Iterator<Item = Candidate<'a>> {
+        let others = self.racks.iter().filter(|(rack, _)| !racks.contains(*rack));
+        others.flat_map(|(_, drives)| drives.iter().take(FEW_IN_A_RACK)).copied()
+    }
+
+    /// The best among the drives that have room for a whole copy of the group.
     pub fn best_with_room(&self, racks: &BTreeSet<&str>, group: GroupId) -> Option<Candidate<'a>> {
         if planted("rebuild-ignores-room") {
             return self.best_outside(racks);

@@ -2,6 +2,8 @@
 //!
 //! Invariant: the two stand in different racks, and where possible in racks of the group's own
 //! copies. Whichever two copies are left, one standby then has power for as long as they do.
+//! In a large cluster the groups of one copyset have the same two, because a witness and the two
+//! copies beside it are one more set of three drives whose loss would lose data.
 //! A standby that is a witness now is never replaced from here; its primary relieves it first.
 
 use std::collections::BTreeMap;
@@ -11,12 +13,16 @@ use holdfast_map::GroupRecord;
 use holdfast_plant::planted;
 use holdfast_wire::control::Headroom;
 
+use super::copysets::{self, Copyset};
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::mirror::shuffle;
 use crate::{COPIES, Config};
 
 const STANDBYS: usize = 2;
+/// A copyset's witness takes a third of a drive's writes, so of this many drives, the one that stands by
+/// for the fewest groups is named.
+const CHOICES_FOR_A_COPYSET: usize = 8;
 
 /// How well a drive suits a group, the best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,15 +71,16 @@ impl<'a> Candidates<'a> {
     /// The standbys that the group should have. Those that it has stay, unless others suit it better.
     pub fn standbys_for(&mut self, config: &Config, group: &GroupRecord) -> Vec<DriveId> {
         let view = self.view;
+        let copyset = Copyset::of(group).filter(|_| copysets::are_limited(view.map, config));
+        if let Some(shared) = copyset.and_then(|set| those_of_copyset(view, config, set, group)) {
+            return shared;
+        }
         let may_stay = |&drive: &DriveId| group.is_witness(drive) || is_usable(view, config, drive);
         let mut options: Vec<_> = group.pure_standbys().filter(may_stay).collect();
-        let is_ideal = options.len() == STANDBYS
-            && options.iter().all(|&drive| fit(view, group, drive) == Fit::Beside)
-            && view.map.rack(options[0]) != view.map.rack(options[1]);
-        if is_ideal {
+        if are_ideal(view, group, &options) {
             return options;
         }
-        options.extend(self.best_of_each_rack(group));
+        options.extend(self.best_of_each_rack(group, copyset));
         // The sort is stable, so among equals the present standbys come first.
         options.sort_by_key(|&drive| (!group.is_witness(drive), fit(view, group, drive)));
         let mut chosen: Vec<DriveId> = Vec::new();
@@ -89,21 +96,51 @@ impl<'a> Candidates<'a> {
         chosen
     }
 
-    /// Each group draws its own order of racks and of drives, which spreads the standbys evenly.
-    fn best_of_each_rack(&mut self, group: &GroupRecord) -> Vec<DriveId> {
+    /// Each group, or each copyset, draws its own order of racks and of drives, which spreads the
+    /// standbys evenly.
+    fn best_of_each_rack(&mut self, group: &GroupRecord, copyset: Option<Copyset>) -> Vec<DriveId> {
         let view = self.view;
-        let lot = |drive: DriveId| shuffle(group.id.0.into(), drive.0);
+        let (seed, choices) =
+            copyset.map_or((group.id.0.into(), 1), |set| (set.lot(), CHOICES_FOR_A_COPYSET));
+        let lot = |drive: DriveId| shuffle(seed, drive.0);
         let best_of = |drives: &Vec<DriveId>| {
             let (before, after) = drives.split_at(lot(drives[0]) as usize % drives.len());
             let mut free = after.iter().chain(before).filter(|&&it| group.member(it).is_none());
-            let apart = free.clone().find(|&&drive| fit(view, group, drive) != Fit::SameServer);
-            apart.or(free.next()).copied()
+            let apart = free.clone().filter(|&&drive| fit(view, group, drive) != Fit::SameServer);
+            let idlest = apart.take(choices).min_by_key(|&&drive| view.map.standby_load(drive));
+            idlest.or(free.next()).copied()
         };
         let racks = self.racks.get_or_insert_with(|| by_rack(view));
         let mut best: Vec<_> = racks.values().filter_map(best_of).collect();
         best.sort_by_key(|&drive| lot(drive));
         best
     }
+}
+
+fn are_ideal(view: View, group: &GroupRecord, standbys: &[DriveId]) -> bool {
+    standbys.len() == STANDBYS
+        && standbys.iter().all(|&drive| fit(view, group, drive) == Fit::Beside)
+        && view.map.rack(standbys[0]) != view.map.rack(standbys[1])
+}
+
+/// The standbys of the first group of the copyset that has two good ones, unless they are this
+/// group's already.
+fn those_of_copyset(
+    view: View,
+    config: &Config,
+    set: Copyset,
+    group: &GroupRecord,
+) -> Option<Vec<DriveId>> {
+    if !group.witnesses.is_empty() {
+        return None;
+    }
+    if planted("each-group-has-its-own-standbys") {
+        return None;
+    }
+    let is_fit = |&drive: &DriveId| view.is_up(drive) && is_usable(view, config, drive);
+    let siblings = view.map.groups_on_all(set.drives()).map(|id| &view.map.groups[&id].standbys);
+    let mut earlier = siblings.take_while(|&standbys| *standbys != group.standbys);
+    earlier.find(|it| are_ideal(view, group, it) && it.iter().all(is_fit)).cloned()
 }
 
 /// The standbys that should not be made witnesses, or stay so. They are named only while a copy is

@@ -12,6 +12,7 @@ use holdfast_plant::planted;
 use holdfast_wire::control;
 
 use super::{Step, checks, layers, lookup, visits};
+use crate::Config;
 use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
 use crate::fleet::View;
 use crate::mirror::{
@@ -24,12 +25,27 @@ const LARGEST_BYTES: u64 = 256 << 40;
 const LEAST_BYTES_PER_SECOND: u64 = 1 << 20;
 const MOST_PASSED_OVER: usize = 256;
 
+/// With up to this many groups, which is 16 servers of 12 drives, a gateway needs few connections even
+/// if it talks to every drive.
+const GROUPS_OF_A_SMALL_CLUSTER: usize = 2048;
+/// A volume has one group for each of these in its size, so that no group grows too large to move.
+const STRIPE_BYTES: u64 = 128 << 30;
+
 type Outcome<'a> = Result<Step<&'a VolumeRecord>, Error>;
+
+/// How many groups a new volume gets. A gateway keeps a connection to the primary of each, and needs
+/// its word for flushes, so a large cluster gives fewer. journal/cells.md has the figures.
+pub fn stripes_for(config: &Config, cluster_groups: usize, size_bytes: u64) -> usize {
+    let most = config.groups_per_volume;
+    let for_cluster = most * GROUPS_OF_A_SMALL_CLUSTER / cluster_groups.max(1);
+    let for_size = size_bytes.div_ceil(STRIPE_BYTES) as usize;
+    for_cluster.max(for_size).max(config.fewest_groups_per_volume).min(most).max(1)
+}
 
 /// New volumes that are to be saved together. Each is placed as if the earlier ones were there.
 pub struct Creation<'a> {
     map: &'a Mirror,
-    stripes: usize,
+    config: Config,
     entropy: u64,
     emptiest: BTreeSet<Provision>,
     volumes: Vec<VolumeRecord>,
@@ -38,8 +54,8 @@ pub struct Creation<'a> {
 impl<'a> Creation<'a> {
     /// Groups that are not serving are passed over if enough others are, so that a volume is not
     /// born stalled.
-    pub fn new(view: View<'a>, most_volumes: usize, stripes: usize, entropy: u64) -> Self {
-        let (map, stripes) = (view.map, stripes.max(1));
+    pub fn new(view: View<'a>, most_volumes: usize, config: &Config, entropy: u64) -> Self {
+        let (map, stripes) = (view.map, config.groups_per_volume.max(1));
         let wanted = most_volumes * stripes;
         let is_serving =
             |it: &Provision| map.groups.get(&it.group).is_some_and(|it| view.is_serving(it));
@@ -48,7 +64,7 @@ impl<'a> Creation<'a> {
         if emptiest.len() < stripes {
             emptiest = map.emptiest_groups().take(wanted).collect();
         }
-        Self { map, stripes, entropy, emptiest, volumes: Vec::new() }
+        Self { map, config: config.clone(), entropy, emptiest, volumes: Vec::new() }
     }
 
     /// Gives the volume if an earlier try has made it.
@@ -67,7 +83,8 @@ impl<'a> Creation<'a> {
     pub fn blank(&mut self, new: &NewVolume, token: u64) -> Result<VolumeRecord, Error> {
         let last = self.volumes.last().map_or(self.map.last_volume, |last| last.spec.id);
         let id = id_after(last, self.entropy)?;
-        let chosen: Vec<_> = (0..self.stripes).map_while(|_| self.emptiest.pop_first()).collect();
+        let stripes = stripes_for(&self.config, self.map.groups.len(), new.size_bytes);
+        let chosen: Vec<_> = (0..stripes).map_while(|_| self.emptiest.pop_first()).collect();
         if chosen.is_empty() {
             return Err(no_groups());
         }

@@ -253,10 +253,10 @@ impl Manager {
         let shown = |volume: &VolumeRecord| Response::Volume(volumes::describe(view, volume));
         let snapshot_shown = |found| Response::Snapshot(snapshots::describe(view, found));
         let done = |()| Response::Done {};
-        let (drawn, stripes) = (self.token_for(call), self.config.groups_per_volume);
+        let (drawn, config) = (self.token_for(call), &self.config);
         Ok(match &mut call.request {
             Request::Create(new) => {
-                let mut creation = volumes::Creation::new(view, 1, stripes, drawn);
+                let mut creation = volumes::Creation::new(view, 1, config, drawn);
                 match creation.add(new, new.token.unwrap_or(drawn))? {
                     Some(made) => Step::Done(shown(made)),
                     None => Step::Edit(creation.into_edit()),
@@ -315,7 +315,7 @@ impl Manager {
                 view,
                 snapshot,
                 (clone, clone.token.unwrap_or(drawn)),
-                stripes,
+                config,
                 drawn,
             )?
             .map(shown),

@@ -60,8 +60,7 @@ impl Manager {
             self.step(now, Task { job, deadline: now + TASK_LIFE, current });
         }
         let entropy = batch.first().map_or(self.entropy, |call| self.token_for(call));
-        let mut creation =
-            Creation::new(self.view(now), batch.len(), self.config.groups_per_volume, entropy);
+        let mut creation = Creation::new(self.view(now), batch.len(), &self.config, entropy);
         let mut answers = Vec::new();
         batch.retain(|call| {
             let Request::Create(new) = &call.request else { unreachable!("only these are queued") };

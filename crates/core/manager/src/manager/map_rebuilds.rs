@@ -193,7 +193,7 @@ impl Manager {
         let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
         if survey.is_finished() {
             let recovered = Recovered::new(view, survey);
-            self.map_rebuilds.findings = Some(recovered.findings(self.config.groups_per_volume));
+            self.map_rebuilds.findings = Some(recovered.findings(&self.config));
             return Some(recovered);
         }
         for (shard, inquiry) in survey.advance(view) {

@@ -178,7 +178,7 @@ impl Manager {
     }
 
     fn plan_founding(&mut self, now: Time) -> Vec<Edit> {
-        let founder = Founder::new(self.view(now), self.config.groups_per_drive);
+        let founder = Founder::new(self.view(now), &self.config);
         let mut batch: Vec<_> = founder.take(BATCH).collect();
         let mut candidates = Candidates::new(self.view(now));
         for group in &mut batch {
@@ -210,6 +210,9 @@ fn begin_moves(map: &Mirror, groups: Vec<GroupRecord>) -> Edit {
         match group.moving {
             Some(it) => {
                 tracing::info!(group = %group.id, from = %it.from, to = %it.to, "moving a copy")
+            }
+            None if !map.groups[&group.id].onward.is_empty() && group.onward.is_empty() => {
+                tracing::info!(group = %group.id, "calling off its further moves")
             }
             None => {
                 tracing::info!(group = %group.id, to = %group.members[0].drive, "moving a lead")

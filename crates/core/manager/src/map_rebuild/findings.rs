@@ -8,15 +8,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use holdfast_block::{DriveId, GroupId};
 
 use super::Recovered;
+use crate::Config;
 use crate::api::{Findings, FoundVolume, NeededDrive};
+use crate::decide::volumes;
 use crate::diagnosis::some;
 use crate::mirror::{Key, Record, VolumeRecord, quorum};
 
 const MOST_LISTED: usize = 100;
 
 impl Recovered {
-    /// `stripes` is how many groups a new volume gets.
-    pub fn findings(&self, stripes: usize) -> Findings {
+    pub fn findings(&self, config: &Config) -> Findings {
+        // The fewest groups that any volume was given, since a cluster's groups only grow in number.
+        let stripes = volumes::stripes_for(config, self.found.groups.len(), 0);
         let count = |is: fn(&Key) -> bool| self.records.keys().filter(|key| is(key)).count();
         let mut volumes: Vec<_> = self.volumes().collect();
         volumes.sort_unstable_by_key(|volume| &volume.spec.name);

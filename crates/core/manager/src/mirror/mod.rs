@@ -184,6 +184,16 @@ impl Mirror {
         self.groups_by_drive.get(&drive).into_iter().flatten().copied()
     }
 
+    /// The groups that every one of the drives is a member of, in order.
+    pub fn groups_on_all(
+        &self,
+        mut drives: impl Iterator<Item = DriveId> + Clone,
+    ) -> impl Iterator<Item = GroupId> {
+        let is_on = |id, drive| self.groups_by_drive.get(&drive).is_some_and(|it| it.contains(&id));
+        let on_first = drives.next().into_iter().flat_map(|first| self.groups_on(first));
+        on_first.filter(move |&id| drives.clone().all(|drive| is_on(id, drive)))
+    }
+
     /// The groups whose routes the drive keeps: those that it is a member of, or a standby for.
     pub fn groups_listing(&self, drive: DriveId) -> impl Iterator<Item = GroupId> + '_ {
         self.groups_on(drive)
@@ -199,6 +209,10 @@ impl Mirror {
 
     pub fn load(&self, drive: DriveId) -> usize {
         self.groups_by_drive.get(&drive).map_or(0, BTreeSet::len)
+    }
+
+    pub fn standby_load(&self, drive: DriveId) -> usize {
+        self.standbys_by_drive.get(&drive).map_or(0, BTreeSet::len)
     }
 
     pub fn rack(&self, drive: DriveId) -> &str {

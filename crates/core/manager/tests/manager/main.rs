@@ -4,6 +4,7 @@
 mod announcements;
 mod balance;
 mod catalogs;
+mod copysets;
 mod etcd;
 mod founding;
 mod intents;

@@ -50,6 +50,8 @@ pub struct Script {
     pub primaries_say: Option<CopyState>,
     /// Servers only save catalog entries.
     pub nobody_reports: bool,
+    /// Standbys report their routes, and so are not sent them again and again.
+    pub standbys_report: bool,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
 }
@@ -192,26 +194,40 @@ impl Server {
         );
         let unenrolled = (0..self.bays.len()).filter(|&it| self.bays[it].known_starts.is_none());
         requests.extend(unenrolled.map(|index| ToManager::Enrol(self.enrolment(index))));
-        let proposals = self.routes.values().filter_map(|r| proposal(&r.record, working, script));
+        let is_ours = |drive| self.bays.iter().any(|bay| bay.drive == drive);
+        let counted = self.routes.values().filter(|route| route.record.counted().any(is_ours));
+        let proposals = counted.filter_map(|route| proposal(&route.record, working, script));
         let ours = |proposal: &Proposal| self.working().any(|drive| drive == proposal.primary);
         requests.push(ToManager::Propose(proposals.filter(ours).collect()));
         requests
     }
 
     pub fn report(&self, working: &BTreeSet<DriveId>, script: &Script) -> Report {
+        let mut listed = BTreeMap::<DriveId, Vec<&Route>>::new();
+        for route in self.routes.values() {
+            for drive in route.sites.iter().filter(|it| it.shard == self.id).map(|it| it.drive) {
+                if script.standbys_report || route.record.member(drive).is_some() {
+                    listed.entry(drive).or_default().push(route);
+                }
+            }
+        }
+        let routes_of = |bay: &Bay| listed.get(&bay.drive).into_iter().flatten();
+        let size = |route: &Route, bay: &Bay| {
+            route.record.member(bay.drive).map_or(0, |_| script.size(route.record.id))
+        };
         let describe = |(index, bay): (usize, &Bay)| DriveReport {
             slot: format!("slot{index}"),
             drive: Some(bay.drive),
             state: bay.known_starts.map_or(DriveState::Starting, |_| bay.state.clone()),
             capacity_blocks: bay.blocks,
-            used_blocks: self.groups_on(bay.drive).map(|it| script.size(it.record.id)).sum(),
+            used_blocks: routes_of(bay).map(|route| size(route, bay)).sum(),
             full: bay.full,
             headroom: bay.headroom,
-            copies: (self.groups_on(bay.drive))
+            copies: routes_of(bay)
                 .map(|route| CopyReport {
                     group: route.record.id,
                     route: route.freshness(),
-                    blocks: script.size(route.record.id),
+                    blocks: size(route, bay),
                     stands_in: false,
                     state: state(&route.record, bay.drive, working, script),
                 })
@@ -268,7 +284,9 @@ fn state(
     script: &Script,
 ) -> CopyState {
     let missing: Vec<_> = group.awaited().filter(|drive| !working.contains(drive)).collect();
-    if !group.counts(own) {
+    if group.member(own).is_none() {
+        CopyState::StandingBy
+    } else if !group.counts(own) {
         CopyState::CatchingUp
     } else if let Some(state) = script.primaries_say.clone().filter(|_| own == group.primary) {
         state

@@ -55,8 +55,12 @@ pub struct World {
 
 impl Seat {
     pub fn new(now: Time) -> Self {
+        Self::with(now, Config::default())
+    }
+
+    pub fn with(now: Time, config: Config) -> Self {
         let entropy = SEATS_MADE.replace(SEATS_MADE.get() + 1) << 32;
-        let config = Config { rebuild_grace: Duration::from_secs(GRACE_S), ..Config::default() };
+        let config = Config { rebuild_grace: Duration::from_secs(GRACE_S), ..config };
         Self {
             core: Manager::new(now, config, PermitKey::new([7; 32]), entropy),
             watched: None,
@@ -147,9 +151,9 @@ impl World {
             }
             let from = Endpoint::Shard(server.id);
             let report = ToManager::Report(server.report(&working, &self.script));
-            let requests = server.requests(&working, &self.script);
+            let (requests, seats) = (server.requests(&working, &self.script), self.managers.len());
             for (number, seat) in self.managers.iter_mut().enumerate() {
-                let asked = requests.iter().filter(|_| (phase / 50 + index) % 3 == number);
+                let asked = requests.iter().filter(|_| (phase / 50 + index) % seats == number);
                 for message in asked.chain([&report]).filter(|_| !seat.deaf_to.contains(&index)) {
                     seat.core.handle_message(self.now, from, Message::ToManager(message.clone()));
                 }

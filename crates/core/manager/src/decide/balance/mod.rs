@@ -5,13 +5,15 @@
 
 mod leads;
 mod moves;
+mod regroup;
 mod scales;
 
 use holdfast_map::GroupRecord;
 
 pub use self::scales::{FULLEST, group_sizes, levels};
 use self::scales::{Measure, Scales};
-use super::founding::Founder;
+use super::copysets::Copysets;
+use super::founding;
 use crate::Config;
 use crate::fleet::View;
 
@@ -36,11 +38,20 @@ pub fn need(view: View, config: &Config) -> Need {
     if !drains.is_empty() {
         return Need::Drain(drains);
     }
+    let onward = regroup::go_on(&mut scales);
+    if !onward.is_empty() {
+        return Need::Even(onward);
+    }
+    let mut copysets = Copysets::limited(view, config, view.map.groups.len());
+    let mut even_out = |measure| match &mut copysets {
+        Some(copysets) => regroup::even_out(&mut scales, copysets, measure),
+        None => moves::even_out(&mut scales, measure),
+    };
     // New groups are empty. Founded after the data has moved, they fill the gaps that it left;
     // founded before, they would all be on the new drives.
-    let by_data = moves::even_out(&mut scales, Measure::Blocks);
+    let by_data = even_out(Measure::Blocks);
     let may_found = view.map.notices.balancer_paused || (by_data.is_empty() && !is_moving);
-    if Founder::new(view, config.groups_per_drive).is_due() {
+    if founding::is_due(view, config) {
         if may_found {
             return Need::Found;
         } else if by_data.is_empty() {
@@ -49,7 +60,10 @@ pub fn need(view: View, config: &Config) -> Need {
     }
     let mut groups = by_data;
     if groups.is_empty() {
-        groups = moves::even_out(&mut scales, Measure::Groups);
+        groups = even_out(Measure::Groups);
+    }
+    if let Some(copysets) = copysets.as_mut().filter(|_| groups.is_empty()) {
+        groups = regroup::dissolve(&mut scales, copysets);
     }
     if groups.is_empty() && !is_moving {
         groups = leads::even_out(view);

@@ -22,12 +22,12 @@ const SLIGHT: f64 = 1.0 / 400.0;
 const MARGIN: f64 = 1.25;
 
 /// One round's moves. A drive takes one copy at most, so the order of the takers holds throughout.
-struct Round<'a, 'b> {
-    scales: &'b mut Scales<'a>,
+pub struct Round<'a, 'b> {
+    pub scales: &'b mut Scales<'a>,
     /// By [`Measure`], the emptiest first.
     takers: [Vec<Pan<'a>>; 2],
     taken: BTreeSet<DriveId>,
-    groups: Vec<GroupRecord>,
+    pub groups: Vec<GroupRecord>,
 }
 
 pub fn drain(scales: &mut Scales) -> Vec<GroupRecord> {
@@ -40,7 +40,7 @@ pub fn drain(scales: &mut Scales) -> Vec<GroupRecord> {
     let mut round = Round::new(scales);
     for (&from, id) in leaving.flat_map(|from| map.groups_on(*from).map(move |id| (from, id))) {
         let group = &map.groups[&id];
-        let measure = if round.is_light(group) { Measure::Groups } else { Measure::Blocks };
+        let measure = round.measure_for(group);
         if round.may_move(group, from)
             && let Some(to) = round.taker(group, from, measure, |pan| pan.excess(measure) < 0.0)
         {
@@ -67,7 +67,7 @@ pub fn even_out(scales: &mut Scales, measure: Measure) -> Vec<GroupRecord> {
 }
 
 impl<'a, 'b> Round<'a, 'b> {
-    fn new(scales: &'b mut Scales<'a>) -> Self {
+    pub fn new(scales: &'b mut Scales<'a>) -> Self {
         let takers = [Measure::Blocks, Measure::Groups].map(|measure| {
             let mut pans: Vec<_> = scales.pans.values().copied().collect();
             // Ties are drawn afresh in each round, so that drives keep meeting new partners.
@@ -82,13 +82,26 @@ impl<'a, 'b> Round<'a, 'b> {
         self.scales.size(group.id) <= self.scales.mean_size * LIGHT
     }
 
+    /// What the group adds to a drive that takes it.
+    pub fn measure_for(&self, group: &GroupRecord) -> Measure {
+        if self.is_light(group) { Measure::Groups } else { Measure::Blocks }
+    }
+
+    /// The emptiest first, as they were when the round began.
+    pub fn takers(&self, measure: Measure) -> &[Pan<'a>] {
+        &self.takers[measure as usize]
+    }
+
+    pub fn is_at_rest(&self, group: &GroupRecord) -> bool {
+        self.groups.iter().all(|begun| begun.id != group.id) && is_calm(self.scales.view, group)
+    }
+
     /// The copy itself need not be counted: its drive may be too burdened to catch up.
-    fn may_move(&self, group: &GroupRecord, from: DriveId) -> bool {
+    pub fn may_move(&self, group: &GroupRecord, from: DriveId) -> bool {
         self.groups.len() < MOST_AT_ONCE
             && group.members.iter().all(|it| it.drive == from || it.counted_since.is_some())
             && self.scales.can_supply_more(group.primary)
-            && self.groups.iter().all(|begun| begun.id != group.id)
-            && is_calm(self.scales.view, group)
+            && self.is_at_rest(group)
     }
 
     /// The emptiest drive that can take the copy now. If a needy one could but is busy, only another
@@ -121,7 +134,7 @@ impl<'a, 'b> Round<'a, 'b> {
 
     /// For data, the move that does most good. For groups, the one that copies least.
     fn best_move(&self, giver: &Pan, measure: Measure) -> Option<(&'a GroupRecord, DriveId)> {
-        let is_short = |pan: &Pan| pan.excess(measure) < -pan.tolerance(measure);
+        let is_short = |pan: &Pan| pan.is_short(measure);
         let is_over = giver.excess(measure) > giver.tolerance(measure);
         let is_free =
             |pan: &Pan| !self.taken.contains(&pan.drive) && self.scales.can_take_more(pan);
@@ -134,7 +147,7 @@ impl<'a, 'b> Round<'a, 'b> {
         let map = self.scales.view.map;
         let judge = |group: &'a GroupRecord| {
             let taker = self.taker(group, giver.drive, measure, is_short)?;
-            let merit = self.merit(group, giver, taker, measure)?;
+            let merit = self.merit(group, &[*giver], &[*taker], measure)?;
             ((is_over || is_short(taker)) && self.may_move(group, giver.drive)).then_some((
                 merit,
                 shuffle(group.id.0.into(), giver.drive.0),
@@ -147,42 +160,67 @@ impl<'a, 'b> Round<'a, 'b> {
         Some((best.2, best.3))
     }
 
-    /// `None` if the move is not worth making.
-    fn merit(
+    /// How much fuller the givers are than the takers, and how much fuller they would have to be
+    /// for the move to leave them no further apart.
+    pub fn gap(
         &self,
         group: &GroupRecord,
-        giver: &Pan,
-        taker: &Pan,
+        givers: &[Pan],
+        takers: &[Pan],
+        measure: Measure,
+    ) -> (f64, f64) {
+        let weight = if measure == Measure::Blocks { self.scales.size(group.id) } else { 1.0 };
+        let fill = |pans: &[Pan]| pans.iter().map(|pan| pan.fill(measure)).sum::<f64>();
+        let per_block: f64 = givers.iter().chain(takers).map(|pan| 1.0 / pan.capacity).sum();
+        (fill(givers) - fill(takers), weight * per_block / 2.0)
+    }
+
+    /// Of moving a copy from each giver to a taker. `None` if that is not worth doing.
+    pub fn merit(
+        &self,
+        group: &GroupRecord,
+        givers: &[Pan],
+        takers: &[Pan],
         measure: Measure,
     ) -> Option<f64> {
         let size = self.scales.size(group.id);
-        let weight = if measure == Measure::Blocks { size } else { 1.0 };
-        let gap = giver.fill(measure) - taker.fill(measure);
-        let break_even = weight * (1.0 / giver.capacity + 1.0 / taker.capacity) / 2.0;
-        if gap <= break_even * MARGIN && !planted("moves-overshoot") {
+        let (gap, break_even) = self.gap(group, givers, takers, measure);
+        let mut is_worthwhile = gap > break_even * MARGIN;
+        if planted("moves-overshoot") {
+            is_worthwhile = true;
+        }
+        if !is_worthwhile {
             return None;
         }
         if measure == Measure::Blocks {
             return (!self.is_light(group)).then_some(size * (gap - break_even));
         }
         // It must not undo what moving data has done.
-        let slack = |pan: &Pan, sign: f64| {
-            pan.tolerance(Measure::Blocks) + sign * pan.excess(Measure::Blocks)
+        let can_bear = |pan: &Pan, sign: f64| {
+            size <= (pan.tolerance(Measure::Blocks) + sign * pan.excess(Measure::Blocks)).max(0.0)
         };
-        let is_harmless = size <= slack(giver, 1.0).min(slack(taker, -1.0)).max(0.0);
-        let is_cheap = self.is_light(group) || size <= taker.capacity * SLIGHT;
+        let is_harmless = givers.iter().all(|pan| can_bear(pan, 1.0))
+            && takers.iter().all(|pan| can_bear(pan, -1.0));
+        let is_cheap =
+            self.is_light(group) || takers.iter().all(|pan| size <= pan.capacity * SLIGHT);
         (is_harmless && is_cheap).then_some(-size)
     }
 
     fn begin(&mut self, group: &GroupRecord, moving: Relocation) {
-        let mut next =
-            GroupRecord { config: group.config + 1, moving: Some(moving), ..group.clone() };
+        self.scales.count_promise(group, moving);
+        self.scales.count_start(group, moving.to);
+        self.start(group, moving, Vec::new());
+    }
+
+    /// The scales must have counted it.
+    pub fn start(&mut self, group: &GroupRecord, moving: Relocation, onward: Vec<Relocation>) {
+        let config = group.config + 1;
+        let mut next = GroupRecord { config, moving: Some(moving), onward, ..group.clone() };
         // The newcomer takes the other's place, and with it any turn to lead.
         let place = group.members.iter().position(|member| member.drive == moving.from);
         next.members.push(self.scales.view.map.newcomer(moving.to));
         next.members.swap(place.expect("the copy is a member"), group.members.len());
         assert!(group.counted().all(|it| next.counts(it)), "beginning a move would drop a copy");
-        self.scales.count(group, moving);
         self.taken.insert(moving.to);
         self.groups.push(next);
     }

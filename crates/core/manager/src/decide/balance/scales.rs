@@ -40,6 +40,8 @@ pub struct Pan<'a> {
     room: f64,
     /// The copies that it is pulling, for any reason.
     arriving: usize,
+    /// The copies that are to come to it in groups' onward moves.
+    promised: usize,
 }
 
 pub struct Scales<'a> {
@@ -60,6 +62,14 @@ impl Pan<'_> {
     /// Negative if it holds less than its target.
     pub fn excess(&self, measure: Measure) -> f64 {
         self.held[measure as usize] - self.target[measure as usize]
+    }
+
+    pub fn target(&self, measure: Measure) -> f64 {
+        self.target[measure as usize]
+    }
+
+    pub fn is_short(&self, measure: Measure) -> bool {
+        self.excess(measure) < -self.tolerance(measure)
     }
 
     pub fn tolerance(&self, measure: Measure) -> f64 {
@@ -125,6 +135,7 @@ impl<'a> Scales<'a> {
                 *self.supplying.entry(group.primary).or_default() += 1;
             }
         }
+        group.onward.iter().for_each(|&step| self.count_promise(group, step));
         copies
     }
 
@@ -136,16 +147,28 @@ impl<'a> Scales<'a> {
         pan.arriving < self.moves_per_drive
     }
 
+    pub fn can_be_promised_more(&self, pan: &Pan) -> bool {
+        pan.arriving + pan.promised < self.moves_per_drive
+    }
+
     pub fn can_supply_more(&self, primary: DriveId) -> bool {
         self.supplying.get(&primary).is_none_or(|&copies| copies < self.moves_per_drive)
     }
 
-    pub fn count(&mut self, group: &GroupRecord, Relocation { from, to }: Relocation) {
+    /// A move has been decided on.
+    pub fn count_promise(&mut self, group: &GroupRecord, Relocation { from, to }: Relocation) {
         let size = self.size(group.id);
         self.pans.entry(from).and_modify(|pan| pan.add(-size, -1.0));
         self.pans.entry(to).and_modify(|pan| {
             pan.add(size, 1.0);
-            (pan.arriving, pan.room) = (pan.arriving + 1, pan.room - size);
+            (pan.promised, pan.room) = (pan.promised + 1, pan.room - size);
+        });
+    }
+
+    /// A move that was promised begins.
+    pub fn count_start(&mut self, group: &GroupRecord, to: DriveId) {
+        self.pans.entry(to).and_modify(|pan| {
+            (pan.arriving, pan.promised) = (pan.arriving + 1, pan.promised - 1);
         });
         *self.supplying.entry(group.primary).or_default() += 1;
     }
@@ -163,6 +186,7 @@ fn pan(view: View<'_>, drive: DriveId) -> Option<Pan<'_>> {
         target: [0.0; 2],
         room: room_for_copies(bay),
         arriving: 0,
+        promised: 0,
     })
 }
 

@@ -1,0 +1,278 @@
+//! A large cluster keeps few copysets, and stays even, whatever happens to it over a year.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use holdfast_block::{DriveId, GroupId};
+use holdfast_manager::Config;
+use holdfast_manager::api::{Place, PlaceKind, Request};
+use holdfast_map::GroupRecord;
+use holdfast_wire::control::DriveState;
+
+use crate::server::{Bay, DRIVE_BLOCKS, Server};
+use crate::world::{GRACE_S, Seat, World, create};
+
+const MEAN_GROUP_BLOCKS: u64 = DRIVE_BLOCKS * 6 / 10 / 32;
+
+struct Fleet {
+    world: World,
+    racks: usize,
+    drives_per_server: u64,
+    copies: BTreeSet<(GroupId, DriveId)>,
+}
+
+/// How the fleet stands once it has settled after an event.
+#[derive(Debug)]
+struct Outcome {
+    drives: usize,
+    copysets: usize,
+    /// The same, counting groups apart that have different standbys.
+    with_standbys: usize,
+    /// At any moment since the event, with groups that were between two copysets.
+    peak_copysets: usize,
+    /// Against the mean drive.
+    fullest: f64,
+    /// In mean groups.
+    copied: u64,
+    /// If one server were lost, the most copies that any one drive would have to supply, and any one server.
+    supplied_by_a_drive: usize,
+    supplied_by_a_server: usize,
+}
+
+fn drives_of(group: &GroupRecord) -> BTreeSet<DriveId> {
+    group.counted().take(3).collect()
+}
+
+fn server_of(drive: DriveId) -> u64 {
+    drive.0 / 256
+}
+
+fn most_often<T: Ord>(things: impl Iterator<Item = T>) -> usize {
+    let mut counts = BTreeMap::<T, usize>::new();
+    things.for_each(|thing| *counts.entry(thing).or_default() += 1);
+    counts.into_values().max().unwrap_or(0)
+}
+
+impl Fleet {
+    fn new(racks: usize, servers: usize, drives_per_server: u64, copysets: usize) -> Self {
+        let mut world = World::new(racks, servers, drives_per_server);
+        world.managers = vec![Seat::with(
+            world.now,
+            Config { copysets, balance_after: Duration::ZERO, ..Config::default() },
+        )];
+        world.script.standbys_report = true;
+        world.run_until_healthy(20);
+        Self { world, racks, drives_per_server, copies: BTreeSet::new() }
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &GroupRecord> {
+        self.world.managers[0].core.groups()
+    }
+
+    /// Thin volumes come and go, so one in `share` groups gets a new size, and so do new groups.
+    /// Sizes differ nearly sixfold.
+    fn churn(&mut self, share: u64, salt: u64) {
+        for id in Vec::from_iter(self.groups().map(|group| group.id)) {
+            let lot = twox_hash::XxHash3_64::oneshot_with_seed(salt, &id.0.to_le_bytes());
+            if lot.is_multiple_of(share) || self.world.script.size(id) == 0 {
+                let percent = 30 + (lot >> 32) % 141;
+                self.world.script.sizes.insert(id, MEAN_GROUP_BLOCKS * percent / 100);
+            }
+        }
+    }
+
+    fn add_servers(&mut self, racks: impl Iterator<Item = usize>) {
+        for rack in racks {
+            let number = self.world.servers.len();
+            self.world.servers.push(Server::new(number, rack, self.drives_per_server));
+        }
+    }
+
+    /// They are rebuilt elsewhere before anyone replaces them.
+    fn fail_drives(&mut self, servers: impl Iterator<Item = usize> + Clone, bay: usize) -> Outcome {
+        for server in servers.clone() {
+            self.world.servers[server].bays[bay].state = DriveState::Failed("worn out".into());
+        }
+        let rebuilt = self.settle();
+        for server in servers {
+            let bay = &mut self.world.servers[server].bays[bay];
+            *bay = Bay::blank(DriveId(bay.drive.0 + self.drives_per_server));
+        }
+        let replaced = self.settle();
+        let peak_copysets = rebuilt.peak_copysets.max(replaced.peak_copysets);
+        Outcome { copied: rebuilt.copied + replaced.copied, peak_copysets, ..replaced }
+    }
+
+    fn lose_rack(&mut self, rack: &str) {
+        self.world.servers.iter_mut().filter(|it| it.rack == rack).for_each(|it| it.up = false);
+        self.world.run(GRACE_S);
+    }
+
+    /// No group may be in fewer than three racks meanwhile, unless it has lost a drive.
+    fn settle(&mut self) -> Outcome {
+        let (mut copied, mut peak_copysets, mut calm_for) = (0, 0, 0);
+        for _ in 0..1000 {
+            self.world.run(3);
+            let members = |group: &GroupRecord| {
+                Vec::from_iter(group.members.iter().map(|member| (group.id, member.drive)))
+            };
+            let copies: BTreeSet<_> = self.groups().flat_map(members).collect();
+            let new = copies.difference(&self.copies);
+            copied += new.map(|&(id, _)| self.world.script.size(id)).sum::<u64>();
+            assert!(self.groups().all(|group| self.world.racks_of(group) >= 3));
+            peak_copysets = peak_copysets.max(self.copysets());
+            let is_calm = copies == self.copies
+                && self.world.managers[0].core.status(self.world.now).balanced;
+            (self.copies, calm_for) = (copies, if is_calm { calm_for + 3 } else { 0 });
+            // Managers look at 2,560 groups' standbys in a second.
+            if calm_for > 3 + self.groups().count() / 2000 {
+                return self.outcome(copied / MEAN_GROUP_BLOCKS, peak_copysets);
+            }
+        }
+        panic!("it never settles: {:?}", self.outcome(copied / MEAN_GROUP_BLOCKS, peak_copysets));
+    }
+
+    fn copysets(&self) -> usize {
+        BTreeSet::from_iter(self.groups().map(drives_of)).len()
+    }
+
+    fn outcome(&self, copied: u64, peak_copysets: usize) -> Outcome {
+        let mut held = BTreeMap::<DriveId, u64>::new();
+        for &(group, drive) in &self.copies {
+            *held.entry(drive).or_default() += self.world.script.size(group);
+        }
+        let mean = held.values().sum::<u64>() as f64 / held.len() as f64;
+        // A new copy is pulled from the primary, which is the first member that is left.
+        let supplies = |group: &GroupRecord| {
+            let drives = Vec::from_iter(group.counted());
+            [(0, 1), (1, 0), (2, 0)].map(|(lost, source)| (server_of(drives[lost]), drives[source]))
+        };
+        let supplies = || self.groups().flat_map(supplies);
+        let with_standbys = self.groups().map(|group| (drives_of(group), &group.standbys));
+        Outcome {
+            drives: held.len(),
+            copysets: self.copysets(),
+            with_standbys: BTreeSet::from_iter(with_standbys).len(),
+            peak_copysets,
+            fullest: held.into_values().max().unwrap() as f64 / mean,
+            copied,
+            supplied_by_a_drive: most_often(supplies()),
+            supplied_by_a_server: most_often(supplies().map(|(lost, it)| (lost, server_of(it)))),
+        }
+    }
+
+    /// Each month some drives fail and the data shifts. Four of the months bring something larger.
+    fn live_through(&mut self, months: impl Iterator<Item = usize>, check: impl Fn(&Outcome)) {
+        let (servers, racks) = (self.world.servers.len(), self.racks);
+        let note = |what: &str, outcome: Outcome| {
+            println!("{what}: {outcome:.3?}");
+            check(&outcome);
+        };
+        println!("founded: {:?}", self.settle());
+        self.churn(1, 0);
+        note("filled", self.settle());
+        for month in months {
+            let is_spared = |server: &usize| server % racks >= 2;
+            let unlucky = (month..servers).filter(is_spared).step_by(25);
+            let bay = month % self.drives_per_server as usize;
+            note(&format!("month {month}, drives replaced"), self.fail_drives(unlucky, bay));
+            let event = match month {
+                3 => {
+                    self.add_servers(std::iter::repeat_n(racks, servers / racks));
+                    "a rack added"
+                }
+                6 => {
+                    let place = Place { kind: PlaceKind::Rack, name: "rack0".into() };
+                    self.world.call(0, Request::Drain { place }).unwrap();
+                    "a rack drained"
+                }
+                9 => {
+                    self.add_servers((1..racks).cycle().take(servers / 5));
+                    "a fifth more servers"
+                }
+                12 => {
+                    self.lose_rack("rack1");
+                    "a rack lost"
+                }
+                _ => {
+                    self.churn(10, month as u64);
+                    "data shifted"
+                }
+            };
+            note(&format!("month {month}, {event}"), self.settle());
+        }
+    }
+}
+
+#[test]
+fn copysets_stay_few_and_drives_even_through_rebuilds_growth_and_drains() {
+    Fleet::new(8, 24, 4, 0).live_through([3, 4, 6, 9, 12].into_iter(), |outcome| {
+        assert!(outcome.copysets <= outcome.drives * 5 / 4);
+        assert_eq!(outcome.with_standbys, outcome.copysets);
+        assert!(outcome.fullest < 1.1);
+    });
+}
+
+/// A rebuild may put a copy in the very rack that one of the group's later moves was to go to.
+#[test]
+fn groups_that_lose_a_drive_between_two_copysets_end_in_three_racks() {
+    let mut fleet = Fleet::new(4, 16, 4, 0);
+    fleet.churn(1, 0);
+    fleet.settle();
+    fleet.add_servers((0..4).cycle().take(8));
+    for _ in 0..8 {
+        fleet.world.run(3);
+        let staying_for_now = (0..60).find_map(|_| {
+            fleet.world.run(1);
+            fleet.groups().find_map(|group| Some(group.onward.get(1)?.from))
+        });
+        let unlucky = staying_for_now.expect("groups are on their way");
+        let server = &mut fleet.world.servers[server_of(unlucky) as usize];
+        let bay = server.bays.iter_mut().find(|bay| bay.drive == unlucky).unwrap();
+        bay.state = DriveState::Failed("worn out".into());
+    }
+    let outcome = fleet.settle();
+    assert!(outcome.copysets <= outcome.drives * 5 / 4 && outcome.fullest < 1.1, "{outcome:?}");
+    assert!(fleet.groups().all(|group| group.members.len() == 3 && group.onward.is_empty()));
+}
+
+/// If they made all their copysets among themselves, one of them would be rebuilt from just two.
+#[test]
+fn three_servers_that_are_added_together_get_other_partners_too() {
+    let mut fleet = Fleet::new(10, 30, 6, 0);
+    fleet.churn(1, 0);
+    let before = fleet.settle().supplied_by_a_server;
+    fleet.add_servers(0..3);
+    let after = fleet.settle().supplied_by_a_server;
+    assert!(after <= before * 2, "{before} copies from one server, and then {after}");
+}
+
+#[test]
+fn a_large_cluster_gives_fewer_groups_to_all_but_large_volumes() {
+    for (servers, expected) in [(15, [16, 16, 16]), (30, [8, 8, 16]), (60, [4, 8, 16])] {
+        let mut world = World::healthy(15, servers, 12);
+        let groups = [500, 1024, 4096].map(|gibibytes| {
+            let request = create(&format!("v{gibibytes}"), gibibytes << 30, gibibytes);
+            world.volume(0, request).groups.len()
+        });
+        assert_eq!(groups, expected);
+    }
+}
+
+/// With 1% of drives lost, each set of three is lost with a chance of one in a million. In a staggered
+/// cut a copyset's witness makes a second such set, so 5,000 copysets come to 1%.
+#[test]
+#[ignore = "takes many minutes; journal/copysets.md has its figures"]
+fn harrowgates_year() {
+    Fleet::new(15, 300, 12, Config::default().copysets).live_through(1..=12, |outcome| {
+        assert!(outcome.with_standbys <= outcome.drives.max(3600) * 5 / 4 && outcome.fullest < 1.1);
+        // At 58 MB/s each, these are what an NVMe drive and a link of 10 Gbit/s can give.
+        assert!(outcome.supplied_by_a_drive <= 20 && outcome.supplied_by_a_server <= 21);
+    });
+}
+
+#[test]
+#[ignore = "takes many minutes; journal/copysets.md has its figures"]
+fn the_same_year_without_copysets() {
+    Fleet::new(15, 300, 12, 1 << 30).live_through(1..=12, |_| {});
+}

@@ -46,10 +46,8 @@ fn drives_added_later_are_used() {
     assert!(world.groups().iter().all(|group| world.racks_of(group) == 3));
 }
 
-/// 300 servers of 12 drives in 15 racks, with three managers founding at once.
-#[test]
-fn a_large_fleet_is_filled_evenly() {
-    let mut world = World::healthy(15, 300, 12);
+/// The fewest and the most other drives that any one shares a group with.
+fn partners_in_an_even_fleet(world: &World) -> (usize, usize) {
     let groups = world.groups();
     assert!(groups.iter().all(|group| world.racks_of(group) == 3));
     let loads = span(&tally(groups.iter().flat_map(|group| group.counted())));
@@ -61,7 +59,24 @@ fn a_large_fleet_is_filled_evenly() {
     let partners = span(&partners.iter().map(|(drive, set)| (drive, set.len())).collect());
     println!("{} groups; a drive is in {loads:?}, leads {leads:?}", groups.len());
     println!("and has {partners:?} partners");
-    assert!(loads.0 >= 32 && loads.1 <= 33 && leads.0 >= 8 && leads.1 <= 13 && partners.0 >= 56);
+    assert!(loads.0 >= 32 && loads.1 <= 33 && leads.0 >= 8 && leads.1 <= 13);
+    partners
+}
+
+/// It has too few groups to put several on one copyset.
+#[test]
+fn a_drive_of_a_middling_cluster_has_other_partners_in_nearly_every_group() {
+    assert!(partners_in_an_even_fleet(&World::healthy(14, 28, 12)).0 >= 52);
+}
+
+/// 300 servers of 12 drives in 15 racks, with three managers founding at once.
+#[test]
+fn a_large_fleet_is_filled_evenly() {
+    let mut world = World::healthy(15, 300, 12);
+    let groups = world.groups();
+    assert_eq!(partners_in_an_even_fleet(&world), (6, 6));
+    let copysets = tally(groups.iter().map(|group| BTreeSet::from_iter(group.counted())));
+    assert_eq!((copysets.len(), span(&copysets)), (3600, (10, 11)));
 
     // Nobody needs the servers' reports to place volumes.
     world.script.nobody_reports = true;
@@ -70,7 +85,7 @@ fn a_large_fleet_is_filled_evenly() {
     for number in 0..40_000 {
         let gibibytes = 50 + number * 7919 % 451;
         let volume = world.volume(0, create(&format!("v{number}"), gibibytes << 30, number));
-        assert_eq!(BTreeSet::from_iter(&volume.groups).len(), 16);
+        assert_eq!(BTreeSet::from_iter(&volume.groups).len(), 4);
         for drive in volume.groups.iter().flat_map(|id| groups[id.0 as usize].counted()) {
             *shares.entry(drive).or_default() += gibibytes as usize;
         }

@@ -4,11 +4,23 @@ use std::time::Duration;
 
 use holdfast_sim::{Costs, Fleet};
 
+fn small_fleet() -> Fleet {
+    Fleet {
+        racks: 5,
+        servers: 15,
+        drives: 4,
+        gateways: 20,
+        volumes: 800,
+        going_dark: Duration::from_secs(10),
+        copysets: None,
+        fewest_groups_per_volume: None,
+        seed: 0,
+    }
+}
+
 #[test]
 fn a_fleet_is_quiet_when_idle_and_keeps_its_promises_through_cuts() {
-    let going_dark = Duration::from_secs(10);
-    let fleet =
-        Fleet { racks: 5, servers: 15, drives: 4, gateways: 20, volumes: 800, going_dark, seed: 0 };
+    let fleet = small_fleet();
     let mut stretches = Vec::new();
     let report = fleet.simulate(&mut |costs| stretches.push(costs.clone())).unwrap();
     assert!(report.lost_from_caches > 0);
@@ -21,4 +33,14 @@ fn a_fleet_is_quiet_when_idle_and_keeps_its_promises_through_cuts() {
     assert!(for_each_drive(stretch("flushing")) < 300.0, "{:?}", stretch("flushing"));
     assert_eq!(stretch("idle").etcd_transactions + stretch("working").etcd_transactions, 0);
     assert!(stretch("a rack's cut").etcd_transactions > 0);
+}
+
+/// With so few servers many groups have two copies that limp, and can leave out only one. So commits do
+/// not get all their speed back.
+#[test]
+fn a_fleet_keeps_its_promises_and_regains_speed_while_three_servers_limp() {
+    let (limping, _) =
+        Fleet { drives: 2, volumes: 400, ..small_fleet() }.simulate_limps(&mut |_| {}).unwrap();
+    assert!(limping.first_p99 > limping.calm_p99 * 2, "{limping:?}");
+    assert!(limping.settled_p99 < limping.first_p99, "{limping:?}");
 }

@@ -22,6 +22,8 @@ pub enum Mood {
     Flushing,
     /// Those, and some reads and commits.
     Working,
+    /// Nothing but commits.
+    Committing,
     ReadingBack,
 }
 
@@ -34,11 +36,14 @@ pub struct Guest {
     /// When its last answered flush was sent.
     pub flushed: Time,
     pub longest_wait: Duration,
+    /// From each write until its flush was answered, while committing.
+    pub commit_waits: Vec<Duration>,
     pub errors: u64,
     client: ClientId,
     connection: ConnectionId,
     unanswered: Option<(OpId, Request, Time)>,
-    is_dirty: bool,
+    /// When the write was sent that has yet to be flushed.
+    dirty_since: Option<Time>,
     written: BTreeSet<u64>,
 }
 
@@ -56,10 +61,11 @@ impl Guest {
             must_write: false,
             flushed: Time(0),
             longest_wait: Duration::ZERO,
+            commit_waits: Vec::new(),
             errors: 0,
             client,
             unanswered: None,
-            is_dirty: false,
+            dirty_since: None,
             written: BTreeSet::new(),
         }
     }
@@ -83,8 +89,9 @@ impl Guest {
         let (place, kind) = (dice.below(PLACES) as u64 * OBJECT_BYTES, dice.below(16));
         let request = match mood {
             Mood::ReadingBack => Request::read(self.written.pop_first()?, BLOCK),
-            _ if self.is_dirty => Request::Flush,
+            _ if self.dirty_since.is_some() => Request::Flush,
             _ if std::mem::take(&mut self.must_write) => Request::write(place, BLOCK),
+            Mood::Committing => Request::write(place, BLOCK),
             Mood::Working if kind == 0 => Request::write(place, BLOCK),
             Mood::Working if kind == 1 => {
                 Request::read(self.written.range(place..).next().map_or(place, |&it| it), BLOCK)
@@ -121,8 +128,9 @@ impl Guest {
         if request == Request::Flush {
             self.flushed = since;
         }
-        self.is_dirty = request.modifies();
-        let is_hurried = self.is_dirty || mood == Mood::ReadingBack;
+        let began = std::mem::replace(&mut self.dirty_since, request.modifies().then_some(since));
+        self.commit_waits.extend(began.filter(|_| mood == Mood::Committing).map(|it| now - it));
+        let is_hurried = self.dirty_since.is_some() || mood == Mood::ReadingBack;
         self.due = if is_hurried { now } else { now + millis(dice.within(100..=500)) };
     }
 }

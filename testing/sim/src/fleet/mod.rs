@@ -1,4 +1,4 @@
-//! A whole fleet, idle and through three power cuts, to count what each costs. docs/scale.md has the
+//! A whole fleet, idle and through three power cuts or three limps, to count what each costs. docs/scale.md has the
 //! results. It has none of the small world's mischief, and so gets by with far less work per event.
 //!
 //! Invariant: the cores are the ones that ship, with their default settings, and they take no time.
@@ -7,6 +7,7 @@
 mod costs;
 mod etcd;
 mod guests;
+mod limps;
 mod network;
 mod staggered;
 mod step;
@@ -21,6 +22,7 @@ use holdfast_manager::api::{Attach, NewVolume, Request, Response, Status};
 
 pub use self::costs::Costs;
 use self::guests::{Guest, Mood};
+pub use self::limps::Limping;
 pub use self::staggered::StaggeredCut;
 use self::world::{MANAGERS, World};
 use crate::dice::millis;
@@ -41,6 +43,9 @@ pub struct Fleet {
     pub volumes: usize,
     /// From the first rack of the staggered cut to the last.
     pub going_dark: Duration,
+    /// The managers' settings of these names, if not the usual ones.
+    pub copysets: Option<usize>,
+    pub fewest_groups_per_volume: Option<usize>,
     pub seed: u64,
 }
 
@@ -50,6 +55,8 @@ pub struct FleetReport {
     pub lost_from_caches: u64,
     /// From the power's return until every guest has had a flush answered.
     pub restart: Duration,
+    /// The longest wait of any guest after a rack's cut.
+    pub rack_cut_wait: Duration,
     pub staggered_cut: StaggeredCut,
     pub verdict: Verdict,
 }
@@ -65,18 +72,33 @@ struct Story<'a> {
 impl Fleet {
     /// Tells the costs of each stretch as it ends. Fails if a promise or a budget is broken.
     pub fn simulate(self, tell: &mut dyn FnMut(&Costs)) -> Result<FleetReport, String> {
-        let (world, groups_of) = (World::new(&self), BTreeMap::new());
-        Story { fleet: self, world, groups_of, lost_from_caches: 0, tell }.run()
+        Story::begin(self, tell)?.power_cuts()
+    }
+
+    /// The same fleet with three servers limping, in the place of the power cuts. Fails if a promise
+    /// is broken.
+    pub fn simulate_limps(
+        self,
+        tell: &mut dyn FnMut(&Costs),
+    ) -> Result<(Limping, Verdict), String> {
+        let mut story = Story::begin(self, tell)?;
+        Ok((story.three_limps()?, story.verdict()?))
     }
 }
 
-impl Story<'_> {
-    fn run(mut self) -> Result<FleetReport, String> {
-        self.stretch("first start", |story| {
+impl<'a> Story<'a> {
+    fn begin(fleet: Fleet, tell: &'a mut dyn FnMut(&Costs)) -> Result<Self, String> {
+        let (world, groups_of) = (World::new(&fleet), BTreeMap::new());
+        let mut story = Self { fleet, world, groups_of, lost_from_caches: 0, tell };
+        story.stretch("first start", |story| {
             story.power_on();
             story.until_status("the groups are founded", |status| status.balanced)
         })?;
-        self.stretch("creating and attaching", Self::make_volumes)?;
+        story.stretch("creating and attaching", Self::make_volumes)?;
+        Ok(story)
+    }
+
+    fn power_cuts(mut self) -> Result<FleetReport, String> {
         self.pass("idle", Mood::Resting, millis(10_000))?;
         self.pass("first flushes", Mood::Flushing, millis(1000))?;
         self.pass("flushing", Mood::Flushing, millis(2000))?;
@@ -120,16 +142,17 @@ impl Story<'_> {
         })?;
 
         let staggered_cut = self.staggered_cut()?;
+        let (groups, verdict) = (self.status().groups.total, self.verdict()?);
+        let (lost_from_caches, rack_cut_wait) = (self.lost_from_caches, stall);
+        Ok(FleetReport { groups, lost_from_caches, rack_cut_wait, restart, staggered_cut, verdict })
+    }
 
+    fn verdict(&mut self) -> Result<Verdict, String> {
         let mut verdict = Verdict::default();
         self.guests().for_each(|guest| verdict.merge(judge(&guest.history, &Limits::default())));
         match self.guests().map(|guest| guest.errors).sum::<u64>() {
             _ if !verdict.is_clean() => Err(format!("a promise was broken: {verdict}")),
-            0 => {
-                let groups = self.status().groups.total;
-                let lost_from_caches = self.lost_from_caches;
-                Ok(FleetReport { groups, lost_from_caches, restart, staggered_cut, verdict })
-            }
+            0 => Ok(verdict),
             errors => Err(format!("guests got {errors} errors")),
         }
     }

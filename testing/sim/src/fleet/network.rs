@@ -4,6 +4,7 @@
 //! it hears from a later life of the same peer.
 
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use holdfast_map::Endpoint;
 use holdfast_wire::Outgoing;
@@ -47,12 +48,19 @@ impl World {
         self.costs.dials += u64::from(is_new);
         self.costs.count(&message);
         if connection.lives == lives && !connection.is_doomed && is_up {
-            self.in_flight.push((to, Input::Message(from, message)));
+            self.deliver(from, to, Input::Message(from, message));
         } else if !std::mem::replace(&mut connection.is_doomed, true) {
             // The transport's limits for a dial and for unacknowledged data.
             let silence = if is_new { millis(500) } else { millis(1500) };
             let delay = if is_up { STEP * 2 } else { silence };
             self.agenda.push(self.now + delay, Event::Reset(from, to, *connection));
+        }
+    }
+
+    fn deliver(&mut self, from: Pid, to: Pid, input: Input) {
+        match self.processes[from].limp.delay {
+            Duration::ZERO => self.in_flight.push((to, input)),
+            delay => self.agenda.push(self.now + delay, Event::Arrival(to, Box::new(input))),
         }
     }
 

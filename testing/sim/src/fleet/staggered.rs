@@ -29,6 +29,9 @@ pub struct StaggeredCut {
     /// Groups that were down to one copy and were given a new member. Here it is filled at once,
     /// but at real size the survivor would still be the only whole copy when its own power went.
     pub groups_rebuilding_from_one_copy: usize,
+    /// The distinct sets of three drives whose loss would have lost saved writes: groups' copies, and
+    /// the two copies and the witness of those that had dropped one.
+    pub fatal_triples: usize,
     pub groups_that_lost_two_drives: usize,
     pub groups_waiting: usize,
     pub volumes_waiting: usize,
@@ -55,6 +58,7 @@ impl Story<'_> {
             groups_degraded: degraded().count(),
             groups_left_with_one_voter: degraded().filter(counts_a_lost).count(),
             groups_rebuilding_from_one_copy: records.iter().filter(has_new_member).count(),
+            fatal_triples: fatal_triples(&records),
             groups_that_lost_two_drives: may_wait.len(),
             ..StaggeredCut::default()
         };
@@ -133,7 +137,7 @@ impl Story<'_> {
         text
     }
 
-    fn drives(&self) -> Vec<(Pid, DriveId)> {
+    pub(super) fn drives(&self) -> Vec<(Pid, DriveId)> {
         let drive_of = |(pid, process): (Pid, &Process)| match &process.core {
             Some(Core::Shard(shard)) => Some((pid, shard.store(Bay(0))?.identity().drive)),
             _ => None,
@@ -175,6 +179,12 @@ impl Story<'_> {
         self.world.run_for(DARK);
         records
     }
+}
+
+fn fatal_triples(records: &[GroupRecord]) -> usize {
+    let members = records.iter().map(|it| it.members.iter().map(|it| it.drive).collect());
+    let awaited = records.iter().map(|record| record.awaited().collect());
+    members.chain(awaited).collect::<BTreeSet<BTreeSet<DriveId>>>().len()
 }
 
 /// Of its members, and of the standbys that have been its witnesses since it was last whole.

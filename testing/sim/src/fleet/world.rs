@@ -21,7 +21,7 @@ use super::guests::{Guest, Mood};
 use super::network::Connection;
 use super::{Costs, Fleet};
 use crate::dice::{Dice, micros};
-use crate::world::{Agenda, CLUSTER, Core, Input, Pid};
+use crate::world::{Agenda, CLUSTER, Core, Input, Limp, Pid};
 
 /// The network's latency. All times are rounded up to it.
 pub const STEP: Duration = micros(50);
@@ -31,6 +31,8 @@ pub const MANAGERS: usize = 3;
 pub enum Event {
     Wake(Pid),
     Reset(Pid, Pid, Connection),
+    /// What a limp has delayed.
+    Arrival(Pid, Box<Input>),
     Etcd((Pid, u32), etcd::Request),
 }
 
@@ -43,6 +45,8 @@ pub struct Process {
     pub inbox: Vec<Input>,
     pub is_ready: bool,
     pub wake_at: Option<Time>,
+    /// Only its delay and its pauses apply.
+    pub limp: Limp,
     name: String,
     starts: u32,
 }
@@ -70,13 +74,20 @@ pub struct World {
     pub etcd: Etcd,
     pub ready: Vec<Pid>,
     key: ChecksumKey,
+    managers_config: holdfast_manager::Config,
 }
 
 impl World {
     /// Every process is built and off. A server has a shard for each drive, and a gateway one lane.
     pub fn new(fleet: &Fleet) -> Self {
         let mut dice = Dice::new(fleet.seed);
+        let mut managers_config = holdfast_manager::Config::default();
+        let holdfast_manager::Config { copysets, fewest_groups_per_volume: fewest, .. } =
+            &mut managers_config;
+        *copysets = fleet.copysets.unwrap_or(*copysets);
+        *fewest = fleet.fewest_groups_per_volume.unwrap_or(*fewest);
         let mut world = Self {
+            managers_config,
             now: Time(0),
             key: ChecksumKey::new(std::array::from_fn(|_| dice.word() as u8)),
             dice,
@@ -125,6 +136,7 @@ impl World {
             inbox: Vec::new(),
             is_ready: false,
             wake_at: None,
+            limp: Limp::default(),
         });
     }
 
@@ -170,7 +182,7 @@ impl World {
             }
             Endpoint::Manager(_) => Core::Manager(Box::new(Manager::new(
                 now,
-                Default::default(),
+                self.managers_config.clone(),
                 PermitKey::new([7; 32]),
                 entropy,
             ))),
@@ -196,7 +208,12 @@ impl World {
     }
 
     pub fn prod(&mut self, pid: Pid) {
-        if !std::mem::replace(&mut self.processes[pid].is_ready, true) {
+        let process = &mut self.processes[pid];
+        if let Some(end) = process.limp.pauses.and_then(|pauses| pauses.end_after(self.now)) {
+            if process.wake_at.replace(end) != Some(end) {
+                self.agenda.push(end, Event::Wake(pid));
+            }
+        } else if !std::mem::replace(&mut process.is_ready, true) {
             self.ready.push(pid);
         }
     }
@@ -216,6 +233,7 @@ impl World {
                     }
                     Event::Wake(_) => {}
                     Event::Reset(own, peer, connection) => self.reset(own, peer, connection),
+                    Event::Arrival(pid, input) => self.give(pid, *input),
                     Event::Etcd(client, request) => self.serve_etcd(client, request),
                 }
             }

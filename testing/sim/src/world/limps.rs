@@ -35,6 +35,14 @@ pub struct Pauses {
     pub every: Duration,
 }
 
+impl Pauses {
+    /// When the pause that is under way ends, if one is.
+    pub fn end_after(self, now: Time) -> Option<Time> {
+        let phase = Duration::from_nanos(now.0 % self.every.as_nanos() as u64);
+        (phase < self.length).then(|| now + (self.length - phase))
+    }
+}
+
 /// When a thin link will have carried all that it has been given, in each direction.
 #[derive(Clone, Copy, Default)]
 pub struct Uplink {
@@ -75,9 +83,7 @@ impl World<'_> {
 
     /// When the machine goes on, if it is in one of its pauses.
     pub(super) fn end_of_pause(&self, id: MachineId) -> Option<Time> {
-        let Pauses { length, every } = self.machines[id].limp.pauses?;
-        let phase = Duration::from_nanos(self.now.0 % every.as_nanos() as u64);
-        (phase < length).then(|| self.now + (length - phase))
+        self.machines[id].limp.pauses?.end_after(self.now)
     }
 }
 

@@ -24,6 +24,8 @@ fn a_fleet_is_quiet_when_idle_and_keeps_its_promises_through_cuts() {
     let mut stretches = Vec::new();
     let report = fleet.simulate(&mut |costs| stretches.push(costs.clone())).unwrap();
     assert!(report.lost_from_caches > 0);
+    // The rack has a manager, so this fails if proposals are sent there and have to be repeated.
+    assert!(report.rack_cut_wait < Duration::from_millis(250), "{:?}", report.rack_cut_wait);
     assert!(report.staggered_cut.groups_left_with_one_voter > 0);
     assert_eq!(report.staggered_cut.groups_waiting, 0);
 

@@ -11,6 +11,7 @@ use holdfast_wire::Message;
 use holdfast_wire::control::{Report, ToManager};
 use holdfast_wire::notice::Notice;
 
+use crate::config::Timing;
 use crate::context::Shared;
 
 pub struct Managers {
@@ -75,6 +76,26 @@ impl Managers {
         }
     }
 
+    /// Those that have answered the latest ping that any has, or that may yet. A rack's cut can take a
+    /// manager too, and every proposal that is sent there costs its guests a repeat.
+    fn alive(&self, now: Time, timing: &Timing) -> Vec<ManagerId> {
+        let latest = self.known.iter().filter_map(|&(_, answered)| answered).max();
+        let is_alive = |answered: Option<Time>| match (answered, latest) {
+            (Some(answered), Some(latest)) if now - latest < timing.redial() => {
+                latest - answered < timing.heartbeat * 2
+            }
+            _ => answered == latest,
+        };
+        self.known.iter().filter(|(_, answered)| is_alive(*answered)).map(|&(id, _)| id).collect()
+    }
+
+    /// Shards may disagree on whether some manager is alive. They still agree on all the turns that
+    /// are not that one's, so two copies of a group seldom propose to different managers.
+    fn whose_turn(&self, turn: usize, alive: &[ManagerId]) -> ManagerId {
+        let (usual, _) = self.known[turn % self.known.len()];
+        if alive.contains(&usual) { usual } else { alive[turn / self.known.len() % alive.len()] }
+    }
+
     /// Sends what the copies have asked for to the managers that answered most recently.
     pub fn flush(&mut self, shared: &mut Shared) {
         for refusal in std::mem::take(&mut shared.post.refused) {
@@ -92,17 +113,12 @@ impl Managers {
         if post.proposals.is_empty() && post.for_manager.is_empty() {
             return;
         }
-        let latest = self.known.iter().filter_map(|&(_, answered)| answered).max();
-        let is_alive = |answered: Option<Time>| match (answered, latest) {
-            (Some(answered), Some(latest)) => latest - answered < shared.timing.heartbeat * 2,
-            (_, latest) => latest.is_none(),
-        };
-        let alive: Vec<_> = self.known.iter().filter(|(_, answered)| is_alive(*answered)).collect();
+        let alive = self.alive(shared.now, &shared.timing);
         self.turn += 1;
         let (mut requests, mut proposals) =
             (take(&mut post.for_manager), take(&mut post.proposals));
-        for (place, &&(manager, _)) in alive.iter().enumerate() {
-            let is_its = |turn: usize| turn % alive.len() == place;
+        for &manager in &alive {
+            let is_its = |turn: usize| self.whose_turn(turn, &alive) == manager;
             let its: Vec<_> = proposals.extract_if(.., |it| is_its(it.0)).map(|it| it.1).collect();
             let others = if is_its(self.turn) { take(&mut requests) } else { Vec::new() };
             for request in

@@ -223,6 +223,7 @@ impl GroupRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
     pub drive: DriveId,
+    pub rack: RackId,
     pub shard: ShardId,
     pub address: SocketAddr,
 }

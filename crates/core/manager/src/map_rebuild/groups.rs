@@ -231,7 +231,7 @@ mod tests {
 
     fn site(drive: DriveId) -> Site {
         let shard = ShardId { server: ServerId(drive.0), index: 0 };
-        Site { drive, shard, address: ([127, 0, 0, 1], 1).into() }
+        Site { drive, rack: RackId(drive.0), shard, address: ([127, 0, 0, 1], 1).into() }
     }
 
     /// What is found of group 0, from each drive's copies.

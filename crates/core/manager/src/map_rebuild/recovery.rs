@@ -284,7 +284,9 @@ impl Recovered {
     fn note_absent_drive(&mut self, view: View, site: &Site) {
         if self.drive(site.drive).is_none() {
             let known = view.map.drives.get(&site.drive).filter(|it| it.shard == site.shard);
-            let record = known.cloned().unwrap_or_else(|| DriveRecord::stand_in(site));
+            let record = known
+                .cloned()
+                .unwrap_or_else(|| DriveRecord::stand_in(site.drive, site.shard, site.address));
             self.put(Record::Drive(site.drive, record));
         }
     }
@@ -292,7 +294,7 @@ impl Recovered {
     fn stand_in_for(&mut self, id: GroupId) {
         let (shard, address) = (UNKNOWN_SHARD, SocketAddr::from((Ipv4Addr::LOCALHOST, 1)));
         let members = UNKNOWN_DRIVES.map(|drive| {
-            let record = DriveRecord::stand_in(&Site { drive, shard, address });
+            let record = DriveRecord::stand_in(drive, shard, address);
             let rack = RackId::named(&record.rack);
             self.put(Record::Drive(drive, record));
             (drive, rack)

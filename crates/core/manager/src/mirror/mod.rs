@@ -232,7 +232,12 @@ impl Mirror {
         let record = self.groups.get(&group)?;
         let sites = record.drives().map(|id| {
             let drive = self.drives.get(&id)?;
-            Some(Site { drive: id, shard: drive.shard, address: drive.address })
+            Some(Site {
+                drive: id,
+                rack: RackId::named(&drive.rack),
+                shard: drive.shard,
+                address: drive.address,
+            })
         });
         let sites = sites.collect::<Option<_>>()?;
         let (_, sites_revision) = self.summary(group).freshness;

@@ -7,7 +7,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Site, Visits, VolumeSpec, WriterId};
+use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Visits, VolumeSpec, WriterId};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{Enrolment, GatewayInfo};
 use holdfast_wire::notice::Serial;
@@ -154,7 +154,7 @@ impl DriveRecord {
     }
 
     /// For a member that a rebuild of the map knows only from its group's route.
-    pub fn stand_in(&Site { drive, shard, address }: &Site) -> Self {
+    pub fn stand_in(drive: DriveId, shard: ShardId, address: SocketAddr) -> Self {
         let [rack, server, slot] = [(); 3].map(|()| format!("unknown-{drive}"));
         Self { rack, server, slot, shard, address, moves: 0, capacity_blocks: 0, starts: 0 }
     }

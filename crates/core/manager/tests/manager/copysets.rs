@@ -264,7 +264,17 @@ fn a_large_cluster_gives_fewer_groups_to_all_but_large_volumes() {
 #[test]
 #[ignore = "takes many minutes; journal/copysets.md has its figures"]
 fn harrowgates_year() {
-    Fleet::new(15, 300, 12, Config::default().copysets).live_through(1..=12, |outcome| {
+    at_full_size(1..=12);
+}
+
+#[test]
+#[ignore = "takes many minutes; journal/copysets.md has its figures"]
+fn harrowgates_last_three_eventful_months() {
+    at_full_size([6, 9, 12].into_iter());
+}
+
+fn at_full_size(months: impl Iterator<Item = usize>) {
+    Fleet::new(15, 300, 12, Config::default().copysets).live_through(months, |outcome| {
         assert!(outcome.with_standbys <= outcome.drives.max(3600) * 5 / 4 && outcome.fullest < 1.1);
         // At 58 MB/s each, these are what an NVMe drive and a link of 10 Gbit/s can give.
         assert!(outcome.supplied_by_a_drive <= 20 && outcome.supplied_by_a_server <= 21);

@@ -65,7 +65,12 @@ impl Fixture {
 
         // With every drive on this shard, all messages end up in one queue.
         let shard = ShardId { server: ServerId(1), index: 0 };
-        let site = |drive| Site { drive, shard, address: ([127, 0, 0, 1], 1).into() };
+        let site = |drive: DriveId| Site {
+            drive,
+            rack: RackId(drive.0),
+            shard,
+            address: ([127, 0, 0, 1], 1).into(),
+        };
         let route = Route {
             sites: record.drives().map(site).collect(),
             record,

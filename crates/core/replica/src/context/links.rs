@@ -1,4 +1,4 @@
-//! Failure detection between shards. Only a peer that owes an answer is pinged, so the cost follows
+//! Failure detection between shards. But for a ping each minute, only a peer that owes an answer is pinged, so the cost follows
 //! the work and not the number of peers. journal/noticing-silence.md has the reasons for the rules.
 //!
 //! Any peer is given up after a long silence. It is given up after a short one, a few times the
@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
-use holdfast_map::{Endpoint, Route, ShardId};
+use holdfast_map::{Endpoint, Route, ShardId, Site};
 use holdfast_plant::planted;
 use holdfast_wire::Message;
 use holdfast_wire::peer::Body;
@@ -25,6 +25,11 @@ use rustc_hash::FxHashMap;
 
 use super::{Peak, Post};
 use crate::config::Timing;
+
+/// Half the time after which the transport closes a connection that is not used.
+const KEEP_OPEN_EVERY: Duration = Duration::from_secs(60);
+/// So that a start is not followed by a wave of handshakes.
+const OPENED_PER_TICK: usize = 8;
 
 #[derive(Default)]
 pub struct Links {
@@ -47,14 +52,24 @@ pub struct Peer {
     pub address: SocketAddr,
     /// It has a counted copy or a witness of a group that is led from here.
     pub is_follower: bool,
+    /// A failover would have to wait for it, so the connection is opened beforehand.
+    pub is_kept_open: bool,
 }
 
 impl Peer {
     /// As the drive `me` sees the route's drives, its own included.
     pub fn all_in(route: &Route, me: DriveId) -> impl Iterator<Item = (ShardId, Self)> {
+        let record = &route.record;
+        let is_standby = |site: &Site| record.member(site.drive).is_none();
+        // One standby is enough for a failover, and one in our own rack has power as long as we do.
+        let own_rack = record.member(me).map(|member| member.rack);
+        let beside = route.sites.iter().find(|it| is_standby(it) && Some(it.rack) == own_rack);
         route.sites.iter().map(move |site| {
+            let is_needed =
+                beside.is_none_or(|beside| beside == site || record.member(site.drive).is_some());
+            let is_kept_open = own_rack.is_some() && is_needed;
             let is_follower = route.record.primary == me && route.record.awaits(site.drive);
-            (site.shard, Self { address: site.address, is_follower })
+            (site.shard, Self { address: site.address, is_follower, is_kept_open })
         })
     }
 }
@@ -171,7 +186,8 @@ impl Links {
         let Some(link) = self.peers.get_mut(&shard) else { return false };
         link.is_connected = false;
         // Neither end needs the other at present, so the transport has closed their connection.
-        if link.owed_since.is_none() && now - link.heard > timing.idle_check() * 2 {
+        let is_quiet = link.owed_since.is_none() && now - link.heard > timing.idle_check() * 2;
+        if is_quiet && !link.peer.is_kept_open {
             return false;
         }
         link.is_refusing = link.down_since.is_some();
@@ -276,6 +292,7 @@ impl Links {
     /// The copies must be ticked straight afterwards, so that they act on what is given up.
     pub fn tick(&mut self, now: Time, timing: &Timing, post: &mut Post) {
         self.common_delay = self.median_delay(now);
+        self.keep_open(now, post);
         let owing = self.peers.iter().filter(|(_, link)| link.owed_since.is_some());
         for shard in owing.map(|(&shard, _)| shard).collect::<Vec<_>>() {
             let is_silent = self.is_silent(shard, now, timing);
@@ -289,6 +306,16 @@ impl Links {
                 self.call_the_roll(now, timing, post);
             }
         }
+    }
+
+    fn keep_open(&mut self, now: Time, post: &mut Post) {
+        let is_due = |link: &Link| {
+            let is_quiet =
+                !link.is_connected || now - link.pinged.max(link.heard) >= KEEP_OPEN_EVERY;
+            link.peer.is_kept_open && link.owed_since.is_none() && is_quiet
+        };
+        let due = self.peers.iter_mut().filter(|(_, link)| is_due(link));
+        due.take(OPENED_PER_TICK).for_each(|(&shard, link)| link.ping(now, shard, post));
     }
 
     fn median_delay(&self, now: Time) -> Duration {
@@ -324,7 +351,7 @@ impl Links {
 impl Link {
     fn new(address: SocketAddr) -> Self {
         Self {
-            peer: Peer { address, is_follower: false },
+            peer: Peer { address, is_follower: false, is_kept_open: false },
             echoed: Time::default(),
             owed_since: None,
             down_since: None,

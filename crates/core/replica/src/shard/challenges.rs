@@ -65,7 +65,8 @@ mod tests {
     /// A challenge has come, a second after the follower was last heard.
     fn challenged() -> (Challenges, Shared) {
         let mut shared = Fixture::new(record(&[A, B, C], &[])).shared;
-        let follower = Peer { address: ([127, 0, 0, 1], 1).into(), is_follower: true };
+        let follower =
+            Peer { address: ([127, 0, 0, 1], 1).into(), is_follower: true, is_kept_open: false };
         shared.links.watch(shared.now, [(FOLLOWER, follower)].into_iter().collect());
         shared.now = shared.now + Duration::from_secs(1);
         let mut challenges = Challenges::default();

@@ -6,7 +6,7 @@
 use std::mem::take;
 
 use holdfast_block::Time;
-use holdfast_map::{Endpoint, ManagerId, RackId};
+use holdfast_map::{Endpoint, ManagerId, Proposal, RackId};
 use holdfast_wire::Message;
 use holdfast_wire::control::{Report, ToManager};
 use holdfast_wire::notice::Notice;
@@ -19,13 +19,25 @@ pub struct Managers {
     known: Vec<(ManagerId, Option<Time>)>,
     turn: usize,
     pinged: Time,
+    /// When the ping before that was sent.
+    pinged_before: Time,
     reported: Option<Time>,
+    /// The proposals of the last heartbeat, with when each was sent, to whom, and its turn. They go to
+    /// another manager as soon as theirs seems to be gone.
+    proposed: Vec<(Time, ManagerId, (usize, Proposal))>,
 }
 
 impl Managers {
     pub fn new(managers: &[ManagerId], entropy: u64) -> Self {
         let known = managers.iter().map(|&manager| (manager, None)).collect();
-        Self { known, turn: entropy as u8 as usize, pinged: Time::default(), reported: None }
+        Self {
+            known,
+            turn: entropy as u8 as usize,
+            pinged: Time::default(),
+            pinged_before: Time::default(),
+            reported: None,
+            proposed: Vec::new(),
+        }
     }
 
     pub fn handle_pong(&mut self, manager: ManagerId, sent: Time) {
@@ -45,13 +57,14 @@ impl Managers {
     /// A failover may be coming when a link is in doubt, so it is worth knowing who is alive.
     pub fn tick(&mut self, shared: &mut Shared) {
         let Shared { now, timing, links, .. } = &*shared;
+        self.proposed.retain(|&(sent, ..)| *now - sent < timing.heartbeat);
         if *now - self.pinged >= timing.heartbeat && links.in_doubt(*now, timing) {
             self.ping(shared);
         }
     }
 
     fn ping(&mut self, shared: &mut Shared) {
-        self.pinged = shared.now;
+        (self.pinged_before, self.pinged) = (self.pinged, shared.now);
         self.to_all(shared, &Message::ping(self.pinged));
     }
 
@@ -76,16 +89,13 @@ impl Managers {
         }
     }
 
-    /// Those that have answered the latest ping that any has, or that may yet. A rack's cut can take a
-    /// manager too, and every proposal that is sent there costs its guests a repeat.
+    /// Those that have answered the last ping that is due, or else the last that any has. A rack's cut can
+    /// take a manager too, and every proposal that is sent there costs its guests a repeat.
     fn alive(&self, now: Time, timing: &Timing) -> Vec<ManagerId> {
         let latest = self.known.iter().filter_map(|&(_, answered)| answered).max();
-        let is_alive = |answered: Option<Time>| match (answered, latest) {
-            (Some(answered), Some(latest)) if now - latest < timing.redial() => {
-                latest - answered < timing.heartbeat * 2
-            }
-            _ => answered == latest,
-        };
+        let is_due = now - self.pinged >= timing.redial();
+        let expected = latest.min(Some(if is_due { self.pinged } else { self.pinged_before }));
+        let is_alive = |answered: Option<Time>| answered >= expected;
         self.known.iter().filter(|(_, answered)| is_alive(*answered)).map(|&(id, _)| id).collect()
     }
 
@@ -109,23 +119,83 @@ impl Managers {
             let announced = ToManager::Announced(take(&mut shared.post.announced));
             self.to_all(shared, &Message::ToManager(announced));
         }
-        let post = &mut shared.post;
+        let post = &shared.post;
+        if post.proposals.is_empty() && post.for_manager.is_empty() && self.proposed.is_empty() {
+            return;
+        }
+        // If the manager that gets them is silent, that then shows before the copies repeat them.
+        if !post.proposals.is_empty() && shared.now - self.pinged >= shared.timing.redial() {
+            self.ping(shared);
+        }
+        let (alive, post) = (self.alive(shared.now, &shared.timing), &mut shared.post);
+        let lost = self.proposed.extract_if(.., |(_, manager, _)| !alive.contains(manager));
+        post.proposals.extend(lost.map(|(.., proposal)| proposal));
         if post.proposals.is_empty() && post.for_manager.is_empty() {
             return;
         }
-        let alive = self.alive(shared.now, &shared.timing);
         self.turn += 1;
         let (mut requests, mut proposals) =
             (take(&mut post.for_manager), take(&mut post.proposals));
         for &manager in &alive {
             let is_its = |turn: usize| self.whose_turn(turn, &alive) == manager;
-            let its: Vec<_> = proposals.extract_if(.., |it| is_its(it.0)).map(|it| it.1).collect();
+            let its: Vec<_> = proposals.extract_if(.., |it| is_its(it.0)).collect();
             let others = if is_its(self.turn) { take(&mut requests) } else { Vec::new() };
+            self.proposed.extend(its.iter().map(|it| (shared.now, manager, it.clone())));
+            let its: Vec<_> = its.into_iter().map(|(_, proposal)| proposal).collect();
             for request in
                 others.into_iter().chain((!its.is_empty()).then_some(ToManager::Propose(its)))
             {
                 post.send(Endpoint::Manager(manager), None, Message::ToManager(request));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use holdfast_block::GroupId;
+
+    use super::*;
+    use crate::context::fixture::{A, B, C, Fixture, record};
+
+    const IDS: [ManagerId; 3] = [ManagerId(0), ManagerId(1), ManagerId(2)];
+
+    /// A second after all had answered a ping, a proposal has gone to manager 1.
+    fn after_proposing() -> (Managers, Shared) {
+        let mut shared = Fixture::new(record(&[A, B, C], &[])).shared;
+        let mut managers = Managers::new(&IDS, 0);
+        managers.ping(&mut shared);
+        IDS.into_iter().for_each(|id| managers.handle_pong(id, shared.now));
+        shared.now = shared.now + Duration::from_secs(1);
+        let (group, counted, witnesses) = (GroupId(1), vec![A, B], Vec::new());
+        let proposal =
+            Proposal { group, config: 1, primary: A, counted, witnesses, close_vote: false };
+        shared.post.proposals.push((1, proposal));
+        assert_eq!(proposed_to(&mut managers, &mut shared), [Endpoint::Manager(IDS[1])]);
+        (managers, shared)
+    }
+
+    fn proposed_to(managers: &mut Managers, shared: &mut Shared) -> Vec<Endpoint> {
+        managers.flush(shared);
+        let sent = shared.post.outgoing.drain(..);
+        sent.filter(|it| matches!(it.message, Message::ToManager(_))).map(|it| it.to).collect()
+    }
+
+    #[test]
+    fn a_proposal_goes_to_another_manager_as_soon_as_its_own_hangs_up() {
+        let (mut managers, mut shared) = after_proposing();
+        managers.handle_down(IDS[1]);
+        assert_eq!(proposed_to(&mut managers, &mut shared), [Endpoint::Manager(IDS[0])]);
+    }
+
+    #[test]
+    fn a_proposal_goes_to_another_manager_once_its_own_has_had_time_to_answer_a_ping() {
+        let (mut managers, mut shared) = after_proposing();
+        managers.handle_pong(IDS[2], shared.now);
+        assert_eq!(proposed_to(&mut managers, &mut shared), []);
+        shared.now = shared.now + shared.timing.redial();
+        assert_eq!(proposed_to(&mut managers, &mut shared), [Endpoint::Manager(IDS[2])]);
     }
 }

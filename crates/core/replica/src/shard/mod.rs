@@ -225,6 +225,7 @@ impl Shard {
                 drive.peers().for_each(|(shard, peer, revision)| {
                     let (known, known_revision) = newest.entry(shard).or_insert((peer, revision));
                     known.is_follower |= peer.is_follower;
+                    known.is_kept_open |= peer.is_kept_open;
                     if revision >= *known_revision {
                         (known.address, *known_revision) = (peer.address, revision);
                     }
@@ -324,7 +325,9 @@ impl Node for Shard {
     fn handle_link_down(&mut self, now: Time, peer: Endpoint) {
         self.set_time(now);
         match peer {
-            Endpoint::Manager(manager) => return self.managers.handle_down(manager),
+            Endpoint::Manager(manager) => {
+                return self.managers.handle_down(manager);
+            }
             Endpoint::Shard(shard) => {
                 let Shared { links, timing, post, .. } = &mut self.shared;
                 if links.handle_down(now, shard, timing, post) {

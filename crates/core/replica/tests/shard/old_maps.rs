@@ -18,7 +18,12 @@ fn eviction() -> Route {
     let drives = [2, 3, 4].map(DriveId);
     let founded = GroupRecord::found(GROUP, &drives.map(|it| (it, RackId(it.0))));
     let shard = holdfast_map::ShardId { server: holdfast_map::ServerId::named("other"), index: 0 };
-    let sites = drives.map(|drive| Site { drive, shard, address: ([127, 0, 0, 1], 1).into() });
+    let sites = drives.map(|drive| Site {
+        drive,
+        rack: RackId(drive.0),
+        shard,
+        address: ([127, 0, 0, 1], 1).into(),
+    });
     Route {
         record: GroupRecord { config: 9, ..founded },
         sites: sites.into(),

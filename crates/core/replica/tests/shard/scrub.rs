@@ -44,7 +44,12 @@ pub fn first_route() -> Route {
     let drives = [2, 1, 3].map(DriveId);
     let site = |drive| {
         let server = ServerId::named(if drive == DriveId(1) { "server" } else { "other" });
-        Site { drive, shard: ShardId { server, index: 0 }, address: ([127, 0, 0, 1], 1).into() }
+        Site {
+            drive,
+            rack: RackId(drive.0),
+            shard: ShardId { server, index: 0 },
+            address: ([127, 0, 0, 1], 1).into(),
+        }
     };
     let record = GroupRecord::found(GROUP, &drives.map(|it| (it, RackId(it.0))));
     Route { record, sites: drives.map(site).into(), sites_revision: 0, map_version: None }

@@ -11,7 +11,11 @@ fn at(millis: u64) -> Time {
 fn a_liveness_proof_ages_with_an_unheard_follower_until_that_is_given_up() {
     let [own, follower, primary] = [0, 1, 2].map(|index| ShardId { server: ServerId(1), index });
     let (timing, post) = (&Timing::default(), &mut Post::new(own));
-    let peer = |is_follower| Peer { address: ([127, 0, 0, 1], 1).into(), is_follower };
+    let peer = |is_follower| Peer {
+        address: ([127, 0, 0, 1], 1).into(),
+        is_follower,
+        is_kept_open: false,
+    };
     let mut links = Links::default();
     links.watch(at(0), [(follower, peer(true)), (primary, peer(false))].into_iter().collect());
 
@@ -46,7 +50,8 @@ const fn shard(server: u64, index: u16) -> ShardId {
 
 impl Watcher {
     fn new() -> Self {
-        let peer = || Peer { address: ([127, 0, 0, 1], 1).into(), is_follower: true };
+        let peer =
+            || Peer { address: ([127, 0, 0, 1], 1).into(), is_follower: true, is_kept_open: false };
         let (mut links, now) = (Links::default(), 1000);
         links.watch(at(0), PEERS.map(|shard| (shard, peer())).into_iter().collect());
         PEERS.iter().for_each(|&it| links.handle_pong(at(now), it, at(now), &Timing::default()));
@@ -176,6 +181,29 @@ fn a_peer_is_not_dialled_again_when_a_connection_that_nobody_used_is_closed() {
     assert!(!links.handle_down(at(now + 120_000), VICTIM, timing, &mut post));
     links.tick(at(now + 121_000), timing, &mut post);
     assert!(post.outgoing.is_empty() && !links.suspects(VICTIM));
+}
+
+#[test]
+fn a_copy_keeps_connections_open_to_the_other_copies_and_to_a_standby_that_would_outlive_them() {
+    let mut route = Fixture::new(fixture::record(&[A, B, C], &[])).route;
+    let standbys = [(DriveId(8), A), (DriveId(9), B)];
+    route.sites.retain(|site| [A, B, C].contains(&site.drive));
+    for (drive, beside) in standbys {
+        let rack = route.record.member(beside).unwrap().rack;
+        route.sites.push(Site { drive, rack, shard: shard(drive.0, 0), ..route.sites[0] });
+    }
+    let kept_open = |me| Vec::from_iter(Peer::all_in(&route, me).map(|(_, it)| it.is_kept_open));
+    assert_eq!(kept_open(A), [true, true, true, true, false]);
+    assert_eq!(kept_open(C), [true; 5]);
+    assert_eq!(kept_open(DriveId(8)), [false; 5]);
+
+    let (mut links, timing, post) = (Links::default(), &Timing::default(), &mut Post::new(VICTIM));
+    links.watch(at(0), Peer::all_in(&route, A).skip(3).collect());
+    for (second, pings) in [(1, 1), (60, 0), (61, 1)] {
+        links.tick(at(second * 1000), timing, post);
+        assert_eq!(post.outgoing.drain(..).count(), pings);
+        links.handle_pong(at(second * 1000), shard(8, 0), at(second * 1000), timing);
+    }
 }
 
 #[test]

@@ -46,6 +46,8 @@ pub struct Script {
     pub slow_catch_up: bool,
     /// A lone survivor makes an uncounted member its witness.
     pub survivors_go_on: bool,
+    /// Primaries say that they keep the lead for a gateway's sake.
+    pub primaries_stand_in: bool,
     /// Primaries say this instead of `Serving`.
     pub primaries_say: Option<CopyState>,
     /// Servers only save catalog entries.
@@ -228,7 +230,7 @@ impl Server {
                     group: route.record.id,
                     route: route.freshness(),
                     blocks: size(route, bay),
-                    stands_in: false,
+                    stands_in: script.primaries_stand_in,
                     state: state(&route.record, bay.drive, working, script),
                 })
                 .collect(),

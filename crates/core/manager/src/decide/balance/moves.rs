@@ -101,6 +101,8 @@ impl<'a, 'b> Round<'a, 'b> {
         self.groups.len() < MOST_AT_ONCE
             && group.members.iter().all(|it| it.drive == from || it.counted_since.is_some())
             && self.scales.can_supply_more(group.primary)
+            // It keeps the lead for minutes, and the move could not end until then.
+            && !(from == group.primary && self.scales.view.has_stand_in(group))
             && self.is_at_rest(group)
     }
 

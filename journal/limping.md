@@ -46,14 +46,78 @@ Counting it at six thresholds costs a few bytes for each follower, and lets the 
 A copy on probation could simply be dismissed whenever it lacks credits. But it has none until its first acknowledgement, and a large
 write must ask for more, so a sound copy would never pass. Hence the backlog at the primary.
 
+## When everyone is slow
+
+An independent check saw healthy servers left out on overloaded cores. Busy programs beside the cluster did not reproduce that, in eight runs.
+Offering the cluster more than its own cores could do did, at once. We logged every report that a manager got in 31 runs, calm, overloaded
+and limping, and replayed them through variants of the rule.
+
+In an overload the servers are not equally slow. One is late by 32 ms with 3% of its writes, while its peers
+take that long with 1%. But its peers take 16 ms with 12% of theirs, so leaving it out gains little. The rule had looked only at the highest
+threshold at which anything happened.
+
+| A suspect must be late by some span twice as often as its peers | Runs with too little CPU in which something was blamed | Real limps found, of 6 |
+|---|--:|--:|
+| Take that long (the old rule) | 7 | 6 |
+| **Take half that long** | 0 | 6, but 1% loss 6 s later |
+| The same, and its worst second is ignored | 0 | 6, but the losses 2 and 8 s later still |
+| The same, and as often as they take a quarter of it | 0 | 5 |
+
+The second row is also the target restated: a limp matters if it doubles the tail.
+
+## What real processes showed
+
+- **A lossy primary got others blamed.** The rack to ignore was chosen by its own share of late writes, so a rack with three writes could be
+  ignored in place of the one with the lossy server. We now ignore the rack whose absence changes the sum most.
+- **A server that one rack alone wrote to passed for a path**, and its groups churned until they had been led from elsewhere. Its own timings as a
+  primary are now the second witness. At first any slowness of its own counted, and the simulator's fast clocks then made servers out of paths.
+  It must now be about as slow, at the same threshold.
+- **One hiccup became a limp.** A resting drive's last late write was repeated as evidence for 10 s. It must now have been late for a second.
+- **A copy that had just been counted was dropped again** if a manager changed the record before it had been activated. That earned it a rest,
+  and the limping copy that it should have relieved stayed counted.
+- **A group on two copies took 950 ms to replace a silent primary.** The third drive said that it had heard the primary lately, and was not asked again until
+  the poll went stale. It now checks for itself, and the stall is 120 to 150 ms.
+- **An overloaded network dropped its busiest server**, in both of two runs. Gateways keep 100 ms of queue there, and primaries tolerated 50. They now allow for
+  the queue that pings meet, and [roll calls](noticing-silence.md#asking-the-others) ask whether anyone hears the server.
+- **A full drive stayed on probation for ever**, because it had no room to catch up in. It is now rebuilt elsewhere, and lack of room does not prolong a probation.
+
+## Probations no longer double
+
+Each relapse used to double the probation. A drive that had had three bad minutes then stayed out for 92 s after its cure, and eight simulator seeds
+failed for that. We could have given the story more patience. But the doubling was meant for a limp that a probation cannot see, and it dealt with that
+slowly: five relapses and 21 minutes on two copies before a rebuild began. Now each probation is 20 s, and the fifth conviction starts the rebuild, after
+about two minutes on two copies. The price is that such a limp returns every 40 s until then.
+
+## What still fails
+
+On builds from `ae260f9` on:
+
+| Profile | Seeds | Failed | |
+|---|--:|--:|---|
+| `limp` | 5,610 | 0 | Each costs 3 s of CPU, so the 50,000 that we wanted did not fit. |
+| `busy` | 1,067 | 0 | |
+| `stall` | 13,787 | 3 | In each, the fault came while the balancer was changing the group's record. |
+| `congested` | 368 | 1 | Seed 3014: the link stayed full, but the guests' backlog took about 6 s to drain, against 5. |
+
+The stalls have three causes, all open:
+
+- A copy withholds its vote until its last activation is durable, and is asked again only after 50 ms. That breaks the budget when a server is killed just after a change of config.
+- A drive that has just turned slow is waited for in two peerings in a row, 450 ms each, since nothing is remembered from one config to the next.
+- A group is handed to a drive of the very server that gateways cannot reach, and their complaints must mature again. If that was the gateway's only group on the shard, the
+  gateway also forgets how long the shard has been silent (`Routes::adopt`).
+
+A trial that gave the vote as soon as it could, and kept the gateway's link, failed 2 seeds of 14,593, both of the third kind.
+
 ## How long groups spend on two copies, and the risk
 
 | The limp | A group counts two copies for |
 |---|---|
-| Ends | As long as it lasted, and then about 30 s in the simulator: up to 12 s for the evidence to age, and 20 s of probation |
-| Ends, after n relapses | The same, with a probation of 20 s × 2ⁿ |
+| Ends | As long as it lasted, and then about 30 s: up to 12 s for the evidence to age, and 20 s of probation. |
+| Comes back soon after each return | Four such spells, and then the time of a rebuild |
 | Goes on | 10 minutes, and then the time of a rebuild, which is planned at 15 minutes for 20 TB |
 | Goes on, with no other drive to go to | Until it is mended. Status and the alert say so. |
+
+Suppose that among 300 servers one is always on probation. Then 1% of all groups count two copies at any moment, and the limit of one rack's worth caps that at a fifth.
 
 Before, a mild limp never cost a copy. But two counted copies are not all that there is. The witness has every write since the copy
 was left out, and the limping copy has everything from before, and usually from since as well. So every block is still on three drives
@@ -63,8 +127,8 @@ in that time, unless the group has no standby that can be its witness.
   A server has 384 groups, so that is 1 in 10¹⁰ for each limping server that is rebuilt. This assumes that they fail independently. The
   blocks would still exist, but the group would stall for an operator.
 - **One of them dies.** That is about 4 in 10,000 for each such server. The group stalls until the limping copy has been recruited, and
-  then runs at its speed. Before, it would have carried on after an ordinary failover.
+  then runs at its speed. That stall measured 120 to 150 ms for a silent server, against 110 for a group of three.
 - **The racks lose power one after another.** This is the likely one, and the reason for witnesses. The simulator's `limp` profile cuts
   the racks in turn while a copy is on probation, and no group may need an operator.
 
-These figures are arithmetic, and were not measured.
+The chances are arithmetic, and were not measured.

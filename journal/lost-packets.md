@@ -14,7 +14,7 @@ Linux 6.15 lets a program shorten that timer (`TCP_RTO_MIN_US`). Debian 12 ships
 |---|---|---|
 | `TCP_RTO_MIN_US` | Linux 6.15 | The timer counts scheduler ticks, so 8 ms is the least on Debian. |
 | The route metric `rto_min` | Root, on every machine | The same timer, on any kernel, for all traffic on that route. |
-| A sockops BPF program | Privileges and a loader | The same timer again, so it was not built. |
+| A sockops BPF program | Privileges and a loader | The same timer again. It was [built later](#the-short-timer-on-debian-12). |
 | `TCP_THIN_LINEAR_TIMEOUTS` | Nothing | It changes only the second and later timeouts. In one run, p99 was 57 ms against 59 without. |
 | A probe of our own | Nothing | When the last thing sent is still unacknowledged after 3 ms, send a tiny message after it. The receiver's acknowledgement of that shows the gap, and the kernel resends at once. |
 | QUIC | A new transport | Not built, since TCP came close enough. |
@@ -50,8 +50,8 @@ We ship probes, and use the socket option where there is one. With either short 
 
 We expected probes alone to be enough. They repair a single loss, but not the loss of the retransmission. `ss -ti` showed why: by then
 the congestion window is one packet, so the kernel will not send our next probe, and the connection stands still for 200 ms. Sending
-probes in pairs, to open the window, did not help. No unprivileged call that we know of gets past the window. So on an old kernel,
-p99.9 under loss needs the route metric, and [docs/design/transport.md](../docs/design/transport.md#lost-packets) tells operators so.
+probes in pairs, to open the window, did not help. No unprivileged call that we know of gets past the window. So p99.9 under loss needs
+the short timer.
 
 A lost SYN is repeated only after a second, whatever the timer. So a dial starts a second attempt after 20 ms.
 
@@ -59,3 +59,15 @@ A lost SYN is repeated only after a second, whatever the timer. So a dial starts
 
 A quiet thread wakes once or twice more for each message. At this very light load, servers used 7 to 14% more CPU for each write. A
 thread looks at its connections at most once a millisecond, so the share should fall with load; that was not measured.
+
+## The short timer on Debian 12
+
+At first we told operators to put `rto_min` on their routes. Nobody would have, and at 1,000 commits a second with 0.3% loss, p99.9 is 226 ms without it.
+Changing a machine's routes for its operator would affect other programs, and giving the daemons the capabilities to load BPF would undo their sandbox.
+
+Linux has long had the setting for each socket, but only BPF may change it. So `holdfast tune-tcp`, which the services run as root before they start, attaches
+eighteen instructions to the service's cgroup. They act only when a process asks for that setting, which in effect adds the newer socket option. A loader library would
+have been far larger than the program.
+
+On Debian's 6.1.0-61 kernel in QEMU, an unprivileged socket's timeout went from 204 ms to 12. With the socket option refused on a newer kernel, p99.9 under loss was 16 ms
+(`scripts/bench-limps run DIR --cases loss-everywhere --old-kernel tuned`). The units' `ExecStartPre` lines have not been run under systemd.

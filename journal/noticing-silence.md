@@ -46,7 +46,22 @@ the long limit, because a handshake or a sync may rightly be slow.
 On real processes, `holdfast stall --rate 1000 --tries 4` ran each whole cluster on one noisy 2-core virtual machine, where delays
 of tens of milliseconds are common and so lengthen the limit. The median and the worst stall were 90 and 94 ms for a killed server,
 233 and 253 for a silent drive, 215 and 513 for a silent server, 155 and 432 for a silent rack, and 263 and 373 with etcd's leader in
-it. It has not yet been run on a quiet machine.
+it. [The later measurements](../docs/operating/limping.md#something-fails) include a quiet machine, where a killed server costs
+15 ms and a silent one 108.
+
+## Asking the others
+
+The roll call showed that the others were there, but not that the suspect was gone. With one shard on each server, a single connection that waited
+200 ms for a retransmission looked just like a dead server: under 0.3% loss on a kernel without a short timer, a group changed members three times in a minute. So
+a roll call now names the missing servers, and each peer says how long ago it heard them. In the same test, on a larger machine, nobody was dropped.
+
+SWIM has the peers ping the suspect. We only ask what they have heard anyway, because each ping would start a roll call of its own, and a dead server would then cost messages
+by the square of the fleet. On an idle cluster they have heard nothing, and the rule is as before.
+
+We thought of lowering the margin from eight times the longest delay to four, since that is the whole stall on noisy machines. We did not try it. If delays have a tail
+that falls with the square, it would give up on healthy servers four times as often.
+
+A killed process closes its sockets only after the kernel has freed its memory. We have measured small servers only. One with tens of gigabytes may look silent rather than killed.
 
 ## What it costs
 

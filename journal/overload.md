@@ -59,9 +59,9 @@ twice what one shared link carries. Each run had a 2-core virtual machine to its
 
 The link carries about 260 writes a second, so the rate now holds. The second row was a surprise. A shard waits longer when its median peer
 is slow, but idle peers are never pinged, so they counted as quick. Now a late answer always starts a roll call, and the longer wait is
-four times the median where it was three. How soon p99 recovers was measured only in the simulator.
+four times the median where it was three. [Later measurements](../docs/operating/limping.md#everything-is-slow) give each server its own link.
 
 ## Not covered
 
-One simulated seed in 143 still dropped a copy. Reads of snapshots and of a clone's parents have a fixed window. The simulated story has no rebuild running beside it; only a unit test
+Between separate machines, one run still replaced four primaries. Reads of snapshots and of a clone's parents have a fixed window. The simulated story has no rebuild running beside it; only a unit test
 covers that rule.

@@ -56,6 +56,9 @@ Those commands are now in `holdfast-lab`.
 - [Noticing an old map](noticing-an-old-map.md), [a group with two histories](two-histories.md), and [quorums for the map](quorums-for-the-map.md)
 - [Managers without a leader](managers-without-a-leader.md)
 - [Placing groups and volumes](placing-groups-and-volumes.md)
+- [Fewer groups for each volume, and no cells](cells.md)
+- [Copysets: fewer ways to lose data](copysets.md)
+- [A rack's failover on one machine](a-racks-failover.md)
 - [Moving copies: drains, the balancer and maintenance](moving-copies.md)
 - [The event loop and the transport](epoll-and-one-connection-per-pair.md)
 - [A cluster on one machine](local-clusters.md)

@@ -40,7 +40,8 @@ would have two sources. Only counting partners shows it, and the test now assert
 | **The 16 least provisioned** | **1.017** |
 
 The price of many partners is that more triples of drives share a group, so three simultaneous deaths are likelier to
-lose something, though less of it. We took the faster rebuild.
+lose something, though less of it. We took the faster rebuild. Large clusters have since been given
+[copysets](copysets.md), and [fewer groups for each volume](cells.md).
 
 **When to found.** Founding begins once no drive has enrolled for a second. A drive's share is 32 copies, or the number of drives
 if that is smaller, so six drives get 12 groups. A drive that replaces another in its slot is left out, or it would be given new groups

@@ -222,11 +222,21 @@ fn groups_that_lose_a_drive_between_two_copysets_end_in_three_racks() {
     fleet.add_servers((0..4).cycle().take(8));
     for _ in 0..8 {
         fleet.world.run(3);
-        let staying_for_now = (0..60).find_map(|_| {
+        // A copy that is to stay for now, in a group whose next move goes to the fourth rack.
+        let exposed = |fleet: &Fleet, group: &GroupRecord| {
+            let rack = |drive| &fleet.world.servers[server_of(drive) as usize].rack;
+            let (now, next) = (group.moving?, group.onward.first()?);
+            let members = || group.members.iter().map(|member| member.drive);
+            let staying = members().find(|&drive| !now.involves(drive) && drive != next.from);
+            staying.filter(|_| {
+                members().all(|drive| drive == now.from || rack(drive) != rack(next.to))
+            })
+        };
+        let staying = (0..60).find_map(|_| {
             fleet.world.run(1);
-            fleet.groups().find_map(|group| Some(group.onward.get(1)?.from))
+            fleet.groups().find_map(|group| exposed(&fleet, group))
         });
-        let unlucky = staying_for_now.expect("groups are on their way");
+        let unlucky = staying.expect("groups are on their way");
         let server = &mut fleet.world.servers[server_of(unlucky) as usize];
         let bay = server.bays.iter_mut().find(|bay| bay.drive == unlucky).unwrap();
         bay.state = DriveState::Failed("worn out".into());

@@ -79,7 +79,7 @@ impl Protocol {
         term.synced = Set::of(|copy| {
             let equal = term.votes[copy]
                 .is_some_and(|vote| (vote.activated, vote.head) == (best.activated, best.head));
-            copy == usize::from(authority) || equal && !self.obeys(Rule::SyncOnEqualStanding)
+            copy == usize::from(authority) || equal && !self.obeys(Rule::SyncOnEqualHistory)
         });
         term.chosen = Some((authority, best));
         Some(())

@@ -24,8 +24,8 @@ pub enum Rule {
     ActivatedBeforeHead,
     /// A sync also covers what only the puller has written since `settled`.
     SyncTakesBack,
-    /// A copy syncs even if its standing equals the authority's.
-    SyncOnEqualStanding,
+    /// A copy syncs even if what it says of its history equals the authority's.
+    SyncOnEqualHistory,
     /// Activation is flushed before it is acknowledged.
     DurableActivation,
     /// The primary serves only when every counted copy has been activated.

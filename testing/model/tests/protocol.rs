@@ -68,7 +68,7 @@ fails! {
     fails_on_one_vote: TwoVotes within BAD_DRIVE;
     fails_if_the_head_alone_decides: ActivatedBeforeHead within TWO_CUTS;
     fails_if_sync_only_adds: SyncTakesBack within BAD_DRIVE;
-    fails_if_equal_standings_skip_sync: SyncOnEqualStanding within BAD_DRIVE;
+    fails_if_equal_histories_skip_sync: SyncOnEqualHistory within BAD_DRIVE;
     fails_on_an_unflushed_activation: DurableActivation within BAD_DRIVE;
     fails_if_the_primary_serves_early: ActivateEveryCopy within BAD_DRIVE;
     fails_if_an_open_vote_serves: CloseVoteFirst within FOUNDING;

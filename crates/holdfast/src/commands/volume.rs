@@ -258,7 +258,7 @@ fn show(volume: VolumeInfo) -> anyhow::Result<()> {
         ("snapshots", Some(volume.snapshots.to_string())),
         ("parents", Some(volume.parents.join(" ")).filter(|parents| !parents.is_empty())),
         ("flattening", volume.flattening.then(|| "yes".to_owned())),
-        ("tidying", volume.tidying.then(|| "yes".to_owned())),
+        ("merging", volume.merging.then(|| "yes".to_owned())),
         ("groups", Some(groups.join(" "))),
     ];
     print_table(fields.into_iter().filter_map(|(label, value)| Some([label.to_owned(), value?])))

@@ -103,13 +103,13 @@ fn floods_on_every_lane_and_on_the_wire() -> Result<()> {
     load.conclude(cluster).map(drop)
 }
 
-/// Takes more seats than there are, and keeps each by asking something now and then.
+/// Takes more slots than there are, and keeps each by asking something now and then.
 fn crowd(address: SocketAddr, size: usize) -> Result<Abuse<'static>> {
-    let seats: Vec<_> = (0..size).map(|_| TcpStream::connect(address)).collect::<Result<_, _>>()?;
+    let slots: Vec<_> = (0..size).map(|_| TcpStream::connect(address)).collect::<Result<_, _>>()?;
     Ok(Box::new(move |goes_on| {
         while goes_on() {
             // Those who were shown the door fail here.
-            seats.iter().for_each(|mut it| drop(it.write_all(b"GET /no HTTP/1.1\r\n\r\n")));
+            slots.iter().for_each(|mut it| drop(it.write_all(b"GET /no HTTP/1.1\r\n\r\n")));
             thread::sleep(Duration::from_millis(500));
         }
         Ok(())

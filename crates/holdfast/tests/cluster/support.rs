@@ -87,9 +87,9 @@ pub fn json(cluster: &Cluster, arguments: &str) -> Result<Value> {
 }
 
 pub fn await_merge(cluster: &Cluster, volume: &str) -> Result<()> {
-    let is_tidy =
-        || anyhow::Ok(json(cluster, &format!("volume show {volume}"))?["tidying"] == false);
-    eventually("layers to be merged", || Ok(is_tidy()?.then_some(())))
+    let is_merged =
+        || anyhow::Ok(json(cluster, &format!("volume show {volume}"))?["merging"] == false);
+    eventually("layers to be merged", || Ok(is_merged()?.then_some(())))
 }
 
 /// Waits until every group needs an operator's decision.

@@ -1,7 +1,7 @@
 //! Serves HTTP on a thread of its own.
 //!
 //! Invariant: connections are bounded in number, in size and in how long they may dawdle. A
-//! newcomer always gets a seat, so those who sit still cannot keep anyone out.
+//! newcomer always gets a slot, so those who sit still cannot keep anyone out.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -76,19 +76,19 @@ async fn accept(
     doorman: Option<Arc<dyn Doorman>>,
     app: Router,
 ) {
-    let mut seats = Vec::<Seat>::new();
+    let mut slots = Vec::<Slot>::new();
     loop {
         let Ok((stream, from)) = listener.accept().await else {
             // Most likely out of descriptors, which closing connections will cure.
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        seats.retain(|seat| !seat.task.is_finished());
-        if seats.len() >= most_connections {
-            if planted("crowd-keeps-its-seats") {
+        slots.retain(|slot| !slot.task.is_finished());
+        if slots.len() >= most_connections {
+            if planted("crowd-keeps-its-slots") {
                 continue;
             }
-            let evicted = seats.remove(least_deserving(&seats)).task;
+            let evicted = slots.remove(least_deserving(&slots)).task;
             evicted.abort();
             // Only then is its socket closed.
             let _ = evicted.await;
@@ -100,11 +100,11 @@ async fn accept(
                 tracing::debug!("dropped an HTTP connection: {error}");
             }
         });
-        seats.push(Seat { from: from.ip(), is_known, task });
+        slots.push(Slot { from: from.ip(), is_known, task });
     }
 }
 
-struct Seat {
+struct Slot {
     from: IpAddr,
     /// It has shown a certificate.
     is_known: Arc<AtomicBool>,
@@ -112,11 +112,11 @@ struct Seat {
 }
 
 /// The oldest connection of the address that has the most, and a stranger's if there is one.
-fn least_deserving(oldest_first: &[Seat]) -> usize {
+fn least_deserving(oldest_first: &[Slot]) -> usize {
     let mut crowds = BTreeMap::new();
-    for (place, seat) in oldest_first.iter().enumerate() {
-        let is_stranger = !seat.is_known.load(Ordering::Relaxed);
-        crowds.entry((is_stranger, seat.from)).or_insert((0, place)).0 += 1;
+    for (place, slot) in oldest_first.iter().enumerate() {
+        let is_stranger = !slot.is_known.load(Ordering::Relaxed);
+        crowds.entry((is_stranger, slot.from)).or_insert((0, place)).0 += 1;
     }
     let worst = crowds.into_iter().max_by_key(|&((is_stranger, _), (size, _))| (is_stranger, size));
     worst.map_or(0, |(_, (_, oldest))| oldest)

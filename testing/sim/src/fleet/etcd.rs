@@ -27,7 +27,7 @@ impl World {
         let swaps = if let Request::Transact { swaps, .. } = &request { swaps.len() } else { 0 };
         self.etcd.busy_until = self.etcd.busy_until.max(self.now) + PER_SWAP * swaps as u32;
         let life = self.processes[pid].life();
-        self.agenda.push(self.etcd.busy_until + COMMIT, Event::Etcd((pid, life), request));
+        self.event_queue.push(self.etcd.busy_until + COMMIT, Event::Etcd((pid, life), request));
     }
 
     pub(super) fn serve_etcd(&mut self, client: (Pid, u32), request: Request) {

@@ -53,14 +53,14 @@ impl World {
             // The transport's limits for a dial and for unacknowledged data.
             let silence = if is_new { millis(500) } else { millis(1500) };
             let delay = if is_up { STEP * 2 } else { silence };
-            self.agenda.push(self.now + delay, Event::Reset(from, to, *connection));
+            self.event_queue.push(self.now + delay, Event::Reset(from, to, *connection));
         }
     }
 
     fn deliver(&mut self, from: Pid, to: Pid, input: Input) {
         match self.processes[from].limp.delay {
             Duration::ZERO => self.in_flight.push((to, input)),
-            delay => self.agenda.push(self.now + delay, Event::Arrival(to, Box::new(input))),
+            delay => self.event_queue.push(self.now + delay, Event::Arrival(to, Box::new(input))),
         }
     }
 

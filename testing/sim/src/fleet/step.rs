@@ -148,7 +148,7 @@ impl World {
         let (due, process) = (due.map(rounded), &mut self.processes[pid]);
         if let Some(at) = due.filter(|&at| process.wake_at.is_none_or(|next| at < next)) {
             process.wake_at = Some(at);
-            self.agenda.push(at, Event::Wake(pid));
+            self.event_queue.push(at, Event::Wake(pid));
         }
         messages.into_iter().for_each(|outgoing| self.send(pid, outgoing));
         requests.into_iter().for_each(|request| self.ask_etcd(pid, request));

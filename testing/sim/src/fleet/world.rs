@@ -21,7 +21,7 @@ use super::guests::{Guest, Mood};
 use super::network::Connection;
 use super::{Costs, Fleet};
 use crate::dice::{Dice, micros};
-use crate::world::{Agenda, CLUSTER, Core, Input, Limp, Pid};
+use crate::world::{CLUSTER, Core, EventQueue, Input, Limp, Pid};
 
 /// The network's latency. All times are rounded up to it.
 pub const STEP: Duration = micros(50);
@@ -70,7 +70,7 @@ pub struct World {
     pub pids: FxHashMap<Endpoint, Pid>,
     pub connections: FxHashMap<(Pid, Pid), Connection>,
     pub in_flight: Vec<(Pid, Input)>,
-    pub agenda: Agenda<Event>,
+    pub event_queue: EventQueue<Event>,
     pub etcd: Etcd,
     pub ready: Vec<Pid>,
     key: ChecksumKey,
@@ -99,7 +99,7 @@ impl World {
             pids: FxHashMap::default(),
             connections: FxHashMap::default(),
             in_flight: Vec::new(),
-            agenda: Agenda::default(),
+            event_queue: EventQueue::default(),
             etcd: Etcd::default(),
             ready: Vec::new(),
         };
@@ -211,7 +211,7 @@ impl World {
         let process = &mut self.processes[pid];
         if let Some(end) = process.limp.pauses.and_then(|pauses| pauses.end_after(self.now)) {
             if process.wake_at.replace(end) != Some(end) {
-                self.agenda.push(end, Event::Wake(pid));
+                self.event_queue.push(end, Event::Wake(pid));
             }
         } else if !std::mem::replace(&mut process.is_ready, true) {
             self.ready.push(pid);
@@ -225,7 +225,7 @@ impl World {
             for (pid, input) in std::mem::take(&mut self.in_flight) {
                 self.give(pid, input);
             }
-            while let Some((at, event)) = self.agenda.pop_by(self.now) {
+            while let Some((at, event)) = self.event_queue.pop_by(self.now) {
                 match event {
                     Event::Wake(pid) if self.processes[pid].wake_at == Some(at) => {
                         self.processes[pid].wake_at = None;

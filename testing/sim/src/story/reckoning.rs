@@ -37,7 +37,7 @@ impl World<'_> {
 
     /// Also checks that exactly the volumes and snapshots that should exist do.
     fn await_layer_tasks(&mut self) -> Result<(), Failure> {
-        self.insist("flattening or tidying does not finish", |world| {
+        self.insist("flattening or merging does not finish", |world| {
             let Response::Volumes(volumes) = world.call(Request::List { after: None })? else {
                 return Err(world.failure("a call got the wrong answer", "to a list".to_owned()));
             };
@@ -57,7 +57,7 @@ impl World<'_> {
             }
             let flattening: Vec<_> =
                 volumes.iter().filter(|it| it.flattening).filter_map(disk_of).collect();
-            let is_done = !volumes.iter().any(|it| it.tidying)
+            let is_done = !volumes.iter().any(|it| it.merging)
                 && flattening.into_iter().all(|disk| world.excuses_unfinished_flatten(disk));
             Ok(is_done.then_some(()))
         })

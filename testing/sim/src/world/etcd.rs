@@ -148,7 +148,7 @@ impl World<'_> {
         if self.dice.chance(self.etcd.mischief) {
             self.tally.add("etcd", "lost", 1);
         } else {
-            self.agenda.push(due, super::Event::Etcd(event()));
+            self.event_queue.push(due, super::Event::Etcd(event()));
         }
     }
 

@@ -2,9 +2,9 @@
 //!
 //! Invariant: events happen one at a time, in the order of their times and then of their making.
 
-mod agenda;
 mod clock;
 mod etcd;
+mod event_queue;
 mod limps;
 mod machine;
 mod network;
@@ -25,8 +25,8 @@ use crate::nemesis::{Nemesis, Undo};
 use crate::scenario::Scenario;
 use crate::trace::trace;
 use crate::{Failure, Profile, Tally, Trace};
-pub use agenda::Agenda;
 pub use etcd::{Contents, Fork};
+pub use event_queue::EventQueue;
 pub use limps::{Limp, Pauses};
 pub use machine::{Machine, MachineId, Role, Slot};
 pub use network::Wall;
@@ -71,7 +71,7 @@ pub struct World<'a> {
     pub digest: u64,
     pub events: u64,
     pids: FxHashMap<Endpoint, Pid>,
-    agenda: Agenda<Event>,
+    event_queue: EventQueue<Event>,
     failure: Option<Failure>,
     last_number: u64,
 }
@@ -103,7 +103,7 @@ impl<'a> World<'a> {
             digest: 0,
             events: 0,
             pids: FxHashMap::default(),
-            agenda: Agenda::default(),
+            event_queue: EventQueue::default(),
             failure: None,
             last_number: 0,
         };
@@ -114,7 +114,7 @@ impl<'a> World<'a> {
     }
 
     pub fn after(&mut self, delay: Duration, event: Event) {
-        self.agenda.push(self.now + delay, event);
+        self.event_queue.push(self.now + delay, event);
     }
 
     /// Never the same twice.
@@ -149,7 +149,7 @@ impl<'a> World<'a> {
     ) -> Result<bool, Failure> {
         let end = self.now + limit;
         while !done(self) {
-            let Some((at, event)) = self.agenda.pop_by(end) else {
+            let Some((at, event)) = self.event_queue.pop_by(end) else {
                 self.now = end;
                 return Ok(false);
             };

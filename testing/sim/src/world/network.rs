@@ -206,7 +206,7 @@ impl World<'_> {
         let link = self.network.links.get_mut(&pair(packet.from, packet.to)).expect("connected");
         let last = &mut link.last_arrival[packet.side()];
         *last = due.max(*last);
-        self.agenda.push(*last, super::Event::Network(Event::Arrive(packet)));
+        self.event_queue.push(*last, super::Event::Network(Event::Arrive(packet)));
     }
 
     pub fn reaches(&self, from: MachineId, to: MachineId) -> bool {

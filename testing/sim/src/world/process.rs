@@ -232,7 +232,7 @@ impl World<'_> {
         let at = at.max(process.busy_until).max(self.now);
         if process.next_run.is_none_or(|next| at < next) {
             process.next_run = Some(at);
-            self.agenda.push(at, Event::Run(pid));
+            self.event_queue.push(at, Event::Run(pid));
         }
     }
 

@@ -281,7 +281,7 @@ pub struct VolumeInfo {
     pub parents: Vec<String>,
     pub flattening: bool,
     /// Space is still to come back from a deleted snapshot or a rollback.
-    pub tidying: bool,
+    pub merging: bool,
 }
 
 /// A gateway that offers a volume which is attached to another, as each end of a migration does.

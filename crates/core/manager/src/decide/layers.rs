@@ -25,7 +25,7 @@ pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
     // Until its layer is sealed, a deposed gateway can still read layers that a rollback gave up.
     let is_sealed = volume.history.sealed_below >= volume.history.vacated_below
         || planted("tidied-before-sealed");
-    let may_merge = volume.history.tidying.is_none() && is_sealed;
+    let may_merge = volume.history.merging.is_none() && is_sealed;
     let merge = may_merge.then(|| next_merge(&volume, volume.history.sealed_below)).flatten();
     let VolumeRecord { spec, history, .. } = &mut volume;
     let shape = history.shape;
@@ -38,7 +38,7 @@ pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
     }
     if let Some(highest) = merge.as_ref().and_then(|merge| merge.layers().highest()) {
         assert!(highest < history.sealed_below, "a layer that may be written would be merged");
-        history.tidying = pending_task(history.sealed_below, merge);
+        history.merging = pending_task(history.sealed_below, merge);
     }
     map.put(Record::Volume(Box::new(volume)))
 }
@@ -123,8 +123,8 @@ fn spanning(reader: &Layers, occupied: &[LayerId]) -> Layers {
     reader.iter().filter(|layer| span.contains(layer)).collect()
 }
 
-pub fn is_tidying(volume: &VolumeRecord) -> bool {
-    volume.history.tidying.is_some() || next_merge(volume, volume.spec.layer).is_some()
+pub fn is_merging(volume: &VolumeRecord) -> bool {
+    volume.history.merging.is_some() || next_merge(volume, volume.spec.layer).is_some()
 }
 
 /// The gateway of this generation has finished with the layers beneath `layer`.
@@ -160,13 +160,14 @@ pub fn layer_tasks_done(
         history.sealed_below = layer_task.sealed_below;
     }
     if let Some(merge) =
-        history.tidying.take_if(finish).and_then(|pending_task| pending_task.layer_task.merge)
+        history.merging.take_if(finish).and_then(|pending_task| pending_task.layer_task.merge)
     {
         let kept = if let LayerMerge::Merge(layers) = &merge { layers.lowest() } else { None };
         let stays = |&layer: &LayerId| !merge.layers().contains(layer) || Some(layer) == kept;
         history.occupied = history.occupied.iter().filter(stays).collect();
     }
-    let is_any_finished = volume.history.errands().count() < old.history.errands().count();
+    let is_any_finished =
+        volume.history.pending_tasks().count() < old.history.pending_tasks().count();
     let edit = (volume != *old).then(|| save(map, volume))?;
     Some(if is_any_finished { edit } else { edit.saved(Saving::Never) })
 }

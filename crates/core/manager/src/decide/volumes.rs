@@ -288,7 +288,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
             .map(|(parent, snapshot)| format!("{}@{}", parent.spec.name, snapshot.name))
             .collect(),
         flattening: volume.history.flattening,
-        tidying: layers::is_tidying(volume),
+        merging: layers::is_merging(volume),
     }
 }
 

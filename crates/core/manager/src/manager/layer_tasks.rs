@@ -22,9 +22,9 @@ impl Manager {
         &self,
         group: GroupId,
     ) -> impl Iterator<Item = (GroupId, LayerTask)> {
-        let owed = move |is_tidy: bool| {
+        let owed = move |is_merge: bool| {
             let layer_tasks =
-                self.map.layer_tasks_in(group).filter(move |it| it.merge.is_some() == is_tidy);
+                self.map.layer_tasks_in(group).filter(move |it| it.merge.is_some() == is_merge);
             layer_tasks.map(move |layer_task| (layer_task.clone(), group)).filter(|owed| {
                 !self.layer_tasks_done.get(&owed.0.volume).is_some_and(|done| done.contains(owed))
             })

@@ -293,7 +293,7 @@ impl Mirror {
         let id = volume.spec.id;
         self.volumes_by_name.insert(volume.spec.name.clone(), id);
         self.served_by_gateway.extend(volume.served().map(|served| (served, id)));
-        let owing = volume.history.errands().flat_map(|pending_task| &pending_task.groups);
+        let owing = volume.history.pending_tasks().flat_map(|pending_task| &pending_task.groups);
         self.layer_tasks_by_group.extend(owing.map(|&group| (group, id)));
         self.readers_by_snapshot.extend(volume.history.parent_ids().map(|parent| (parent, id)));
         self.volumes.insert(id, volume);
@@ -317,9 +317,9 @@ impl Mirror {
     /// Notes who must hear that the volume is about to become `new`.
     fn announce_volume(&mut self, id: VolumeId, new: Option<&VolumeRecord>) {
         let old = self.volumes.get(&id);
-        for pending_task in new.iter().flat_map(|new| new.history.errands()) {
+        for pending_task in new.iter().flat_map(|new| new.history.pending_tasks()) {
             if !old.is_some_and(|old| {
-                old.history.errands().any(|it| it.layer_task == pending_task.layer_task)
+                old.history.pending_tasks().any(|it| it.layer_task == pending_task.layer_task)
             }) {
                 self.news.layer_tasks.extend(
                     pending_task.groups.iter().map(|&it| (it, pending_task.layer_task.clone())),

@@ -25,7 +25,7 @@ pub struct History {
     pub sealed_below: LayerId,
     /// These two are apart so that a long merge holds up no snapshot.
     pub sealing: Option<PendingLayerTask>,
-    pub tidying: Option<PendingLayerTask>,
+    pub merging: Option<PendingLayerTask>,
     /// The snapshots that a clone reads through to, nearest first. They do not change when one of
     /// those volumes is flattened, because the clone's gateway might not hear of it.
     pub parents: Vec<Source>,
@@ -82,8 +82,8 @@ impl History {
         snapshot.top() < self.sealed_below
     }
 
-    pub fn errands(&self) -> impl Iterator<Item = &PendingLayerTask> {
-        self.tidying.iter().chain(&self.sealing)
+    pub fn pending_tasks(&self) -> impl Iterator<Item = &PendingLayerTask> {
+        self.merging.iter().chain(&self.sealing)
     }
 
     pub fn exported_as(&self, id: VolumeId) -> Option<&Snapshot> {

@@ -328,8 +328,8 @@ impl Mirror {
     pub fn layer_tasks_in(&self, group: GroupId) -> impl Iterator<Item = &LayerTask> {
         let volumes =
             self.layer_tasks_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX));
-        let errands = volumes.flat_map(|(_, id)| self.volumes[id].history.errands());
-        errands
+        let pending_tasks = volumes.flat_map(|(_, id)| self.volumes[id].history.pending_tasks());
+        pending_tasks
             .filter(move |pending_task| pending_task.groups.contains(&group))
             .map(|pending_task| &pending_task.layer_task)
     }

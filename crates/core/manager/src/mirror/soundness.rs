@@ -67,5 +67,5 @@ fn is_sound_volume(volume: &VolumeRecord, keys: &BTreeSet<Key>) -> bool {
         && is_used(&history.occupied)
         && history.occupied.iter().nth(MOST_LAYERS).is_none()
         && history.parents.iter().all(|parent| is_striped(&parent.groups))
-        && history.errands().all(|pending_task| all_exist(&pending_task.groups, keys))
+        && history.pending_tasks().all(|pending_task| all_exist(&pending_task.groups, keys))
 }

@@ -10,7 +10,7 @@ use holdfast_map::GroupRecord;
 use holdfast_wire::control::DriveState;
 
 use crate::server::{Bay, DRIVE_BLOCKS, Server};
-use crate::world::{GRACE_S, Seat, World, create};
+use crate::world::{GRACE_S, ManagerNode, World, create};
 
 const MEAN_GROUP_BLOCKS: u64 = DRIVE_BLOCKS * 6 / 10 / 32;
 
@@ -56,7 +56,7 @@ fn most_often<T: Ord>(things: impl Iterator<Item = T>) -> usize {
 impl Fleet {
     fn new(racks: usize, servers: usize, drives_per_server: u64, copysets: usize) -> Self {
         let mut world = World::new(racks, servers, drives_per_server);
-        world.managers = vec![Seat::with(
+        world.managers = vec![ManagerNode::with(
             world.now,
             Config { copysets, balance_after: Duration::ZERO, ..Config::default() },
         )];

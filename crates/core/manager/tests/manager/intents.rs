@@ -6,7 +6,7 @@ use holdfast_wire::control::ToManager;
 
 use crate::snapshots::{clone, run};
 use crate::volumes::{attach, grants, start};
-use crate::world::{Seat, World, create};
+use crate::world::{ManagerNode, World, create};
 
 const SIZE: u64 = 1 << 30;
 
@@ -34,7 +34,7 @@ fn a_guest_stays_in_its_layer_until_three_groups_have_the_snapshot() {
     assert_eq!(world.volume(1, Request::Show { name: "db".into() }).snapshots, 0);
 
     // It needs neither its caller nor its manager, and any third group will do.
-    world.managers[0] = Seat::new(world.now);
+    world.managers[0] = ManagerNode::new(world.now);
     world.catalogs.deaf_groups.remove(&groups[9]);
     world.run(2);
     assert_eq!(grants(&mut world, "a")[0].volume.layer.0, 1);

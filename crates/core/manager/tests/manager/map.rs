@@ -9,7 +9,7 @@ use holdfast_wire::{Message, Node};
 
 use crate::etcd::Etcd;
 use crate::volumes::lane;
-use crate::world::{Seat, World, assert_says, create};
+use crate::world::{ManagerNode, World, assert_says, create};
 
 pub fn without(group: &GroupRecord, position: usize) -> Proposal {
     let counted = vec![group.primary, group.members[position].drive];
@@ -83,8 +83,8 @@ fn only_a_manager_that_reaches_etcd_answers_pings() {
     world.managers[2].cut_from_etcd = true;
     world.run(1);
     let from = Endpoint::Shard(world.servers[0].id);
-    for seat in &mut world.managers {
-        seat.core.handle_message(world.now, from, Message::ping(world.now));
+    for node in &mut world.managers {
+        node.core.handle_message(world.now, from, Message::ping(world.now));
     }
     world.tick();
     assert_eq!(world.pongs, [0, 1].into());
@@ -109,7 +109,7 @@ fn refused_until_restored(earlier: impl Fn(&World) -> Etcd, restart_managers: bo
 
     let (old_revision, right) = (old.revision(), std::mem::replace(&mut world.etcd, old));
     if restart_managers {
-        world.managers.fill_with(|| Seat::new(world.now));
+        world.managers.fill_with(|| ManagerNode::new(world.now));
         world.servers.iter_mut().for_each(|server| server.bays[0].known_starts = None);
     }
     world.run(20);
@@ -143,7 +143,7 @@ fn an_old_map_is_refused_on_a_gateways_word() {
     world.call(0, Request::Scrub).unwrap();
     world.servers = servers;
     let newer = std::mem::replace(&mut world.etcd, old);
-    world.managers.fill_with(|| Seat::new(world.now));
+    world.managers.fill_with(|| ManagerNode::new(world.now));
     world.run(1);
     let lane = Endpoint::Lane(LaneId { gateway: GatewayId(1), index: 0 });
     let receipt = Some(PermitKey::new([7; 32]).receipt(newer.version()));
@@ -163,7 +163,7 @@ fn an_empty_etcd_is_not_taken_for_a_new_cluster() {
 fn an_empty_etcd_starts_no_gateway_that_asks_before_the_servers_report() {
     let mut world = World::healthy(3, 3, 1);
     world.etcd = Etcd::default();
-    world.managers.fill_with(|| Seat::new(world.now));
+    world.managers.fill_with(|| ManagerNode::new(world.now));
     world.servers.iter_mut().for_each(|server| server.up = false);
     world.run(1);
     let gateway = GatewayInfo { name: "a".into(), host: 1, lanes: 1, uri_template: String::new() };

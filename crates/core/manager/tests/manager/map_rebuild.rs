@@ -14,7 +14,7 @@ use crate::etcd::Etcd;
 use crate::intents::snapshot;
 use crate::server::Server;
 use crate::volumes::{attach, start};
-use crate::world::{Seat, World, assert_says, create};
+use crate::world::{ManagerNode, World, assert_says, create};
 
 const SIZE: u64 = 1 << 30;
 const APPLY: RebuildMap = RebuildMap { apply: true, accept_missing: false };
@@ -22,7 +22,7 @@ const APPLY: RebuildMap = RebuildMap { apply: true, accept_missing: false };
 fn lose_etcd_and_managers(world: &mut World) {
     world.run(1);
     world.etcd = Etcd::default();
-    world.managers.fill_with(|| Seat::new(world.now));
+    world.managers.fill_with(|| ManagerNode::new(world.now));
 }
 
 fn step(world: &mut World, manager: usize, how: RebuildMap) -> MapRebuild {

@@ -12,7 +12,7 @@ use crate::etcd::Etcd;
 use crate::intents::{assert_waits, snapshot};
 use crate::server::Bay;
 use crate::volumes::lane;
-use crate::world::{Seat, World, assert_says, create};
+use crate::world::{ManagerNode, World, assert_says, create};
 
 const UNCONFIRMED: &str = "until the drives have confirmed";
 const REBUILD: &str = "holdfast map rebuild";
@@ -35,7 +35,7 @@ fn copy_before(world: &mut World, change: Request) -> Etcd {
 }
 
 pub fn restart_managers(world: &mut World) {
-    world.managers.fill_with(|| Seat::new(world.now));
+    world.managers.fill_with(|| ManagerNode::new(world.now));
 }
 
 pub fn set_up(world: &mut World, is_up: impl Fn(usize) -> bool) {
@@ -138,7 +138,7 @@ fn a_running_manager_writes_nothing_to_an_etcd_that_is_swapped_beneath_it() {
     let old = copy_before(&mut world, Request::PauseBalancer { paused: true });
     let version = old.version();
     world.etcd = old;
-    world.managers.iter_mut().for_each(|seat| seat.watch_stalled = true);
+    world.managers.iter_mut().for_each(|node| node.watch_stalled = true);
     // A proposal goes to etcd at once, and the group's record is the same in both maps.
     let group = world.groups()[0].clone();
     world.tell(
@@ -342,14 +342,14 @@ fn a_late_transaction_does_not_make_an_old_map_current() {
     world.run(2);
     let mut old = world.etcd.clone();
     world.ask(0, Request::Scrub);
-    let (seat, mut late) = (&mut world.managers[0], Vec::new());
+    let (node, mut late) = (&mut world.managers[0], Vec::new());
     while late.is_empty() {
-        seat.core.advance(world.now);
-        let Some(etcd::Request::Transact { id, swaps, .. }) = seat.core.poll_etcd() else {
+        node.core.advance(world.now);
+        let Some(etcd::Request::Transact { id, swaps, .. }) = node.core.poll_etcd() else {
             panic!()
         };
         world.etcd.transact(&swaps);
-        seat.core.handle_etcd(world.now, etcd::Event::Done { id, revision: world.etcd.revision() });
+        node.core.handle_etcd(world.now, etcd::Event::Done { id, revision: world.etcd.revision() });
         late = swaps;
     }
     (0..3).for_each(|_| drop(world.call(0, Request::Scrub).unwrap()));

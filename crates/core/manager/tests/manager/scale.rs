@@ -7,7 +7,7 @@ use holdfast_wire::frame::MAX_BODY_BYTES;
 
 use crate::snapshots::{clone, delete, rollback, run, take, world_with};
 use crate::volumes::{attach, grants, start};
-use crate::world::{Seat, World, assert_says, create};
+use crate::world::{ManagerNode, World, assert_says, create};
 
 /// The most bytes that any one transaction writes, until the requests' work is done.
 fn largest_write(world: &mut World, requests: impl IntoIterator<Item = Request>) -> usize {
@@ -22,7 +22,7 @@ fn largest_write(world: &mut World, requests: impl IntoIterator<Item = Request>)
 
 fn ask_all(world: &mut World, requests: impl IntoIterator<Item = Request>) {
     requests.into_iter().for_each(|request| drop(world.call(0, request).unwrap()));
-    while world.volume(0, Request::Show { name: "db".into() }).tidying {
+    while world.volume(0, Request::Show { name: "db".into() }).merging {
         world.run(1);
     }
     world.run(4);
@@ -71,11 +71,11 @@ fn pages_stay_dense_and_load_as_they_were_written() {
     };
     assert_eq!(pages(&world), 1);
 
-    world.managers[1] = Seat::new(world.now);
+    world.managers[1] = ManagerNode::new(world.now);
     world.run(4);
     assert_eq!(snapshots(&mut world, 1).len(), 31);
     assert_eq!(snapshots(&mut world, 1), snapshots(&mut world, 0));
-    assert!(!world.volume(1, Request::Show { name: "db".into() }).tidying);
+    assert!(!world.volume(1, Request::Show { name: "db".into() }).merging);
     run(&mut world, [Request::Delete { name: "db".into(), id: None }]);
     assert_eq!(pages(&world), 0);
 }
@@ -86,7 +86,7 @@ fn a_volume_that_lacks_a_page_is_refused() {
     ask_all(&mut world, (0..40).map(|n| take(&format!("db@s{n}"))));
     let key = world.etcd.entries.keys().find(|key| key.matches('/').count() == 3).unwrap().clone();
     world.etcd.transact(&[Swap { guards: Vec::new(), writes: vec![Change { key, value: None }] }]);
-    world.managers[1] = Seat::new(world.now);
+    world.managers[1] = ManagerNode::new(world.now);
     world.run(4);
     for manager in [0, 1] {
         assert_says(&world.status(manager), "is damaged");

@@ -138,9 +138,9 @@ impl Server {
                         .iter()
                         .filter_map(|(_, layer_task)| layer_task.merge.clone()),
                 );
-                let tidying =
+                let merging =
                     orders.layer_tasks.iter().filter(|(_, layer_task)| layer_task.merge.is_some());
-                self.merged_under.extend(tidying.map(|(_, layer_task)| layer_task.sealed_below));
+                self.merged_under.extend(merging.map(|(_, layer_task)| layer_task.sealed_below));
                 self.layer_tasks.extend(orders.layer_tasks);
                 self.scrub_round = self.scrub_round.max(orders.scrub_round);
                 let is_unknown = |it: &&mut Bay| orders.unknown_drives.contains(&it.drive);

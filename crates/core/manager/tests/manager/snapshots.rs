@@ -123,7 +123,7 @@ fn nothing_is_merged_until_a_rollback_has_sealed_the_old_writers_layer() {
     run(&mut world, [rollback("db@a", 1)]);
     world.run(10);
     let under: BTreeSet<_> = world.servers.iter().flat_map(|it| it.merged_under.clone()).collect();
-    assert!(!before.tidying);
+    assert!(!before.merging);
     // Two snapshots and the delete each began a layer, so the rollback began layer 4.
     assert_eq!(under, BTreeSet::from([LayerId(4)]));
 }
@@ -148,7 +148,7 @@ fn only_layers_with_the_same_readers_are_merged() {
     run(&mut world, [delete("db@d")]);
     // Layer 4 is named again, for any copy that missed its merge.
     assert_eq!(merges(&mut world), [LayerMerge::Merge(layers(&[0, 4, 5]))]);
-    assert!(!world.volume(0, Request::Show { name: "db".into() }).tidying);
+    assert!(!world.volume(0, Request::Show { name: "db".into() }).merging);
     world.run(10);
     assert_eq!(merges(&mut world), []);
 }

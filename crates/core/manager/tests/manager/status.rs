@@ -8,7 +8,7 @@ use holdfast_manager::etcd;
 use holdfast_wire::Node;
 use holdfast_wire::control::Loss;
 
-use crate::world::{Seat, World, assert_says, create};
+use crate::world::{ManagerNode, World, assert_says, create};
 
 #[test]
 fn health_is_not_judged_from_reports_older_than_the_question() {
@@ -21,7 +21,7 @@ fn health_is_not_judged_from_reports_older_than_the_question() {
 #[test]
 fn a_manager_that_has_just_started_waits_for_reports() {
     let mut world = World::healthy(3, 3, 2);
-    world.managers[0] = Seat::new(world.now);
+    world.managers[0] = ManagerNode::new(world.now);
     assert!(world.status(0).healthy);
 }
 
@@ -100,7 +100,7 @@ fn an_etcd_that_works_is_not_blamed() {
 
 #[test]
 fn a_long_load_is_not_begun_again_while_it_makes_progress() {
-    let mut core = Seat::new(Time(0)).core;
+    let mut core = ManagerNode::new(Time(0)).core;
     core.advance(Time(0));
     let Some(etcd::Request::Load { id }) = core.poll_etcd() else { panic!("it does not load") };
     for step in 1..=600 {

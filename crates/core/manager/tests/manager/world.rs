@@ -23,7 +23,7 @@ thread_local! {
     static SEATS_MADE: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
 }
 
-pub struct Seat {
+pub struct ManagerNode {
     pub core: Manager,
     /// The last revision that its watch has delivered.
     watched: Option<Revision>,
@@ -41,7 +41,7 @@ pub struct Seat {
 pub struct World {
     pub now: Time,
     pub etcd: Etcd,
-    pub managers: Vec<Seat>,
+    pub managers: Vec<ManagerNode>,
     pub servers: Vec<Server>,
     pub script: Script,
     pub catalogs: Catalogs,
@@ -53,7 +53,7 @@ pub struct World {
     calls: u64,
 }
 
-impl Seat {
+impl ManagerNode {
     pub fn new(now: Time) -> Self {
         Self::with(now, Config::default())
     }
@@ -111,7 +111,7 @@ impl World {
         Self {
             now: Time(0),
             etcd: Etcd::default(),
-            managers: (0..3).map(|_| Seat::new(Time(0))).collect(),
+            managers: (0..3).map(|_| ManagerNode::new(Time(0))).collect(),
             servers: (0..servers).map(|n| Server::new(n, n % racks, drives_per_server)).collect(),
             script: Script::default(),
             catalogs: Catalogs::default(),
@@ -151,21 +151,21 @@ impl World {
             }
             let from = Endpoint::Shard(server.id);
             let report = ToManager::Report(server.report(&working, &self.script));
-            let (requests, seats) = (server.requests(&working, &self.script), self.managers.len());
-            for (number, seat) in self.managers.iter_mut().enumerate() {
-                let asked = requests.iter().filter(|_| (phase / 50 + index) % seats == number);
-                for message in asked.chain([&report]).filter(|_| !seat.deaf_to.contains(&index)) {
-                    seat.core.handle_message(self.now, from, Message::ToManager(message.clone()));
+            let (requests, nodes) = (server.requests(&working, &self.script), self.managers.len());
+            for (number, node) in self.managers.iter_mut().enumerate() {
+                let asked = requests.iter().filter(|_| (phase / 50 + index) % nodes == number);
+                for message in asked.chain([&report]).filter(|_| !node.deaf_to.contains(&index)) {
+                    node.core.handle_message(self.now, from, Message::ToManager(message.clone()));
                 }
             }
         }
         // All plan before any is heard by etcd, so that they collide.
-        self.managers.iter_mut().for_each(|seat| seat.core.advance(self.now));
+        self.managers.iter_mut().for_each(|node| node.core.advance(self.now));
         for number in 0..self.managers.len() {
-            let seat = &mut self.managers[number];
-            let mut fork = seat.fork.take();
-            seat.exchange(self.now, fork.as_mut().unwrap_or(&mut self.etcd));
-            seat.fork = fork;
+            let node = &mut self.managers[number];
+            let mut fork = node.fork.take();
+            node.exchange(self.now, fork.as_mut().unwrap_or(&mut self.etcd));
+            node.fork = fork;
             self.deliver(number);
         }
     }

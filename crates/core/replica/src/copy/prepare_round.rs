@@ -86,7 +86,7 @@ impl PrepareRound {
         self.answers.iter().find(|answer| answer.drive == drive)
     }
 
-    pub fn standings(&self) -> Vec<(DriveId, &ReplicaInfo)> {
+    pub fn replica_infos(&self) -> Vec<(DriveId, &ReplicaInfo)> {
         self.answers.iter().map(|it| (it.drive, &it.info)).collect()
     }
 
@@ -139,7 +139,7 @@ impl PrepareRound {
         if !record.awaited().all(|drive| self.is_decided(cx, drive)) {
             return None;
         }
-        let verdict = votes::judge(record, &self.standings());
+        let verdict = votes::judge(record, &self.replica_infos());
         // Other drives' answers matter only when these are not enough.
         if let Verdict::Recruit { .. } | Verdict::Succeed(_) | Verdict::Stalled(_) = verdict {
             self.ask_standbys(cx);

@@ -42,7 +42,7 @@ fn is_relieved(cx: &Context, poll: &PrepareRound) -> bool {
     if planted("standby-erases-at-once") {
         return true;
     }
-    let (record, answers) = (&cx.route.record, poll.standings());
+    let (record, answers) = (&cx.route.record, poll.replica_infos());
     let has_served = |Term { drive, since, .. }| match record.counts(drive) {
         true => answers.iter().any(|&(it, said)| it == drive && said.activated.config >= since),
         false => answers.iter().any(|(_, said)| said.settled.epoch.config >= since),

@@ -345,7 +345,7 @@ mod tests {
         let damaged = ReplicaInfo { activated: Epoch { round: 2, ..EPOCH }, ..at(9) };
         let chosen = |other| source(&record, &[(A, &other), (B, &damaged)], B, &[B]).unwrap().drive;
         assert_eq!(chosen(at(5)), A);
-        assert_eq!(chosen(ReplicaInfo::default()), B, "an empty copy is no understudy");
+        assert_eq!(chosen(ReplicaInfo::default()), B, "an empty copy is no fallback source");
     }
 
     #[test]

@@ -130,7 +130,7 @@ impl Watch {
             }
             _ if cx.now() < vacant_since + cx.timing().retry() * turn => {}
             Verdict::Succeed(Succession { successor, .. }) => {
-                if poll.standings().iter().all(|&(it, said)| it == me || !said.hears_primary) {
+                if poll.replica_infos().iter().all(|&(it, said)| it == me || !said.hears_primary) {
                     self.config_proposal.count_successor(cx, successor, successor);
                 }
             }

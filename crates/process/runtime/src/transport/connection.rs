@@ -17,8 +17,8 @@ use smallvec::SmallVec;
 
 use super::Breakage;
 use super::landing::{BUFFER_BYTES, Landing};
+use super::peer_trust::PeerTrust;
 use super::recovery::Recovery;
-use super::standing::Standing;
 use crate::now;
 use crate::tls::TlsStream;
 
@@ -31,7 +31,7 @@ enum Stream {
 
 pub(super) struct Connection {
     pub peer: Endpoint,
-    pub standing: Standing,
+    pub peer_trust: PeerTrust,
     pub recovery: Recovery,
     /// How many times the transport has tidied up since this last carried anything.
     pub unused_for: u32,
@@ -48,7 +48,7 @@ impl Connection {
         stream: TcpStream,
         tls: Option<rustls::Connection>,
         session: Session,
-        standing: Standing,
+        peer_trust: PeerTrust,
     ) -> Self {
         let stream = match tls {
             Some(tls) => Stream::Encrypted(Box::new(TlsStream::new(stream, tls))),
@@ -58,7 +58,7 @@ impl Connection {
         let reader = FrameReader::new(receiving);
         let recovery = Recovery::default();
         let (unused_for, writable, closing) = (0, true, false);
-        Self { peer, standing, recovery, unused_for, stream, sending, reader, writable, closing }
+        Self { peer, peer_trust, recovery, unused_for, stream, sending, reader, writable, closing }
     }
 
     pub fn socket(&self) -> &TcpStream {

@@ -24,8 +24,8 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::breakage::{Breakage, BreakageLog};
+use super::peer_trust::PeerTrust;
 use super::socket;
-use super::standing::Standing;
 use crate::now;
 use crate::tls::{self, DIALLING, Encryption, Task};
 
@@ -48,7 +48,7 @@ pub(super) struct Secured {
     /// If the messages are to be encrypted.
     pub tls: Option<rustls::Connection>,
     pub challenge: Challenge,
-    pub standing: Standing,
+    pub peer_trust: PeerTrust,
 }
 
 pub(super) struct Handshakes {
@@ -197,11 +197,11 @@ fn secured(
     let secret = tls.export_keying_material([0; 32], EXPORTER_LABEL, None);
     let challenge = greetings.challenge(&secret.map_err(io::Error::other)?);
     let chain = tls.peer_certificates().unwrap_or_default().to_vec();
-    let standing = Standing::new(trust, chain, challenge.bindings())?;
-    let identity = &standing.certificate.identity;
+    let peer_trust = PeerTrust::new(trust, chain, challenge.bindings())?;
+    let identity = &peer_trust.certificate.identity;
     if !identity.speaks_for(challenge.claimed()) {
         return Err(Distrust::Misused(identity.clone()).into());
     }
     let tls = greetings.want_encryption().then_some(tls);
-    Ok(Box::new(Secured { stream: stream.into_std()?, tls, challenge, standing }))
+    Ok(Box::new(Secured { stream: stream.into_std()?, tls, challenge, peer_trust }))
 }

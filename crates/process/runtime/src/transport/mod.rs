@@ -10,10 +10,10 @@ mod handshakes;
 mod landing;
 mod link;
 mod opening;
+mod peer_trust;
 mod recovery;
 mod short_timer;
 mod socket;
-mod standing;
 #[cfg(test)]
 mod tests;
 

@@ -9,25 +9,25 @@ use holdfast_wire::handshake::{Challenge, PROOF_BYTES, Session, Side};
 use mio::net::TcpStream;
 
 use super::handshakes::Secured;
-use super::standing::Standing;
+use super::peer_trust::PeerTrust;
 use super::{Breakage, Connection};
 
 pub(super) struct Opening {
     pub stream: TcpStream,
     tls: Option<rustls::Connection>,
     challenge: Challenge,
-    standing: Standing,
+    peer_trust: PeerTrust,
     heard: Vec<u8>,
 }
 
 impl Opening {
     /// A dialer sends its proof at once, and from then on can be accepted.
-    pub fn new(Secured { stream, tls, challenge, standing }: Secured) -> io::Result<Self> {
+    pub fn new(Secured { stream, tls, challenge, peer_trust }: Secured) -> io::Result<Self> {
         let mut stream = TcpStream::from_std(stream);
         if challenge.side() == Side::Dialer {
             stream.write_all(&challenge.proof())?;
         }
-        Ok(Self { stream, tls, challenge, standing, heard: Vec::new() })
+        Ok(Self { stream, tls, challenge, peer_trust, heard: Vec::new() })
     }
 
     pub fn peer(&self) -> Endpoint {
@@ -54,6 +54,6 @@ impl Opening {
         if !self.is_ours() {
             self.stream.write_all(&self.challenge.proof())?;
         }
-        Ok(Connection::new(self.stream, self.tls, session, self.standing))
+        Ok(Connection::new(self.stream, self.tls, session, self.peer_trust))
     }
 }

@@ -270,7 +270,7 @@ impl Peering {
         let sole = |drive| Source { drive, has_fallback_source: false };
         match verdict {
             Verdict::Proceed { authority } => {
-                let (record, answers) = (&cx.route.record, self.prepare_round.standings());
+                let (record, answers) = (&cx.route.record, self.prepare_round.replica_infos());
                 match votes::source(record, &answers, authority, &self.damaged) {
                     Ok(source) => {
                         let base = self.answer(source.drive).info.base;

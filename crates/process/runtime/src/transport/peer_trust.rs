@@ -23,7 +23,7 @@ const REVIEW_EVERY: Duration = Duration::from_millis(1);
 /// A keyring looks at its file less often than this, so only an attack brings them faster.
 const RENEWALS_APART: Duration = Duration::from_millis(100);
 
-pub(super) struct Standing {
+pub(super) struct PeerTrust {
     pub certificate: Certificate,
     chain: Chain,
     bindings: Bindings,
@@ -34,7 +34,7 @@ pub(super) struct Standing {
     renewed_at: Time,
 }
 
-impl Standing {
+impl PeerTrust {
     pub fn new(trust: &Arc<Trust>, chain: Chain, bindings: Bindings) -> Result<Self, Distrust> {
         let certificate = Certificate::first_of(&chain)?;
         let judged_by = trust.clone();
@@ -57,7 +57,7 @@ impl Standing {
 impl Transport {
     /// Of the peers that are connected.
     pub fn certificates(&self) -> impl Iterator<Item = (Endpoint, &Certificate)> {
-        self.connections.values().map(|it| (it.peer, &it.standing.certificate))
+        self.connections.values().map(|it| (it.peer, &it.peer_trust.certificate))
     }
 
     /// Called in every turn, so it must be cheap.
@@ -83,17 +83,18 @@ impl Transport {
     pub(super) fn review(&mut self, token: Token) {
         let Some(connection) = self.connections.get_mut(&token) else { return };
         let (trust, peer) = (self.keyring.trust(), connection.peer);
-        let standing = &mut connection.standing;
-        let before = std::mem::replace(&mut standing.judged_by, trust.clone());
+        let peer_trust = &mut connection.peer_trust;
+        let before = std::mem::replace(&mut peer_trust.judged_by, trust.clone());
         if !Arc::ptr_eq(&before, &trust)
-            && let Err(why) = trust.judge(&standing.chain)
+            && let Err(why) = trust.judge(&peer_trust.chain)
         {
             return self.expel(peer, why);
         }
         let is_renewed = before.own.certificate != trust.own.certificate;
         let renewal = (is_renewed && !planted("renewal-not-sent"))
-            .then(|| trust.renewal(&standing.bindings.sending).map(Notice::Renewal));
-        let is_behind = std::mem::replace(&mut standing.told, trust.revoked.len()) < standing.told;
+            .then(|| trust.renewal(&peer_trust.bindings.sending).map(Notice::Renewal));
+        let is_behind =
+            std::mem::replace(&mut peer_trust.told, trust.revoked.len()) < peer_trust.told;
         let revoked = (is_behind && matches!(self.own, Endpoint::Manager(_)))
             .then(|| Notice::Revoked(trust.revoked.iter().copied().collect()));
         for notice in renewal.flatten().into_iter().chain(revoked) {
@@ -113,7 +114,7 @@ impl Transport {
             (Notice::Revoked(serials), Endpoint::Manager(_), _) => self.keyring.revoke(serials),
             (Notice::Renewal(renewal), _, Some(State::Up { token, .. })) => {
                 let connection = self.connections.get_mut(&token).expect("the link is up");
-                if let Err(why) = connection.standing.renew(&self.keyring.trust(), renewal) {
+                if let Err(why) = connection.peer_trust.renew(&self.keyring.trust(), renewal) {
                     self.expel(from, why);
                 }
             }

@@ -6,20 +6,20 @@ use std::collections::BinaryHeap;
 use holdfast_block::Time;
 
 /// The events lie apart from the heap, because they are large and the heap moves its entries.
-pub struct Agenda<E> {
+pub struct EventQueue<E> {
     order: BinaryHeap<Reverse<(Time, u32, u32)>>,
     events: Vec<Option<E>>,
     free: Vec<u32>,
     pushed: u32,
 }
 
-impl<E> Default for Agenda<E> {
+impl<E> Default for EventQueue<E> {
     fn default() -> Self {
         Self { order: BinaryHeap::new(), events: Vec::new(), free: Vec::new(), pushed: 0 }
     }
 }
 
-impl<E> Agenda<E> {
+impl<E> EventQueue<E> {
     pub fn push(&mut self, at: Time, event: E) {
         let place = self.free.pop().unwrap_or_else(|| {
             self.events.push(None);

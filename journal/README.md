@@ -90,6 +90,7 @@ Those commands are now in `holdfast-lab`.
 
 - [Judging a history without searching](judging-histories.md)
 - [What the store's torture tests found](torturing-the-store.md)
+- [Planted bugs as patches](planted-bugs-as-patches.md)
 - [Sectors that a power cut leaves unreadable](unreadable-sectors.md)
 - [Tests that can see a lost write](barriers-and-mutants.md)
 - [Modelling the protocol](modelling-the-protocol.md)

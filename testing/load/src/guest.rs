@@ -5,7 +5,6 @@
 
 use holdfast_nbd::Command;
 use holdfast_nbd::client::Answer;
-use holdfast_plant::planted;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -129,7 +128,6 @@ impl<'a> Guest<'a> {
 
     fn start_commit(&mut self, now: Nanos, link: &mut Link<Purpose>) {
         let due = self.commits.pop();
-        let due = if planted("bench-timed-from-send") { now } else { due };
         self.checkpoint.commits_since += 1;
         match &mut self.log {
             None => self.write_page(now, Purpose::Commit { due }, link),
@@ -279,9 +277,7 @@ impl Traffic for Guest<'_> {
                 self.written(now, tag, offset, link);
             }
             (Command::Read { offset, .. }, Purpose::Read { due }, Answer::Data(data)) => {
-                if !planted("bench-reads-unchecked") {
-                    self.ledger.check(offset, &data)?;
-                }
+                self.ledger.check(offset, &data)?;
                 self.pages.release(offset);
                 tally.read(due, now);
             }

@@ -4,7 +4,6 @@
 
 use std::fmt;
 
-use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
@@ -42,9 +41,6 @@ impl ChecksumKey {
     /// The checksum of `data` as block `index` of `object`. The layer is left out, so that merging
     /// layers moves no data.
     pub fn of_block(&self, object: ObjectKey, index: u16, data: &[u8]) -> Checksum {
-        if planted("checksum-ignores-identity") {
-            return self.of_bytes(data);
-        }
         let mut place = [0; 16];
         place[..8].copy_from_slice(&object.volume.0.to_le_bytes());
         place[8..].copy_from_slice(&object.volume_block(index).to_le_bytes());

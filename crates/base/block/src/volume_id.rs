@@ -8,7 +8,6 @@ use std::borrow::Cow;
 use std::fmt;
 use std::str::FromStr;
 
-use holdfast_plant::planted;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -41,9 +40,6 @@ impl VolumeId {
     /// The id for the next volume. `None` once every number has been used.
     pub fn next(self, entropy: u64) -> Option<Self> {
         let number = self.number().checked_add(1).filter(|&it| it < Self::CATALOG.number())?;
-        if planted("volume-ids-are-only-counted") {
-            return Some(Self::new(number, 0));
-        }
         Some(Self::new(number, entropy))
     }
 

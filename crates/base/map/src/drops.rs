@@ -8,7 +8,6 @@
 //! most one drive, or the record has been `unannounced`.
 
 use holdfast_block::DriveId;
-use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 
 use crate::GroupRecord;
@@ -28,10 +27,7 @@ impl GroupRecord {
         let mut dropped: Vec<_> = previous.awaited().filter(|&it| !self.awaits(it)).collect();
         let Some(&drive) = dropped.first() else { return self };
         // Until the group has served, the drives that it kept may not have heard of the earlier drop.
-        let mut earlier = previous.last_drop.filter(|it| Some(it.since) > served_in);
-        if planted("drops-in-turn-go-unannounced") {
-            earlier = None;
-        }
+        let earlier = previous.last_drop.filter(|it| Some(it.since) > served_in);
         dropped.extend(earlier.map(|it| it.drive).filter(|&it| it != drive && !self.awaits(it)));
         self.unannounced |= dropped.len() > 1;
         self.last_drop = (!self.unannounced).then_some(Dropped { drive, since: self.config });

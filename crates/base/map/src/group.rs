@@ -7,7 +7,6 @@
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
-use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 
 use crate::{AcceptedLoss, Dropped, MapVersion, RackId, ShardId, Term, Witness};
@@ -140,9 +139,6 @@ impl GroupRecord {
     /// Whether the group may serve from these copies alone: they must stand in two racks. A move
     /// or a rebuild can leave two members in one rack, or even in one server.
     pub fn suffices(&self, drives: &[DriveId]) -> bool {
-        if planted("one-rack-suffices") {
-            return drives.len() >= MIN_COUNTED;
-        }
         let mut racks = drives.iter().filter_map(|&drive| Some(self.member(drive)?.rack));
         racks.next().is_some_and(|first| racks.any(|rack| rack != first))
     }

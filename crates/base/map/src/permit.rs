@@ -7,7 +7,6 @@ use std::fmt;
 
 use hmac::{Hmac, KeyInit, Mac};
 use holdfast_block::{GroupId, LayerId, Layers, OBJECT_BYTES, ObjectKey, VolumeId};
-use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
@@ -41,7 +40,7 @@ pub struct Stripe {
 
 impl Stripe {
     pub fn has(self, object_index: u32) -> bool {
-        object_index as usize % self.among == self.place || planted("stripe-ignored")
+        object_index as usize % self.among == self.place
     }
 }
 
@@ -112,7 +111,7 @@ impl PermitKey {
 
     pub fn verify<'a>(&self, Signed { permit, tag }: &'a Signed) -> Option<&'a Permit> {
         let is_genuine = self.mac("permit", permit).verify_truncated_left(&tag.0).is_ok();
-        (is_genuine || planted("permit-not-verified")).then_some(permit)
+        is_genuine.then_some(permit)
     }
 
     pub fn receipt(&self, version: MapVersion) -> MapReceipt {

@@ -9,7 +9,6 @@
 
 use std::fmt;
 
-use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 
 /// Drawn at random by a manager, and never used for two transactions at once.
@@ -77,9 +76,6 @@ impl KnownVersions {
     /// What is known once someone other than a manager has passed on a version.
     pub fn hearing(self, heard: Option<MapVersion>) -> Self {
         let newest = self.newest.max(heard);
-        if planted("hearsay-replaces-the-obeyed-version") {
-            return Self { newest, obeyed: newest, ..self };
-        }
         Self { newest, ..self }
     }
 

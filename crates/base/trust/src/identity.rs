@@ -6,7 +6,6 @@ use std::fmt;
 use std::str::FromStr;
 
 use holdfast_map::{Endpoint, GatewayId, ServerId};
-use holdfast_plant::planted;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -78,7 +77,6 @@ impl Identity {
 
     pub fn speaks_for(&self, endpoint: Endpoint) -> bool {
         match (self.role, endpoint) {
-            _ if planted("endpoint-not-checked") => true,
             (Role::Server, Endpoint::Shard(shard)) => shard.server == ServerId::named(&self.name),
             (Role::Hypervisor, Endpoint::Lane(lane)) => {
                 lane.gateway == GatewayId::named(&self.name)

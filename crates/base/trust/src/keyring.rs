@@ -11,8 +11,6 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 use std::{fs, io};
 
-use holdfast_plant::planted;
-
 use crate::{Certificate, Credential, Error, Serial, Trust, write_private};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -83,7 +81,7 @@ impl Keyring {
         let keep = move || {
             while let Some(keyring) = keyring.upgrade() {
                 let mut outcome = keyring.reload(&mut seen);
-                if keyring.trust().revoked.len() > saved && !planted("revocations-forgotten") {
+                if keyring.trust().revoked.len() > saved {
                     outcome = keyring.save_revoked().map(|count| saved = count).and(outcome);
                 }
                 let trouble = outcome.err().map(|error| error.to_string());

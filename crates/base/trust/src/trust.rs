@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use holdfast_plant::planted;
 use holdfast_wire::notice::{Culprit, Renewal};
 use rustls::SignatureScheme;
 use rustls::pki_types::{CertificateDer, UnixTime};
@@ -62,7 +61,7 @@ impl Trust {
             let (algorithms, usage) = (&[ECDSA_P256_SHA256], KeyUsage::client_auth());
             it.verify_for_usage(algorithms, &anchors, endorsements, time, usage, None, None).is_ok()
         });
-        if !is_genuine && !planted("authority-not-checked") {
+        if !is_genuine {
             return Err(Distrust::Foreign);
         }
         self.still_accepts(&certificate).map(|()| certificate)
@@ -72,9 +71,9 @@ impl Trust {
     pub fn still_accepts(&self, certificate: &Certificate) -> Result<(), Distrust> {
         let Certificate { identity, serial, authority, expires, .. } = certificate;
         let is_revoked = [serial, authority].iter().any(|it| self.revoked.contains(it));
-        if is_revoked && !planted("revocation-ignored") {
+        if is_revoked {
             Err(Distrust::Revoked(identity.clone()))
-        } else if *expires < unix_time() && !planted("expiry-ignored") {
+        } else if *expires < unix_time() {
             Err(Distrust::Expired(identity.clone()))
         } else {
             Ok(())

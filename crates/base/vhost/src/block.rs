@@ -8,7 +8,6 @@ use std::mem::offset_of;
 use std::ops::Range;
 
 use bytes::Bytes;
-use holdfast_plant::planted;
 use virtio_bindings::virtio_blk::*;
 use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRECT_DESC};
@@ -156,7 +155,7 @@ impl Disk {
         Chain { readable, writable, status }: Chain,
     ) -> (Result<Command, Outcome>, Reply) {
         let can_flush = agreed_features & 1 << VIRTIO_BLK_F_FLUSH != 0;
-        let fua = !can_flush && !planted("vhost-caches-without-flush");
+        let fua = !can_flush;
         (self.command(memory, readable, &writable, fua), Reply { data: writable, status })
     }
 
@@ -180,7 +179,6 @@ impl Disk {
                 let data = readable.copy_out(memory).ok_or(Outcome::Failed)?.into();
                 Ok(Command::Write { offset, data, fua })
             }
-            (VIRTIO_BLK_T_FLUSH, _, _) if planted("vhost-flush-dropped") => Err(Outcome::Done),
             (VIRTIO_BLK_T_FLUSH, _, _) => Ok(Command::Flush),
             (VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES, 16, 0) if !self.read_only => {
                 let range = u128::from_le_bytes(readable.take(memory).ok_or(Outcome::Failed)?);
@@ -207,8 +205,8 @@ impl Disk {
 
     fn offset(&self, sector: u64, length: usize) -> Result<u64, Outcome> {
         let length = length as u64;
-        let reach = if planted("vhost-end-unchecked") { 0 } else { length };
-        let fits = |at: &u64| at.checked_add(reach).is_some_and(|end| end <= self.size_bytes);
+
+        let fits = |at: &u64| at.checked_add(length).is_some_and(|end| end <= self.size_bytes);
         match sector.checked_mul(SECTOR_BYTES).filter(fits) {
             Some(_) if length == 0 => Err(Outcome::Done),
             Some(offset) if length.is_multiple_of(SECTOR_BYTES) => Ok(offset),

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, GroupRecord, LaneId, MapVersion, ServerId, ShardId};
-use holdfast_plant::planted;
 use holdfast_wire::control::{
     CopyReport, CopyState, DriveReport, DriveState, Headroom, LaneReport, Report, Stall,
     VolumeReport, VolumeState,
@@ -65,9 +64,7 @@ struct HeardLane {
 impl Fleet {
     /// Each drive's copies must be in order.
     pub fn hear_shard(&mut self, now: Time, shard: ShardId, report: Report) {
-        let unbroken = |&(_, last): &(Time, Time)| {
-            now - last < REPORT_LIFE || planted("manager-counts-its-own-absence")
-        };
+        let unbroken = |&(_, last): &(Time, Time)| now - last < REPORT_LIFE;
         self.listening = Some((self.listening.filter(unbroken).map_or(now, |run| run.0), now));
         for drive in &report.drives {
             if let (DriveState::Up, Some(id)) = (&drive.state, drive.drive) {
@@ -148,8 +145,7 @@ impl<'a> View<'a> {
     }
 
     fn counts(self, heard: &HeardShard) -> bool {
-        self.is_recent(heard.at)
-            && (heard.written_after >= self.since || planted("healthy-from-stale-reports"))
+        self.is_recent(heard.at) && heard.written_after >= self.since
     }
 
     pub fn reports(self) -> impl Iterator<Item = (ShardId, &'a Report)> {

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_plant::planted;
 
 use crate::api::{EtcdDatabase, Peer, PeerCondition, PeerState, PeerStatus};
 
@@ -39,12 +38,7 @@ impl Peers {
 
     /// With `since`, a peer is ready only if it was asked after that.
     pub fn list(&self, now: Time, since: Option<Time>) -> impl Iterator<Item = (Peer, PeerStatus)> {
-        let is_recent = move |asked: Time| {
-            if planted("peers-old-answers-count") {
-                return true;
-            }
-            now - asked < ANSWER_LIFE && Some(asked) >= since
-        };
+        let is_recent = move |asked: Time| now - asked < ANSWER_LIFE && Some(asked) >= since;
         self.addresses.iter().map(move |(&peer, address)| {
             let answer = (self.answers.get(&peer))
                 .filter(|(asked, it)| it.condition != PeerCondition::Ready || is_recent(*asked));

@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_drive::DriveError;
-use holdfast_plant::planted;
 
 use crate::disk::layout::{Layout, SEGMENT_BLOCKS};
 use crate::io::Io;
@@ -89,10 +88,7 @@ impl Discarder {
             self.pause(now, FIRST_PAUSE);
         }
         let Phase::Paused { until } = self.phase else { return None };
-        let mut most = spare.min(self.request_segments);
-        if planted("discard-borrows-promised-room") {
-            most = u64::MAX;
-        }
+        let most = spare.min(self.request_segments);
         if most == 0 || !self.has_pass(space) {
             return None;
         }
@@ -119,7 +115,6 @@ impl Discarder {
             Ok(()) => self.pause(now, ((now - since) * PAUSE_FACTOR).min(LONGEST_PAUSE)),
             Err(DriveError::CannotDiscard) => {}
             // It may have timed out, and still be on its way. So its segments stay out of use.
-            Err(_) if planted("failed-discard-is-forgotten") => {}
             Err(_) => return,
         }
         space.end_discard();

@@ -13,7 +13,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use holdfast_plant::planted;
 
 use crate::process::{Process, wait_until};
 use crate::{LocalCluster, Member, Role, write_durably};
@@ -67,7 +66,7 @@ impl LocalCluster {
     pub(crate) fn must_rejoin(&self, member: &Member) -> bool {
         let inner = read_stamp(&self.data_dir(member).join(STAMP));
         let outer = read_stamp(&self.outer_stamp(member));
-        let is_old = inner < outer && !planted("old-etcd-member-votes");
+        let is_old = inner < outer;
         self.rejoin_mark(member).exists() || (outer > 0 && (!self.has_log(member) || is_old))
     }
 

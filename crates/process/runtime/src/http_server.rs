@@ -11,7 +11,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::{Extension, Router};
-use holdfast_plant::planted;
 use holdfast_trust::{Anonymous, Chain, Distrust, Keyring, distrust_in};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -85,9 +84,6 @@ async fn accept(
         };
         slots.retain(|slot| !slot.task.is_finished());
         if slots.len() >= most_connections {
-            if planted("crowd-keeps-its-slots") {
-                continue;
-            }
             let evicted = slots.remove(least_deserving(&slots)).task;
             evicted.abort();
             // Only then is its socket closed.

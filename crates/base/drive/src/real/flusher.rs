@@ -12,7 +12,6 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 
-use holdfast_plant::planted;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getcpu, sched_setaffinity};
 
 use crate::DriveError;
@@ -75,14 +74,7 @@ impl Flusher {
 }
 
 fn sync(file: &File) -> io::Result<()> {
-    if planted("flusher-barrier-not-sent") || planted("barrier-not-sent") {
-        return Ok(());
-    }
-    let outcome = file.sync_data();
-    if planted("flusher-hides-failure") {
-        return Ok(());
-    }
-    outcome
+    file.sync_data()
 }
 
 fn errno_of(error: io::Error) -> i32 {

@@ -10,7 +10,6 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, Time};
-use holdfast_plant::planted;
 use io_uring::{IoUring, opcode, squeue, types};
 use rustc_hash::FxHashMap;
 use rustix::event::PollFlags;
@@ -120,9 +119,6 @@ impl Ring {
                     *self.syncs.entry(Route::RingDsync).or_default() += 1;
                     flags = ReadWriteFlags::DSYNC.bits();
                 }
-                if planted("ring-fua-not-sent") {
-                    flags = 0;
-                }
                 let write =
                     opcode::Write::new(fd, buffer[done..].as_ptr(), length(&buffer[done..]));
                 write.offset(offset).rw_flags(flags as i32).build()
@@ -171,9 +167,6 @@ impl Ring {
 }
 
 fn fsync(fd: types::Fd) -> squeue::Entry {
-    if planted("ring-barrier-not-sent") || planted("barrier-not-sent") {
-        return opcode::Nop::new().build();
-    }
     opcode::Fsync::new(fd).flags(types::FsyncFlags::DATASYNC).build()
 }
 

@@ -7,7 +7,6 @@ use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt;
 
 use holdfast_block::BLOCK_BYTES;
-use holdfast_plant::planted;
 use rustix::io::{ReadWriteFlags, pwritev2};
 
 use super::Target;
@@ -51,16 +50,10 @@ pub(super) fn perform(drive: &Target, mut request: Request) -> Completion {
 }
 
 fn write_with_dsync(file: &File, bytes: &[u8], offset: u64) -> io::Result<usize> {
-    if planted("blocking-fua-not-sent") {
-        return file.write_at(bytes, offset);
-    }
     Ok(pwritev2(file, &[IoSlice::new(bytes)], offset, ReadWriteFlags::DSYNC)?)
 }
 
 fn sync(file: &File) -> Result<(), DriveError> {
-    if planted("blocking-barrier-not-sent") {
-        return Ok(());
-    }
     Ok(file.sync_data()?)
 }
 

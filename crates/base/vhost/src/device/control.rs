@@ -3,7 +3,6 @@
 //! Invariant: messages are obeyed in order, and none while a stop is unanswered. So a ring is never
 //! replaced under a request.
 
-use holdfast_plant::planted;
 use vhost::vhost_user::message::{
     BackendReq, FrontendReq as Ask, VhostUserConfig, VhostUserHeaderFlag, VhostUserLog,
     VhostUserMemory, VhostUserMemoryRegion, VhostUserProtocolFeatures as Protocol,
@@ -169,8 +168,7 @@ impl Device {
 
     fn begin_stop(&mut self, index: u32) -> Result<(), Error> {
         let is_last = self.queue(index)?.running.is_some() && self.running_count() == 1;
-        let is_owed = is_last && !planted("vhost-stops-unflushed");
-        let flush = if is_owed { LastFlush::Owed } else { LastFlush::Over };
+        let flush = if is_last { LastFlush::Owed } else { LastFlush::Over };
         self.stop = Some(Stop { queue: index as usize, flush });
         self.notify().map(drop)
     }

@@ -7,7 +7,6 @@
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 
-use holdfast_plant::planted;
 use rustix::net::AddressFamily;
 
 use crate::Error;
@@ -31,7 +30,7 @@ impl Closer {
     }
 
     pub fn close(&self, files: Vec<OwnedFd>) {
-        if self.is_trusting || planted("vhost-closes-on-the-lane") {
+        if self.is_trusting {
             return;
         }
         let busy = Arc::clone(&self.threads);

@@ -15,7 +15,6 @@ use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
-use holdfast_plant::planted;
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
 
@@ -154,7 +153,7 @@ impl Device {
 
     fn is_drained(&self, queue: usize) -> bool {
         let running = self.queues[queue].running.as_ref();
-        running.is_none_or(|it| it.ring.is_idle()) || planted("vhost-stops-undrained")
+        running.is_none_or(|it| it.ring.is_idle())
     }
 
     fn owes_last_flush(&self) -> bool {
@@ -175,9 +174,7 @@ impl Device {
         let running = self.queues[queue].running.as_mut().expect("it has a request");
         let taken = running.ring.take(memory, |chain| disk.parse(memory, *features, chain));
         // Otherwise the zeros that stand in for lost memory could reach the volume.
-        if !planted("vhost-lost-memory-written") {
-            memory.fuse.check()?;
-        }
+        memory.fuse.check()?;
         match taken {
             Ok(Some((head, Ok(command)))) => {
                 let tag = Tag::new(queue, head);
@@ -233,7 +230,7 @@ impl Device {
     /// Leaves the request unanswered, until [`retry_deferred`](Self::retry_deferred) offers it again:
     /// the `refused` bytes of it, or all if none are named.
     pub fn defer(&mut self, tag: Tag, refused: Vec<Range<u64>>) -> Result<(), Error> {
-        if tag == Tag::LAST_FLUSH || planted("vhost-no-space-is-an-error") {
+        if tag == Tag::LAST_FLUSH {
             return self.finish(tag, &Outcome::Failed);
         }
         self.write_order.defer(tag);

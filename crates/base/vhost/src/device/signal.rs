@@ -30,9 +30,7 @@ struct Context {
 
 pub fn raise(event: BorrowedFd) -> io::Result<()> {
     CONTEXT.with_borrow_mut(|context| match context {
-        Some(context) if !holdfast_plant::planted("vhost-interrupt-written") => {
-            context.raise(event)
-        }
+        Some(context) => context.raise(event),
         _ => match rustix::io::write(event, &1_u64.to_ne_bytes()) {
             // One that is full has been raised already.
             Ok(_) | Err(rustix::io::Errno::AGAIN) => Ok(()),

@@ -6,8 +6,6 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use holdfast_plant::planted;
-
 use super::Tag;
 
 /// A write may overtake this many that are waiting. The bound keeps each decision cheap.
@@ -38,9 +36,6 @@ impl WriteOrder {
     pub fn admit(&mut self, tag: Tag, bytes: Range<u64>) -> bool {
         self.arrivals += 1;
         let (place, bytes) = self.unanswered.entry(tag).or_insert((self.arrivals, bytes));
-        if planted("vhost-write-overtakes-waiting-write") {
-            return true;
-        }
         let mut earlier = self.delayed.range(..*place).enumerate();
         let is_held =
             earlier.any(|(n, (_, it))| n + 1 >= MAX_OVERTAKEN || overlap(&it.bytes, bytes));

@@ -8,7 +8,6 @@ mod mapping;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicU8, Ordering};
 
-use holdfast_plant::planted;
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::{
     Bytes, GuestAddress, GuestMemoryRegion, GuestMemoryRegionBytes, GuestMemoryResult,
@@ -125,9 +124,7 @@ impl Memory {
     /// Returns whether the whole range was the guest's memory.
     pub fn write(&self, at: GuestAddress, bytes: &[u8]) -> Result<bool, Error> {
         let written = self.ram.write(bytes, at).unwrap_or(0);
-        if !planted("vhost-reads-not-logged") {
-            self.mark_changed(at, written)?;
-        }
+        self.mark_changed(at, written)?;
         Ok(written == bytes.len())
     }
 

@@ -11,7 +11,6 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use holdfast_plant::planted;
 use virtio_bindings::virtio_ring::VRING_AVAIL_F_NO_INTERRUPT;
 use virtio_queue::{Queue, QueueOwnedT, QueueT};
 use vm_memory::{Bytes, GuestAddress};
@@ -140,7 +139,7 @@ impl Ring {
     }
 
     pub fn defer(&mut self, head: u16, refused: Vec<Range<u64>>) {
-        if !refused.is_empty() && !planted("vhost-retries-whole-write") {
+        if !refused.is_empty() {
             let unwritten = self.unwritten.entry(head).or_default();
             unwritten.pop();
             unwritten.extend(refused);

@@ -12,7 +12,6 @@
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 
-use holdfast_plant::planted;
 use virtio_queue::{Queue, QueueT};
 use vm_memory::{AtomicAccess, Bytes, GuestAddress};
 
@@ -46,7 +45,7 @@ impl Unanswered {
         let heads = (0..count).map(|nth| places.head_at(used.wrapping_add(nth)));
         let mut heads = heads.collect::<Result<VecDeque<_>, _>>()?;
         // Halfway through an answer, its head may be at no position. Then it belongs at the first.
-        if let Some(head) = places.intent(used)?.filter(|_| !planted("vhost-intent-ignored"))
+        if let Some(head) = places.intent(used)?
             && !heads.contains(&head)
             && let Some(first) = heads.front_mut()
         {
@@ -75,7 +74,7 @@ impl Unanswered {
         let nth = self.0.iter().position(|&it| it == head).expect("it was taken");
         let (used, places) = (queue.next_used(), Places { queue, memory });
         places.store(places.kick_index(), used.wrapping_add(INTENT + 2 * head).to_le())?;
-        if nth > 0 && !planted("vhost-out-of-turn-unmarked") {
+        if nth > 0 {
             places.mark(used.wrapping_add(nth as u16), self.0[0])?;
         }
         self.0.swap_remove_front(nth);

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{Time, VolumeId};
 use holdfast_map::{Asker, Grant, Reason, Terms};
-use holdfast_plant::planted;
 
 use super::Lane;
 use crate::context::Rare;
@@ -45,7 +44,6 @@ impl ClientState {
     pub fn reason(self, terms: Terms) -> Option<Reason> {
         match self {
             Self::New(reason) => Some(reason),
-            Self::Resident(_) if planted("superseded-guest-arrives-again") => Some(Reason::Arrival),
             Self::Resident(term) => (terms.previous == Some(term)).then_some(Reason::Return),
             Self::Refused | Self::Ended => None,
         }
@@ -116,9 +114,6 @@ impl Lane {
     /// A QEMU keeps `-incoming` for as long as it runs, but only the disks that it was started with
     /// are arriving with it. Any other has been plugged in since.
     fn brings_along(&self, guest: GuestId, grant: &Grant) -> bool {
-        if planted("hot-plugged-disk-arrives") {
-            return true;
-        }
         self.cx.host.was_started_with(guest, &grant.volume.name)
     }
 
@@ -195,7 +190,7 @@ impl Lane {
                 let is_new = matches!(state, ClientState::New(_));
                 if state != ClientState::Resident(visits.terms.current) && !is_new && !is_flush {
                     Error::Superseded
-                } else if visits.handover.is_some() && !planted("owner-works-on-after-yielding") {
+                } else if visits.handover.is_some() {
                     return self.park(client.volume, waiting);
                 } else {
                     return self.start(client, waiting);

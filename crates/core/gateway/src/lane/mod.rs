@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, Time, VolumeId};
 use holdfast_map::{Endpoint, Route, ShardId, VolumeSpec};
-use holdfast_plant::planted;
 use holdfast_wire::stream::{Closure, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
 use rustc_hash::FxHashMap;
@@ -208,10 +207,7 @@ impl Lane {
         // An echo from the future was meant for an earlier process.
         if sent <= self.cx.now {
             let Context { now, routes, config, timers, .. } = &mut self.cx;
-            let vouched =
-                age.map(
-                    |age| if planted("voucher-age-ignored") { sent } else { sent.earlier_by(age) },
-                );
+            let vouched = age.map(|age| sent.earlier_by(age));
             let (streams, listeners) = routes.echo(*now, shard, vouched, &config.timing, timers);
             self.reopen(streams);
             for id in listeners {

@@ -5,7 +5,6 @@
 
 use holdfast_block::VolumeId;
 use holdfast_map::{Grant, Handover, Move, Reason, ShardId};
-use holdfast_plant::planted;
 use holdfast_wire::relay::{Body, Relay};
 
 use super::Lane;
@@ -28,7 +27,7 @@ impl Lane {
             Body::Question(question) => {
                 let Some(Volume { grant, .. }) = self.volumes.get(&id.volume) else { return };
                 if grant.visits.visitor(peer.gateway).is_some()
-                    && (grant.visits.handover.is_none() || planted("yielded-owner-answers"))
+                    && grant.visits.handover.is_none()
                     && let Some((caller, request)) = self.proxied.begin((peer, via), id, question)
                 {
                     self.with_volume(id.volume, |volume, cx| {
@@ -44,11 +43,7 @@ impl Lane {
         let term = visits.terms.current;
         // A guest that ends before it reconnects leaves a note until the next sweep, and a
         // refusal is for good.
-        let is_there = |guest| {
-            self.is_connected(id, guest)
-                || self.cx.host.is_running(guest)
-                || planted("ended-guest-keeps-volume")
-        };
+        let is_there = |guest| self.is_connected(id, guest) || self.cx.host.is_running(guest);
         let mut guests = (self.residents.of(id))
             .filter(|it| it.term.is_none_or(|it| it == term) && is_there(it.guest))
             .peekable();
@@ -68,7 +63,7 @@ impl Lane {
         let is_wanted = match handover.reason {
             Reason::Arrival => false,
             Reason::Stranger => guests.any(|it| self.cx.host.program(it.guest).is_qemu()),
-            Reason::Return => !volume.is_unwritten && !planted("written-volume-given-back"),
+            Reason::Return => !volume.is_unwritten,
             Reason::Vacancy => has_guest() || (handover.asker.is_none() && !volume.had_guest),
         };
         if (is_wanted && !visits.is_yielded) || self.parked.of(id).any(|it| it.request.is_write()) {

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use holdfast_block::VolumeId;
-use holdfast_plant::planted;
 
 use super::Lane;
 use crate::context::Rare;
@@ -64,9 +63,6 @@ impl OpenWrites {
         client: ClientId,
         request: &Request,
     ) -> Option<Receipt> {
-        if planted("write-follows-unanswered-write") {
-            return None;
-        }
         let bytes = request.bytes().filter(|_| request.is_write())?;
         assert!(!self.overlaps(volume, &bytes), "a write started over an unanswered one");
         let receipt = Receipt { volume, offset: bytes.start };
@@ -97,7 +93,7 @@ impl Lane {
             if let Some(receipt) = completion.receipt {
                 let write = self.open_writes.0.get_mut(&receipt).expect("it is answered once");
                 write.outcome = Some(completion.result.as_ref().map(drop).map_err(|&error| error));
-                if !is_awaited || planted("answer-taken-for-delivered") {
+                if !is_awaited {
                     self.confirm_delivery(receipt);
                 }
             }
@@ -122,9 +118,6 @@ impl Lane {
     /// A write that found no space will be tried again. The writes that were waiting for it fail
     /// too, and so are tried after it; if they went ahead, it would land on top of them.
     fn refuse_followers(&mut self, volume: VolumeId, bytes: Range<u64>) {
-        if planted("write-follows-refused-write") {
-            return;
-        }
         let mut refused = vec![bytes];
         for Waiting { caller, request } in self.parked.take(volume) {
             match request.bytes().filter(|_| request.is_write()) {

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, OBJECT_BYTES, Time, VolumeId};
 use holdfast_map::{Backing, Endpoint, Grant, ManagerId, VersionVector};
-use holdfast_plant::planted;
 use holdfast_wire::control::{FromManager, LaneReport, ToManager};
 use holdfast_wire::{Message, Outgoing};
 
@@ -196,7 +195,7 @@ impl Lane {
                     return;
                 }
                 let revision = receipt.version.revision;
-                if revision >= self.steering.least_revision || planted("stale-grants-obeyed") {
+                if revision >= self.steering.least_revision {
                     let granted: BTreeSet<_> = grants.iter().map(|it| it.volume.id).collect();
                     self.cx.outbox.permits.renew(permits, |id| granted.contains(&id));
                     self.cx.receipt = Some(receipt);
@@ -212,9 +211,6 @@ impl Lane {
 
     /// Whether the map with these versions has everything that the lane has ever obeyed.
     fn is_successor(&self, versions: &VersionVector) -> bool {
-        if planted("lanes-obey-any-map") {
-            return true;
-        }
         versions.follows(self.cx.receipt.map(|receipt| receipt.version))
     }
 
@@ -241,7 +237,6 @@ impl Lane {
         let mut inherited = BTreeMap::new();
         for (id, remains) in std::mem::take(&mut self.steering.remains) {
             let is_ours = match remains.generation() {
-                Some(_) if planted("retained-writes-cross-generations") => true,
                 Some(generation) => generation_of(&id) == Some(generation),
                 // It could belong to any attachment, so it must fail the present one.
                 None => remains.flaw.is_some(),

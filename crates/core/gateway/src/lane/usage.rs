@@ -5,7 +5,6 @@
 
 use holdfast_block::VolumeId;
 use holdfast_map::{Grant, Move};
-use holdfast_plant::planted;
 use holdfast_wire::control::{VolumeReport, VolumeState};
 
 use super::Lane;
@@ -25,9 +24,6 @@ impl Lane {
     /// During a detach this can become true only by a change to the visits, which voids the lane's
     /// earlier word that it has let go.
     pub(super) fn is_in_use(&self, volume: &Volume) -> bool {
-        if planted("detach-ignores-guests") {
-            return false;
-        }
         let visits = &volume.grant.visits;
         volume.clients > 0
             || visits.has_remote_clients

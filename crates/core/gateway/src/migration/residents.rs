@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use holdfast_block::VolumeId;
 use holdfast_map::Grant;
-use holdfast_plant::planted;
 
 use crate::context::Context;
 use crate::{GuestId, Program, Resident};
@@ -28,9 +27,6 @@ fn name_hash(cx: &Context, grant: &Grant) -> u64 {
 impl Residents {
     pub fn recall(cx: &mut Context) -> Self {
         let mut notes = BTreeMap::new();
-        if planted("residents-forgotten") {
-            return Self(notes);
-        }
         let mut all = cx.host.residents();
         all.retain(|it| cx.config.serves(it.volume));
         all.sort_by_key(|it| (it.term, !it.has_hung_up));
@@ -67,9 +63,6 @@ impl Residents {
     /// The volume may since have been rolled back, written elsewhere, or deleted and made anew. The
     /// host is asked, because a volume that was made anew may belong to another lane.
     pub fn was_evicted(cx: &Context, grant: &Grant, guest: GuestId) -> bool {
-        if planted("evicted-guest-readmitted") {
-            return false;
-        }
         let (name_hash, first) = (name_hash(cx, grant), grant.visits.terms.first);
         let is_open =
             |it: &Resident| (it.guest, it.name_hash) == (guest, name_hash) && !it.has_hung_up;

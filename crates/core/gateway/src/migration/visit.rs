@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 
 use holdfast_block::{GroupId, LayerId, Time};
 use holdfast_map::{Claim, Endpoint, Grant, LaneId};
-use holdfast_plant::planted;
 use holdfast_wire::control::{Parents, VolumeReport, VolumeState};
 use holdfast_wire::relay::{self, Body, MAX_READ_BYTES, Question, QuestionId, Relay};
 use holdfast_wire::{Message, Outgoing};
@@ -132,9 +131,6 @@ impl Visit {
                 checked_range(spec, offset, length as usize, MAX_DATA_BYTES).map(drop)
             }
             Request::Status { offset, length } => status_range(spec, offset, length).map(drop),
-            Request::Flush if planted("visitor-flushes-alone") => {
-                return waiting.caller.answer(cx, Ok(Answer::Done));
-            }
             Request::Flush => Ok(()),
             _ => Err(Error::NoBaseline),
         };
@@ -213,7 +209,7 @@ impl Visit {
     pub fn handle_answer(&mut self, cx: &mut Context, id: QuestionId, answer: relay::Answer) {
         let is_meant = |relayed: &Relayed| {
             let Some(asking) = relayed.asking else { return false };
-            (self.start, asking.number) == (id.start, id.number) || planted("any-answer-relayed")
+            (self.start, asking.number) == (id.start, id.number)
         };
         let Some(position) = self.queue.iter().take(WINDOW).position(is_meant) else { return };
         let relayed = &mut self.queue[position];

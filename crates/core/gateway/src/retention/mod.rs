@@ -13,7 +13,6 @@ use std::io;
 
 use holdfast_block::{BLOCK_BYTES, Extent, Payload, VolumeId};
 use holdfast_map::Grant;
-use holdfast_plant::planted;
 use smallvec::{SmallVec, smallvec};
 
 use crate::context::{Context, Rare};
@@ -117,9 +116,6 @@ impl Retention {
                 covers_parents: contents.covers_parents().into(),
             };
             let (at, ticket) = (slot.descriptor_offset(), self.next_ticket);
-            if planted("retained-before-stored") {
-                layout::store(region, &cx.config.key, at, ticket, &descriptor);
-            }
             if let Some(Payload { bytes, .. }) = payload {
                 region.write(slot.data_offset(), &bytes[block * BLOCK_BYTES..][..BLOCK_BYTES]);
             }
@@ -134,9 +130,7 @@ impl Retention {
 
     pub fn release(&mut self, kept: Kept) {
         let region = self.region.as_deref_mut().expect("kept writes are in a region");
-        if !planted("flush-returns-before-release") {
-            kept.slots.iter().for_each(|slot| region.commit(slot.descriptor_offset(), 0));
-        }
+        kept.slots.iter().for_each(|slot| region.commit(slot.descriptor_offset(), 0));
         self.free.extend(kept.slots);
         assert!(self.kept.remove(&kept.ticket).is_some(), "a write was released twice");
         assert_eq!(self.kept.is_empty(), self.free.len() == self.slots, "a slot has leaked");
@@ -196,9 +190,6 @@ impl Retention {
 
     /// Must be called before any write is kept under a new grant.
     pub fn note_receipt(&mut self, cx: &Context) {
-        if planted("retained-writes-have-no-receipt") {
-            return;
-        }
         let region = self.region.as_deref_mut().filter(|_| self.slots > 0);
         if let Some((region, receipt)) = region.zip(cx.receipt) {
             layout::store_receipt(region, &cx.config.key, receipt);
@@ -236,7 +227,7 @@ fn bar_and_remove(cx: &mut Context, volume: VolumeId, name: &str, guests: BTreeS
              them get I/O errors until they restart"
         );
     }
-    for guest in guests.into_iter().filter(|_| !planted("discarded-writes-unreported")) {
+    for guest in guests.into_iter() {
         if let Err(error) = cx.host.bar(guest, name) {
             tracing::error!(volume = name, ?guest, %error, "cannot record the loss; stop the guest");
         }

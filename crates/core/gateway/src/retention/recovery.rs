@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{BLOCK_BYTES, Checksum, Extent, LayerId, ObjectKey, Payload, VolumeId};
 use holdfast_map::MapReceipt;
-use holdfast_plant::planted;
 
 use super::layout::{self, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Garbled, Label, MAGIC, Slot};
 use crate::context::Context;
@@ -112,8 +111,6 @@ impl Remnant {
             region.read(slot.data_offset(), &mut bytes);
             let checksums = vec![Checksum(descriptor.checksum.get())];
             Contents::Data(Payload { checksums, bytes: bytes.into() })
-        } else if planted("recovered-trim-uncovers-parent") {
-            Contents::Zeros { covers_parents: false }
         } else {
             Contents::Zeros { covers_parents: descriptor.covers_parents != 0 }
         };

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use holdfast_block::{Block, ChecksumKey, Content, Extent, GroupId, ObjectKey, VolumeId};
 use holdfast_map::Source;
-use holdfast_plant::planted;
 use holdfast_wire::stream::{Read, Request};
 
 use crate::volume::RequestKey;
@@ -51,7 +50,6 @@ pub fn any_absent(blocks: &[Block]) -> bool {
 
 fn is_absent(block: &Block) -> bool {
     block.content == Content::Absent
-        || (block.content == Content::Zero && planted("trim-uncovers-parent"))
 }
 
 impl ParentRead {

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use holdfast_block::{Block, Epoch, Extent, GroupId, LayerId, Time};
 use holdfast_map::{Claim, Site};
-use holdfast_plant::planted;
 use holdfast_wire::stream::{Closure, Reply, Request, StreamId};
 
 use crate::config::pause_after;
@@ -201,7 +200,7 @@ impl Stream {
         id: StreamId,
         reply: Reply,
     ) -> Option<Revocation> {
-        let is_current = id == self.id || planted("old-stream-believed");
+        let is_current = id == self.id;
         match (reply, &self.state) {
             // The claim is void whichever of its streams found that out.
             (Reply::Closed(Closure::Fenced), _) if id.claim == self.id.claim => {
@@ -226,11 +225,7 @@ impl Stream {
                 &State::Opening { site, .. },
             ) => {
                 let is_read_only = matches!(reply, Reply::OpenedForReading { .. });
-                self.handle_opened(
-                    cx,
-                    outstanding,
-                    Channel { site, id: self.id, epoch, is_read_only },
-                );
+                self.handle_opened(cx, Channel { site, id: self.id, epoch, is_read_only });
             }
             (_, State::Opening { .. }) => {}
             // A repeated `Open` has reached a later epoch, so ours has ended.
@@ -248,16 +243,13 @@ impl Stream {
         None
     }
 
-    fn handle_opened(&mut self, cx: &mut Context, outstanding: &mut Outstanding, channel: Channel) {
+    fn handle_opened(&mut self, cx: &mut Context, channel: Channel) {
         let group = cx.routes.group(self.id.group);
-        if channel.epoch < group.epoch && !planted("accept-older-epoch") {
+        if channel.epoch < group.epoch {
             return self.retry(cx);
         }
         // If the primary fails, only the present followers can say who has taken over.
-        if channel.epoch > group.epoch
-            && group.is_older_than(channel.epoch.config)
-            && !planted("gateway-keeps-old-followers")
-        {
+        if channel.epoch > group.epoch && group.is_older_than(channel.epoch.config) {
             let locate = Request::Locate { known_config: 0, unheard_for: Duration::ZERO };
             cx.outbox.ask(&channel.site, self.id, locate);
         }
@@ -266,7 +258,7 @@ impl Stream {
         }
         (self.state, self.is_turned_away) = (State::Open(channel), false);
         cx.has_news = true;
-        self.resume(cx, outstanding);
+        self.resume(cx);
     }
 
     fn handle_answer(
@@ -294,15 +286,15 @@ impl Stream {
             _ => return Ok(()),
         }
         self.troubled_since = None;
-        self.resume(cx, outstanding);
+        self.resume(cx);
         Ok(())
     }
 
     /// The primary has just spoken.
-    fn resume(&mut self, cx: &mut Context, outstanding: &mut Outstanding) {
+    fn resume(&mut self, cx: &mut Context) {
         let State::Open(channel) = &self.state else { return };
         self.quiet_since = cx.now;
-        self.pipeline.resume(cx, channel, outstanding);
+        self.pipeline.resume(cx, channel);
         if self.pipeline.oldest_sent_at().is_some() {
             self.wake_when_late(cx);
         } else {
@@ -357,8 +349,7 @@ impl Stream {
         let timing = &cx.config.timing;
         let quiet_since = self.pipeline.oldest_sent_at().map(|_| self.quiet_since);
         // A primary answers reads and refuses writes on its own, which says nothing of the others.
-        let stuck_since =
-            self.pipeline.writes_stuck_since().filter(|_| !planted("reads-dispel-doubt"));
+        let stuck_since = self.pipeline.writes_stuck_since();
         let overdue = quiet_since
             .into_iter()
             .chain(stuck_since)

@@ -10,7 +10,6 @@ use holdfast_block::{
     Unmergeable,
 };
 use holdfast_map::Source;
-use holdfast_plant::planted;
 
 use crate::sealed::{ParentRead, Purpose};
 use crate::volume::{Beneath, RequestKey};
@@ -163,9 +162,6 @@ impl Piece {
     }
 
     pub fn has_parents(&self) -> bool {
-        if planted("patch-ignores-parent") {
-            return false;
-        }
         self.parents().is_some()
     }
 
@@ -187,9 +183,6 @@ impl Piece {
     /// Whether `blocks` is an intact answer to this read or patch.
     pub fn accepts(&self, key: &ChecksumKey, blocks: &[Block]) -> bool {
         let sought = self.sought();
-        if planted("read-not-verified") {
-            return blocks.len() == sought.len();
-        }
         let intact =
             |(index, block): (u16, &Block)| block.is_intact(key, self.extent.object, index);
         blocks.len() == sought.len()

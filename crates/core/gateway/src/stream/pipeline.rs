@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, LayerId, Payload, Time, Unmergeable};
-use holdfast_plant::planted;
 use holdfast_wire::stream::{Merge, Progress, Read, Request, WINDOW_BLOCKS};
 
 use super::Channel;
@@ -68,8 +67,8 @@ impl Pipeline {
     }
 
     /// Sends all that can go, resends first.
-    pub fn resume(&mut self, cx: &mut Context, channel: &Channel, outstanding: &mut Outstanding) {
-        if self.writes.resend(cx, channel, outstanding) {
+    pub fn resume(&mut self, cx: &mut Context, channel: &Channel) {
+        if self.writes.resend(cx, channel) {
             self.dispatch(cx, channel);
         }
     }
@@ -111,13 +110,9 @@ impl Pipeline {
             };
             earlier.conflicts_with(piece) || (crowded_out && earlier.is_read() == piece.is_read())
         };
-        let is_being_read = || {
-            self.readings.iter().any(|reading| reading.piece.conflicts_with(piece))
-                && !planted("write-overtakes-read")
-        };
-        let must_wait = |reader| {
-            self.writes.must_delay_read(piece.extent, reader) && !planted("read-overtakes-write")
-        };
+        let is_being_read =
+            || self.readings.iter().any(|reading| reading.piece.conflicts_with(piece));
+        let must_wait = |reader| self.writes.must_delay_read(piece.extent, reader);
         let unready = match piece.work {
             Work::Read { reader, .. } => !can_read || must_wait(Some(reader)),
             Work::Write { .. } => !self.writes.has_room(blocks),
@@ -196,8 +191,7 @@ impl Pipeline {
         if report.crowded {
             outstanding.shares.writes.note_crowded();
         }
-        let durable = if planted("held-taken-for-durable") { report.held } else { report.durable };
-        self.writes.progress(cx, outstanding, (report.held, durable), report.refused)
+        self.writes.progress(cx, outstanding, (report.held, report.durable), report.refused)
     }
 
     pub fn refuse(
@@ -207,7 +201,7 @@ impl Pipeline {
         number: u64,
     ) -> Result<(), OutOfStep> {
         let refused = self.writes.refuse(cx, outstanding, number)?;
-        if let Some(extent) = refused.filter(|_| !planted("refused-patch-remembered")) {
+        if let Some(extent) = refused {
             self.forget_patched(extent);
         }
         Ok(())
@@ -296,8 +290,7 @@ impl Pipeline {
         let piece = &mut self.waiting[position];
         if let Work::Write { .. } = piece.work {
             let is_hole = |it: &Block| matches!(it.content, Content::Absent | Content::Zero);
-            piece.covers_parents = planted("clone-marks-every-trim")
-                || !(blocks.iter().all(is_hole) || planted("trim-ignores-parent"));
+            piece.covers_parents = !blocks.iter().all(is_hole);
             (piece.beneath, piece.awaits_parents) = (None, false);
         } else {
             let sought = piece.sought();

@@ -8,7 +8,6 @@
 use std::collections::VecDeque;
 
 use holdfast_block::{Extent, LayerId, Time};
-use holdfast_plant::planted;
 use holdfast_wire::stream::{Merge, ParentRelation, Request, WINDOW_BLOCKS, Write};
 
 use super::Channel;
@@ -64,9 +63,6 @@ impl Unsaved {
     /// disk's settled contents, and could see it undone by a power cut.
     fn may_be_shown_to(&self, reader: Option<Origin>) -> bool {
         let Debt::Durability(kept) = &self.debt else { return false };
-        if planted("unsaved-write-shown-to-another-guest") {
-            return reader != Some(Origin::Remote);
-        }
         reader.is_none_or(|reader| reader == Origin::Local(kept.guest))
     }
 
@@ -107,22 +103,12 @@ impl Writes {
 
     /// Sends what earlier streams left unsaved, as far as the window allows. Returns whether that
     /// is now all sent.
-    pub fn resend(
-        &mut self,
-        cx: &mut Context,
-        channel: &Channel,
-        outstanding: &mut Outstanding,
-    ) -> bool {
+    pub fn resend(&mut self, cx: &mut Context, channel: &Channel) -> bool {
         while let Some(write) = self.queue.get(self.sent) {
             if !self.has_room(write.window_blocks()) {
                 return false;
             }
             match write.debt {
-                Debt::Durability(_) if planted("retained-writes-not-resent") => {
-                    let write = self.queue.remove(self.sent).expect("just seen");
-                    Self::settle(cx, outstanding, write.debt);
-                    continue;
-                }
                 Debt::Durability(_) => cx.rare.count(Rare::AcknowledgedWriteResent),
                 Debt::Answer(..) => cx.rare.count(Rare::UnansweredWriteResent),
             }
@@ -191,9 +177,6 @@ impl Writes {
 
     /// Whether a report on the writes up to `number` has overtaken the answer to a patch.
     fn has_missed_a_merge(&self, number: u64) -> bool {
-        if planted("missed-merge-believed") {
-            return false;
-        }
         let unheld = self.queue.range(self.held..self.sent);
         unheld.take_while(|write| write.number <= number).any(|write| write.merge.is_some())
     }
@@ -231,7 +214,7 @@ impl Writes {
         (held, durable): (u64, u64),
         refusals: u64,
     ) -> Result<(), OutOfStep> {
-        let missed_refusal = refusals > self.refusals && !planted("missed-refusal-believed");
+        let missed_refusal = refusals > self.refusals;
         let furthest = held.max(durable);
         if missed_refusal || furthest > self.last_number || self.has_missed_a_merge(furthest) {
             return Err(OutOfStep);
@@ -240,9 +223,6 @@ impl Writes {
         self.note_arrivals(cx.now, furthest);
         let is_durable = |write: &&Unsaved| write.number <= durable;
         let count = self.queue.range(..self.sent).take_while(is_durable).count();
-        if planted("released-newest-first") {
-            self.queue.make_contiguous()[..count].reverse();
-        }
         for write in self.queue.drain(..count) {
             let blocks = write.window_blocks();
             self.window_blocks -= blocks;

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Time};
-use holdfast_plant::planted;
 
 use super::Volume;
 use super::share::Shares;
@@ -104,8 +103,5 @@ impl Volume {
 
 /// Whether the piece at `position` must wait for one before it.
 fn follows_another(pieces: &VecDeque<Piece>, position: usize) -> bool {
-    if planted("held-back-piece-overtaken") {
-        return false;
-    }
     pieces.range(..position).any(|earlier| earlier.conflicts_with(&pieces[position]))
 }

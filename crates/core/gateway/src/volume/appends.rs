@@ -8,8 +8,6 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use holdfast_plant::planted;
-
 /// A log may begin its next append by rewriting the page in which the last one ended.
 const LOG_PAGE_BYTES: u64 = 8 << 10;
 /// While none is held back, few other writes come between two appends.
@@ -46,9 +44,6 @@ impl Appends {
     /// When a log moves to a new file, its first append there waits behind all that is `held_back`,
     /// and as many more writes arrive meanwhile. It must still be remembered after those.
     pub fn note_write(&mut self, bytes: &Range<u64>, fua: bool, held_back: usize) -> bool {
-        if planted("log-queues-behind-checkpoint") {
-            return false;
-        }
         let own = Tail { end: bytes.end, flushes: self.flushes };
         let is_continued = |tail: &Tail| {
             tail.flushes < own.flushes

@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, LayerId, OBJECT_BYTES, ObjectKey};
 use holdfast_map::Source;
-use holdfast_plant::planted;
 use holdfast_wire::control::Parents;
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
@@ -99,8 +98,7 @@ impl Volume {
     }
 
     pub(super) fn parents(&self) -> Parents {
-        let is_finished = self.flattening.is_none()
-            && (self.former_parents.is_none() || planted("parents-released-under-read"));
+        let is_finished = self.flattening.is_none() && self.former_parents.is_none();
         let has_fenced = self.failure.is_none() && self.streams.iter().all(Stream::is_open);
         match self.grant.backing.sources.is_empty() {
             true if is_finished && has_fenced => Parents::Unused,
@@ -133,12 +131,8 @@ impl Volume {
 
 /// Zeros need no copy: layer 0 is the bottom. Blocks that are lost for good must stay so.
 fn copies(at: Extent, blocks: &[Block]) -> Vec<(Extent, Work)> {
-    let layer = if planted("flatten-covers-guest") { at.object.layer } else { LayerId(0) };
-    let at = Extent { object: ObjectKey { layer, ..at.object }, ..at };
+    let at = Extent { object: ObjectKey { layer: LayerId(0), ..at.object }, ..at };
     let mut pieces = data_runs(at, blocks);
-    if planted("flatten-zeroes-lost-blocks") {
-        return pieces;
-    }
     let lost = at.indices().zip(blocks).filter(|(_, block)| block.content == Content::GivenUp);
     let lost: Vec<_> = lost.map(|(index, _)| index).collect();
     pieces.extend(lost.chunk_by(|a, b| a + 1 == *b).map(|run| {

@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 
 use holdfast_block::Time;
-use holdfast_plant::planted;
 
 use super::requests::Caller;
 use crate::context::{Context, Rare};
@@ -30,13 +29,7 @@ pub struct Flushes(VecDeque<Flush>);
 
 impl Flushes {
     pub fn push(&mut self, cx: &mut Context, caller: Caller, retention: &Retention) {
-        if planted("flush-dropped") {
-            return caller.answer(cx, Ok(Answer::Done));
-        }
         let needs = retention.mark();
-        if planted("shared-dirty-flag") && self.0.back().is_some_and(|other| other.needs == needs) {
-            return caller.answer(cx, Ok(Answer::Done));
-        }
         assert!(self.0.back().is_none_or(|last| last.needs <= needs), "a later flush needs less");
         self.0.push_back(Flush { caller, needs, asked_at: cx.now });
     }
@@ -46,7 +39,7 @@ impl Flushes {
             && retention.has_released(flush.needs)
         {
             let vouched = streams.iter().all(|stream| stream.vouches_for(cx, flush.asked_at));
-            if !vouched && !planted("flush-ignores-doubt") {
+            if !vouched {
                 return cx.rare.count(Rare::FlushDoubted);
             }
             flush.caller.answer(cx, Ok(Answer::Done));

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use holdfast_block::{Extent, Layers, ObjectKey};
 use holdfast_map::{Grant, Source};
-use holdfast_plant::planted;
 
 use super::Volume;
 use crate::context::{Context, Rare};
@@ -93,8 +92,7 @@ impl Volume {
         if self.vacated_below < layer
             && self.failure.is_none()
             && !self.held_back.iter().any(|piece| piece.is_below(layer))
-            && (!self.streams.iter().any(|stream| stream.has_work_below(layer))
-                || planted("vacated-before-durable"))
+            && !self.streams.iter().any(|stream| stream.has_work_below(layer))
         {
             (self.vacated_below, cx.has_news) = (layer, true);
         }
@@ -160,9 +158,6 @@ impl Volume {
     fn prove_attachment(&mut self, cx: &mut Context, mut parent_read: ParentRead, shape: u64) {
         cx.rare.count(Rare::ParentReshaped);
         parent_read.proven_shape = Some(shape);
-        if planted("deposed-clone-reads-on") {
-            return cx.parent_reads.push_back(parent_read);
-        }
         let object = ObjectKey { layer: self.spec().layer, ..parent_read.extent.object };
         let extent = Extent { object, count: 1, ..parent_read.extent };
         let work = Work::Read { with_data: false, reader: Origin::Remote };

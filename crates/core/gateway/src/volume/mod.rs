@@ -21,7 +21,6 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use holdfast_block::{GroupId, LayerId, Time};
 use holdfast_map::{CacheMode, Claim, Grant, Source, VolumeSpec};
-use holdfast_plant::planted;
 use holdfast_wire::control::{VolumeReport, VolumeState};
 
 use crate::context::{Context, Rare, StreamKey};
@@ -87,8 +86,7 @@ impl Volume {
     pub fn attach(cx: &mut Context, grant: Grant, start: u64) -> Self {
         let claim = Claim { generation: grant.generation, start };
         let shares = Shares::new(cx.now, cx.config.limits.fairness);
-        let handed_over =
-            grant.visits.terms.previous.is_some() || planted("forced-attach-skips-lease");
+        let handed_over = grant.visits.terms.previous.is_some();
         let streams = grant.volume.groups.iter().enumerate().map(|(stripe, &group)| {
             Stream::new(
                 cx,
@@ -112,7 +110,7 @@ impl Volume {
             remote_clients: None,
             depth: Depth::default(),
             outer_fault: None,
-            is_unwritten: planted("restarted-owner-gives-back"),
+            is_unwritten: false,
             is_at_rest: false,
             had_guest: false,
             held_back: VecDeque::new(),
@@ -142,10 +140,6 @@ impl Volume {
         self.outstanding.retention.note_receipt(cx);
         for write in writes {
             cx.rare.count(Rare::WriteRecovered);
-            if planted("retained-writes-not-recovered") {
-                self.outstanding.retention.release(write.kept);
-                continue;
-            }
             self.streams[self.grant.volume.stripe_of(write.extent.object.index)].inherit(write);
         }
     }
@@ -213,7 +207,6 @@ impl Volume {
     }
 
     fn ack(&self, origin: Origin, fua: bool) -> Ack {
-        let fua = fua && !planted("fua-ignored");
         // A guest that is migrating is about to outlive this host's memory.
         let is_leaving = self.grant.visits.visitors.iter().any(|visitor| visitor.is_present);
         match (origin, self.spec().cache) {
@@ -339,9 +332,7 @@ impl Volume {
     }
 
     fn is_saved(&self) -> bool {
-        planted("released-before-durable")
-            || (self.held_back.iter().all(Piece::is_read)
-                && !self.streams.iter().any(Stream::has_writes))
+        self.held_back.iter().all(Piece::is_read) && !self.streams.iter().any(Stream::has_writes)
     }
 
     /// A detach is waiting, and no write stands in its way.
@@ -362,11 +353,7 @@ impl Volume {
     pub fn note_rest(&mut self, cx: &mut Context) {
         if self.grant.visits.handover.is_none() {
             self.is_at_rest = false;
-        } else if !self.is_at_rest
-            && self.failure.is_none()
-            && (self.is_drained()
-                || (planted("yielded-before-durable") && self.outstanding.requests.is_empty()))
-        {
+        } else if !self.is_at_rest && self.failure.is_none() && self.is_drained() {
             (self.is_at_rest, cx.has_news) = (true, true);
         }
     }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Block, Content, Extent};
-use holdfast_plant::planted;
 use slab::Slab;
 
 use super::Beneath;
@@ -211,7 +210,7 @@ impl Requests {
 
     pub fn finish(&mut self, cx: &mut Context, key: RequestKey, result: Result<(), Error>) {
         let pending = &mut self.pending[key.0];
-        let earlier = pending.error.filter(|_| !planted("later-success-hides-error"));
+        let earlier = pending.error;
         // A want of space must not hide a failure that a retry would not mend.
         let graver = result.err().filter(|_| earlier == Some(Error::NoSpace));
         pending.error = graver.or(earlier).or(result.err());
@@ -270,13 +269,12 @@ impl Pending {
         let position = (block - self.range.start / BLOCK_BYTES as u64) as usize;
         match (&mut self.gathered, content) {
             (Gathered::Unchanged(same), _) => {
-                let is_missed = *content == Content::Zero && planted("trim-is-no-change");
-                same[position] = *content == Content::Absent || is_missed;
+                same[position] = *content == Content::Absent;
             }
             (Gathered::Holes(holes), _) => {
                 holes[position] = matches!(content, Content::Absent | Content::Zero);
             }
-            (_, Content::Lost | Content::GivenUp) if !planted("lost-block-reads-as-zeros") => {
+            (_, Content::Lost | Content::GivenUp) => {
                 return Err(Error::Damaged);
             }
             (Gathered::Slice(slice), Content::Data { bytes, .. }) => {

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::RateLimits;
-use holdfast_plant::planted;
 
 use crate::Request;
 use crate::context::Alarm;
@@ -49,7 +48,7 @@ impl Throttle {
 
 fn pay(meter: &mut Time, now: Time, amount: u64, per_second: Option<NonZeroU64>) {
     let Some(per_second) = per_second else { return };
-    let most_saved = if planted("burst-unbounded") { now.0 } else { BURST.as_nanos() as u64 };
+    let most_saved = BURST.as_nanos() as u64;
     let from = meter.0.max(now.0.saturating_sub(most_saved));
     *meter = Time(from + (amount * 1_000_000_000).div_ceil(per_second.get()));
 }

@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::{GroupId, VolumeId};
-use holdfast_plant::planted;
 
 use super::{Step, layers, lookup};
 use crate::api::{Affected, Error};
@@ -46,10 +45,7 @@ pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>
 
 /// Each group that the volume reads from, with the volume whose blocks it reads there.
 fn stripes(volume: &VolumeRecord) -> impl Iterator<Item = (VolumeId, GroupId)> {
-    let mut parents = &volume.history.parents[..];
-    if planted("clones-not-named") {
-        parents = &[];
-    }
+    let parents = &volume.history.parents[..];
     let parents = parents.iter().map(|parent| (parent.volume, &parent.groups));
     let owners = parents.chain([(volume.spec.id, &volume.spec.groups)]);
     owners.flat_map(|(owner, groups)| groups.iter().map(move |&group| (owner, group)))

@@ -5,7 +5,6 @@
 use std::fmt::Display;
 
 use holdfast_map::GatewayId;
-use holdfast_plant::planted;
 
 use super::Step;
 use super::lookup::{self, Found};
@@ -57,8 +56,7 @@ pub fn check_room_for_a_layer(volume: &VolumeRecord) -> Result<(), Error> {
 
 pub fn check_unneeded(map: &Mirror, (volume, snapshot): Found) -> Result<(), Error> {
     let name = format!("{}@{}", volume.spec.name, snapshot.name);
-    let mut clones = lookup::clones_of(map, (volume, snapshot))
-        .filter(|_| !planted("parent-deleted-under-clone"));
+    let mut clones = lookup::clones_of(map, (volume, snapshot));
     if let Some(first) = clones.next() {
         let others = match clones.count() {
             0 => String::new(),
@@ -83,9 +81,6 @@ pub fn check_unneeded(map: &Mirror, (volume, snapshot): Found) -> Result<(), Err
 /// Answers a delete of something that is not in the map. An old map that the drives have not yet
 /// exposed also lacks whatever was made later, and must not report that as deleted.
 pub fn deleted_already(name: impl Display, was_ever_made: bool) -> Result<Step<()>, Error> {
-    if planted("old-map-reports-deletes") {
-        return Ok(Step::Done(()));
-    }
     was_ever_made.then_some(Step::Done(())).ok_or_else(|| {
         ErrorKind::Unavailable.because(format!(
             "this map has never had {name} with that id, so either the id is wrong or the map is \

@@ -4,7 +4,6 @@
 //! that makes a clone also rewrites each such snapshot's volume, so a rival delete fails its compare.
 
 use holdfast_block::{LayerId, Layers, VolumeId};
-use holdfast_plant::planted;
 use holdfast_wire::control::Parents;
 
 use super::{Step, affected, checks, layers, lookup, volumes};
@@ -80,7 +79,7 @@ pub fn flattened(map: &Mirror, id: VolumeId, parents: Parents) -> Option<Edit> {
     let mut volume = map.volumes.get(&id).filter(|it| is_news(it, parents))?.clone();
     let losses = affected::losses(map, &volume);
     let history = &mut volume.history;
-    history.copied = parents == Parents::Copied && !planted("parents-released-once-copied");
+    history.copied = parents == Parents::Copied;
     if !history.copied {
         (history.parents, history.flattening) = (Vec::new(), false);
         history.copied_losses = losses;

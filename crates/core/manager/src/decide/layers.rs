@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
-use holdfast_plant::planted;
 use holdfast_wire::control::{LayerMerge, LayerTask};
 
 use super::Step;
@@ -19,12 +18,11 @@ const MANY_RUNS: usize = 16;
 
 /// The only way in which a volume's record is written.
 pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
-    if volume.attachment.is_none() || planted("sealed-before-vacated") {
+    if volume.attachment.is_none() {
         volume.history.vacated_below = volume.spec.layer;
     }
     // Until its layer is sealed, a deposed gateway can still read layers that a rollback gave up.
-    let is_sealed = volume.history.sealed_below >= volume.history.vacated_below
-        || planted("tidied-before-sealed");
+    let is_sealed = volume.history.sealed_below >= volume.history.vacated_below;
     let may_merge = volume.history.merging.is_none() && is_sealed;
     let merge = may_merge.then(|| next_merge(&volume, volume.history.sealed_below)).flatten();
     let VolumeRecord { spec, history, .. } = &mut volume;
@@ -56,9 +54,6 @@ pub fn start_layer(map: &Mirror, volume: &mut VolumeRecord, below: Layers) {
 /// Whether layers that were dropped may hold blocks after all, because an accepted loss has brought
 /// back a copy that missed the drop. Those would hide newer blocks that were merged to beneath them.
 pub fn may_have_leftovers(map: &Mirror, volume: &VolumeRecord) -> bool {
-    if planted("leftover-layers-bridged") {
-        return false;
-    }
     let mut groups = volume.spec.groups.iter().filter_map(|id| map.groups.get(id));
     groups.any(|group| group.loss_of(volume.spec.id).is_some())
 }
@@ -102,7 +97,7 @@ fn next_merge(volume: &VolumeRecord, sealed_below: LayerId) -> Option<LayerMerge
                 reading.insert(reader);
             }
         }
-        let count = if planted("merge-crosses-branch") { 0 } else { reading.len() };
+        let count = reading.len();
         by_readers.entry((reading.first().copied(), count)).or_default().push(layer);
     }
     by_readers.into_iter().find_map(|((first_reader, _), layers)| match first_reader {
@@ -116,9 +111,6 @@ fn next_merge(volume: &VolumeRecord, sealed_below: LayerId) -> Option<LayerMerge
 /// merged away before, but a copy that an accepted loss brought back may have missed that. Left
 /// where they are, its old blocks would hide the newer ones that move beneath them.
 fn spanning(reader: &Layers, occupied: &[LayerId]) -> Layers {
-    if planted("merge-skips-leftover-layers") {
-        return occupied.iter().copied().collect();
-    }
     let span = occupied[0]..=occupied[occupied.len() - 1];
     reader.iter().filter(|layer| span.contains(layer)).collect()
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use holdfast_block::DriveId;
 use holdfast_map::GroupRecord;
-use holdfast_plant::planted;
 use holdfast_wire::control::Headroom;
 
 use crate::Config;
@@ -108,9 +107,6 @@ impl Quota {
 
     /// Says whether there was room for it.
     fn take(&mut self, map: &Mirror, limper: Limper) -> bool {
-        if planted("any-number-may-limp") {
-            return true;
-        }
         if let Limper::Path { .. } = limper {
             self.paths += 1;
             return self.paths <= MOST_PATHS;

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{DriveId, GroupId};
 use holdfast_map::{AcceptedLoss, GroupRecord};
-use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
 
 use super::placement::Placer;
@@ -68,7 +67,6 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
 pub fn restart_may_cure(view: View, drive: DriveId) -> bool {
     view.condition(drive) == DriveCondition::Failed
         && view.bay(drive).is_some_and(|bay| bay.drive == Some(drive))
-        && !planted("failed-drive-given-up")
 }
 
 /// Groups that need no such decision, or no longer do, are passed over.
@@ -170,7 +168,7 @@ fn after_loss<'a>(
     let next = padded.after_accepting_loss(&survivors);
     let mut next = next.map_err(|why| ErrorKind::Conflict.because(format!("{id}: {why}")))?;
     let has_never_served = group.open_vote && group.history_from == 1;
-    if has_never_served || planted("accepted-loss-not-recorded") {
+    if has_never_served {
         return Ok(next);
     }
     // Configs count from 1, so believing all of them leaves out only the blocks that are absent.

@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::DriveId;
-use holdfast_plant::planted;
 
 use crate::Config;
 use crate::fleet::View;
@@ -32,9 +31,6 @@ impl<'a> Outages<'a> {
 
     /// Whether the group should go on waiting for `drive`, one of its `missing` members.
     pub fn may_bring_back(&self, config: &Config, drive: DriveId, missing: &[DriveId]) -> bool {
-        if planted("power-cut-taken-for-dead-drives") {
-            return false;
-        }
         let view = self.view;
         let dark_racks = self.dark_racks.get_or_init(|| dark_racks(view));
         let grace = match dark_racks.len() {

@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId};
-use holdfast_plant::planted;
 use holdfast_wire::control::{DriveReport, Headroom};
 
 use super::balance::{FULLEST, group_sizes};
@@ -126,9 +125,6 @@ impl<'a> Placer<'a> {
 
     /// The best among the drives that have room for a whole copy of the group.
     pub fn best_with_room(&self, racks: &BTreeSet<&str>, group: GroupId) -> Option<Candidate<'a>> {
-        if planted("rebuild-ignores-room") {
-            return self.best_outside(racks);
-        }
         let fits = |it: &&Candidate| self.size(group) <= self.rooms[&it.drive];
         let others = self.racks.iter().filter(|(rack, _)| !racks.contains(*rack));
         others.filter_map(|(_, drives)| drives.iter().find(fits)).min().copied()

@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 
 use holdfast_block::DriveId;
 use holdfast_map::RackId;
-use holdfast_plant::planted;
 
 use crate::fleet::View;
 
@@ -81,16 +80,10 @@ impl Tally {
     }
 
     pub fn is_read_quorum(&self) -> bool {
-        if planted("map-needs-no-confirmation") {
-            return true;
-        }
         is_read_quorum(&self.present, &self.absent, &self.gone)
     }
 
     pub fn is_write_quorum(&self) -> bool {
-        if planted("any-drives-hear-an-announcement") {
-            return true;
-        }
         // One rack serves no group by itself, whatever map it is given.
         self.absent.0.len() <= 1 || !is_read_quorum(&self.absent, &self.present, &self.gone)
     }
@@ -100,12 +93,6 @@ fn is_read_quorum(present: &Share, absent: &Share, gone: &Share) -> bool {
     let mut lacking = absent.clone();
     gone.0.iter().for_each(|(&rack, &count)| lacking.add(rack, count));
     let (here, away) = (present.total().copies, lacking.total().copies);
-    if planted("half-confirms-the-map") && here == away {
-        return true;
-    }
-    if planted("stale-majority-confirms-the-map") && here > away {
-        return true;
-    }
     // Waiting brings back no drive that is gone, so those hold things up only beside absent ones.
     let is_only_a_rack_absent = absent.0.len() <= 1 && here >= absent.total().copies;
     is_only_a_rack_absent || (here > away && lacking.is_a_rack_and_a_few(present.total()))

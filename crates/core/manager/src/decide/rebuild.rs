@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Member, Relocation};
-use holdfast_plant::planted;
 use holdfast_wire::control::{Headroom, Stall};
 
 use super::limps;
@@ -183,15 +182,12 @@ fn without_room<'a>(
 
 /// Whether it is counted, or is the witness without which a lone survivor could take no writes.
 fn is_needed(group: &GroupRecord, drive: DriveId) -> bool {
-    if planted("needed-witness-gives-way") {
-        return group.counts(drive);
-    }
     group.counts(drive) || group.needs_witness(drive)
 }
 
 /// The position of the member that the group can best do without.
 fn surplus(view: View, config: &Config, group: &GroupRecord, gone: &[Member]) -> Option<usize> {
-    if !view.is_serving(group) && !planted("surplus-removed-before-serving") {
+    if !view.is_serving(group) {
         return None;
     }
     let leaves_enough = |spare: &Member| {
@@ -200,9 +196,7 @@ fn surplus(view: View, config: &Config, group: &GroupRecord, gone: &[Member]) ->
     };
     let is_spare = |spare: &Member| match group.moving {
         _ if spare.drive == group.primary => false,
-        Some(Relocation { from, .. }) if spare.drive == from => {
-            leaves_enough(spare) || planted("old-copy-dropped-before-new-is-counted")
-        }
+        Some(Relocation { from, .. }) if spare.drive == from => leaves_enough(spare),
         Some(Relocation { to, .. }) if spare.drive == to => {
             spare.counted_since.is_none() && !is_welcome(view, config, to) && leaves_enough(spare)
         }
@@ -248,7 +242,7 @@ fn is_written_off(
                     soon && (is_given_up || !outages.may_bring_back(config, member.drive, missing))
                 }
                 _ if member.counted_since.is_some() => false,
-                (_, Duty::Maintenance) if !planted("maintenance-starts-a-rebuild") => false,
+                (_, Duty::Maintenance) => false,
                 (_, Duty::Draining | Duty::Removed) => soon,
                 _ => absent >= config.rebuild_grace,
             }

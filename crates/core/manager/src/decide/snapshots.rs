@@ -4,7 +4,6 @@
 //! may read a snapshot until every group has sealed it.
 
 use holdfast_block::VolumeId;
-use holdfast_plant::planted;
 
 use super::lookup::Found;
 use super::{Step, checks, layers, lookup, volumes};
@@ -89,11 +88,7 @@ pub fn rollback<'a>(
     checks::check_detached(map, volume)?;
     checks::check_room_for_a_layer(volume)?;
     let mut volume = volume.clone();
-    let below = if planted("rollback-keeps-later-layers") {
-        layers::live(&volume)
-    } else {
-        snapshot.layers.clone()
-    };
+    let below = snapshot.layers.clone();
     layers::start_layer(map, &mut volume, below);
     if volume.spec.below.run_count() >= MOST_RUNS {
         let rest = match layers::may_have_leftovers(map, &volume) {

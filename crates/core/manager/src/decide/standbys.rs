@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 
 use holdfast_block::DriveId;
 use holdfast_map::GroupRecord;
-use holdfast_plant::planted;
 use holdfast_wire::control::Headroom;
 
 use super::copysets::{self, Copyset};
@@ -50,9 +49,6 @@ impl<'a> Candidates<'a> {
     /// went dark with the copies beside them. A group needs one if it serves from two drives, or
     /// is about to: `next` gives a lone survivor a new member.
     pub fn replace_silent(&mut self, config: &Config, next: &mut GroupRecord, now: &GroupRecord) {
-        if planted("silent-standbys-stay") {
-            return;
-        }
         let view = self.view;
         let is_needed = match view.is_serving(now) {
             true => now.awaited().count() < COPIES,
@@ -132,9 +128,6 @@ fn those_of_copyset(
     group: &GroupRecord,
 ) -> Option<Vec<DriveId>> {
     if !group.witnesses.is_empty() {
-        return None;
-    }
-    if planted("each-group-has-its-own-standbys") {
         return None;
     }
     let is_fit = |&drive: &DriveId| view.is_up(drive) && is_usable(view, config, drive);

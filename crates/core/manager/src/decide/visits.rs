@@ -5,7 +5,6 @@
 
 use holdfast_block::VolumeId;
 use holdfast_map::{GatewayId, Handover, Move, Reason, Terms, Visitor, Visits};
-use holdfast_plant::planted;
 
 use super::{Step, checks, layers, lookup};
 use crate::api::{Error, ErrorKind, VisitorInfo};
@@ -90,7 +89,7 @@ pub fn invite<'a>(
 /// A migration's source leaves by itself only if it is honest.
 pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>, Error> {
     let volume = lookup::volume(map, name)?;
-    if volume.visits.visitors.is_empty() || planted("visitors-not-dismissed") {
+    if volume.visits.visitors.is_empty() {
         return Ok(Step::Done(volume));
     }
     let visits = ended(&volume.visits);
@@ -108,7 +107,7 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
 /// `None` if the move is out of date, or not this gateway's to make.
 pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<VolumeRecord> {
     let Attachment { gateway: owner, releasing } = volume.attachment?;
-    if serial != volume.visits.serial && !planted("stale-move-applied") {
+    if serial != volume.visits.serial {
         return None;
     }
     let mut volume = volume.clone();
@@ -139,9 +138,6 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
         }
         (Move::Yield, Some(pending)) if by == owner && !was_yielded => {
             (*handover, *is_yielded) = (Some(pending), true);
-            if planted("handed-over-to-the-dead") {
-                hand_over(&mut volume, pending)?;
-            }
         }
         (Move::Take, Some(pending)) if by == pending.to && was_yielded => {
             hand_over(&mut volume, pending)?;

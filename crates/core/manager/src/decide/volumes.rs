@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{RateLimits, Visits, VolumeSpec};
-use holdfast_plant::planted;
 use holdfast_wire::control;
 
 use super::{Step, checks, layers, lookup, visits};
@@ -226,7 +225,7 @@ fn detached(volume: &VolumeRecord) -> VolumeRecord {
 /// its word is no answer to any later detach, of this attachment or another.
 pub fn release(map: &Mirror, id: VolumeId, serial: u64) -> Option<Edit> {
     let volume = map.volumes.get(&id)?;
-    if volume.visits.serial != serial && !planted("stale-release-applied") {
+    if volume.visits.serial != serial {
         return None;
     }
     volume.attachment?.releasing.then(|| layers::save(map, detached(volume)))

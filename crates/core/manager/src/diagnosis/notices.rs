@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use holdfast_map::GroupRecord;
-use holdfast_plant::planted;
 
 use crate::api::{DrainStatus, MaintenanceStatus, Status};
 use crate::fleet::View;
@@ -35,7 +34,7 @@ pub fn examine(view: View, is_stuck: bool, status: &mut Status) {
             map.drives_in(scope).flat_map(|it| map.groups_relying_on(it)).collect();
         let relies = |group: &&GroupRecord| {
             let counts_it = group.awaited().any(|drive| map.covers(scope, drive));
-            (counts_it && !planted("safe-to-stop-while-counted")) || !view.is_serving(group)
+            counts_it || !view.is_serving(group)
         };
         let groups_relying = groups.iter().map(|id| &map.groups[id]).filter(relies).count();
         let (place, seconds_left) = (scope.place(), view.time_left(window).as_secs());

@@ -4,7 +4,6 @@
 //! this manager has acted on a version, or has been shown one, it accepts no map without it.
 
 use holdfast_map::{MapVersion, WriterId};
-use holdfast_plant::planted;
 
 use super::{Change, Entry, Revision, Swap};
 use crate::mirror::{Key, LastChanges, Mirror, Record, Refusal, shuffle};
@@ -100,9 +99,6 @@ impl Continuity {
             }
             _ => {}
         }
-        if planted("manager-forgets-its-own-map") {
-            return Ok(());
-        }
         let lost = self.acted_on.filter(|&seen| !found.versions.contains(seen));
         lost.map_or(Ok(()), |seen| Err(Refusal::OldMap { seen, by: "this manager".to_owned() }))
     }
@@ -110,9 +106,6 @@ impl Continuity {
 
 /// What every transaction requires of the etcd that gets it.
 pub fn requirements(mirror: &Mirror) -> Vec<(String, Revision)> {
-    if planted("manager-writes-to-any-etcd") {
-        return Vec::new();
-    }
     let last = mirror.versions.newest_first().take(VERSIONS_REQUIRED);
     last.map(|it| (Key::Writer(it.writer).to_string(), in_etcd(mirror, it.revision))).collect()
 }

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::WriterId;
-use holdfast_plant::planted;
 use rustc_hash::FxHashMap;
 
 use super::continuity::{self, Continuity};
@@ -321,11 +320,8 @@ impl<T> Session<T> {
 
     /// Hands back the tasks whose transactions have ended, one way or another.
     pub fn settle(&mut self, now: Time, mirror: &Mirror) {
-        let reached = |flight: &Flight<T>| {
-            flight.done.is_some_and(|revision| {
-                revision <= mirror.revision || planted("manager-answers-from-stale-map")
-            })
-        };
+        let reached =
+            |flight: &Flight<T>| flight.done.is_some_and(|revision| revision <= mirror.revision);
         let timeout = self.timeout;
         let ended: Vec<_> = (self.flights)
             .extract_if(.., |_, flight| reached(flight) || now - flight.sent_at >= timeout)
@@ -436,9 +432,7 @@ impl<T> Session<T> {
 fn swap_for(mirror: &Mirror, edit: Edit) -> Option<Swap> {
     let mut swap = Swap::default();
     for write in edit.0 {
-        if !planted("manager-writes-without-compare") {
-            swap.guards.push((write.key.to_string(), continuity::in_etcd(mirror, write.expected)));
-        }
+        swap.guards.push((write.key.to_string(), continuity::in_etcd(mirror, write.expected)));
         swap.writes.extend(write.changes);
     }
     (!swap.writes.is_empty()).then_some(swap)

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use holdfast_block::DriveId;
 use holdfast_map::{RackId, ServerId};
-use holdfast_plant::planted;
 use holdfast_wire::lateness::{Lateness, Stage};
 
 use super::series::{Counts, Norm, Norms, Series};
@@ -155,10 +154,7 @@ fn without_the_worst(paths: &Paths, gravity: fn(&Counts) -> f64) -> Series {
     let totals: Vec<_> = paths.iter().map(|(&rack, series)| (rack, series.total())).collect();
     let without = |rack| gravity(&totals.iter().filter(|it| it.0 != rack).map(|it| &it.1).sum());
     let rests = paths.keys().map(|&rack| (rack, without(rack)));
-    let mut worst = rests.min_by(|a, b| a.1.total_cmp(&b.1)).filter(|_| paths.len() > 1);
-    if planted("one-rack-convicts") {
-        worst = None;
-    }
+    let worst = rests.min_by(|a, b| a.1.total_cmp(&b.1)).filter(|_| paths.len() > 1);
     let mut pooled = Series::default();
     let others = paths.iter().filter(|&(&rack, _)| worst.is_none_or(|(it, _)| it != rack));
     others.for_each(|(_, series)| pooled.add(series));

@@ -9,7 +9,6 @@ use std::iter::Sum;
 use std::time::Duration;
 
 use holdfast_map::RackId;
-use holdfast_plant::planted;
 use holdfast_wire::lateness::{Stage, THRESHOLDS};
 
 use crate::mirror::Evidence;
@@ -174,19 +173,12 @@ impl Norms {
 impl Norm {
     /// The share of its operations that anybody may have late by this level's threshold.
     fn usual_share(&self, level: usize) -> f64 {
-        let mut half_as_long = level.saturating_sub(1);
-        if planted("unluckiest-of-a-slow-fleet-is-blamed") {
-            half_as_long = level;
-        }
+        let half_as_long = level.saturating_sub(1);
         (self.late_shares[level] * FACTOR).max(self.took_shares[half_as_long] * TAIL_FACTOR)
     }
 
     /// Takes nearly the worst of the peers, since a few of them may be limping too.
     pub fn among(peers: &[Counts]) -> Option<Self> {
-        if planted("limps-judged-without-peers") {
-            let (took_shares, late_shares) = Default::default();
-            return Some(Self { blocks: u32::MAX.into(), took_shares, late_shares });
-        }
         if peers.len() < FEWEST_PEERS {
             return None;
         }

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{GroupRecord, KnownVersions, ShardId};
-use holdfast_plant::planted;
 use holdfast_wire::control::DriveReport;
 
 use super::doubts::COUNT_PERIOD_PER_DRIVE;
@@ -64,7 +63,6 @@ impl Manager {
                 (group.unannounced && group.config == proposal.config)
                     .then_some(Key::Group(group.id))?
             }
-            Job::StartLane { .. } if planted("lane-starts-unannounced") => return None,
             Job::StartLane { lane, nonce, .. } => {
                 let given = self.map.gateways.get(&lane.gateway)?.starts.get(&lane.index)?;
                 (given.nonce == *nonce).then_some(Key::Gateway(lane.gateway))?

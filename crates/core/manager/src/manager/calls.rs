@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use holdfast_block::{GroupId, Time};
 use holdfast_map::Endpoint;
-use holdfast_plant::planted;
 use holdfast_wire::Message;
 use holdfast_wire::catalog::Subject;
 
@@ -66,9 +65,6 @@ impl Call {
     /// A change that was still an intent when the map was confirmed may have been reported as done,
     /// if etcd is a copy from the middle of it. So a question waits until it has taken effect again.
     pub fn inherited_lock(&self, map: &Mirror, confirmed: Revision) -> Option<Locked> {
-        if planted("questions-overtake-inherited-intents") {
-            return None;
-        }
         let is_inherited = |&Locked(it): &Locked| map.intent_version(it) <= Some(confirmed);
         let lock = match &self.request {
             _ if self.has_waited && self.shows_volumes() => None,

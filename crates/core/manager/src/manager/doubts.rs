@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{GroupRecord, KnownVersions, LaneId, MapReceipt, MapVersion, ShardId};
-use holdfast_plant::planted;
 use holdfast_wire::catalog::Saved;
 use holdfast_wire::control::{DriveState, Enrolment, Report};
 
@@ -69,9 +68,6 @@ impl Manager {
     }
 
     pub(super) fn check_versions(&mut self, now: Time, report: &Report) {
-        if planted("running-drives-not-checked") {
-            return;
-        }
         // Drives of one shard mostly have the same version, and one doubt does for all of them.
         for bays in report.drives.chunk_by(|a, b| a.map_versions == b.map_versions) {
             for seen in bays[0].map_versions.iter() {
@@ -82,9 +78,6 @@ impl Manager {
 
     /// These come sooner than reports do, and before the change is reported to its caller.
     pub(super) fn check_saved(&mut self, now: Time, saved: &[Saved]) {
-        if planted("saves-not-checked") {
-            return;
-        }
         for alike in saved.chunk_by(|a, b| a.map_version == b.map_version) {
             let Saved { group, map_version: Some(seen), .. } = alike[0] else { continue };
             self.doubt_version(now, seen, |_| format!("the primary of {group}"));
@@ -102,7 +95,7 @@ impl Manager {
         let Some(receipt) = receipt.filter(|it| !self.map.versions.contains(it.version)) else {
             return true;
         };
-        if !self.key.has_given(receipt) && !planted("any-revision-believed") {
+        if !self.key.has_given(receipt) {
             self.refuse(now, lane, "a report", "it names a map that never was");
             return false;
         }
@@ -124,9 +117,6 @@ impl Manager {
     /// has. That is a single drop, so nothing was announced. If the drive was cut off and has not
     /// restarted, it takes itself for a lone survivor, and must not be helped to act as one.
     pub(super) fn may_have_gone_on_unheard(&self, now: Time, group: &GroupRecord) -> bool {
-        if planted("unheard-copies-taken-for-dead") {
-            return false;
-        }
         let (view, unheard) = (self.view(now), &self.confirmation.unheard);
         let is_operators_choice = group.open_vote || group.trusted.is_some();
         !is_operators_choice
@@ -149,9 +139,6 @@ impl Manager {
     }
 
     pub(super) fn has_doubts(&self) -> bool {
-        if planted("forks-save-counts-as-ours") {
-            return false;
-        }
         self.confirmation.doubted.iter().any(|&(_, seen, _)| !self.map.versions.contains(seen))
     }
 
@@ -161,9 +148,6 @@ impl Manager {
         // Whoever still knows better will have said so again.
         let doubted = &mut self.confirmation.doubted;
         doubted.drain(..doubted.partition_point(|&(at, ..)| now - at >= TASK_LIFE * 2));
-        if planted("calls-overtake-doubts") {
-            return;
-        }
         while self.session.is_following()
             && let Some((_, seen, by)) =
                 self.confirmation.doubted.pop_front_if(|it| self.session.has_checked_since(it.0))

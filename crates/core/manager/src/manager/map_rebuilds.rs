@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::Endpoint;
-use holdfast_plant::planted;
 use holdfast_wire::Message;
 use holdfast_wire::catalog::{Answer, Inquiry};
 use holdfast_wire::control::FromManager;
@@ -173,9 +172,6 @@ impl Manager {
     }
 
     fn check_map(&mut self, now: Time, since: Time) -> Stage {
-        if planted("rebuild-trusts-an-earlier-answer") && self.is_map_good(now) {
-            return Stage::not_needed();
-        }
         match (self.is_map_good(now), self.session.has_checked_since(since)) {
             (false, _) => Stage::Surveying(self.new_survey(now)),
             (true, false) => Stage::Checking { since },

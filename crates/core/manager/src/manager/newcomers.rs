@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{GatewayId, LaneId};
-use holdfast_plant::planted;
 use holdfast_wire::control::GatewayInfo;
 
 use crate::mirror::Mirror;
@@ -45,9 +44,6 @@ impl Newcomers {
         (lane, nonce): (LaneId, u64),
         info: &GatewayInfo,
     ) -> Option<Admission> {
-        if planted("twin-gateway-admitted") {
-            return Some(Admission::Granted);
-        }
         if map.gateways.get(&lane.gateway).is_none_or(|known| known.info.host == info.host) {
             return Some(Admission::Granted);
         }

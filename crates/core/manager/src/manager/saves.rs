@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use holdfast_block::{GroupId, Time};
-use holdfast_plant::planted;
 use holdfast_wire::catalog::{Saved, Subject};
 
 use super::{Job, Manager, Task};
@@ -51,9 +50,6 @@ struct Save {
 
 impl Save {
     fn is_saved(&self) -> bool {
-        if planted("one-group-is-a-quorum") {
-            return !self.saved_in.is_empty();
-        }
         self.quorum.is_some_and(|quorum| self.saved_in.len() >= quorum)
     }
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use holdfast_block::{GroupId, LayerId, Time, VolumeId};
 use holdfast_map::{Endpoint, LaneId, MapVersion, Proposal, ShardId};
-use holdfast_plant::planted;
 use holdfast_wire::Message;
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo, LeaseRequest, Parents};
@@ -171,11 +170,7 @@ impl Manager {
                 self.answer(Endpoint::Shard(*shard), starts::enrol(&self.map, *shard, enrolment))
             }
             // etcd may have been emptied, and no server have said so yet.
-            Job::StartLane { .. }
-                if self.map.groups.is_empty() && !planted("empty-map-starts-lanes") =>
-            {
-                None
-            }
+            Job::StartLane { .. } if self.map.groups.is_empty() => None,
             Job::StartLane { lane, nonce, gateway, seen } => {
                 if let Some(seen) = *seen {
                     self.insist_on(now, &Evidence::Version(seen, self.gateway_of(*lane)))?;

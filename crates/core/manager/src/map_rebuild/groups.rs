@@ -14,7 +14,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, Epoch, GroupId};
 use holdfast_map::{GroupRecord, RackId, Route};
-use holdfast_plant::planted;
 use holdfast_wire::catalog::{CopyDescription, DriveDescription};
 
 use super::histories::{Copies, Fork, choose_route, last_served_in, newest_route};
@@ -138,9 +137,6 @@ impl Judge<'_> {
     /// A record that shares no drive with `newest`, and that voters in two racks still believe in.
     /// `newest` is then hardly its descendant, and more likely was founded in another map.
     fn rival<'a>(&self, newest: &GroupRecord, copies: &Copies<'a>) -> Option<&'a GroupRecord> {
-        if planted("rebuild-overlooks-rivals") {
-            return None;
-        }
         let others: Copies = copies.iter().copied().filter(|it| !newest.lists(it.0)).collect();
         let record = &newest_route(&others)?.record;
         let voters = others.iter().filter(|(drive, copy)| self.votes(record, *drive, copy));
@@ -158,9 +154,6 @@ impl Judge<'_> {
     }
 
     fn is_certain(&self, record: &GroupRecord, copies: &Copies, voters: &[DriveId]) -> bool {
-        if planted("rebuild-trusts-one-copy") {
-            return true;
-        }
         // A copy that had no room to note its route still shows that there was a later one.
         if voters.is_empty() || copies.iter().any(|(_, copy)| last_served_in(copy) > record.config)
         {
@@ -186,9 +179,6 @@ impl Judge<'_> {
     /// has taken an announcement has its routes as of then.
     fn rules_out_an_announced_change(&self, voters: &[DriveId]) -> bool {
         let Some(last) = self.last_announcement else { return false };
-        if planted("rebuild-overlooks-announcements") {
-            return true;
-        }
         voters.iter().any(|voter| announcement_of(&self.heard[voter]) >= last)
     }
 }

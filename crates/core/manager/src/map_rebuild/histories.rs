@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 
 use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Route};
-use holdfast_plant::planted;
 use holdfast_wire::catalog::{CopyDescription, DriveDescription};
 
 pub type Copies<'a> = Vec<(DriveId, &'a CopyDescription)>;
@@ -20,9 +19,6 @@ pub type Fork = [Vec<DriveId>; 2];
 
 pub fn newest_route<'a>(copies: &Copies<'a>) -> Option<&'a Route> {
     let routes = copies.iter().filter_map(|(_, copy)| route_of(copy));
-    if planted("rebuild-takes-any-route") {
-        return routes.min_by_key(|route| route.freshness());
-    }
     routes.max_by_key(|route| route.freshness())
 }
 
@@ -37,9 +33,6 @@ pub fn choose_route<'a>(
     heard: &BTreeMap<DriveId, DriveDescription>,
 ) -> Option<(&'a Route, Option<Fork>)> {
     let newest = newest_route(copies)?;
-    if planted("rebuild-overlooks-forks") {
-        return Some((newest, None));
-    }
     let theirs = opposed_to(&newest.record, copies);
     let Some(other) = newest_route(&theirs) else { return Some((newest, None)) };
     let ours = opposed_to(&other.record, copies);

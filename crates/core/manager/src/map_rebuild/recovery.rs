@@ -11,7 +11,6 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GroupRecord, RackId, ServerId, ShardId, Site};
-use holdfast_plant::planted;
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::peer::Holder;
 
@@ -158,8 +157,7 @@ impl Recovered {
         for (&id, description) in &survey.drives {
             let said = &description.enrolment;
             let known = [self.drive(id), view.map.drives.get(&id)].into_iter().flatten();
-            let known =
-                known.max_by_key(|it| it.starts).filter(|_| !planted("rebuild-forgets-starts"));
+            let known = known.max_by_key(|it| it.starts);
             let mut record = DriveRecord::enrolling(survey.shards[&id], said, known);
             if let Some(known) = known.filter(|known| known.starts > said.starts) {
                 record.starts = known.starts;
@@ -215,9 +213,6 @@ impl Recovered {
     }
 
     fn leave_unclaimed(&mut self, id: VolumeId) {
-        if planted("gap-takes-unclaimed-ids") {
-            return;
-        }
         let record = self.records.entry(Key::Unclaimed).or_insert(Record::Unclaimed([].into()));
         let Record::Unclaimed(ids) = record else { unreachable!("each key has its own record") };
         ids.insert(id);
@@ -348,9 +343,7 @@ impl Recovered {
     pub(super) fn into_records(self, base: Revision) -> impl Iterator<Item = Record> {
         self.records.into_values().flat_map(move |mut record| {
             // Each start took a revision, so none can have been numbered as high as this.
-            if let Record::Gateway(gateway) = &mut record
-                && !planted("rebuild-repeats-lane-starts")
-            {
+            if let Record::Gateway(gateway) = &mut record {
                 gateway.starts = [(0, LaneStart { nonce: base, start: base })].into();
             }
             let intent = Intent::unchanged(record.key());
@@ -408,9 +401,6 @@ impl<'a> Fences<'a> {
     }
 
     fn is_deleted(&self, volume: &VolumeRecord) -> bool {
-        if planted("rebuild-overlooks-gaps") {
-            return false;
-        }
         volume.spec.groups.iter().any(|&group| self.has_purged(group, volume.spec.id))
     }
 }

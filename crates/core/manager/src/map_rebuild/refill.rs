@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::WriterId;
-use holdfast_plant::planted;
 
 use super::Recovered;
 use crate::etcd::{Change, Entry, Event, Request, Revision, Swap, revision_base};
@@ -191,12 +190,9 @@ impl Refill {
 
     pub fn fill(&mut self, mut recovered: Recovered) {
         let stage = std::mem::replace(&mut self.stage, Stage::Checking);
-        let Stage::Marked(Marked { mut guards, revision, keys }) = stage else {
+        let Stage::Marked(Marked { guards, revision, keys }) = stage else {
             panic!("a map was to be written without a marker");
         };
-        if planted("rebuild-ignores-its-marker") {
-            guards.clear();
-        }
         let highest = recovered.highest_revision.max(revision);
         let versions = successor_of(highest, self.nonce);
         let [Record::RevisionBase(base), ..] = versions else { unreachable!("that comes first") };

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time, VolumeId};
 use holdfast_map::ShardId;
-use holdfast_plant::planted;
 use holdfast_wire::catalog::{
     self, Answer, CatalogPart, DriveDescription, Entry, Fragment, Inquiry, Question, Subject,
 };
@@ -209,9 +208,6 @@ impl Survey {
     }
 
     fn keep_revocations(&mut self, entry: &Entry) {
-        if planted("rebuild-takes-newest-revocations") {
-            return;
-        }
         if Some(entry.subject) == Key::Revoked.subject()
             && let Some([Record::Revoked(serials)]) = read_entry(entry).as_deref()
         {
@@ -222,9 +218,6 @@ impl Survey {
     fn keep(&mut self, entry: Entry) {
         self.keep_revocations(&entry);
         let known = self.entries.get(&entry.subject);
-        if planted("rebuild-takes-any-entry") && known.is_some() {
-            return;
-        }
         if known.is_none_or(|known| known.version < entry.version) {
             self.entries.insert(entry.subject, entry);
         }

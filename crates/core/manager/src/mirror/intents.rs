@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::GroupId;
 use holdfast_map::VolumeSpec;
-use holdfast_plant::planted;
 use holdfast_wire::catalog::{Entry, Subject};
 use serde::{Deserialize, Serialize};
 
@@ -107,7 +106,7 @@ impl Mirror {
             {
                 return Err(lock);
             }
-            if write.saving != Saving::First || planted("change-takes-effect-unsaved") {
+            if write.saving != Saving::First {
                 // A new intent is a new version, so one version never has two contents.
                 if write.saving == Saving::Afterwards || self.intents.contains_key(&subject) {
                     let intent =
@@ -219,13 +218,7 @@ impl Mirror {
     /// because the groups that they drew depend on how many there were when they were saved.
     pub fn saved_in(&self, group: GroupId) -> BTreeSet<Key> {
         let volumes = self.volumes_in(group).map(Key::Volume);
-        let may_be_here = |key: &&Key| {
-            let Some(Subject::Record(hash)) = key.subject() else { return false };
-            if planted("refresh-assumes-todays-groups") {
-                return self.groups_drawn_by(hash).contains(&group);
-            }
-            true
-        };
+        let may_be_here = |key: &&Key| matches!(key.subject(), Some(Subject::Record(_)));
         let others = self.modified.keys().filter(may_be_here);
         volumes.chain(others.copied()).collect()
     }

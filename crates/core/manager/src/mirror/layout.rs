@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{LayerId, Layers, VolumeId};
-use holdfast_plant::planted;
 use serde::{Deserialize, Serialize};
 
 use super::records::{decode, encode};
@@ -118,13 +117,10 @@ impl Mirror {
                 pages.insert(name, read_page(name, value)?);
             }
         }
-        let Head { mut volume, snapshots: mut count, unusual_layers } = decode(parts.value??)?;
+        let Head { mut volume, snapshots: count, unusual_layers } = decode(parts.value??)?;
         let names = pages.keys().copied().collect();
         let mut snapshots = Vec::with_capacity(pages.values().map(Vec::len).sum());
         snapshots.extend(pages.into_values().flatten());
-        if planted("missing-page-overlooked") {
-            count = snapshots.len();
-        }
         let is_whole = volume.spec.id == id
             && snapshots.len() == count
             && snapshots.is_sorted_by(|a, b| a.top() < b.top());

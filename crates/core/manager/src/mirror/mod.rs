@@ -22,7 +22,6 @@ use std::ops::Bound;
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GatewayId, GroupRecord, LaneId, Member, RackId, Route, Site};
-use holdfast_plant::planted;
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{LayerTask, Purge};
 use holdfast_wire::notice::Serial;
@@ -303,19 +302,12 @@ impl Mirror {
     /// been given out, and is no live or promised volume's in this group, never will be. An unclaimed
     /// volume's groups are not known, so it counts as being in all of them.
     pub fn purge(&self, group: GroupId, volume: VolumeId) -> Purge {
-        if planted("fences-never-collected") {
-            return Purge { volume, gap: Gap::of(volume) };
-        }
-        let mut indexes = vec![&self.volumes_by_group, &self.promised_by_group];
-        if planted("gap-takes-promised-ids") {
-            indexes.pop();
-        }
+        let indexes = [&self.volumes_by_group, &self.promised_by_group];
         let (below, above) =
             ((group, VolumeId(0))..=(group, volume), (group, volume)..=(group, VolumeId::MAX));
         let below = indexes.iter().filter_map(|it| it.range(below.clone()).next_back()).max();
         let above = indexes.iter().filter_map(|it| it.range(above.clone()).next()).min();
-        let newest =
-            if planted("gap-takes-future-ids") { VolumeId::MAX.0 } else { self.last_volume.0 };
+        let newest = self.last_volume.0;
         let below = below.map(|(_, id)| id).max(self.unclaimed.range(..volume).next_back());
         let above =
             above.map(|(_, id)| id).into_iter().chain(self.unclaimed.range(volume..).next());

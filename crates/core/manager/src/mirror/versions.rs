@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_map::{MapVersion, VersionVector, WriterId};
-use holdfast_plant::planted;
 
 use super::{Edit, Key, Mirror, Record};
 use crate::etcd::Revision;
@@ -37,9 +36,6 @@ impl LastChanges {
     /// A transaction can be delayed until etcd has gone back, and then land at any revision. The
     /// writer's changes that it seems to have passed are lost all the same.
     pub fn include(self, revision: Revision) -> bool {
-        if planted("late-transaction-covers-lost-changes") {
-            return revision <= self.last;
-        }
         revision == self.last || revision <= self.before
     }
 }
@@ -54,9 +50,6 @@ pub fn successor_of(highest_seen: Revision, entropy: u64) -> [Record; 3] {
 
 impl Versions {
     pub fn contains(&self, version: MapVersion) -> bool {
-        if planted("maps-compared-by-revision") {
-            return self.newest_first().any(|it| it.revision >= version.revision);
-        }
         version.revision <= self.horizon
             || self.by_writer.get(&version.writer).is_some_and(|it| it.include(version.revision))
     }

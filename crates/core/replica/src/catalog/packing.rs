@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, VolumeId};
-use holdfast_plant::planted;
 use holdfast_wire::catalog::{self, Entry, Fragment, Subject};
 
 /// What is left of a block after its format and its count of fragments.
@@ -93,9 +92,6 @@ impl Packing {
 
     /// Finds room for the entry, beside the version that it is to replace.
     pub fn place(&mut self, Entry { subject, version, bytes }: Entry) {
-        if planted("catalog-entry-overwritten-in-place") {
-            self.forget(subject);
-        }
         let (mut offset, mut number, mut blocks) = (0, 0, Vec::new());
         while offset < bytes.len() {
             if number == self.blocks.len() {

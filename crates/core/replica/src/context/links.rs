@@ -18,7 +18,6 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
 use holdfast_map::{Endpoint, Route, ShardId, Site};
-use holdfast_plant::planted;
 use holdfast_wire::Message;
 use holdfast_wire::peer::Body;
 use rustc_hash::FxHashMap;
@@ -220,7 +219,7 @@ impl Links {
                 }
             }
         }
-        if planted("vouches-for-unheard-followers") { Duration::ZERO } else { now - oldest }
+        now - oldest
     }
 
     /// This thread woke so much later than it meant to.

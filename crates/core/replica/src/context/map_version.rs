@@ -4,7 +4,6 @@
 //! the drives can expose an old map even after every process has restarted.
 
 use holdfast_map::{KnownVersions, MapVersion, VersionVector};
-use holdfast_plant::planted;
 use holdfast_store::{Entry, Refusal, Store, Ticket};
 
 use super::Local;
@@ -21,9 +20,6 @@ impl Local {
     /// ignored too. That costs nothing, because the other has already said whatever it has to say.
     #[must_use]
     pub fn admit_map(&mut self, versions: &VersionVector) -> bool {
-        if planted("drives-obey-any-map") {
-            return true;
-        }
         self.map_versions.obeying(versions).map(|known| self.keep_map_versions(known)).is_some()
     }
 
@@ -33,9 +29,6 @@ impl Local {
     }
 
     fn keep_map_versions(&mut self, known: KnownVersions) {
-        if planted("drives-forget-the-maps-version") {
-            return;
-        }
         if known == self.map_versions {
             return;
         }

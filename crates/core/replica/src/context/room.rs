@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{GroupId, Time, VolumeId};
-use holdfast_plant::planted;
 use holdfast_store::Space;
 use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::{FenceRoom, Room};
@@ -50,9 +49,6 @@ impl Reservations {
     pub fn room_for(&self, space: Space, blocks: u64) -> Room {
         if self.spare(space) >= reserve(space) + blocks {
             return Room::Plenty;
-        }
-        if planted("idle-credits-fill-a-drive") && !space.reclaiming {
-            return Room::Full;
         }
         if self.is_full(space) { Room::Full } else { Room::Reclaiming }
     }
@@ -100,12 +96,6 @@ impl Reservations {
     /// A standby gives up before its drive's own guests would be refused anything, and its writes are
     /// erased as soon as the group serves without it.
     pub fn has_room_to_witness(&self, space: Space) -> bool {
-        if planted("witness-fills-its-drive") {
-            return true;
-        }
-        if planted("witness-needs-a-roomy-drive") && space.used > space.capacity * 85 / 100 {
-            return false;
-        }
         self.room_for(space, reserve(space)) == Room::Plenty
             && space.used < space.capacity * CRITICAL_PERCENT / 100
     }

@@ -6,7 +6,6 @@
 
 use holdfast_block::{DriveId, Epoch, Time};
 use holdfast_map::COPIES;
-use holdfast_plant::planted;
 use holdfast_wire::peer::{Body, ReplicaInfo};
 
 use super::votes::{self, Verdict};
@@ -158,7 +157,7 @@ impl PrepareRound {
         too_slow: &[DriveId],
     ) -> Option<Vec<DriveId>> {
         let (record, wanted) = (&cx.route.record, COPIES.saturating_sub(counted.len()));
-        if wanted == 0 || planted("no-witness-is-named") {
+        if wanted == 0 {
             return Some(recruit.into_iter().collect());
         }
         if !record.witnesses().all(|drive| self.is_decided(cx, drive)) {

@@ -6,7 +6,6 @@
 //! rows than there are live volumes, plus one.
 
 use holdfast_block::{GroupId, Version, VolumeId};
-use holdfast_plant::planted;
 use holdfast_store::{Change, Entry, Refusal, Store, Ticket};
 use holdfast_wire::peer::{Fence, FenceRoom, Gap, Holder};
 
@@ -116,7 +115,7 @@ fn remains(store: &Store, group: GroupId, kept_under: VolumeId, gap: Gap) -> Vec
     let with_data =
         std::iter::successors(first_from(gap.first.0), |it| first_from(it.0.checked_add(1)?));
     let deletes = with_data
-        .take_while(|&volume| gap.contains(volume) && !planted("delete-keeps-data"))
+        .take_while(|&volume| gap.contains(volume))
         .map(|volume| Change::Delete { volume });
     let others = within(store, group, gap).filter(|&(volume, _)| volume != kept_under);
     deletes.chain(others.map(|(it, _)| Change::Metadata { name: name(it), value: None })).collect()
@@ -126,7 +125,7 @@ fn gap_around(store: &Store, group: GroupId, volume: VolumeId) -> Option<(Volume
     let below = within(store, group, Gap { last: volume, ..EVERY_ID }).next_back();
     let above = within(store, group, Gap { first: volume, ..EVERY_ID }).next();
     let covers = |(_, fence): &(_, Fence)| fence.holder.gap().is_some_and(|it| it.contains(volume));
-    below.into_iter().chain(above).find(covers).filter(|_| !planted("collected-fence-forgotten"))
+    below.into_iter().chain(above).find(covers)
 }
 
 fn name(volume: VolumeId) -> u64 {

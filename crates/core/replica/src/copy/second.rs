@@ -6,7 +6,6 @@
 
 use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Term};
-use holdfast_plant::planted;
 use holdfast_wire::peer::ReplicaInfo;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,23 +41,14 @@ pub fn find(
 }
 
 fn covers(term: &Term, config: u32) -> bool {
-    if planted("any-dropped-copy-seconds") {
-        return term.since <= config;
-    }
     (term.since..term.until).contains(&config)
 }
 
 fn has_served(term: &Term, said: &ReplicaInfo) -> bool {
-    if planted("empty-witness-seconds") {
-        return true;
-    }
     said.activated.max(said.head.epoch).config >= term.since
 }
 
 fn compare(own: &ReplicaInfo, drive: DriveId, second: &ReplicaInfo) -> Option<Seconded> {
-    if planted("witness-is-not-compared") {
-        return Some(Seconded::AsItIs);
-    }
     if own.activated > second.head.epoch || own.head >= second.head {
         return Some(Seconded::AsItIs);
     }

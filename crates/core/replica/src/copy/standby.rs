@@ -5,7 +5,6 @@
 //! saved during it.
 
 use holdfast_map::Term;
-use holdfast_plant::planted;
 
 use super::prepare_round::{Answer, PrepareRound, Question};
 use crate::context::Context;
@@ -39,9 +38,6 @@ impl Standby {
 
 /// A witness's own head may be only in its cache. What a counted copy calls settled is not.
 fn is_relieved(cx: &Context, poll: &PrepareRound) -> bool {
-    if planted("standby-erases-at-once") {
-        return true;
-    }
     let (record, answers) = (&cx.route.record, poll.replica_infos());
     let has_served = |Term { drive, since, .. }| match record.counts(drive) {
         true => answers.iter().any(|&(it, said)| it == drive && said.activated.config >= since),

@@ -8,7 +8,6 @@
 
 use holdfast_block::{DriveId, Version};
 use holdfast_map::GroupRecord;
-use holdfast_plant::planted;
 use holdfast_wire::peer::ReplicaInfo;
 
 use super::second::{self, Seconded};
@@ -35,7 +34,7 @@ pub enum Search {
 
 /// For a group of which no voter answers.
 pub fn find(record: &GroupRecord, answers: &Answers) -> Search {
-    if record.open_vote || planted("survivor-has-no-successor") {
+    if record.open_vote {
         return Search::Nobody;
     }
     let members = answers.iter().filter(|(drive, _)| record.member(*drive).is_some());
@@ -99,9 +98,6 @@ fn has_all_of(record: &GroupRecord, answers: &Answers, drive: DriveId, config: u
         let last_active = as_voter(said).activated.max(said.head.epoch);
         awaited().any(|term| term.drive == other) && !said.outdated && last_active.config < config
     };
-    if planted("one-idle-witness-is-believed") && answers.iter().any(|it| is_idle(&it)) {
-        return true;
-    }
     awaited().any(|term| term.drive == drive) || answers.iter().filter(is_idle).count() >= 2
 }
 
@@ -111,9 +107,6 @@ fn proof(
     drive: DriveId,
     own: &ReplicaInfo,
 ) -> Option<Seconded> {
-    if planted("delta-needs-no-second") {
-        return Some(Seconded::AsItIs);
-    }
     match own.unbroken {
         true => Some(Seconded::AsItIs),
         false => second::find(record, answers, (drive, own)),
@@ -132,9 +125,6 @@ fn old_copy_for(
         return Some(latest);
     };
     let is_fit = |&&(drive, said): &&(DriveId, &ReplicaInfo)| {
-        if planted("any-old-copy-succeeds") {
-            return record.member(drive).is_some() && drive != latest;
-        }
         record.member(drive).is_some() && holds_through(record, said, delta.base)
     };
     let best = answers.iter().filter(is_fit).min_by_key(|&&(drive, said)| {

@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 
 use holdfast_block::{DriveId, Epoch};
 use holdfast_map::{GroupRecord, MIN_COUNTED};
-use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
 use holdfast_wire::peer::ReplicaInfo;
 
@@ -42,7 +41,7 @@ pub enum Verdict {
 pub fn votes(record: &GroupRecord, drive: DriveId, info: &ReplicaInfo) -> bool {
     record.member(drive).and_then(|member| member.counted_since).is_some_and(|since| {
         let proven = info.activated.config >= since && !info.outdated;
-        proven || record.open_vote || planted("incomplete-copy-votes")
+        proven || record.open_vote
     })
 }
 
@@ -167,7 +166,7 @@ pub fn source(
         other != drive && can_second && rank(said) <= rank(own) && could_be_whole(said)
     });
     let is_proven = drive == authority || own.unbroken || is_seconded || record.open_vote;
-    if is_proven || planted("understudy-needs-no-second") {
+    if is_proven {
         Ok(Source { drive, has_fallback_source: line.next().is_some() })
     } else {
         Err(Stall::NewestIsDamaged { intact: drive })
@@ -195,19 +194,12 @@ fn authority<'a>(
         // An operator chose these survivors, and the silent one may be the best of them.
         all_heard || record.history_from == 1
     } else {
-        voters().count() >= MIN_COUNTED
-            || voters().any(|(_, said)| said.unbroken || planted("restarted-copy-votes-alone"))
+        voters().count() >= MIN_COUNTED || voters().any(|(_, said)| said.unbroken)
     };
-    let (drive, best) = if planted("primary-is-always-authority") {
-        voters().max_by_key(|(drive, _)| *drive == record.primary)?
-    } else {
-        voters()
-            .max_by_key(|(drive, said)| (said.activated, said.head, *drive == record.primary))?
-    };
+    let (drive, best) = voters()
+        .max_by_key(|(drive, said)| (said.activated, said.head, *drive == record.primary))?;
     // Any copy, voter or not, can prove that the voters have all gone back in time.
-    let unrefuted = record.open_vote
-        || planted("primary-is-always-authority")
-        || answers.iter().all(|(_, said)| !exposes(said, best));
+    let unrefuted = record.open_vote || answers.iter().all(|(_, said)| !exposes(said, best));
     let proof = match enough || record.open_vote {
         true => enough.then_some(Seconded::AsItIs),
         false => second::find(record, answers, (drive, best)),

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, Time, VolumeId};
 use holdfast_map::LaneId;
-use holdfast_plant::planted;
 use holdfast_wire::control::Stall;
 
 use super::config_proposal::ConfigProposal;
@@ -60,11 +59,8 @@ impl Watch {
             return;
         }
         let now = cx.now();
-        let mut has_budget =
+        let has_budget =
             cx.local.stand_ins.admit(now, cx.shared.timing.silence, &cx.route.record, lane.gateway);
-        if planted("complaints-unlimited") {
-            has_budget = true;
-        }
         if has_budget {
             self.config_proposal.hand_over(cx, cx.me(), Rare::PrimaryMovedForGateway);
         } else {

@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 
 use holdfast_map::KnownVersions;
-use holdfast_plant::planted;
 use holdfast_store::Ticket;
 
 use super::copies::Copies;
@@ -38,8 +37,5 @@ impl Announcements {
 }
 
 fn is_durable(local: &Local, ticket: Ticket) -> bool {
-    if planted("announcement-confirmed-before-durable") {
-        return true;
-    }
     local.store.durable().covers(ticket)
 }

@@ -8,7 +8,6 @@ use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId};
 use holdfast_map::{GroupRecord, Route};
-use holdfast_plant::planted;
 use holdfast_store::{Change, Entry, Refusal};
 
 use super::stability::Stability;
@@ -106,9 +105,6 @@ impl Copies {
     /// A peer cannot show which map its route is from, so its word is not enough to erase this copy, or
     /// to replace a route that the other did not grow out of. The managers are asked instead.
     pub fn learn_from_peer(&mut self, shared: &mut Shared, route: &Route) -> Learned {
-        if planted("peers-route-always-obeyed") {
-            return self.learn(shared, route, false);
-        }
         self.local.note_map_version(route.map_version);
         let known = self.route(route.record.id).filter(|it| it.freshness() < route.freshness());
         let is_doubtful = known.is_some_and(|known| {
@@ -126,7 +122,7 @@ impl Copies {
         }
         let store = &self.local.store;
         let been_in = HardState::load(store, group).activated.max(store.head(group).epoch).config;
-        if record.config < been_in && !planted("map-may-go-backwards") {
+        if record.config < been_in {
             if is_current && self.gone_backwards.insert(group, route.freshness()).is_none() {
                 tracing::error!(%group, record.config, been_in, "refusing a map that went backwards");
             }

@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 
 use holdfast_block::Time;
 use holdfast_map::Route;
-use holdfast_plant::planted;
 use holdfast_store::{Entry, Refusal, Store, Ticket};
 use holdfast_wire::control::{self, ToManager};
 
@@ -72,7 +71,7 @@ impl Enrolment {
         if self.asking.take_if(|(asked, _)| *asked == nonce).is_none() {
             return Ok(false);
         }
-        let is_outdated = store.starts() < known_starts && !planted("old-drive-not-noticed");
+        let is_outdated = store.starts() < known_starts;
         match self.step {
             Step::Enrolled => {}
             Step::Confirming if !is_outdated => self.step = Step::Enrolled,

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_block::{Block, Content, Extent, GroupId, OBJECT_BLOCKS, ObjectKey, Time, Version};
-use holdfast_plant::planted;
 use holdfast_store::Entry;
 
 use super::copies::Copies;
@@ -102,7 +101,7 @@ impl Scrub {
         };
         self.next_at = shared.now + pause * read / STEP_BLOCKS.into();
         self.empty_steps = if read == 0 { self.empty_steps + 1 } else { 0 };
-        if self.empty_steps == EMPTY_STEPS_AT_ONCE && !planted("scrub-never-pauses") {
+        if self.empty_steps == EMPTY_STEPS_AT_ONCE {
             (self.empty_steps, self.next_at) =
                 (0, shared.now + pause.max(Duration::from_micros(1)));
         }

@@ -4,7 +4,6 @@
 //! opened with one. So a stream's reads and writes cost nothing here.
 
 use holdfast_map::{LaneId, Permit, PermitKey, Right, Signed};
-use holdfast_plant::planted;
 use holdfast_wire::relay::Relay;
 use holdfast_wire::stream::{Request, ToPrimary};
 
@@ -24,13 +23,13 @@ pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(
     }
     let permit = genuine(key, lane, permit.as_deref())?;
     let is_here = permit.volume == stream.volume && permit.groups.contains(&stream.group);
-    if !is_here && !planted("permit-fits-any-volume") {
+    if !is_here {
         return Err(Forbidden("its permit is for another volume or group"));
     }
     let (read, layers) = match (request, &permit.right) {
         (Request::Locate { .. }, _) => return Ok(()),
         (Request::Open { .. }, &Right::Attachment { generation, .. })
-            if generation == stream.claim.generation || planted("permit-fits-any-generation") =>
+            if generation == stream.claim.generation =>
         {
             return Ok(());
         }
@@ -48,7 +47,7 @@ pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(
         _ => return Err(Forbidden("its permit does not give that right")),
     };
     let mut asked = read.below.iter().chain([read.extent.object.layer]);
-    if asked.all(|layer| layers.contains(layer)) || planted("permit-fits-any-layer") {
+    if asked.all(|layer| layers.contains(layer)) {
         return Ok(());
     }
     Err(Forbidden("its permit is for another snapshot"))
@@ -69,6 +68,6 @@ fn genuine<'a>(
 ) -> Result<&'a Permit, Denial> {
     let signed = signed.ok_or(Forbidden("it has no permit"))?;
     let permit = key.verify(signed).ok_or(Forbidden("its permit is forged"))?;
-    let is_own = permit.gateway == lane.gateway || planted("permit-fits-any-gateway");
+    let is_own = permit.gateway == lane.gateway;
     is_own.then_some(permit).ok_or(Forbidden("its permit is another gateway's"))
 }

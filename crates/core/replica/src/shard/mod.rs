@@ -12,7 +12,6 @@ use std::collections::VecDeque;
 use holdfast_block::{DriveId, Time};
 use holdfast_drive::{Completion, Request, SyncMethod};
 use holdfast_map::{Endpoint, RackId, ShardId};
-use holdfast_plant::planted;
 use holdfast_store::Store;
 use holdfast_wire::control::{FromManager, Report};
 use holdfast_wire::peer::{Body, Envelope};
@@ -103,7 +102,7 @@ impl Shard {
     /// at being the same copy. Between shards, the route says which has been displaced.
     fn refuse_twins(&mut self, bay: Bay, id: DriveId) {
         let is_twin = |&other: &usize| other != bay.0 && self.drives[other].claimed() == Some(id);
-        let twin = (0..self.drives.len()).find(is_twin).filter(|_| !planted("twins-both-serve"));
+        let twin = (0..self.drives.len()).find(is_twin);
         if let Some(Ok([one, other])) = twin.map(|it| self.drives.get_disjoint_mut([bay.0, it])) {
             one.fail_as_twin_of(&mut self.shared, other.slot());
             other.fail_as_twin_of(&mut self.shared, one.slot());

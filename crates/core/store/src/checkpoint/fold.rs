@@ -6,8 +6,6 @@
 
 use std::ops::Bound::{Excluded, Unbounded};
 
-use holdfast_plant::planted;
-
 use super::pass::{NODES_PER_UNIT, Pass, Task, Upkeep};
 use super::{Progress, take_last};
 use crate::disk::entry::{ALL_KEYS, Entry, Key, Prefix};
@@ -163,9 +161,6 @@ impl Folder {
         self.objects_folded += self.batch_objects;
         for _ in 0..std::mem::take(&mut self.batch_objects) {
             state.index.frozen.objects.pop_first();
-        }
-        if planted("block-reused-early") {
-            state.space.release_some(usize::MAX);
         }
     }
 

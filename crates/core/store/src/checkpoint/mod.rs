@@ -9,7 +9,6 @@ mod pass;
 
 use fold::Folder;
 pub use fold::UpkeepCursors;
-use holdfast_plant::planted;
 pub use pages::rewrite_page;
 
 use crate::disk::entry::Prefix;
@@ -196,10 +195,7 @@ impl Checkpoint {
                 }
             }
             Phase::FlushPages(barrier) => {
-                let mut is_flushed = state.journal.barriers.has_completed(barrier);
-                if planted("fua-vouches-for-the-index") {
-                    is_flushed |= state.io.sync_method() == holdfast_drive::SyncMethod::Fua;
-                }
+                let is_flushed = state.journal.barriers.has_completed(barrier);
                 if !is_flushed {
                     return Step::Stop(Progress::Waiting);
                 }
@@ -236,9 +232,6 @@ impl Checkpoint {
     fn write_superblock(&mut self, state: &mut State, end: End) -> Step {
         state.io.write_superblock(&self.superblock, end);
         self.writes_in_flight += 1;
-        if planted("superblocks-written-together") && end == End::Front {
-            return self.write_superblock(state, End::Back);
-        }
         Step::Next(Phase::WriteSuperblock(end))
     }
 

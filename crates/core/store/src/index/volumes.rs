@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{GroupId, VolumeId};
-use holdfast_plant::planted;
 
 use crate::disk::entry::Prefix;
 use crate::disk::rows::{Row, Usage, VolumeRow};
@@ -119,9 +118,6 @@ impl Volumes {
 
     /// Whether the tree's entries under this prefix are to be dropped.
     pub fn is_buried(&self, prefix: Prefix) -> bool {
-        if planted("deleted-before-its-cut") && self.changed.contains_key(&prefix) {
-            return true;
-        }
         self.saved.get(prefix).is_none_or(VolumeRow::is_deleted)
     }
 

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 
 use holdfast_block::BLOCK_BYTES;
 use holdfast_drive::{Buffer, Completion, DriveError, Operation, Request, SyncMethod};
-use holdfast_plant::planted;
 
 pub use fetch::{Expect, Fetched, Fetcher, Unavailable, Want};
 
@@ -79,12 +78,6 @@ impl Io {
     }
 
     fn has_fua(&self, purpose: Purpose) -> bool {
-        if planted("data-lacks-fua") && purpose == Purpose::WriteData {
-            return false;
-        }
-        if planted("record-lacks-fua") && purpose == Purpose::WriteJournal {
-            return false;
-        }
         self.sync_method == SyncMethod::Fua
             && matches!(purpose, Purpose::WriteData | Purpose::WriteJournal)
     }

@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use holdfast_block::Time;
-use holdfast_plant::planted;
 
 use super::Mark;
 use crate::io::Io;
@@ -65,21 +64,21 @@ impl Barriers {
     ///
     /// While a batch `is_landing`, a request waits to share that batch's barrier. One of its own
     /// would just miss the batch, and cost its commits a whole further flush.
-    pub fn poll(&mut self, now: Time, io: &mut Io, written: Mark, sent: Mark, is_landing: bool) {
+    pub fn poll(&mut self, now: Time, io: &mut Io, written: Mark, is_landing: bool) {
         let is_requested = self.requested > self.completed && !is_landing;
         if !self.in_flight() && (written > self.durable || is_requested) {
-            self.in_flight = Some(if planted("barrier-credits-inflight") { sent } else { written });
+            self.in_flight = Some(written);
             self.issued_at = now;
             io.barrier();
         }
     }
 
-    pub fn finish(&mut self, now: Time, written: Mark) {
+    pub fn finish(&mut self, now: Time) {
         let was_slow = now - self.issued_at >= SLOW;
         self.slow_in_a_row = if was_slow { self.slow_in_a_row.saturating_add(1) } else { 0 };
         let covered = self.in_flight.take().expect("a barrier was in flight");
         self.completed += 1;
-        self.raise(if planted("flush-clears-other") { written } else { covered });
+        self.raise(covered);
     }
 
     pub fn raise(&mut self, durable: Mark) {

@@ -13,7 +13,6 @@ pub use barriers::{BarrierNumber, Barriers};
 use bytes::Bytes;
 use holdfast_block::Time;
 use holdfast_drive::{Buffer, SyncMethod};
-use holdfast_plant::planted;
 use rustc_hash::FxHashMap;
 
 use crate::disk::journal_block::{JournalBlock, PIECE_BYTES, Piece};
@@ -136,9 +135,6 @@ impl Journal {
     }
 
     pub fn durable_ticket(&self) -> u64 {
-        if planted("no-barrier-before-ack") {
-            return self.written.ticket;
-        }
         self.barriers.durable().ticket
     }
 
@@ -170,14 +166,11 @@ impl Journal {
             self.close_batch(io, throttle);
         }
         let is_landing = self.expects_barrier(io.sync_method());
-        self.barriers.poll(now, io, self.written, self.closed, is_landing);
+        self.barriers.poll(now, io, self.written, is_landing);
     }
 
     /// Whether a batch that is being written will have a barrier of its own as soon as it lands.
     fn expects_barrier(&self, sync_method: SyncMethod) -> bool {
-        if planted("checkpoint-waits-for-fua-batches") {
-            return self.batches_writing > 0 && !self.is_blocked();
-        }
         sync_method == SyncMethod::Barrier && self.batches_writing > 0 && !self.is_blocked()
     }
 
@@ -207,10 +200,6 @@ impl Journal {
     pub fn cut(&mut self, io: &mut Io) -> Mark {
         if !self.records.is_empty() {
             self.close_batch(io, false);
-        }
-        if planted("trim-before-checkpoint") {
-            self.start = self.closed.sequence;
-            self.send_frames(io);
         }
         self.closed
     }
@@ -243,20 +232,16 @@ impl Journal {
         let batch = self.batch(batch);
         batch.writes_in_flight -= 1;
         if batch.writes_in_flight == 0 {
-            let end = batch.end;
             for address in std::mem::take(&mut batch.data) {
                 self.unwritten.remove(&address);
             }
             self.batches_writing -= 1;
             self.advance_written(io);
-            if planted("fua-credits-past-a-gap") && io.sync_method() == SyncMethod::Fua {
-                self.barriers.raise(end);
-            }
         }
     }
 
     pub fn finish_barrier(&mut self, now: Time) {
-        self.barriers.finish(now, self.written);
+        self.barriers.finish(now);
     }
 
     fn batch(&mut self, number: u64) -> &mut Batch {

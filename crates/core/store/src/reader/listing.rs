@@ -4,7 +4,6 @@
 //! and the answer. A listing that has had to wait goes on in the tree as it is by then.
 
 use holdfast_block::{BlockSet, Layers, ObjectKey, VolumeId};
-use holdfast_plant::planted;
 
 use crate::disk::entry::ObjectId;
 use crate::index::id_under;
@@ -88,9 +87,6 @@ impl Listing {
     /// Copies compare lists of their objects to find those that were pruned, so one whose entries
     /// are all hidden by tombstones must not be listed.
     fn exists(&self, state: &State, object: ObjectId) -> Result<bool, Box<Missing>> {
-        if planted("emptied-object-listed") {
-            return Ok(true);
-        }
         let mut lookup = state.index.look_up(object, &Layers::default(), BlockSet::ALL);
         let missing = lookup.advance(|node| self.awaited.node(&state.pager, node));
         match lookup.has_found_any() {

@@ -10,7 +10,6 @@
 //! block fail while their ten controls succeed is under one in a million.
 
 use holdfast_drive::Buffer;
-use holdfast_plant::planted;
 
 use crate::Failure;
 use crate::io::{Fetched, Finished, Io, Purpose, Unavailable};
@@ -47,9 +46,6 @@ impl Controls {
     /// Fails if `fetched` has unreadable blocks whose sectors may not be the cause.
     pub fn confirm(&self, fetched: &Fetched) -> Result<(), Failure> {
         assert!(!self.are_in_flight(), "a verdict needs the outcome of every control");
-        if planted("read-errors-believed") {
-            return Ok(());
-        }
         match self.has_failed && fetched.contains(&Err(Unavailable::Unreadable)) {
             true => Err(Failure::ErraticReads),
             false => Ok(()),

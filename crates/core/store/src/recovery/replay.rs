@@ -10,13 +10,12 @@
 use std::collections::VecDeque;
 
 use holdfast_drive::Buffer;
-use holdfast_plant::planted;
 
 use super::{Loaded, Need, Recovered};
 use crate::disk::journal_block::{JournalBlock, Piece};
 use crate::disk::record::Record;
 use crate::disk::superblock::{End, MAX_SESSIONS, Session, Superblock};
-use crate::io::{Expect, Fetched, Io, Purpose, Unavailable, Want};
+use crate::io::{Expect, Fetched, Io, Purpose, Want};
 use crate::{Failure, OpenError, OpenOptions};
 
 /// Read at a time. The scan ends after this many blocks that are not the journal's, so a damaged
@@ -169,9 +168,6 @@ impl Replay {
         }
         let Some(block) = decoded.filter(|block| self.belongs_at(block, sequence)) else {
             self.gap.get_or_insert(sequence);
-            if planted("unreadable-tail-is-a-loss") && bytes.is_none() {
-                self.doubt = Some("the end of the journal".into());
-            }
             return Ok(());
         };
         self.seen = sequence + 1;
@@ -190,8 +186,7 @@ impl Replay {
     fn belongs_at(&self, block: &JournalBlock, sequence: u64) -> bool {
         block.sequence == sequence
             && block.generation <= self.superblock.generation
-            && (self.superblock.session_of(sequence) == Some(block.session)
-                || planted("stale-entry-revived"))
+            && self.superblock.session_of(sequence) == Some(block.session)
     }
 
     fn rebuild(&mut self, sequence: u64, own: Piece) {
@@ -260,9 +255,6 @@ impl Replay {
 }
 
 fn is_torn(data: &Fetched) -> bool {
-    if planted("unreadable-data-is-kept") {
-        return data.contains(&Err(Unavailable::Wrong));
-    }
     data.iter().any(Result::is_err)
 }
 

@@ -7,8 +7,6 @@
 
 use std::ops::Range;
 
-use holdfast_plant::planted;
-
 use super::Need;
 use crate::disk::layout::{MIN_BLOCKS, SUPERBLOCK_SLOTS};
 use crate::disk::superblock::{End, FORMAT_VERSION, Found, MARK_ADDRESS, Superblock, mark};
@@ -77,7 +75,7 @@ impl Search {
         if let Reading::Signatures = self.reading {
             let is_marked = fetched.pop().is_some_and(|it| it.is_ok_and(|it| it[..] == mark()));
             let mut signatures = fetched.iter().map(|it| it.as_ref().is_ok_and(|it| is_zeros(it)));
-            if is_marked && (signatures.all(|is| is) || planted("mark-alone-invites-a-format")) {
+            if is_marked && signatures.all(|is| is) {
                 return Err(OpenError::HalfFormatted);
             }
             if self.newest.is_some() {

@@ -6,8 +6,6 @@
 
 use std::ops::Range;
 
-use holdfast_plant::planted;
-
 use super::Blocks;
 use crate::disk::flips::{self, BITS_PER_PAGE, PAGES_PER_FLIP_PAGE};
 use crate::disk::layout::Layout;
@@ -94,9 +92,6 @@ impl BitmapChanges {
             return Some(Unsaved::Flips(flip_page, flips::encode(lists)));
         };
         self.stale_pages -= u64::from(self.flips[page].replace(Vec::new()).is_none());
-        if planted("flips-outlive-their-page") {
-            return Some(Unsaved::Bitmap(page as u32));
-        }
         self.dirty_flip_pages.insert(flip_page);
         Some(Unsaved::Bitmap(page as u32))
     }

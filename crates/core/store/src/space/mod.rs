@@ -21,7 +21,6 @@ use std::ops::Range;
 
 pub use changes::{BitmapChanges, Unsaved};
 use holdfast_block::BLOCK_BYTES;
-use holdfast_plant::planted;
 use holes::{EMPTY, Holes, Pool, class_that_fits, first_run, runs_of};
 use placement::{Choice, Kept, STREAMS};
 pub use placement::{LONG_BLOCKS, Stream};
@@ -266,9 +265,6 @@ impl Allocator {
 
     /// Whether a segment is empty, and the drive has yet to hear of that.
     pub fn needs_discard(&self, segment: usize) -> bool {
-        if planted("discard-before-checkpoint") && self.busy[segment] != 0 {
-            return self.busy[segment] == self.retired.get(segment) && self.is_listed(segment);
-        }
         self.busy[segment] == 0 && !self.discarded.contains(segment) && self.is_listed(segment)
     }
 
@@ -278,9 +274,6 @@ impl Allocator {
         for segment in segments.clone() {
             assert!(self.needs_discard(segment), "segment {segment} must not be discarded");
             self.discarded.set(segment, true);
-        }
-        if planted("write-races-discard") {
-            return;
         }
         segments.clone().for_each(|segment| self.holes.unlist(segment, !self.busy[segment]));
         self.discarding = segments;

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use holdfast_block::{
     BLOCK_BYTES, Block, ChecksumKey, Content, GroupId, Layers, OBJECT_BLOCKS, ObjectKey, Version,
 };
-use holdfast_plant::planted;
 
 use super::State;
 use super::room::{Cost, Room};
@@ -42,9 +41,7 @@ pub fn admit(state: &mut State, room: &mut Room, entry: Entry) -> Result<Ticket,
 
 fn is_valid(key: &ChecksumKey, change: &Change) -> bool {
     match change {
-        Change::Write { extent, payload, .. } => {
-            payload.verifies(key, *extent) || planted("store-trusts-payload")
-        }
+        Change::Write { extent, payload, .. } => payload.verifies(key, *extent),
         Change::Zero { extent, .. } => extent.is_valid(),
         Change::Restore { object, blocks } => {
             let is_intact = |(index, block): &(u16, Block)| match &block.content {

@@ -4,8 +4,6 @@
 //! accepted changes could make, twice over, so a checkpoint never runs out of space. Only accepting
 //! a change takes room away.
 
-use holdfast_plant::planted;
-
 use super::State;
 use crate::disk::entry::MAX_GROWTH_BYTES;
 
@@ -76,9 +74,6 @@ impl Room {
     }
 
     pub fn take(&mut self, cost: Cost) {
-        if planted("markers-take-no-room") && cost.data_blocks == 0 {
-            return;
-        }
         self.parts -= self.parts_for(cost);
         self.used += cost.data_blocks;
     }

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use holdfast_block::{BlockSet, LayerId, Layers, OBJECT_BLOCKS};
-use holdfast_plant::planted;
 use smallvec::{SmallVec, smallvec};
 
 use super::{Missing, entries};
@@ -134,9 +133,6 @@ impl Lookup {
         if child.summary.first.object.place() == self.top.place() {
             lowest = lowest.max(child.summary.first.object.layer);
             blocks = blocks.intersection(child.summary.first_blocks);
-        }
-        if planted("every-layer-is-read") {
-            return self.wanted;
         }
         let up_to = |blocks, highest: Option<LayerId>| match highest {
             Some(highest) if highest >= lowest => self.still_open(blocks, highest),

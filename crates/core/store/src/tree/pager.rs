@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use holdfast_block::ChecksumKey;
-use holdfast_plant::planted;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -138,9 +137,6 @@ impl Pager {
         let has_bad_copy = load.fetched.iter().any(Result::is_err);
         if has_bad_copy && self.damaged.len() < MAX_DAMAGED {
             self.damaged.insert(name.copies[0].get(), load.child.summary.first);
-        }
-        if planted("bad-node-copy-left") {
-            self.damaged.clear();
         }
         self.cache.insert(&load.child, Arc::clone(&node));
         let waiters = self.waiters.remove(&(name, load.asked_for)).expect("somebody asked for it");

@@ -175,8 +175,7 @@ impl Gateway {
     /// Stops likewise, and becomes `program`, with the same arguments.
     pub fn replace_with(self, program: &Path) -> io::Result<Infallible> {
         self.stop_lanes()?;
-        let mut sockets = self.shared.directory.take_nbd_sockets();
-        sockets.retain(|_| !holdfast_plant::planted("reload-closes-sockets"));
+        let sockets = self.shared.directory.take_nbd_sockets();
         Err(succession::exec(program, &sockets))
     }
 

@@ -12,7 +12,6 @@ use std::time::Duration;
 use holdfast_block::VolumeId;
 use holdfast_gateway::Origin;
 use holdfast_nbd::server::{Event, Export, Exports, Limits, Session};
-use holdfast_plant::planted;
 use holdfast_trust::{Anonymous, Certificate, Distrust, Role, distrust_in};
 use holdfast_wire::notice::{Culprit, Refusal, Refusals};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -187,10 +186,7 @@ impl Visible<'_> {
         let is_granted = |id: &VolumeId| {
             self.client.is_none_or(|it| it.identity.role == Role::Admin || it.volumes.contains(id))
         };
-        self.shared
-            .directory
-            .id_of(name)
-            .filter(|id| is_granted(id) || planted("nbd-opens-any-volume"))
+        self.shared.directory.id_of(name).filter(|id| is_granted(id))
     }
 }
 

@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd};
 
 use holdfast_nbd::server::Session;
-use holdfast_plant::planted;
 use mio::event::Source;
 use mio::net::{TcpStream, UnixStream};
 
@@ -61,9 +60,6 @@ impl Socket for TlsStream {
 /// How many of the bytes that were written to the socket its peer has yet to acknowledge.
 #[allow(unsafe_code)]
 fn unacknowledged(socket: &TcpStream) -> io::Result<u64> {
-    if planted("sent-answer-taken-for-delivered") {
-        return Ok(0);
-    }
     let mut bytes: libc::c_int = 0;
     // SAFETY: for a socket this request writes one `int`, and keeps no pointer.
     match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {

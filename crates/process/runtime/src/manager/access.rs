@@ -13,7 +13,6 @@ use axum::http::header::{AUTHORIZATION, CONNECTION};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use holdfast_manager::api::{self, ErrorKind, VolumeInfo};
-use holdfast_plant::planted;
 use holdfast_trust::{Certificate, Distrust, Keyring, Role};
 use holdfast_wire::notice::{Culprit, Refusals};
 
@@ -43,7 +42,6 @@ impl Caller {
         let reads = method == Method::GET;
         let is_one_volume = path.strip_prefix("/v1/volumes/").is_some_and(|it| !it.contains('/'));
         match self.certificate.identity.role {
-            _ if planted("api-roles-ignored") => true,
             role if path.starts_with("/v1/map") => role == Role::Admin && !self.has_token,
             _ if self.has_token => reads && !["/v1/audit", "/v1/credentials"].contains(&path),
             Role::Admin => true,
@@ -167,9 +165,7 @@ struct Change {
 impl Drop for Change {
     fn drop(&mut self) {
         let Self { access, who, what, outcome } = self;
-        if !planted("changes-not-audited") {
-            let texts = [who, what.trim_end(), outcome, &access.own];
-            access.audit.record(AuditEntry::now(AuditKind::Change, texts));
-        }
+        let texts = [who, what.trim_end(), outcome, &access.own];
+        access.audit.record(AuditEntry::now(AuditKind::Change, texts));
     }
 }

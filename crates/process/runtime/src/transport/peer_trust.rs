@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{Endpoint, ManagerId};
-use holdfast_plant::planted;
 use holdfast_trust::{Certificate, Chain, Distrust, Trust};
 use holdfast_wire::handshake::Bindings;
 use holdfast_wire::notice::{Notice, Refusal, Renewal};
@@ -63,9 +62,7 @@ impl Transport {
     /// Called in every turn, so it must be cheap.
     pub(super) fn notice_changes(&mut self, now: Time) {
         let changes = self.keyring.changes();
-        if changes != std::mem::replace(&mut self.changes_seen, changes)
-            && !planted("live-connections-not-reviewed")
-        {
+        if changes != std::mem::replace(&mut self.changes_seen, changes) {
             if self.to_review.is_empty() {
                 self.set_timer(now, Timer::Review);
             }
@@ -91,8 +88,8 @@ impl Transport {
             return self.expel(peer, why);
         }
         let is_renewed = before.own.certificate != trust.own.certificate;
-        let renewal = (is_renewed && !planted("renewal-not-sent"))
-            .then(|| trust.renewal(&peer_trust.bindings.sending).map(Notice::Renewal));
+        let renewal =
+            is_renewed.then(|| trust.renewal(&peer_trust.bindings.sending).map(Notice::Renewal));
         let is_behind =
             std::mem::replace(&mut peer_trust.told, trust.revoked.len()) < peer_trust.told;
         let revoked = (is_behind && matches!(self.own, Endpoint::Manager(_)))

@@ -8,7 +8,6 @@
 mod window;
 
 use holdfast_block::Time;
-use holdfast_plant::planted;
 
 use self::window::{Tally, Window};
 use crate::Request;
@@ -114,9 +113,6 @@ impl Share {
 
     /// While it is restrained, a new piece may go only if fewer blocks than this are on their way.
     fn restraint(&self, now: Time) -> Option<u32> {
-        if planted("flood-unrestrained") {
-            return None;
-        }
         let window = self.window.as_ref().filter(|_| self.is_heavy)?.at(now, &self.rules);
         Some(self.awaited.map_or(window, |it| window.max(it.least_window)))
     }
@@ -151,9 +147,6 @@ impl Share {
     /// Made to wait, it keeps only its own queue depth in flight.
     pub fn may_acknowledge_early(&mut self, blocks: u32, in_flight: impl Fn() -> u32) -> bool {
         let Some(window) = &self.window else { return true };
-        if planted("burst-acknowledged-at-once") {
-            return true;
-        }
         // What its assured rate would write while the drives save one write. So on slow drives a
         // guest that writes one request at a time still gets that rate.
         let drained =
@@ -240,8 +233,5 @@ impl Share {
 }
 
 fn is_committing(writes: usize, flushes: usize) -> bool {
-    if planted("commits-restrained") {
-        return false;
-    }
     flushes * WRITES_PER_COMMIT > writes
 }

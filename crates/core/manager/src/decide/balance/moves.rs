@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Relocation};
-use holdfast_plant::planted;
 
 use super::scales::{Measure, Pan, Scales};
 use super::{MOST_AT_ONCE, is_calm};
@@ -118,11 +117,8 @@ impl<'a, 'b> Round<'a, 'b> {
         let (map, size) = (self.scales.view.map, self.scales.size(group.id));
         let others = group.members.iter().filter(|member| member.drive != from);
         let racks: Vec<_> = others.map(|member| map.rack(member.drive)).collect();
-        let fits = |pan: &&Pan| {
-            pan.drive != from
-                && (!racks.contains(&pan.rack) || planted("moves-ignore-racks"))
-                && pan.has_room_for(size)
-        };
+        let fits =
+            |pan: &&Pan| pan.drive != from && !racks.contains(&pan.rack) && pan.has_room_for(size);
         let mut is_awaited = false;
         for pan in self.takers[measure as usize].iter().filter(fits) {
             if self.taken.contains(&pan.drive) || !self.scales.can_take_more(pan) {
@@ -187,10 +183,7 @@ impl<'a, 'b> Round<'a, 'b> {
     ) -> Option<f64> {
         let size = self.scales.size(group.id);
         let (gap, break_even) = self.gap(group, givers, takers, measure);
-        let mut is_worthwhile = gap > break_even * MARGIN;
-        if planted("moves-overshoot") {
-            is_worthwhile = true;
-        }
+        let is_worthwhile = gap > break_even * MARGIN;
         if !is_worthwhile {
             return None;
         }

@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId};
 use holdfast_map::{GroupRecord, Relocation};
-use holdfast_plant::planted;
 
 use super::MOST_AT_ONCE;
 use super::moves::Round;
@@ -87,9 +86,6 @@ pub fn go_on(scales: &mut Scales) -> Vec<GroupRecord> {
 }
 
 fn keeps_racks_apart(scales: &Scales, group: &GroupRecord, step: Relocation) -> bool {
-    if planted("onward-ignores-racks") {
-        return true;
-    }
     let map = scales.view.map;
     let mut others = group.members.iter().filter(|member| member.drive != step.from);
     others.all(|member| map.rack(member.drive) != map.rack(step.to))
@@ -168,9 +164,6 @@ impl<'a, 'b> Planner<'a, 'b> {
     }
 
     fn dissolve(&mut self) {
-        if planted("copysets-never-dissolved") {
-            return;
-        }
         let (round, mut sets) =
             (self.round.scales.view.map.balance_round, Vec::from_iter(self.surplus.clone()));
         sets.sort_by_cached_key(|set| shuffle(set.lot(), round));

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use holdfast_block::Time;
 use holdfast_map::{Endpoint, ServerId, ShardId};
-use holdfast_plant::planted;
 use holdfast_wire::Message;
 
 use super::{Link, Links};
@@ -76,9 +75,6 @@ impl Links {
         short_silence: Duration,
         timing: &Timing,
     ) -> bool {
-        if planted("silence-needs-no-roll-call") {
-            return true;
-        }
         if self.roll_call - self.peers[&shard].heard_by_others < short_silence / 4 {
             return false;
         }

@@ -5,7 +5,6 @@
 //! beyond the base, and the survivor's loss need not be the group's.
 
 use holdfast_block::{Epoch, Version};
-use holdfast_plant::planted;
 use holdfast_store::{Refusal, Ticket};
 use holdfast_wire::peer::{Delta, FenceRoom, Follow, Lineage, ReplicaInfo, Room};
 
@@ -45,9 +44,6 @@ impl DeltaStage {
         let settled = own.delta.filter(goes_on).map_or(base, |last| last.settled.max(base));
         let is_whole = successor::holds_through(record, own, base);
         let stage = Self::Taking(Delta { base, is_whole, epoch, settled });
-        if planted("delta-lacks-the-tail") {
-            return (stage, Some(Sync::delta(cx, follow.source, follow.lineage.last())));
-        }
         (stage, Some(Sync::delta(cx, follow.source, settled)))
     }
 

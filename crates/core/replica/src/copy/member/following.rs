@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use holdfast_block::{Block, BlockSet, Epoch, OBJECT_BLOCKS, ObjectKey, Time, Version, VolumeId};
-use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
 use holdfast_wire::peer::{
     Ack, AppendHeader, Body, Fence, Follow, Gap, Holder, Lineage, Operation, Order, Pulled,
@@ -208,16 +207,14 @@ impl Following {
         expected: u64,
         history: &mut History,
     ) -> Result<(), Broken> {
-        if header.sequence > expected && !planted("gap-in-operations-ignored") {
+        if header.sequence > expected {
             cx.count(Rare::GapInOperations);
             return Err(Broken::Gap);
         }
-        if !planted("followers-miss-the-maps-version") {
-            cx.local.note_map_version(header.map_version);
-        }
+        cx.local.note_map_version(header.map_version);
         self.ack.echo = self.ack.echo.max(Some(header.sent));
         self.settled = self.settled.max(header.settled);
-        if self.is_ready() || planted("settled-before-sync") {
+        if self.is_ready() {
             history.settle(cx, self.settled);
             if !self.has_one_whole_copy {
                 history.hard_state.shared = history.hard_state.settled;
@@ -226,9 +223,6 @@ impl Following {
         self.delta.settle(history, self.settled);
         // The first operation moves its head, which until now has shown that it holds the base.
         if let Some(base) = self.holds_through.take_if(|base| *base <= header.settled) {
-            if planted("catching-up-hides-the-base") {
-                return Ok(());
-            }
             history.settle(cx, base);
             history.save(cx)?;
         }
@@ -337,15 +331,13 @@ impl Following {
             (self.ack.source_is_damaged, self.ack_due) = (true, true);
         }
         if let Stage::Sealing(ticket) = self.stage
-            && (cx.is_durable(ticket) || planted("serves-before-activation-is-durable"))
+            && cx.is_durable(ticket)
         {
             (self.stage, self.ack_due) = (Stage::Ready, true);
         }
         let oldest_applied = self.unflushed.front().map_or(cx.now(), |oldest| oldest.applied);
         let (drive_time, durable_before) = (cx.now() - oldest_applied, self.ack.durable);
-        let is_flushed = |next: &mut Unflushed| {
-            cx.is_durable(next.ticket) || planted("follower-acks-without-flush")
-        };
+        let is_flushed = |next: &mut Unflushed| cx.is_durable(next.ticket);
         while let Some(flushed) = self.unflushed.pop_front_if(is_flushed) {
             assert!(flushed.sequence > self.ack.durable, "operations become durable in order");
             (self.ack.durable, self.credits.flushed) = (flushed.sequence, flushed.credits_used);
@@ -431,10 +423,7 @@ impl Following {
     /// delete would make. A delete is final, so the copy can go ahead with it alone.
     pub fn purge_early(&mut self, cx: &mut Context, volume: VolumeId) -> Result<(), Broken> {
         let holds_up_group = matches!(&self.stage, Stage::Syncing(sync) if !sync.is_background());
-        if holds_up_group
-            && !saved_fences::is_deleted(cx, volume)
-            && !planted("sync-waits-for-a-delete")
-        {
+        if holds_up_group && !saved_fences::is_deleted(cx, volume) {
             cx.count(Rare::PurgedEarly);
             let fence = Fence { holder: Holder::Nobody(Gap::of(volume)), ..Fence::default() };
             match saved_fences::set(cx, volume, Some(fence), None) {

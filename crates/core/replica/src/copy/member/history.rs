@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use holdfast_block::{Epoch, Time, Version};
-use holdfast_plant::planted;
 use holdfast_store::{Refusal, Ticket};
 use holdfast_wire::peer::{Delta, Operation};
 
@@ -46,9 +45,6 @@ impl History {
         operation: &Operation,
         settled: Version,
     ) -> Result<(), Refusal> {
-        if planted("unfinished-merge-rolled-over") && matches!(operation, Operation::Prune { .. }) {
-            return Ok(());
-        }
         let concerns_prunes = match operation {
             Operation::Prune { .. } => true,
             Operation::Fence { fence, .. } => fence.merged == fence.version,

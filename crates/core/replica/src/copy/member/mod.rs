@@ -13,7 +13,6 @@ mod source;
 mod sync;
 
 use holdfast_block::{DriveId, Epoch, Time, Version, VolumeId};
-use holdfast_plant::planted;
 use holdfast_store::Change;
 use holdfast_wire::control::CopyState;
 use holdfast_wire::peer::{Body, Order, Pulled, Query, ReplicaInfo, SourceKind};
@@ -104,7 +103,7 @@ impl Member {
         incarnation: Option<u64>,
     ) {
         let is_durable = self.history.sealed.is_none_or(|ticket| cx.is_durable(ticket));
-        if is_durable || planted("votes-before-activation-is-durable") {
+        if is_durable {
             let info = Box::new(self.info(cx));
             cx.send(to, epoch, Body::Answer { nonce, incarnation, info });
         }

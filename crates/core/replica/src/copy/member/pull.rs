@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use holdfast_block::{
     Block, BlockSet, Content, DriveId, Epoch, OBJECT_BLOCKS, ObjectKey, Time, Version,
 };
-use holdfast_plant::planted;
 use holdfast_store::{Change, Refusal, Ticket};
 use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::{Body, Pulled, Query, SourceKind, Supplier};
@@ -98,7 +97,6 @@ impl Goal {
     fn newer_than(self) -> Option<Version> {
         match self {
             Self::Delta { floor, .. } => Some(floor),
-            Self::RollForward(_) if planted("second-supplies-old-blocks") => None,
             Self::RollForward(supplier) => Some(supplier.newer_than),
             Self::Sync { .. } | Self::Repair => None,
         }
@@ -187,7 +185,7 @@ impl Pull {
     }
 
     pub fn touch(&mut self, object: ObjectKey, blocks: BlockSet) {
-        if object == self.object && !planted("pull-overwrites-live-write") {
+        if object == self.object {
             self.touched = self.touched.union(blocks);
         }
     }
@@ -279,27 +277,18 @@ impl Pull {
     }
 
     fn must_spare_headroom(&self, cx: &Context) -> bool {
-        if planted("catch-up-takes-headroom") {
-            return false;
-        }
         matches!(self.goal, Goal::Sync { spares_headroom: true, .. })
             && cx.local.headroom() != Headroom::Enough
     }
 
     /// A second's older blocks may be missing, or left from a history that was cut off.
     fn is_beneath_floor(&self, version: Version) -> bool {
-        if planted("second-supplies-old-blocks") {
-            return false;
-        }
         matches!(self.goal, Goal::RollForward(supplier) if version <= supplier.newer_than)
     }
 
     /// The delta's base, if our block is newer although the delta has no such write. That write was
     /// cut off, and a guest may since have read the block that it replaced, which we no longer have.
     fn base_beneath_own_tail(&self, index: u16) -> Option<Version> {
-        if planted("successor-keeps-its-tail") {
-            return None;
-        }
         let Goal::RollForward(Supplier { newer_than: base, has_delta: true, .. }) = self.goal
         else {
             return None;
@@ -309,9 +298,6 @@ impl Pull {
 
     /// A witness may lack any later write of an earlier epoch, so only the very version will do.
     fn is_the_damaged_one(&self, index: u16, block: &Block) -> bool {
-        if planted("repair-trusts-a-witness") {
-            return true;
-        }
         *block != Block::ABSENT && self.damaged.get(&index) == Some(&block.version)
     }
 
@@ -323,11 +309,8 @@ impl Pull {
             Goal::RollForward(supplier) => supplier.newer_than,
             Goal::Repair => return false,
         };
-        self.own[usize::from(index)].is_some_and(|own| {
-            own == bound
-                || (own < bound && bound <= complete_through)
-                || planted("damage-uncovers-older-version")
-        })
+        self.own[usize::from(index)]
+            .is_some_and(|own| own == bound || (own < bound && bound <= complete_through))
     }
 
     /// While peering, the other copies may be waiting for us, so we cannot wait for them.
@@ -372,9 +355,6 @@ impl Pull {
             self.own[usize::from(*index)].is_some_and(|own| block.version < own)
         };
         let rolls_back = blocks.iter().any(is_older);
-        if rolls_back && planted("divergent-tail-kept") {
-            return Ok(None);
-        }
         let ticket = cx.submit(Change::Restore { object: self.object, blocks }, None)?;
         if rolls_back {
             cx.count(Rare::BlockRolledBack);

@@ -9,7 +9,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::{BlockSet, DriveId, ObjectKey, Version, VolumeId};
-use holdfast_plant::planted;
 use holdfast_store::Refusal;
 use holdfast_wire::peer::{Fence, Follow, Pulled, Query, Room, Supplier};
 
@@ -74,14 +73,11 @@ impl Sync {
         let is_prefix = is_voter && !cx.route.record.open_vote && follow.lineage.contains(head);
         let Follow { source, background, .. } = *follow;
         let complete_through = if is_prefix { head } else { floor };
-        let may_object = follow.may_object && !planted("damaged-authority-spreads-loss");
+        let may_object = follow.may_object;
         let record = &cx.route.record;
         let spares_headroom =
             !record.counts(cx.me()) && (record.is_extra(cx.me()) || !follow.may_use_headroom);
         let goal = Goal::Sync { source, complete_through, background, may_object, spares_headroom };
-        if planted("catch-up-trusts-own-head") {
-            return Self::new(cx, source, head, goal);
-        }
         Self::new(cx, source, floor, goal)
     }
 
@@ -149,7 +145,6 @@ impl Sync {
                     fence.merged > self.floor
                         && matches!(self.goal, Goal::Sync { .. })
                         && !fence.holder.is_nobody()
-                        && !planted("pruned-objects-return")
                 });
                 self.merged.extend(merged.map(|&(volume, _)| volume));
                 self.has_met_a_merge |= !self.merged.is_empty();
@@ -279,7 +274,7 @@ fn adopt_gaps(cx: &mut Context, theirs: &[(VolumeId, Fence)]) -> Result<(), Refu
     for &(volume, fence) in theirs {
         let Some(gap) = fence.holder.gap() else { continue };
         let known = saved_fences::get(cx, volume).and_then(|own| own.holder.gap());
-        if known.is_none_or(|known| known.join(gap) != Some(known)) && !planted("gaps-not-pulled") {
+        if known.is_none_or(|known| known.join(gap) != Some(known)) {
             cx.count(Rare::GapPulled);
             saved_fences::set(cx, volume, Some(fence), None)?;
         }
@@ -307,9 +302,6 @@ fn adopt_fences(
     through: Option<VolumeId>,
     theirs: &[(VolumeId, Fence)],
 ) -> Result<(), Refusal> {
-    if planted("fences-not-pulled") {
-        return Ok(());
-    }
     adopt_gaps(cx, theirs)?;
     let is_alive = |&(_, fence): &(VolumeId, Fence)| !fence.holder.is_nobody();
     let theirs: BTreeMap<_, _> = theirs.iter().copied().filter(is_alive).collect();

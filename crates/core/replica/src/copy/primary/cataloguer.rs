@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{Block, BlockSet, Content, Extent, OBJECT_BLOCKS, Payload};
-use holdfast_plant::planted;
 use holdfast_wire::catalog::{Entry, Fragment, Saved, Subject};
 use holdfast_wire::peer::{Operation, Room};
 
@@ -159,8 +158,5 @@ impl Cataloguer {
 }
 
 fn is_durable(sequencer: &Sequencer, sequence: u64) -> bool {
-    if planted("catalog-entry-saved-before-durable") {
-        return true;
-    }
     sequence <= sequencer.durable
 }

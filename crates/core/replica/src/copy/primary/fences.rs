@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::{Version, VolumeId};
-use holdfast_plant::planted;
 use holdfast_wire::control::Purge;
 use holdfast_wire::peer::{Fence, FenceRoom, Gap, Holder, Operation};
 
@@ -27,9 +26,6 @@ pub struct Fences {
 impl Fences {
     /// For a lone survivor. A fence that the silent copies may lack never becomes durable here.
     pub fn unsettled_after(cx: &Context, settled: Version) -> Self {
-        if planted("lone-survivor-trusts-its-tail") {
-            return Self::default();
-        }
         let stored = saved_fences::after(&cx.local.store, cx.group(), None);
         Self { live: stored.filter(|(_, it)| it.version > settled).collect(), ..Self::default() }
     }
@@ -48,7 +44,7 @@ impl Fences {
     /// Whether the volume has a fence, or every counted copy has room for one. A copy that could not
     /// store it would end the epoch, and harm every other volume.
     pub fn has_room_for(&self, cx: &Context, sequencer: &Sequencer, volume: VolumeId) -> bool {
-        room(cx, sequencer) == FenceRoom::Plenty || self.get(cx, volume) != Fence::default()
+        room(sequencer) == FenceRoom::Plenty || self.get(cx, volume) != Fence::default()
     }
 
     /// Numbers a change to a live volume's fence, unless there is no room for one now.
@@ -71,7 +67,7 @@ impl Fences {
     pub fn delete(&mut self, cx: &mut Context, sequencer: &mut Sequencer, purge: Purge) -> bool {
         let volume = purge.volume;
         if !self.deleted.contains_key(&volume)
-            && (room(cx, sequencer) < FenceRoom::Full || self.get(cx, volume) != Fence::default())
+            && (room(sequencer) < FenceRoom::Full || self.get(cx, volume) != Fence::default())
         {
             let holder = Holder::Nobody(self.harmless_gap(cx, purge));
             if let Some(fence) = self.replicate(cx, sequencer, volume, |it| it.holder = holder) {
@@ -136,8 +132,6 @@ impl Fences {
     }
 }
 
-fn room(cx: &Context, sequencer: &Sequencer) -> FenceRoom {
-    let is_asked = |drive| drive == cx.me() || !planted("only-the-primary-counts-notes");
-    let followers = sequencer.awaited().filter(|progress| is_asked(progress.drive));
-    followers.map(|progress| progress.ack.room_for_fences).max().unwrap_or_default()
+fn room(sequencer: &Sequencer) -> FenceRoom {
+    sequencer.awaited().map(|progress| progress.ack.room_for_fences).max().unwrap_or_default()
 }

@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 
 use holdfast_block::{Block, BlockSet, Content, LayerId, ObjectKey, Version, VolumeId};
-use holdfast_plant::planted;
 use holdfast_wire::control::{LayerMerge, LayerTask};
 use holdfast_wire::peer::Operation;
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
@@ -150,7 +149,7 @@ impl LayerMerger {
     /// `None` while guests leave no time for it.
     fn next(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Step> {
         if !self.pass.objects.is_empty() {
-            if matches!(self.merge, LayerMerge::Drop(_)) || planted("merge-drops-data") {
+            if matches!(self.merge, LayerMerge::Drop(_)) {
                 return Some(Step::Pruning { after: 0 });
             }
             self.slot = Some(cx.local.pace.try_merge(cx.shared.now)?);
@@ -243,9 +242,6 @@ impl Pass {
 
 /// A block that moves gets a new version, which would make it believed again.
 fn leave_out_accepted_loss(cx: &Context, volume: VolumeId, blocks: &mut [Block]) {
-    if planted("merge-revives-lost-blocks") {
-        return;
-    }
     if let Some(loss) = cx.route.record.loss_of(volume) {
         let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));
         lost.for_each(|block| *block = Block::ABSENT);

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::VolumeId;
-use holdfast_plant::planted;
 use holdfast_wire::control::{LayerTask, Purge, ToManager};
 
 use super::fences::Fences;
@@ -68,9 +67,6 @@ impl LayerTasks {
 
 /// A merge removes objects without a trace, so an old copy could not learn of it from a delta.
 fn may_merge(cx: &Context) -> bool {
-    if planted("lone-survivor-merges") {
-        return true;
-    }
     !cx.route.record.has_one_whole_copy()
 }
 

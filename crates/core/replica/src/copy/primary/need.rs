@@ -4,7 +4,6 @@
 //! numbered operation would end the epoch, and the resend would end the next one too.
 
 use holdfast_block::{LayerId, ObjectKey, VolumeId};
-use holdfast_plant::planted;
 use holdfast_store::Peek;
 use holdfast_wire::peer::{Operation, Room};
 use holdfast_wire::stream::{ParentRelation, Write};
@@ -69,7 +68,7 @@ impl Need {
         let has_lost_data = cx.route.record.loss_of(object.volume).is_some();
         let is_copy_up = write.parent_relation == ParentRelation::CopyUp;
         // The parent's blocks would show through where the clone's own are lost.
-        if is_copy_up && has_lost_data && !planted("flatten-fills-lost-blocks") {
+        if is_copy_up && has_lost_data {
             return Some(Self::Nothing);
         } else if write.payload.is_some() {
             return Some(Self::Data { blocks: write.extent.count });
@@ -77,18 +76,15 @@ impl Need {
             return Some(Self::LossMarkers { blocks: write.extent.count });
         }
         let top_layer = match sequencer.top_layer(cx, object) {
-            Peek::Unknown if planted("unread-index-taken-for-empty") => None,
             Peek::Unknown => beneath.filter(|it| it.read.is_none())?.top_layer,
             Peek::Nothing => None,
             Peek::Layer(layer) => Some(layer),
         };
         let is_new_object = top_layer != Some(object.layer);
         let must_hide = || {
-            let has_beneath = write.parent_relation == ParentRelation::Covering
+            write.parent_relation == ParentRelation::Covering
                 || has_lost_data
                 || top_layer.is_some()
-                || (object.layer > LayerId(0) && planted("markers-over-nothing"));
-            has_beneath && !planted("trim-uncovers-ancestor")
         };
         if is_new_object && !must_hide() {
             return Some(Self::Nothing);
@@ -108,9 +104,6 @@ impl Need {
     /// A write that its guest was told had succeeded is never refused, and may use the reserve. But
     /// only the gateway knows which writes those are, so beyond its volume's share it waits.
     pub fn room_in_reserve(self, cx: &Context, sequencer: &Sequencer, volume: VolumeId) -> Room {
-        if planted("reserve-unshared") {
-            return Room::Plenty;
-        }
         let used =
             cx.local.reservations.reserve_used.get(&cx.group()).and_then(|it| it.get(&volume));
         match used.zip(sequencer.reserve_share()) {

@@ -4,7 +4,6 @@
 //! that its gateway is sent, or else it is dropped.
 
 use holdfast_block::{Block, Payload};
-use holdfast_plant::planted;
 use holdfast_wire::stream::{ParentRelation, Write};
 
 use crate::context::{Context, Rare};
@@ -34,9 +33,6 @@ pub fn merge(cx: &mut Context, write: &mut Write, found: &[Block]) -> bool {
         cx.count(Rare::PaddedWriteDropped);
         return false;
     };
-    if planted("padding-is-stored") {
-        return true;
-    }
     *payload = Payload::checksummed(key, extent, merged);
     cx.count(Rare::PaddedWriteMerged);
     true

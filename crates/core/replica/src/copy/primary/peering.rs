@@ -5,7 +5,6 @@
 //! closed vote and an announced record to have durably activated this epoch, and every witness to be following it.
 
 use holdfast_block::{DriveId, Epoch, Time};
-use holdfast_plant::planted;
 use holdfast_wire::control::{Headroom, Stall};
 use holdfast_wire::peer::{Ack, Follow, Lineage, Order, ReplicaInfo, Supplier};
 
@@ -95,9 +94,6 @@ pub enum Outcome {
 impl Peering {
     pub fn start(cx: &mut Context, above: Epoch, last_attempt: Option<&Self>) -> Self {
         let config = cx.route.record.config;
-        if planted("largest-round-overflows") {
-            std::hint::black_box(above.round + 1);
-        }
         let round = if above.config == config { above.round.saturating_add(1) } else { 1 };
         let epoch = Epoch { config, round };
         let question = if round > LAST_ROUND {
@@ -120,9 +116,6 @@ impl Peering {
     }
 
     pub fn stall(&self, cx: &Context) -> Option<Stall> {
-        if planted("stall-forgotten-while-rereading") {
-            return self.stall.clone().or_else(|| self.config_proposal.stall(cx));
-        }
         self.stall.clone().or_else(|| self.config_proposal.stall(cx)).or(self.earlier_stall.clone())
     }
 
@@ -297,11 +290,6 @@ impl Peering {
             Verdict::Succeed(Succession { successor, latest, second }) => {
                 self.roll_forward(cx, successor, latest, second, Rare::SurvivorSucceeded);
             }
-            Verdict::Recount { counted } if planted("serves-before-the-swap") => {
-                let heard =
-                    counted.into_iter().filter(|&drive| self.prepare_round.answer(drive).is_some());
-                self.sync(cx, self.follow_whole(sole(cx.me())), heard.collect(), Aim::Serve);
-            }
             Verdict::Recount { counted } => {
                 if let Some(witnesses) = self.prepare_round.witnesses_for(cx, &counted, None, &[]) {
                     self.config_proposal.recount(cx, counted, witnesses, Rare::AbsentCopyDropped);
@@ -384,9 +372,6 @@ impl Peering {
 }
 
 fn must_await_announcement(cx: &Context) -> bool {
-    if planted("serves-before-the-announcement") {
-        return false;
-    }
     cx.route.record.unannounced
 }
 

@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{Block, BlockSet, Content, Layers, ObjectKey, Padding, Time};
 use holdfast_map::LaneId;
-use holdfast_plant::planted;
 use holdfast_wire::stream::{Closure, Merge, Read, Reply, StreamId, WINDOW_BLOCKS, Write};
 
 use super::fences::Fences;
@@ -117,7 +116,7 @@ impl Reads {
             let top = read.read.below.highest().max(Some(read.read.extent.object.layer));
             let refusal = if fence.holder.is_nobody() {
                 Some(Closure::Deleted)
-            } else if shape < fence.shape && !planted("shape-ignored") {
+            } else if shape < fence.shape {
                 Some(Closure::Reshaped { shape: fence.shape })
             } else {
                 (top >= Some(fence.sealed_below)).then_some(Closure::Reset)

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, Time};
 use holdfast_map::COPIES;
-use holdfast_plant::planted;
 use holdfast_wire::control::Headroom;
 use holdfast_wire::peer::Follow;
 
@@ -297,7 +296,7 @@ fn rightful_primary(cx: &Context, sequencer: &Sequencer) -> Option<DriveId> {
 /// The copies to count instead, if some are excused and the others are all keeping up.
 fn without_excused(cx: &Context, sequencer: &Sequencer) -> Option<Vec<DriveId>> {
     let record = &cx.route.record;
-    if !record.excused.iter().any(|&drive| record.counts(drive)) || planted("excuse-ignored") {
+    if !record.excused.iter().any(|&drive| record.counts(drive)) {
         return None;
     }
     let stays = |drive| record.counts(drive) && !record.excused.contains(&drive);

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, LayerId, ObjectKey, Time, Version, VolumeId};
 use holdfast_map::{MIN_COUNTED, MapVersion};
-use holdfast_plant::planted;
 use holdfast_store::Peek;
 use holdfast_wire::peer::{Ack, AppendHeader, Lineage, Operation, Room};
 
@@ -161,12 +160,8 @@ impl Sequencer {
     pub fn make_room(&mut self, cx: &mut Context, blocks: u64) -> bool {
         let header = self.header(cx);
         let mut fits = self.in_flight.len() < MAX_IN_FLIGHT && !self.is_read_only();
-        let lacks_room = |it: &&mut FollowerProgress| {
-            if planted("probation-holds-the-group-back") {
-                return !it.has_room_for(blocks);
-            }
-            it.backlog.is_none() && !it.has_room_for(blocks)
-        };
+        let lacks_room =
+            |it: &&mut FollowerProgress| it.backlog.is_none() && !it.has_room_for(blocks);
         for progress in self.followers.iter_mut().filter(lacks_room) {
             fits = false;
             progress.ask_for_room(cx, self.epoch, header, blocks);
@@ -276,14 +271,7 @@ impl Sequencer {
 
     /// The next operation that every counted copy has durably flushed.
     pub fn next_durable(&mut self, cx: &Context) -> Option<Origin> {
-        let has_it = |progress: &FollowerProgress| {
-            if planted("witness-not-awaited") && cx.route.record.is_witness(progress.drive) {
-                return true;
-            }
-            progress.ack.durable > self.durable
-                || (planted("fastest-two-are-enough") && self.twice_durable > self.durable)
-                || (planted("flush-on-primary-barrier-alone") && progress.drive != cx.me())
-        };
+        let has_it = |progress: &FollowerProgress| progress.ack.durable > self.durable;
         if !self.awaited().all(has_it) {
             return None;
         }
@@ -308,7 +296,6 @@ impl Sequencer {
     /// Whether no later epoch can have let another gateway in. Renews the lease in good time.
     pub fn holds_lease(&mut self, cx: &mut Context) -> bool {
         let confirmed = match &self.manager_lease {
-            Some(_) if planted("lone-survivor-needs-no-lease") => return true,
             Some(lease) => lease.confirmed,
             None => self.awaited().map(|progress| progress.ack.echo).min().flatten().map(Time),
         };
@@ -324,7 +311,7 @@ impl Sequencer {
                 lease.ask(cx);
             }
         }
-        age < LEASE || planted("reads-without-lease")
+        age < LEASE
     }
 
     /// Prods quiet copies, soon if they owe an answer, in case a message was lost unnoticed.

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::{Block, Content, Epoch, LayerId, VolumeId};
 use holdfast_map::{LaneId, Right, SavedReceipt, Scope, Stripe};
-use holdfast_plant::planted;
 use holdfast_wire::peer::{Holder, Operation, Room};
 use holdfast_wire::stream::{
     Closure, MAX_WRITE_BLOCKS, ParentRelation, Progress, Reply, Request, StreamId, ToPrimary,
@@ -114,7 +113,7 @@ impl Stream {
     /// Whether this is the stream's next write, is well formed, and is within its permit.
     fn may_take(&self, cx: &mut Context, lane: LaneId, write: &Write) -> bool {
         let id = self.id;
-        if write.number != self.received + 1 && !planted("stream-gap-ignored") {
+        if write.number != self.received + 1 {
             cx.count(Rare::StreamGap);
             return false;
         }
@@ -124,7 +123,7 @@ impl Stream {
         }
         let (object, is_underlay) =
             (write.extent.object, write.parent_relation == ParentRelation::CopyUp);
-        let is_in_scope = self.scope.covers(object, is_underlay) || planted("scope-ignored");
+        let is_in_scope = self.scope.covers(object, is_underlay);
         if !is_in_scope || !self.stripe.has(object.index) {
             let why = "it wrote beyond its permit";
             cx.shared.post.note_refusal(cx.shared.now, lane, id.volume, why);
@@ -149,7 +148,7 @@ impl Stream {
             _ if self.state != State::Fencing => {}
             Holder::Nobody(_) => self.close(cx, Closure::Deleted),
             Holder::Gateway(fenced) if fenced == claim => {
-                if fences.is_durable(sequencer, volume) || planted("fence-not-awaited") {
+                if fences.is_durable(sequencer, volume) {
                     self.state = State::Open;
                     self.reply(cx, opened(sequencer));
                 }
@@ -157,8 +156,7 @@ impl Stream {
             // Only the generation that yielded is known to have stopped reading.
             Holder::Gateway(fenced)
                 if fenced.generation < claim.generation.saturating_sub(self.handed_over.into())
-                    && cx.now() - sequencer.started < LEASE_WAIT
-                    && !planted("takeover-skips-lease") =>
+                    && cx.now() - sequencer.started < LEASE_WAIT =>
             {
                 cx.count(Rare::TakeoverWaitedForLease);
             }
@@ -187,14 +185,9 @@ impl Streams {
         id: StreamId,
         epoch: Epoch,
     ) -> Option<&mut Stream> {
-        let is_current = |stream: &&mut Stream| {
-            stream.progress.epoch == epoch || planted("stream-ignores-epoch")
-        };
+        let is_current = |stream: &&mut Stream| stream.progress.epoch == epoch;
         let mut found = self.get(id).filter(is_current);
-        if found
-            .take_if(|it| it.lane.gateway != lane.gateway && !planted("stream-obeys-anyone"))
-            .is_some()
-        {
+        if found.take_if(|it| it.lane.gateway != lane.gateway).is_some() {
             cx.shared.post.note_refusal(
                 cx.shared.now,
                 lane,
@@ -225,7 +218,7 @@ impl Streams {
         let is_forgiven = saved.version.epoch.config < cx.route.record.history_from;
         let refusal = match current {
             _ if highest.is_nobody() => Closure::Deleted,
-            _ if highest > Holder::Gateway(id.claim) && !planted("old-claim-accepted") => {
+            _ if highest > Holder::Gateway(id.claim) => {
                 cx.count(Rare::ClaimFenced);
                 Closure::Fenced
             }
@@ -247,10 +240,7 @@ impl Streams {
     }
 
     fn judge_claim_of_loss(&mut self, cx: &mut Context, opening: &Opening) -> Closure {
-        let mut is_genuine = cx.shared.receipts.has_signed(cx.group(), opening.saved);
-        if planted("claim-of-loss-believed") {
-            is_genuine = true;
-        }
+        let is_genuine = cx.shared.receipts.has_signed(cx.group(), opening.saved);
         self.is_behind |= is_genuine;
         let (closure, why) = match is_genuine {
             true => (Closure::Behind, "it has a receipt for saved writes that the group lacks"),
@@ -458,9 +448,6 @@ impl Streams {
 
 fn opened(sequencer: &Sequencer) -> Reply {
     let epoch = sequencer.epoch;
-    if planted("lone-survivor-answers-flushes") {
-        return Reply::Opened { epoch };
-    }
     if sequencer.is_read_only() {
         Reply::OpenedForReading { epoch }
     } else {
@@ -471,7 +458,7 @@ fn opened(sequencer: &Sequencer) -> Reply {
 /// Checked here, before the write has a number, so that no copy can refuse it afterwards.
 fn is_sound(cx: &Context, id: StreamId, write @ Write { extent, payload, .. }: &Write) -> bool {
     let key = &cx.local.store.identity().key;
-    (extent.is_valid() || planted("write-extent-unchecked"))
+    extent.is_valid()
         && extent.object.volume == id.volume
         && padded_write::is_sound(write)
         && payload
@@ -483,7 +470,6 @@ fn is_sealed(cx: &Context, fences: &Fences, write: &Write) -> bool {
     let object = write.extent.object;
     write.parent_relation != ParentRelation::CopyUp
         && object.layer < fences.get(cx, object.volume).sealed_below
-        && !planted("seal-ignored")
 }
 
 fn window_cost(write: &Write) -> u32 {

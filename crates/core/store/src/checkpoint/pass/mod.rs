@@ -16,7 +16,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use holdfast_plant::planted;
 use output::Output;
 pub use route::{Task, Upkeep};
 use slab::Slab;
@@ -127,10 +126,6 @@ impl Pass {
         if self.new_root.is_none() || progress == Progress::Worked {
             return progress;
         }
-        if planted("root-installed-before-written") {
-            self.output.claim_some(state, usize::MAX);
-            return Progress::Done;
-        }
         if state.io.node_writes() > 0 {
             return Progress::Waiting;
         }
@@ -209,10 +204,7 @@ impl Pass {
             compactor.give_up(space, address);
             freed += 1;
         };
-        let mut merged = entries::merge(&own, &std::mem::take(&mut visit.entries), &mut give_up);
-        if planted("tombstone-dropped-in-a-buffer") {
-            merged.retain(|entry| !entry.slot.is_absent());
-        }
+        let merged = entries::merge(&own, &std::mem::take(&mut visit.entries), &mut give_up);
         let mut kept = Vec::with_capacity(merged.len());
         for volume in merged.chunk_by(|left, right| left.object.prefix == right.object.prefix) {
             if index.volumes.is_buried(volume[0].object.prefix) {
@@ -336,9 +328,6 @@ fn forward(state: &mut State, entries: &mut [Entry], moved: &mut BTreeSet<Object
         if let Some(copy) = address.and_then(|at| state.compactor.forward(&mut state.space, at)) {
             entry.slot.move_to(copy);
             moved.insert(entry.object);
-            if planted("compaction-overwrites-newer") {
-                state.index.active.objects.remove(&entry.object);
-            }
         }
     }
 }

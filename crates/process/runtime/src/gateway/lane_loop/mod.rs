@@ -16,7 +16,6 @@ use std::{io, mem};
 
 use holdfast_block::{Time, VolumeId};
 use holdfast_gateway::{ClientId, Lane};
-use holdfast_plant::planted;
 use holdfast_wire::Node;
 use mio::Token;
 use mio::net::UnixListener;
@@ -158,7 +157,7 @@ impl LaneLoop {
         signals.extend(events.map(|e| (e.token(), e.is_read_closed(), e.is_write_closed())));
         for (token, half_closed, closed) in signals.drain(..) {
             match self.connections.get_mut(&token) {
-                Some(_) if closed && !planted("hung-up-client-obeyed") => self.close(token),
+                Some(_) if closed => self.close(token),
                 Some(connection) => {
                     connection.half_closed |= half_closed;
                     connection.handle_readable();

@@ -5,7 +5,6 @@
 
 use etcd_client::{Error, GetOptions, KvClient};
 use holdfast_manager::etcd::{Entry, Revision};
-use holdfast_plant::planted;
 
 use super::key_of;
 
@@ -40,9 +39,6 @@ impl Pages {
                 Err(Error::GRpcStatus(why))
                     if why.code() as i32 == OUT_OF_RANGE && self.keys > 1 =>
                 {
-                    if planted("map-pages-never-shrink") {
-                        return Err(Error::GRpcStatus(why));
-                    }
                     self.keys = self.keys.div_ceil(8);
                     return Ok(Some(Vec::new()));
                 }

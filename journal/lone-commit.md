@@ -15,7 +15,7 @@ We could have delayed the first report by a timer, but setting a timer is a syst
 drive keeps a running mean of how long it takes to save a write. While that is under a limit, a copy leaves the first report out. If the drive then
 stalls, the next write or the shard's next tick sends it.
 
-**We first set the limit at 100 µs, and that was a loss.** The first report is not wasted: it lets the guest send its flush while the drives are
+**We first set the limit at 100 µs (`a8d9fa6b`, changed in `2b928660`), and that was a loss.** The first report is not wasted: it lets the guest send its flush while the drives are
 still working. With one report those two happen one after the other. A trial build changed the limit every second in a running cluster, so that noise fell
 on all limits alike. The stand-in takes between 50 and 100 µs. These are medians of ten turns, and of five at the steady load.
 

@@ -5,7 +5,7 @@
 In one real guest's trace, 99.9% of writes were not aligned to 4 KiB, as happens when a partition begins at sector 63. The gateway cut such
 a write into a partial block, some whole blocks and another partial block. It read each partial block from the primary, merged it, and wrote it
 back. So a commit took two round trips where an aligned one takes one, and two batches on each drive. 8 KiB commits shifted by 512 bytes
-ran at 0.57 of the aligned rate.
+ran at about 0.6 of the aligned rate.
 
 ## Options
 

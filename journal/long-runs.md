@@ -99,12 +99,31 @@ failed.** None returned wrong data. The aim is a million seeds with no failure, 
 
 | Seeds | What happens |
 |---|---|
-| 3090003790 | **A guest gets I/O errors**, which the checker counts against promise 1. etcd was taken back to just before a gateway's start, so the next start got a lower number than the groups' fences hold. [docs/design/old-maps.md](../docs/design/old-maps.md#what-is-left) describes the case. |
-| 3114009599, 3117004381 | The auditor finds that an epoch served before it was durable. Both follow a fork of etcd. It may be judging by the other side's record, but that is not proved. |
-| 3095004663 | A delete is refused because the volume is attached, after etcd was taken back. Not traced. |
-| 3091012512 | A command is never answered while three groups wait for an operator. A change to a volume needs its groups to serve. Not traced further. |
+| 3090003790 | A guest got I/O errors, because an etcd that had been taken back gave a gateway's start a lower number than the groups' fences held. [Mended](quorums-for-the-map.md). |
+| 3114009599, 3117004381, 3095004663, 3091012512 | Mistakes of the auditor and of the simulated operator, [since traced](quorums-for-the-map.md#the-seeds-that-had-not-been-traced). |
 | 3099004571 | `accept-loss` is refused for want of drives in two racks. The only drive in another rack was full, and nothing could be deleted until the group served. Mended: a stalled group now takes a full drive if there is no other. |
 | 3102009377, 3112002714 | A server that only gateways cannot reach stalls a guest for 1.1 and 1.4 s, against a budget of 1 s. The group's copies were being moved, and each new config made its followers forget the gateway's complaints. Mended: they now remember them for as long as the primary's server is the same. |
 | 3103001206, and seven like it | Something is still on probation for limping when the story's 60 s run out. A third probation is longer than that by design. We ended such probations in the story, and took that back because it also forgave false convictions. Mended: [probations no longer double](limping.md#probations-no-longer-double). |
 | 3103007532, 3092006388, 3094005012 | When one server loses packets, a healthy server or path is blamed as well. [Mended](limping.md#what-real-processes-showed). |
 | 3100005087 | The story never reaches its dangerous state. In six such seeds of an earlier build, compaction on the smallest drives copied almost nothing while guests never paused. We made the guests pause, and took that back because it hid the starvation. It has [since been mended](store-ageing.md#compaction-on-the-smallest-drives). |
+
+## Seeds that lose the map
+
+Few seeds draw the `lostmap` profile, so after [the quorums](quorums-for-the-map.md) it was run by itself, with
+`holdfast-lab simulate --profile lostmap --seeds FROM..TO`. About 65,000 seeds on one build after another failed at first once in 750. Most of
+those were the simulated operator's or the auditor's mistakes. The system's own, which are mended, were these:
+
+- A blank drive that had enrolled in an emptied etcd stayed unknown to the real map, and was never used.
+- A rebuilt map could keep the drain of a drive that it did not know, which nobody could then end.
+- Managers sent orders to the placeholder that stands for an unknown group's server.
+
+The last run was on the changes of 3d6e9f36, just before they were rebased, so its seeds may not replay. **25,000 seeds ran, and 3 failed.** No guest was given wrong data.
+
+| Seeds | What happens |
+|---|---|
+| 9433052, 9438359 | A manager that has just restarted on an old etcd denies a snapshot that was taken. The nemesis had replayed old reports to it, and those confirmed the map. A real connection does not outlive its manager, but confirmation should still count only reports that were written after the map was read. |
+| 9428084 | The rebuild never ends. Only a standby had heard of a group's founding, and a standby saves no route. So each rebuilt map lacks that group, and the standby's reports make the managers refuse it. Restarting its server should end that. |
+
+These were seen once each on earlier builds, and nothing was done about them: a server dials that placeholder after a loss is accepted in such a
+group, which is harmless but fails the seed; a rebuild with `--accept-missing` loses a change that it had warned of; a `remove` is refused
+because the server has a copy again, which was not traced; and a backup runs out of time although its reads go on.

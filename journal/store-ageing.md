@@ -84,7 +84,7 @@ segments, which were the two that the index was writing to. Now it runs however 
 it cannot have the emptiest. Drives under 64 MiB also go on compacting until half of them is empty, since the new placement often left them nothing to do.
 
 In 400 seeds of the `compaction` profile, the slowest needed 268,000 events for its three cuts before, and 86,000 afterwards. A seed fails if
-one cut takes 500,000.
+one cut takes 500,000. Of 19,760 further seeds, from 3100000000 on, none failed.
 
 Rounds could also be fruitless. One that had found a single segment still swept the whole index. Now a round waits for more, a
 sweep's reads count against the allowance, and no segment is copied while the drive is short of room.

@@ -19,7 +19,7 @@ use crate::fleet::View;
 const FEW: usize = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Standing {
+pub enum Presence {
     /// It is one of the set in question.
     Present,
     Absent,
@@ -49,22 +49,22 @@ impl Tally {
     pub fn of(view: View, is_present: impl Fn(DriveId) -> bool) -> Self {
         let mut tally = Self::default();
         for &drive in view.map.drives.keys() {
-            let standing = match is_present(drive) {
-                true => Standing::Present,
-                false if view.is_gone(drive) => Standing::Gone,
-                false => Standing::Absent,
+            let presence = match is_present(drive) {
+                true => Presence::Present,
+                false if view.is_gone(drive) => Presence::Gone,
+                false => Presence::Absent,
             };
-            tally.add(standing, view.map.rack_id(drive), view.map.load(drive));
+            tally.add(presence, view.map.rack_id(drive), view.map.load(drive));
         }
         tally
     }
 
     /// Counts one drive.
-    pub fn add(&mut self, standing: Standing, rack: RackId, copies: usize) {
-        let share = match standing {
-            Standing::Present => &mut self.present,
-            Standing::Absent => &mut self.absent,
-            Standing::Gone => &mut self.gone,
+    pub fn add(&mut self, presence: Presence, rack: RackId, copies: usize) {
+        let share = match presence {
+            Presence::Present => &mut self.present,
+            Presence::Absent => &mut self.absent,
+            Presence::Gone => &mut self.gone,
         };
         if copies > 0 {
             share.add(rack, Count { drives: 1, copies });
@@ -131,8 +131,8 @@ mod tests {
         let mut tally = Tally::default();
         for (place, &(rack, copies)) in drives.iter().enumerate() {
             let is_present = present >> place & 1 == 1;
-            let standing = if is_present { Standing::Present } else { Standing::Absent };
-            tally.add(standing, RackId(rack), copies);
+            let presence = if is_present { Presence::Present } else { Presence::Absent };
+            tally.add(presence, RackId(rack), copies);
         }
         tally
     }

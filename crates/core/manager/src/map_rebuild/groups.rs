@@ -17,7 +17,7 @@ use holdfast_map::{GroupRecord, RackId, Route};
 use holdfast_wire::catalog::{CopyDescription, DriveDescription};
 
 use super::histories::{Copies, Fork, choose_route, last_served_in, newest_route};
-use crate::decide::quorum::{Standing, Tally};
+use crate::decide::quorum::{Presence, Tally};
 
 pub struct FoundGroup {
     /// The newest of the history that served.
@@ -101,7 +101,7 @@ fn last_announcement<'a>(
         let mut tally = Tally::default();
         for (drive, &(rack, copies)) in &loads {
             let denies_more = heard.get(drive).is_some_and(|it| announcement_of(it) <= last);
-            tally.add(if denies_more { Standing::Present } else { Standing::Absent }, rack, copies);
+            tally.add(if denies_more { Presence::Present } else { Presence::Absent }, rack, copies);
         }
         tally.is_read_quorum()
     })

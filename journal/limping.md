@@ -94,7 +94,7 @@ On builds from `ae260f9` on:
 
 | Profile | Seeds | Failed | |
 |---|--:|--:|---|
-| `limp` | 5,610 | 0 | Each costs 3 s of CPU, so the 50,000 that we wanted did not fit. |
+| `limp` | 9,331 | 0 | 5,746 of them had the trial described below. Each costs 3 s of CPU, so the 50,000 that we wanted did not fit. |
 | `busy` | 1,067 | 0 | |
 | `stall` | 13,787 | 3 | In each, the fault came while the balancer was changing the group's record. |
 | `congested` | 368 | 1 | Seed 3014: the link stayed full, but the guests' backlog took about 6 s to drain, against 5. |

@@ -36,7 +36,9 @@ impl Alarm {
     /// away, and one needless wake-up is far cheaper than a system call for each move.
     pub fn ring_by(&mut self, deadline: Time) -> io::Result<()> {
         if self.rings_at.is_none_or(|set| deadline < set) {
-            let it_value = Duration::from_nanos(deadline.0).try_into().map_err(io::Error::other)?;
+            // To the kernel, a time of zero means that the timer is to be turned off.
+            let since_boot = Duration::from_nanos(deadline.0.max(1));
+            let it_value = since_boot.try_into().map_err(io::Error::other)?;
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
             timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once)?;
             self.rings_at = Some(deadline);
@@ -47,5 +49,23 @@ impl Alarm {
     /// Its event is edge-triggered and setting it resets it, so it never needs to be read.
     pub fn handle_ring(&mut self) {
         self.rings_at = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mio::{Events, Poll};
+
+    use super::*;
+
+    /// A transport asks for that time when another thread has just changed the keyring.
+    #[test]
+    fn an_alarm_set_for_the_beginning_of_time_rings() {
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
+        let mut alarm = Alarm::new(poll.registry(), Token(0)).unwrap();
+        alarm.ring_by(Time(0)).unwrap();
+        alarm.ring_by(now() + Duration::from_millis(1)).unwrap();
+        while poll.poll(&mut events, Some(Duration::from_secs(10))).is_err() {}
+        assert!(!events.is_empty(), "the alarm has stopped for good");
     }
 }

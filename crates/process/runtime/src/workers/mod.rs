@@ -8,6 +8,8 @@
 
 mod polling;
 mod staffing;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 use std::ops::ControlFlow;
@@ -92,6 +94,10 @@ impl<L> Pool<L> {
 /// Starts the workers, which last as long as the process: the kernel cancels a drive's requests when
 /// the thread that made them ends. A busy one looks for more work for `poll` before it sleeps.
 pub(crate) fn start<L: EventLoop>(loops: Vec<L>, poll: Duration) -> io::Result<()> {
+    start_pool(loops, poll).map(drop)
+}
+
+fn start_pool<L: EventLoop>(loops: Vec<L>, poll: Duration) -> io::Result<Arc<Pool<L>>> {
     let (inboxes, arrivals): (_, Vec<_>) = loops.iter().map(|_| mpsc::channel()).unzip();
     let pool = Arc::new(Pool {
         staffing: Mutex::new(Staffing::new(now(), loops.len())),
@@ -109,5 +115,5 @@ pub(crate) fn start<L: EventLoop>(loops: Vec<L>, poll: Duration) -> io::Result<(
             process::exit(1);
         })?;
     }
-    Ok(())
+    Ok(pool)
 }

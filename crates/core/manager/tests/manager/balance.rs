@@ -188,6 +188,20 @@ fn a_primary_that_keeps_the_lead_for_a_gateway_is_not_moved() {
 }
 
 #[test]
+fn a_drain_leaves_a_primary_that_keeps_the_lead_for_later() {
+    let mut world = World::healthy(4, 4, 2);
+    (world.script.primaries_stand_in, world.script.slow_catch_up) = (true, true);
+    world.run(2);
+    let led = world.groups().into_iter().map(|group| (group.id, group.primary));
+    let led: Vec<_> = led.collect();
+    world.call(0, Request::Drain { place: server("server0") }).unwrap();
+    world.run(10);
+    let moves = world.groups().into_iter().filter_map(|it| Some((it.id, it.moving?.from)));
+    let moves: Vec<_> = moves.collect();
+    assert!(!moves.is_empty() && moves.iter().all(|it| !led.contains(it)), "{moves:?}");
+}
+
+#[test]
 fn a_rack_is_drained_and_removed_and_its_name_is_used_again() {
     let mut world = World::healthy(5, 10, 2);
     world.fill(0.5);

@@ -363,3 +363,27 @@ that takes one rack after another.
 | `load` keeps a mirror that the new etcd does not follow | It updates the mirror in place only if the last four writers' records are there, and otherwise replaces it and has it confirmed again. |
 | A rebuild bars a running QEMU, or has retained writes discarded | A volume's record is saved whole, with its visits, terms and generation, before any gateway hears of it. |
 | One stalled group holds up other volumes' commands | Locks are for one subject, creations are not tied to each other, and a stuck intent gives way after eight rounds. |
+
+## The tests that changed with FUA, successors, quorums and copysets
+
+Most changes to tests since `6291470` had a second reader before they landed. Someone who wrote none of them then read the rest: every
+other commit up to `4c8d5c2` that removes a line of a test or adds to the simulator. It was a reading, and no test was run for it.
+None was found to be weaker.
+
+| Change | Verdict |
+|---|---|
+| `70899a5`: the hostile gateway keeps one permit for each right | As strict. Permits had begun to carry the map's version, so equal rights no longer compared equal. It holds the same permits as before, and must still have exactly two at the start. |
+| `f920645`: the fuzzer waits for the honest lane to start | As strict. It adds an assertion, and comes before any hostile step. A real lane has not started until then either. |
+| `70f2ae2`: the campaign's and the disasters' tests moved to `holdfast-lab` | As strict. Only the program's name changed, and the suite still runs them with the same share of the machine. |
+| `6392456`: planted bugs became patches | As strict. All 309 rows are the same, and the patched code is the old code but for how it names `planted`. The search of the shipped program for bugs' names is gone, since no crate depends on the switch any more. A crate that listed it again would break the script, which adds that dependency itself. |
+| `7f863c4`: a simulated discard changes at most 128 blocks | As strict, because the store sent no discards yet, and the torture tests' discards are no longer than that. The check for overlapping requests still covers the whole range. |
+| `2b92866`: a quick drive takes 20 µs in the followers' tests, and not 30 | As strict. The rule's own limit fell from 100 to 50 µs, and the same reports are expected. |
+| `f82291f`: a stand-in server proposes only for groups that count one of its drives | As strict. That is closer to what real servers do, and no assertion changed. |
+| `9f384ea`, `9c56f07`: a new profile, and limps in the simulated fleet | As strict. The profile has no weight, so no seed draws anything new, and the fleet's checks only moved. |
+| `5f9ab6c`: `scripts/test --quick` | As strict. Without that flag, every test still runs. |
+| `3b3dfef`: the pull test runs with both sync methods | Stricter. |
+| `05f7c75`, `54e8ac2`, `3fef726`: renamings | As strict. No number changed, and no assertion or planted bug was lost. |
+
+Three gaps remain. The hostile gateway only ever shows the earliest version of each permit. A long discard that wrongly covered a few live
+blocks of a large simulated drive would probably spare them. And `balance::a_primary_that_keeps_the_lead_for_a_gateway_is_not_moved` is
+reported by its author to pass without its fix; `4c8d5c2` adds another test of that rule.

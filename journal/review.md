@@ -383,7 +383,7 @@ None was found to be weaker.
 | `5f9ab6c`: `scripts/test --quick` | As strict. Without that flag, every test still runs. |
 | `3b3dfef`: the pull test runs with both sync methods | Stricter. |
 | `05f7c75`, `54e8ac2`, `3fef726`: renamings | As strict. No number changed, and no assertion or planted bug was lost. |
+| A test of the balancer that passed without its rule gives way to the test of a drain in `4c8d5c2` | As strict. The new one also demands that some moves begin, and that none leaves a primary that keeps the lead. |
 
-Three gaps remain. The hostile gateway only ever shows the earliest version of each permit. A long discard that wrongly covered a few live
-blocks of a large simulated drive would probably spare them. And `balance::a_primary_that_keeps_the_lead_for_a_gateway_is_not_moved` is
-reported by its author to pass without its fix; `4c8d5c2` adds another test of that rule.
+Two gaps remain. The hostile gateway only ever shows the earliest version of each permit. And a long discard that wrongly covered a few
+live blocks of a large simulated drive would probably spare them.

@@ -54,4 +54,6 @@ Failures used to leave connections open for ever, mostly from gateways that had 
 has carried nothing for two minutes. Both ends are told that the link went down, as for any other break, so no new rule is needed for a message
 that was just on its way.
 
-[docs/scale.md](../docs/scale.md) has the present figures.
+## What is left
+
+At 300 servers the figure is now 661 and 785 ms, so the budget is still missed there. [docs/scale.md](../docs/scale.md) has the rest.

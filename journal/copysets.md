@@ -60,16 +60,20 @@ Each month about ten drives fail and are replaced, and a tenth of the groups cha
 | Five months and that rack | 3,840 | 4,785 | 5,130 | 1.05 | | |
 | A rack is drained | 3,360 | 4,493 | 10,546 | 1.05 | 20,200 | 7,700 |
 | Ten more drives are replaced | 3,360 | 4,493 | 4,848 | 1.05 | 1,840 | 930 |
+| 60 servers are added | 4,080 | 5,100 | 5,215 | 1.05 | 22,900 | 19,800 |
+| Ten more drives are replaced | 4,080 | 5,100 | 5,415 | 1.05 | 2,000 | 700 |
 
 In every row the groups of each copyset had the same standbys. **We have not run all twelve months at this size.** The first five rows are from one run, and the rest from a
-second that had only the eventful months. The suite runs all four large events, with drives failing in between, on 24 servers.
+second that had only the eventful months. **That run failed its check at the last row**, and so never got to the loss of a rack: one server would have had to supply 22
+copies of another's rebuild, and a 10 Gbit link allows 21. Letting either surviving copy supply a rebuild, and not only the primary, would mend that. The suite runs all four large events, with drives failing in between, on 24 servers.
 
 ## What it costs, and what is left
 
 - **A loss is rarer, and larger.** It takes 11 groups, which is a quarter of each of 45 volumes, where it used to take a sixteenth of each of 17.
 - **Sources work harder in a rebuild.** The busiest drive supplies 8 copies at first and up to 16 later, against 4 to 6. That is 460 to 930 MB/s, which an
-  NVMe drive and a 10 Gbit link allow. We have not measured it, nor what it does to that drive's guests.
-- **After a rack is drained or lost, the chance is high until the scattered copies have been gathered.** It is about 2% in a staggered cut, for a day or so at real size.
+  NVMe drive allows. We have not measured it, nor what it does to that drive's guests.
+- **After a rack is drained or lost, the chance is high until the scattered copies have been gathered.** It is about 2% in a staggered cut, for a day or so at real size. The limit on copysets also grows
+  with the fleet, so the chance passes 1% at about 4,000 drives.
 - **A group that has dropped a copy can still lose its two others.** That needs only two drives. Its old copy and its witness then hold nearly everything between them, but
   Holdfast cannot join the two, so an operator must accept a loss. In a staggered cut with 1% of drives lost, the chance that this befalls some group fell from
   97% to 30%. No placement can bring it under 11%, since every drive is in some pair. It needs a standby's witness to take a delta,

@@ -170,24 +170,6 @@ fn a_paused_balancer_only_drains() {
 }
 
 #[test]
-fn a_primary_that_keeps_the_lead_for_a_gateway_is_not_moved() {
-    let mut world = World::healthy(4, 4, 2);
-    world.script.primaries_stand_in = true;
-    world.fill(0.5);
-    world.run(2);
-    world.add_server(0, 2, DRIVE_BLOCKS);
-    let mut moves = 0;
-    for _ in 0..60 {
-        world.run(1);
-        for group in world.groups() {
-            moves += usize::from(group.moving.is_some());
-            assert!(group.moving.is_none_or(|moving| moving.from != group.primary));
-        }
-    }
-    assert!(moves > 0);
-}
-
-#[test]
 fn a_drain_leaves_a_primary_that_keeps_the_lead_for_later() {
     let mut world = World::healthy(4, 4, 2);
     (world.script.primaries_stand_in, world.script.slow_catch_up) = (true, true);

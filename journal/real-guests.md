@@ -66,3 +66,21 @@ QEMU 7.2. The guests found no bug in Holdfast. This is a light load, about a hun
 We stopped the gateway under a guest's write with no reconnect delay. With QEMU's default error policy the guest got `EIO`. With
 `werror=stop` it paused, and finished the write after `cont`. So we print both a delay and that policy: libvirt 9.0 drops the
 delay, and the policy is what protects its guests.
+
+## One hang that we could not repeat
+
+On 6291470, `postgresql_keeps_what_it_confirmed_when_everything_loses_power` failed once in CI. After the first cut the cluster came back
+and the guest booted, which reads its disk. It then printed nothing for fifteen minutes, so it was stuck in its first `mount` or `umount`.
+The machine did not keep the cluster's logs. **We do not know whether Holdfast stalled a request or the emulated guest hung.**
+
+On the same code we then tried, without one hang:
+
+| | Cuts |
+|---|--:|
+| `guests --seed 1 --cuts 1 --kinds everything`, which is the failed round, nine at a time on eight cores and six at a time on a busy machine | over 340 |
+| `guests --cuts 40 --kinds everything` with eight seeds, stopped early | about 90 |
+| The same cluster, lag and cut under `holdfast bench`, and then reads, writes and flushes by `qemu-io` | over 2,200 |
+
+Reading the gateway's paths that wait found nothing either. The test is unchanged. What we did change is what the next failure will tell us:
+a failed test now prints the end of every log, the guest's console included, and a gateway logs any volume whose guests have waited for ten
+seconds, with the groups that are silent. If that line is absent, no request was waiting in the gateway.

@@ -98,25 +98,38 @@ impl Pipeline {
         piece.awaits_parents
     }
 
+    fn lacks_room_to_read(&self, piece: &Piece) -> bool {
+        !matches!(piece.work, Work::Write { .. })
+            && !self.read_window.has_room(self.reading_blocks, piece.window_blocks())
+    }
+
+    fn lacks_room(&self, piece: &Piece) -> bool {
+        self.lacks_room_to_read(piece)
+            || (!piece.is_read() && !self.writes.has_room(piece.window_blocks()))
+    }
+
     fn must_wait(&self, position: usize) -> bool {
         let piece = &self.waiting[position];
-        let blocks = piece.window_blocks();
-        let can_read = self.read_window.has_room(self.reading_blocks, blocks);
-        // Nothing overtakes a piece of its own kind that lacks room, or large ones would starve.
+        if self.lacks_room(piece) {
+            return true;
+        }
+        // Nothing overtakes a piece that lacks room which it would take, or large ones would starve.
+        // A patch takes room in both windows. Reads never wait for writes, which may be stuck.
         let yields_to = |earlier: &Piece| {
-            let crowded_out = match earlier.work {
-                Work::Write { .. } => !self.writes.has_room(earlier.window_blocks()),
-                _ => !self.read_window.has_room(self.reading_blocks, earlier.window_blocks()),
+            let is_crowded_out = match (&earlier.work, &piece.work) {
+                (Work::Read { .. }, Work::Write { .. }) => false,
+                (_, Work::Read { .. }) => self.lacks_room_to_read(earlier),
+                _ => self.lacks_room(earlier),
             };
-            earlier.conflicts_with(piece) || (crowded_out && earlier.is_read() == piece.is_read())
+            earlier.conflicts_with(piece) || is_crowded_out
         };
         let is_being_read =
             || self.readings.iter().any(|reading| reading.piece.conflicts_with(piece));
         let must_wait = |reader| self.writes.must_delay_read(piece.extent, reader);
         let unready = match piece.work {
-            Work::Read { reader, .. } => !can_read || must_wait(Some(reader)),
-            Work::Write { .. } => !self.writes.has_room(blocks),
-            Work::Patch { .. } => !can_read || !self.writes.has_room(blocks) || must_wait(None),
+            Work::Read { reader, .. } => must_wait(Some(reader)),
+            Work::Write { .. } => false,
+            Work::Patch { .. } => must_wait(None),
         };
         unready
             || piece.awaits_parents

@@ -2,6 +2,7 @@
 
 use holdfast_block::Content;
 use holdfast_gateway::{Answer, Error, Request};
+use holdfast_wire::stream::WINDOW_BLOCKS;
 
 use crate::rig::*;
 
@@ -100,4 +101,35 @@ fn damaged_answers_delay_it_and_never_fail_it() {
     rig.pass(5000);
     assert_eq!(rig.answer(tag), DONE);
     expect_shifted(&mut rig, 9);
+}
+
+/// Each answer makes room for one more small read, and never by itself for the three blocks.
+#[test]
+fn small_reads_that_fill_their_window_do_not_starve_it() {
+    let mut rig = filled_rig();
+    (0..WINDOW_BLOCKS).for_each(|_| _ = rig.submit_as(CLIENT, read(9)));
+    let tag = rig.submit_as(CLIENT, shifted(9));
+    for _ in 0..2 * WINDOW_BLOCKS {
+        rig.submit_as(CLIENT, read(9));
+        rig.collect();
+        rig.groups[0].step();
+        while rig.deliver(0) {}
+    }
+    assert_eq!(rig.answers.remove(&tag), DONE);
+}
+
+#[test]
+fn small_writes_that_fill_their_window_do_not_starve_it() {
+    let mut rig = filled_rig();
+    let mut writes = (FAR..).filter(|block| (block / FAR).is_multiple_of(2)).map(|it| write(it, 4));
+    writes.by_ref().take(WINDOW_BLOCKS as usize).for_each(|it| _ = rig.begin(it));
+    let tag = rig.begin(shifted(9));
+    assert!(rig.ask(read(20)) == filled(0), "a read waited for room that it does not need");
+    for write in writes.take(10) {
+        rig.begin(write);
+        rig.groups[0].harden(1);
+        rig.groups[0].report();
+        rig.settle();
+    }
+    assert_eq!(rig.answer(tag), DONE);
 }

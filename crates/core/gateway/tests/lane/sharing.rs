@@ -335,3 +335,33 @@ fn a_flood_of_reads_makes_way_for_others_and_for_its_own_commits() {
     rig.collect();
     assert_eq!(rig.groups[1].inbox.len(), 1);
 }
+
+/// Its writes have FUA and are in order, so each counts as an append, and many are always under way.
+#[test]
+fn a_log_that_never_pauses_does_not_starve_other_writes() {
+    let (mut rig, mut appended, mut unanswered) = (stingy(), 0, Vec::new());
+    crowd(&mut rig, true);
+    let mut round = |rig: &mut Rig| {
+        unanswered.retain(|tag| rig.answers.remove(tag).is_none());
+        while unanswered.len() < 300 {
+            let (offset, data) = ((1 + appended) * BLOCK, vec![1; BLOCK as usize].into());
+            unanswered.push(rig.begin(Request::Write { offset, data, fua: true }));
+            appended += 1;
+        }
+        // The drives save the older half of what they have, so they are never idle.
+        let in_flight: usize = rig.groups.iter().map(|group| group.volatile.len()).sum();
+        rig.pass(queueing(in_flight as u64 / 2));
+        for group in 0..2 {
+            let half = rig.groups[group].volatile.len().div_ceil(2);
+            rig.groups[group].harden(half);
+            rig.groups[group].report();
+            rig.settle();
+        }
+        in_flight
+    };
+    let in_flight = (0..50).map(|_| round(&mut rig)).last().unwrap();
+    assert!(in_flight < 300, "the log is not held back");
+    let page = rig.begin(write(0, 2));
+    (0..20).for_each(|_| _ = round(&mut rig));
+    assert_eq!(rig.answer(page), DONE);
+}

@@ -29,6 +29,7 @@ const BYTES_PER_WRITE: usize = 64 << 10;
 /// In flight on average: more than a few writers that each wait for their writes would have.
 const DEEP_BLOCKS: u32 = 16;
 /// How far appends to a log may go beyond the window. It bounds what a flood gains by posing as a log.
+/// After so many blocks of appends one other write may go as far, or a busy log would starve it.
 const APPEND_BLOCKS: u32 = 128;
 /// In flight on average: heavy at any rate. Commits and reads may have twice as much.
 const FLOOD_BLOCKS: u32 = 128;
@@ -74,6 +75,8 @@ pub struct Share {
     periods_against: u8,
     /// Written since the last flush, to be acknowledged early, and perhaps not durable yet.
     unflushed_blocks: u32,
+    /// Of appends, since any other write was admitted.
+    appended_blocks: u32,
     /// When all that it has written would have been sent at the assured rate.
     assured_until: Time,
     /// Present while its primaries have other tenants to serve.
@@ -101,6 +104,7 @@ impl Share {
             awaited: None,
             periods_against: 0,
             unflushed_blocks: 0,
+            appended_blocks: 0,
             assured_until: Time(0),
             window: None,
         }
@@ -130,7 +134,8 @@ impl Share {
         in_flight: impl Fn() -> u32,
     ) -> bool {
         let has_credit = self.assured_until < cx.now;
-        let extra = if piece.is_append { APPEND_BLOCKS } else { 0 };
+        let may_exceed = piece.is_append || self.appended_blocks >= APPEND_BLOCKS;
+        let extra = if may_exceed { APPEND_BLOCKS } else { 0 };
         if !has_credit && self.restraint(cx.now).is_some_and(|window| in_flight() >= window + extra)
         {
             self.period.was_held_back = true;
@@ -139,6 +144,10 @@ impl Share {
             return false;
         }
         self.note_admitted(cx.now, piece.window_blocks());
+        self.appended_blocks = match piece.is_append {
+            true => self.appended_blocks.saturating_add(piece.window_blocks()),
+            false => 0,
+        };
         true
     }
 

@@ -30,10 +30,7 @@ impl DeltaStage {
         own: &ReplicaInfo,
     ) -> (Self, Option<Sync>) {
         let record = &cx.route.record;
-        // On a full drive the group must serve all the same, or nobody could delete anything.
-        let has_room = cx.local.reservations.room(cx.local.store.space()) != Room::Full
-            && cx.local.room_for_fences() != FenceRoom::Full;
-        let Some(base) = follow.base.filter(|_| record.is_witness(cx.me()) && has_room) else {
+        let Some(base) = follow.base.filter(|_| record.is_witness(cx.me()) && has_room(cx)) else {
             return (Self::Unwanted, None);
         };
         let goes_on = |last: &Delta| {
@@ -86,4 +83,15 @@ impl DeltaStage {
     pub fn is_owed(self) -> bool {
         matches!(self, Self::Taking(_) | Self::Sealing(_))
     }
+
+    /// The member must then leave the epoch, so that the next one can begin without a delta.
+    pub fn has_run_out_of_room(self, cx: &Context) -> bool {
+        matches!(self, Self::Taking(_)) && !has_room(cx)
+    }
+}
+
+/// On a full drive the group must serve without a delta, or nobody could delete anything.
+fn has_room(cx: &Context) -> bool {
+    cx.local.reservations.room(cx.local.store.space()) != Room::Full
+        && cx.local.room_for_fences() != FenceRoom::Full
 }

@@ -33,6 +33,7 @@ pub enum Broken {
     Gap,
     Overdrawn,
     NoRoomToWitness,
+    NoRoomForDelta,
     Store(Refusal),
 }
 
@@ -316,6 +317,9 @@ impl Following {
             cx.local.no_witness_until = cx.now() + cx.timing().silence * SHORT_OF_ROOM_FOR;
             cx.count(Rare::WitnessOutOfRoom);
             return Err(Broken::NoRoomToWitness);
+        }
+        if self.delta.has_run_out_of_room(cx) {
+            return Err(Broken::NoRoomForDelta);
         }
         while let Stage::Syncing(sync) = &mut self.stage
             && sync.advance(cx, self.position, damage)?

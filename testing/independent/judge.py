@@ -12,7 +12,7 @@ import errno
 import sys
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from itertools import accumulate
+from itertools import accumulate, combinations
 
 from record import BLOCK, NEVER, ZEROS, Record, Request
 
@@ -50,11 +50,14 @@ class History:
     def __init__(self, boot):
         self.boot = boot
         self.changes, self.reads = defaultdict(list), defaultdict(list)
+        self.unaligned_trims = defaultdict(list)
         self.writes = {r.id: r for r in boot.requests if r.kind == "write"}
         for request in boot.requests:
             if request.kind in CHANGES:
                 for block in request.blocks:
                     self.changes[block].append(request)
+                    if written(request) == ZEROS and not request.is_aligned:
+                        self.unaligned_trims[block].append(request)
             elif request.kind == "read" and request.succeeded:
                 for block, value in zip(request.blocks, request.values):
                     self.reads[block].append((request, value))
@@ -69,7 +72,7 @@ class History:
 
     def sectors(self, block, values):
         """One sector speaks for all eight, unless something tells them apart."""
-        alike = all(c.length % BLOCK == 0 for c in self.changes[block]) and not any(
+        alike = all(c.is_aligned for c in self.changes[block]) and not any(
             isinstance(value, list) for value in [self.boot.image[block], *values]
         )
         return range(1 if alike else 8)
@@ -82,16 +85,21 @@ class History:
         return [found] + [c for c in self.changes[block] if c.covers(block, sector)]
 
     def is_torn(self, block, value):
-        """Whether sectors show two writes, of which each covers both. Trims cover whole blocks."""
+        """Whether sectors show two changes, of which each covers both."""
         if not isinstance(value, list):
             return False
 
-        def covers(shown, sector):
-            return shown not in self.writes or self.writes[shown].covers(block, sector)
+        def covers(own, other):
+            """Zeros do not say which trim made them, so every trim of that sector must cover the other."""
+            if value[own] == ZEROS:
+                trims = self.unaligned_trims[block]
+                return all(trim.covers(block, other) for trim in trims if trim.covers(block, own))
+            return value[own] not in self.writes or self.writes[value[own]].covers(block, other)
 
-        pairs = ((a, b) for a in range(8) for b in range(a) if value[a] != value[b])
+        seen = [sector for sector in range(8) if value[sector] is not None]
+        pairs = ((a, b) for a, b in combinations(seen, 2) if value[a] != value[b])
         return any(
-            covers(value[a], b) and covers(value[b], a)
+            covers(a, b) and covers(b, a)
             for a, b in pairs
             if value[a] in self.writes or value[b] in self.writes
         )
@@ -102,7 +110,7 @@ class History:
                 if self.is_torn(block, value):
                     yield read.end, "2", f"{self.boot.volume} block {block} is torn: {value}"
             for sector in self.sectors(block, [value for _, value in reads]):
-                seen = [(read, sector_of(value, sector)) for read, value in reads]
+                seen = [(read, sector_of(value, sector)) for read, value in reads if read.covers(block, sector)]
                 for read, promise, text in self.check_register(self.changes_to(block, sector), seen):
                     where = f"{self.boot.volume} block {block}.{sector}, read {read.id}"
                     yield read.end, promise, f"{where}: {text}"

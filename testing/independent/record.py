@@ -1,7 +1,8 @@
 """What the clients write down for the judge, and how a sector names the write that made it.
 
 A *value* is what one 4 KiB block held. It is a write's id if all eight sectors agree, or else a
-list of eight ids. ZEROS and GARBAGE stand in for ids, and None means that the read failed.
+list of eight ids. ZEROS and GARBAGE stand in for ids, and None means that the read failed, or did
+not ask for that sector.
 """
 
 import json
@@ -28,10 +29,11 @@ def values(data, offset):
         return write if piece == expected else GARBAGE
 
     found = []
-    for start in range(0, len(data), BLOCK):
-        value = identify(start, BLOCK)
+    for start in range(-(offset % BLOCK), len(data), BLOCK):
+        value = identify(start, BLOCK) if 0 <= start <= len(data) - BLOCK else GARBAGE
         if value == GARBAGE:
-            value = [identify(at, SECTOR) for at in range(start, start + BLOCK, SECTOR)]
+            sectors = range(start, start + BLOCK, SECTOR)
+            value = [identify(at, SECTOR) if 0 <= at < len(data) else None for at in sectors]
         found.append(value)
     return found
 
@@ -61,6 +63,10 @@ class Request:
     @property
     def blocks(self):
         return range(self.offset // BLOCK, (self.offset + self.length + BLOCK - 1) // BLOCK)
+
+    @property
+    def is_aligned(self):
+        return self.offset % BLOCK == self.length % BLOCK == 0
 
     def covers(self, block, sector):
         return self.offset <= block * BLOCK + sector * SECTOR < self.offset + self.length

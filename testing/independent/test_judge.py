@@ -60,6 +60,29 @@ class DoctoredHistories(unittest.TestCase):
         writes = write(1, 1, 2), Request(2, "write", SECTOR, SECTOR, start=3, end=4)
         self.expect("3", lambda value: history(*writes, read(value, 5, 6)), [1, 2] + [1] * 6, 1)
 
+    def test_a_block_long_write_that_begins_inside_a_block_is_lost(self):
+        writes = write(1, 1, 2), Request(2, "write", SECTOR, BLOCK, start=3, end=4)
+        self.expect("3", lambda value: history(*writes, read(value, 5, 6)), [1] + [2] * 7, 1)
+
+    def test_the_padding_of_an_unaligned_write_undoes_its_neighbour(self):
+        writes = write(1, 1, 2, fua=True), Request(2, "write", SECTOR, SECTOR, start=3, end=4)
+        self.expect("1", lambda v: after_crash([[v, 2] + [v] * 6, ZEROS], *writes), 1, ZEROS)
+
+    def test_an_unaligned_trim_takes_too_much_or_too_little(self):
+        changes = write(1, 1, 2), Request(2, "trim", SECTOR, 2 * SECTOR, start=3, end=4)
+        honest = [1, ZEROS, ZEROS] + [1] * 5
+        self.expect("3", lambda value: history(*changes, read(value, 5, 6)), honest, 1)
+        self.expect("2", lambda value: history(*changes, read(value, 3, 6)), honest, [1, ZEROS] + [1] * 6)
+        self.assertNotEqual(judge(history(*changes, read(ZEROS, 5, 6))), [])
+
+    def test_an_unaligned_read_is_stale(self):
+        def make(write_id):
+            found = values(contents(write_id, 7 * SECTOR, 2 * SECTOR), 7 * SECTOR)
+            reading = Request(3, "read", 7 * SECTOR, 2 * SECTOR, start=5, end=6, values=found)
+            return history(write(1, 1, 2, blocks=2), write(2, 3, 4, blocks=2), reading)
+
+        self.expect("3", make, 2, 1)
+
     def test_a_read_is_stale(self):
         self.expect("3", lambda at: history(write(1, 1, 2), write(2, 3, 5), read(1, at, 7)), 4, 6)
 

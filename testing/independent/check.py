@@ -9,16 +9,22 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from contextlib import nullcontext
 from pathlib import Path
 
 import map_stories  # noqa: F401 (importing a file adds its stories to STORIES)
 import stories  # noqa: F401
 from cluster import Cluster, Stuck
-from faults import STORIES
+from faults import STORIES, second_fault
 from judge import judge
+from network import Network
+from network_stories import NETWORK_STORIES
 from operator_stories import accept_loss
 from record import NEVER
 from world import World
+
+# Counted in the logs, to show that the run reached them. The verdict does not depend on it.
+RARE_PATHS = r"sync_method=\w+|RecruitMadeWitness|SuccessorProposed|replacing the map"
 
 
 def arguments():
@@ -27,11 +33,20 @@ def arguments():
     parser.add_argument("--seed", type=int, default=1, help="decides the faults, but not their timing")
     parser.add_argument("--seconds", type=int, default=600, help="start no round after this long")
     parser.add_argument("--racks", type=int, default=3)
+    parser.add_argument("--drives", type=int, default=1, help="in each server")
     parser.add_argument("--drive-size", default="256M")
     parser.add_argument("--flush-time", default="2ms", help="how long the drives keep writes volatile")
     parser.add_argument(
         "--rebuild-grace", default="10m", help="a few seconds mixes rebuilds into every story"
     )
+    parser.add_argument(
+        "--sync-method",
+        choices=["auto", "barrier", "fua", "mixed"],
+        default="mixed",
+        help="mixed draws one whenever servers are started",
+    )
+    parser.add_argument("--second-fault", action="store_true", help="keep something else wrong in each round")
+    parser.add_argument("--unaligned", type=float, default=0.2, help="share of requests that cut across blocks")
     parser.add_argument("--snapshots", type=int, default=8, help="how many each tenant keeps")
     parser.add_argument("--scattered-mib", type=int, default=4, help="data of the tenant who scatters it")
     parser.add_argument("--pause", type=float, default=0.015, help="mean seconds between a queue's batches")
@@ -40,18 +55,26 @@ def arguments():
     parser.add_argument(
         "--keep", choices=["always", "on-failure", "never"], default="on-failure", help="that folder"
     )
+    parser.add_argument(
+        "--partitions",
+        action="store_true",
+        help=f"add {', '.join(NETWORK_STORIES)}; run it as root under `unshare --net`",
+    )
     options = parser.parse_args()
+    if options.partitions:
+        STORIES.update(NETWORK_STORIES)
     if unknown := set(options.stories) - set(STORIES):
         parser.error(f"no such story: {', '.join(unknown)}")
     return options
 
 
-def play(world, name, story):
+def play(world, name, story, with_second_fault=False):
     world.record.rounds.append([time.monotonic(), name])
     world.cluster.note(f"ROUND {name}")
     print(f"{time.monotonic():.3f} {name}", file=sys.stderr, flush=True)
     world.dwell(2)
-    story(world)
+    with second_fault(world) if with_second_fault else nullcontext():
+        story(world)
     world.settle()
 
 
@@ -66,7 +89,7 @@ def run(world, options):
         names = options.stories or list(STORIES)
         deck = deck or world.random.sample(names, len(names))
         name = deck.pop()
-        play(world, name, STORIES[name])
+        play(world, name, STORIES[name], options.second_fault)
     if options.end_in_loss and can_go_on(world):
         play(world, "accept-loss", accept_loss)
 
@@ -87,12 +110,15 @@ def main():
     options = arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="check-", dir=options.dir))
-    shape = ["--racks", options.racks, "--servers-per-rack", 2, "--drives-per-server", 1]
+    shape = ["--racks", options.racks, "--servers-per-rack", 2, "--drives-per-server", options.drives]
+    network = Network(options.racks) if options.partitions else None
+    shape += network.options() if network else []
     drives = ["--drive-size", options.drive_size, "--sim-latency", options.flush_time]
     settings = ["server.poll=0s", "gateway.poll=0s", "manager.urgent-grace=2s"]
     settings.append(f"manager.rebuild-grace={options.rebuild_grace}")
-    cluster = Cluster(folder, [*shape, *drives, *[f"--set={setting}" for setting in settings]])
-    world = World(cluster, options.seed, options.pause)
+    methods = ["fua", "barrier"] if options.sync_method == "mixed" else [options.sync_method]
+    cluster = Cluster(folder, [*shape, *drives, *[f"--set={setting}" for setting in settings]], methods)
+    world = World(cluster, network, options.seed, options.pause, options.unaligned)
     try:
         run(world, options)
     except Stuck as stuck:
@@ -102,9 +128,12 @@ def main():
             world.complain("crashes", panic)
         cluster.signal(signal.SIGCONT, *cluster.layout)
         cluster.run("local", "down", "--discard-retained")
+        if network:
+            network.remove()
     world.record.save(folder / "record.json")
     record = world.record.load(folder / "record.json")
     violations = judge(record)
+    print("in the logs:", dict(cluster.count_in_logs(RARE_PATHS)))
     report(record, violations)
     if options.keep == "always" or (violations and options.keep == "on-failure"):
         print(f"The record, the diary and the cluster are in {folder}")

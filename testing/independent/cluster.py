@@ -2,10 +2,13 @@
 
 import json
 import os
+import random
+import re
 import shutil
 import signal
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 PATIENCE = 120  # Seconds to wait for anything that should happen by itself.
@@ -24,9 +27,11 @@ def wait_until(condition, what, seconds=PATIENCE):
 
 
 class Cluster:
-    def __init__(self, folder, options):
+    def __init__(self, folder, options, sync_methods):
         self.folder = Path(folder) / "cluster"
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
+        self.sync_methods = sync_methods
+        options = [*options, f"--set=server.sync-method={sync_methods[0]}"]
         self.must("local", "up", "--dir", self.folder, "--drive-kind", "sim", "--detach", *options)
         self.layout = {process["name"]: process for process in self.json("local", "ps")}
         self.racks = sorted({self.layout[name]["rack"] for name in self.named("server")})
@@ -98,7 +103,15 @@ class Cluster:
 
     def start(self, *names):
         """Its status is ignored, because it also reports whether the cluster then serves."""
+        self._draw_sync_method()
         self.run("local", "start", *names)
+
+    def _draw_sync_method(self):
+        """`local start` takes its settings from layout.json. Servers that are running keep their method."""
+        layout, new = self.folder / "layout.json", self.folder / "layout.new"
+        method = random.choice(self.sync_methods)
+        new.write_text(re.sub(r'("server.sync-method": )"\w+"', rf'\1"{method}"', layout.read_text()))
+        new.replace(layout)
 
     def copy(self, source, target):
         self.note(f"copy {source} to {target}")
@@ -110,6 +123,11 @@ class Cluster:
         for file in (Path(path), Path(f"{path}.cache")):
             shutil.rmtree(file) if file.is_dir() else file.unlink(missing_ok=True)
 
+    def logs(self):
+        return (Path(process["log"]).read_text(errors="replace") for process in self.layout.values())
+
+    def count_in_logs(self, pattern):
+        return Counter(found for text in self.logs() for found in re.findall(pattern, text))
+
     def panics(self):
-        logs = (Path(process["log"]).read_text(errors="replace") for process in self.layout.values())
-        return [text[text.index("panicked") :][:400] for text in logs if "panicked" in text]
+        return [text[text.index("panicked") :][:400] for text in self.logs() if "panicked" in text]

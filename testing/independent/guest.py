@@ -122,7 +122,7 @@ class Guest:
         self.queues, self.random = queues, random.Random(world.random.random())
         self.may_boot = threading.Lock()  # Held during a snapshot, which so belongs to one boot.
         self.boot = self.boot_index = self.cuts = None
-        self.stopping = False
+        self.stopping, self.log_end = False, 0
         self.thread = world.spawn(self._live)
 
     def is_up(self):
@@ -177,6 +177,8 @@ class Guest:
     def _draw(self, flushing):
         """Half of the requests fall on a few blocks around the ends of objects, and so overlap."""
         draw, blocks = self.random, self.shape.size // BLOCK
+        if draw.random() < self.world.unaligned:
+            return self._draw_unaligned(flushing)
         crowded = draw.random() < 0.5
         block = 256 * draw.randint(1, 3) + draw.randint(-6, 2) if crowded else draw.randrange(blocks)
         longest = blocks - block if self.shape.stride == 1 else 1
@@ -189,3 +191,23 @@ class Guest:
             first = draw.randrange(1, 8)
             return request("write", block * BLOCK + first * SECTOR, draw.randint(1, 8 - first) * SECTOR)
         return request(kind, block * BLOCK, length, kind == "write" and flushing and draw.random() < 0.1)
+
+    def _draw_unaligned(self, flushing):
+        """Appends to a log, or begins and ends at any sector: mostly among the crowded blocks.
+
+        Trims keep to the end of a fourth object, since the judge can prove less about the blocks that they cut.
+        """
+        draw = self.random
+        kind = draw.choices(["append", "write", "read", "trim", "zero"], [30, 40, 24, 3, 3])[0]
+        length = draw.choice([1, 2, 3, 7, 8, 9, 16, 21, 67]) * SECTOR
+        end_of_object = 4 if kind in ("trim", "zero") else draw.randint(1, 4)
+        offset = (end_of_object * MIB + draw.randint(-48, 16) * SECTOR) % self.shape.size
+        if kind == "append":
+            kind, offset = "write", self.log_end
+        elif kind in ("write", "read") and draw.random() < 0.4:
+            offset = draw.randrange(0, self.shape.size, SECTOR)
+        room = self.shape.size - offset if self.shape.stride == 1 else BLOCK - offset % BLOCK
+        length = min(length, room)
+        if offset == self.log_end:
+            self.log_end = (offset + length) % self.shape.size
+        return request(kind, offset, length, kind == "write" and flushing and draw.random() < 0.2)

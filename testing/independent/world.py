@@ -15,8 +15,9 @@ DENSE = Shape(8 * MIB)
 
 
 class World:
-    def __init__(self, cluster, seed, pause):
-        self.cluster, self.random, self.pause = cluster, random.Random(seed), pause
+    def __init__(self, cluster, network, seed, pause, unaligned):
+        self.cluster, self.network, self.random = cluster, network, random.Random(seed)
+        self.pause, self.unaligned = pause, unaligned
         self.record, self.host = Record(), Host(cluster.folder / "gateway1")
         self.guests, self.tenants, self.tenants_may_act = {}, [], threading.Event()
         self._adding = threading.Lock()
@@ -74,10 +75,10 @@ class World:
     def cut(self, *what):
         self.cluster.must("local", "power-cut", *what, "--seed", self.random.randrange(1 << 32))
 
-    def cut_site(self):
+    def cut_site(self, sparing=()):
         self.host.powered.clear()
         self.host.cuts += 1
-        self.cut("--all")
+        self.cut(*[name for name in self.cluster.layout if name not in sparing] if sparing else ["--all"])
         self.host.powered.set()
 
     @contextmanager

@@ -187,6 +187,8 @@ pub struct Follow {
     /// Given while the group has only one whole copy. A member that is a witness must take a
     /// [`Delta`] from this base before it begins its sync.
     pub base: Option<Version>,
+    /// The source's, as in [`ReplicaInfo`], or a later version. A sync that meets a merge inherits it.
+    pub pruned_through: Version,
 }
 
 /// A drive that a copy is rolled forward from. It holds every write that is newer than `newer_than`.

@@ -50,6 +50,7 @@ pub struct Following {
     is_witness: bool,
     /// The history that the sync leads to.
     lineage: Lineage,
+    source_pruned_through: Version,
     unflushed: VecDeque<Unflushed>,
     credits: Credits,
     /// The latest that the primary has called settled.
@@ -116,6 +117,7 @@ impl Following {
             // Otherwise it is being recruited as the second counted copy, which it must not decline.
             is_witness: record.is_witness(cx.me()) && follow.background,
             lineage: follow.lineage.clone(),
+            source_pruned_through: follow.pruned_through,
             unflushed: VecDeque::new(),
             credits: Credits::default(),
             settled: Version::ZERO,
@@ -326,7 +328,7 @@ impl Following {
         {
             if sync.has_met_a_merge {
                 let pruned_through = &mut history.hard_state.pruned_through;
-                *pruned_through = self.lineage.last().max(*pruned_through);
+                *pruned_through = self.source_pruned_through.max(*pruned_through);
             }
             self.finish_sync(cx, history, damage)?;
         }

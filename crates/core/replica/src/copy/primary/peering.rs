@@ -314,6 +314,7 @@ impl Peering {
             may_use_headroom: true,
             roll_forward: Vec::new(),
             base: None,
+            pruned_through: self.answer(drive).info.pruned_through,
         }
     }
 

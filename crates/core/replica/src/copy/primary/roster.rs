@@ -106,6 +106,7 @@ impl Roster {
             source: cx.me(),
             lineage: sequencer.lineage(),
             after: sequencer.last,
+            pruned_through: sequencer.lineage().last(),
             background: true,
             may_object: false,
             may_use_headroom: cx.local.headroom() != Headroom::Enough,

@@ -17,7 +17,45 @@ fn catching_up() -> Follow {
         may_use_headroom: true,
         roll_forward: Vec::new(),
         base: None,
+        pruned_through: Version::ZERO,
     }
+}
+
+/// The source is in the middle of a merge, and lists nothing.
+fn sync_beside_a_merge(
+    it: &mut Fixture,
+    following: &mut Following,
+    history: &mut History,
+    damage: &mut Damage,
+) {
+    while matches!(following.stage, Stage::Syncing(_)) {
+        following.advance(&mut it.cx(), history, damage).unwrap();
+        for (_, body) in it.sent() {
+            let Body::Pull { id, query, .. } = body else { continue };
+            let answer = if matches!(query, Query::Fences { .. }) {
+                let fence = Fence { merged: Version::MAX, ..Fence::default() };
+                Pulled::Fences { fences: vec![(VolumeId(1), fence)], more: false }
+            } else {
+                following.handle_own_side(id, Found::Objects { objects: Vec::new(), more: false });
+                Pulled::Objects { objects: Vec::new(), more: false }
+            };
+            following.handle_pulled(&mut it.cx(), id, Some(answer), damage).unwrap();
+        }
+    }
+}
+
+/// The source's last writes may be in no other copy. If the source then lost power and this copy went
+/// on alone, a base beyond those writes would be one that no old copy holds.
+#[test]
+fn a_sync_that_meets_a_merge_claims_no_later_prune_than_its_source_made() {
+    let (mut it, before) = (Fixture::new(record(&[A, B], &[])), Epoch { config: 1, round: 1 });
+    let (mut history, mut damage) = (History::new(HardState::default()), Damage::default());
+    let lineage = Lineage::default().extended_to(before.at(9));
+    let follow = Follow { lineage, after: 0, pruned_through: before.at(4), ..catching_up() };
+    let mut following =
+        Following::start(&mut it.cx(), EPOCH, 1, &follow, &history, &ReplicaInfo::default());
+    sync_beside_a_merge(&mut it, &mut following, &mut history, &mut damage);
+    assert_eq!(history.hard_state.base(), before.at(4));
 }
 
 /// A lone survivor's witness catches up while it follows, and may have to second it afterwards.
@@ -33,21 +71,7 @@ fn the_end_of_a_sync_forgets_no_prune_that_came_meanwhile() {
     let prune = Order::Append { header, operation, report_held: false };
     following.handle_order(&mut it.cx(), prune, &mut history, &mut damage).unwrap();
 
-    // The source is in the middle of a merge, and lists nothing.
-    while matches!(following.stage, Stage::Syncing(_)) {
-        following.advance(&mut it.cx(), &mut history, &mut damage).unwrap();
-        for (_, body) in it.sent() {
-            let Body::Pull { id, query, .. } = body else { continue };
-            let answer = if matches!(query, Query::Fences { .. }) {
-                let fence = Fence { merged: Version::MAX, ..Fence::default() };
-                Pulled::Fences { fences: vec![(volume, fence)], more: false }
-            } else {
-                following.handle_own_side(id, Found::Objects { objects: Vec::new(), more: false });
-                Pulled::Objects { objects: Vec::new(), more: false }
-            };
-            following.handle_pulled(&mut it.cx(), id, Some(answer), &mut damage).unwrap();
-        }
-    }
+    sync_beside_a_merge(&mut it, &mut following, &mut history, &mut damage);
     assert_eq!(history.hard_state.pruned_through, EPOCH.at(5));
 }
 

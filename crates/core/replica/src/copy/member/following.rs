@@ -323,13 +323,13 @@ impl Following {
         if self.delta.has_run_out_of_room(cx) {
             return Err(Broken::NoRoomForDelta);
         }
+        // Ahead of the first removal, which a crash must not leave behind without it.
+        if matches!(&self.stage, Stage::Syncing(sync) if sync.has_met_a_merge) {
+            history.inherit_pruning(cx, self.source_pruned_through)?;
+        }
         while let Stage::Syncing(sync) = &mut self.stage
             && sync.advance(cx, self.position, damage)?
         {
-            if sync.has_met_a_merge {
-                let pruned_through = &mut history.hard_state.pruned_through;
-                *pruned_through = self.source_pruned_through.max(*pruned_through);
-            }
             self.finish_sync(cx, history, damage)?;
         }
         self.ack_due |= self.delta.advance(cx);

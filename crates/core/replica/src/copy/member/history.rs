@@ -57,6 +57,15 @@ impl History {
         Ok(())
     }
 
+    /// The same, for the prunes that a sync brings from a source with this `pruned_through`.
+    pub fn inherit_pruning(&mut self, cx: &mut Context, through: Version) -> Result<(), Refusal> {
+        if through > self.hard_state.pruned_through {
+            self.hard_state.pruned_through = through;
+            cx.submit(self.hard_state.as_change(), None)?;
+        }
+        Ok(())
+    }
+
     /// Saves what has changed, if the last time was long enough ago.
     pub fn save_if_due(&mut self, cx: &mut Context) -> Result<(), Refusal> {
         if cx.now() >= self.save_at {

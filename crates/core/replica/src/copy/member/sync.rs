@@ -32,7 +32,8 @@ pub struct Sync {
     merged: Vec<VolumeId>,
     /// The one of those that is being listed.
     census: Option<VolumeId>,
-    /// There was such a volume, so the sync may bring prunes that the copy never saw.
+    /// There was such a volume, so the sync may bring prunes that the copy never saw. A copy that is
+    /// rolled forward assumes so, since it may be given the fence that ends a merge.
     pub has_met_a_merge: bool,
 }
 
@@ -104,7 +105,7 @@ impl Sync {
             pulls: Vec::new(),
             merged: Vec::new(),
             census: None,
-            has_met_a_merge: false,
+            has_met_a_merge: matches!(goal, Goal::RollForward(_)),
         }
     }
 

@@ -344,6 +344,8 @@ impl Peering {
         }
         if let Some(second) = second {
             follow.source = second;
+            follow.pruned_through =
+                follow.pruned_through.max(self.answer(second).info.pruned_through);
             follow.lineage = follow.lineage.extended_to(self.answer(second).info.head);
             follow.roll_forward.push(supplier(
                 second,

@@ -58,6 +58,26 @@ fn a_sync_that_meets_a_merge_claims_no_later_prune_than_its_source_made() {
     assert_eq!(history.hard_state.base(), before.at(4));
 }
 
+/// A crash could keep the sync's removals, and the copy could be somebody's source afterwards.
+#[test]
+fn a_sync_records_its_sources_last_prune_before_it_removes_anything() {
+    let (mut it, before) = (Fixture::new(record(&[A, B], &[])), Epoch { config: 1, round: 1 });
+    let (mut history, mut damage) = (History::new(HardState::default()), Damage::default());
+    let follow = Follow { pruned_through: before.at(4), ..catching_up() };
+    let mut following =
+        Following::start(&mut it.cx(), EPOCH, 1, &follow, &history, &ReplicaInfo::default());
+    following.advance(&mut it.cx(), &mut history, &mut damage).unwrap();
+    let pull = it.sent().into_iter().find(|(_, body)| matches!(body, Body::Pull { .. }));
+    let Some((_, Body::Pull { id, .. })) = pull else { panic!("it asks for fences") };
+    let fences = vec![(VolumeId(1), Fence { merged: Version::MAX, ..Fence::default() })];
+    let answer = Some(Pulled::Fences { fences, more: false });
+    following.handle_pulled(&mut it.cx(), id, answer, &mut damage).unwrap();
+    following.advance(&mut it.cx(), &mut history, &mut damage).unwrap();
+
+    assert!(matches!(following.stage, Stage::Syncing(_)));
+    assert_eq!(HardState::load(&it.local.store, GroupId(0)).pruned_through, before.at(4));
+}
+
 /// A lone survivor's witness catches up while it follows, and may have to second it afterwards.
 #[test]
 fn the_end_of_a_sync_forgets_no_prune_that_came_meanwhile() {

@@ -48,3 +48,19 @@ With the six rules that remain, the model passes 4.1 million states with two cha
 Nothing while a group has two whole copies. With one, each epoch begins with one more round of listing and one more flush, and deleted snapshots keep their
 space until another copy is whole. If the new member is itself replaced, writes wait while its replacement takes all that has been written since
 the base. That has not been timed at real size.
+
+## A base that no old copy held
+
+The [independent check](independent-check.md) found four groups that never got a successor, although the old copies and both witnesses were
+up. Status advised `accept-loss`. We traced one from its drives. The delta's base was write 548 of the last shared epoch, and the old copies ended at 547
+and 544.
+
+A layer merge had been running when the first copy died. The second copy took over, the future survivor synced from it, and then the second copy lost
+power and its cache. A sync that met a merge did not know how far its source had pruned, so it assumed the worst, which is the end of the source's
+history. A base may not lie before a prune, so that assumption carried the base past writes that only the survivor now had. We inferred this from the
+drives and the code, and did not see it in a log. The simulator's `succession` profile has no such story yet.
+
+The order to sync now carries the source's own bound. Our first version of that was unsafe, as its review showed: the bound was recorded only when the
+sync ended, so a copy that crashed in between kept the removals without it, and would then have handed its low bound on. The old assumption had been
+hiding that hole. The bound is now journaled before the first removal, and a copy that is rolled forward inherits it too. The model has no prunes of
+this kind, so two unit tests and the simulator's merges are all that check this.

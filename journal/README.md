@@ -17,6 +17,7 @@ Those commands are now in `holdfast-lab`.
 - [The store's layout](store-layout.md)
 - [An index that pages](store-index.md)
 - [Why commits waited for the paged index](checkpoint-steps.md)
+- [Looking for the last quarter of commit p99](remaining-commit-wait.md)
 - [Compaction without a reverse map](store-compaction.md)
 - [Where writes go on an aged drive](store-placement.md)
 - [Placement on a drive that never pauses](store-ageing.md)

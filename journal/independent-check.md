@@ -239,3 +239,38 @@ The check was repeated on d023cb1, for 110 rounds and 1,172,391 requests. It saw
 `check.py --seed 202 --rebuild-grace 2s --flush-time 20ms other-half` for 11 rounds with three racks and 11 with four, and 28 rounds of the
 other stories about the map, lone survivors and staggered cuts. None broke a promise. An earlier run had found
 [a stall](quorums-for-the-map.md#what-went-wrong), which was mended first.
+
+## The fourth check
+
+A fourth person extended the check, again without reading the implementation. Servers now start with FUA or with barriers at random, and
+a fifth of the requests begin and end inside blocks. New stories cover discards, the loss of a lone survivor, the map's quorums and
+partitions. `--second-fault` keeps something else wrong throughout each story. All drives were simulated.
+
+| Commit | Runs | Rounds | Requests | Reads that broke promises 1 to 4, or successes that broke 5 |
+|---|--:|--:|--:|--:|
+| `63924566` | 30 | 493 | 7,368,083 | 0 |
+| `3c8791ca` | 19 | 423 | 5,488,250 | 0 |
+
+No process panicked. `check.py --seed 202 --rebuild-grace 2s --flush-time 20ms other-half`, which once broke promise 1, passed on
+`3c8791ca` for 20 rounds with three racks and 20 with four. But 11 of the 19 runs on that commit failed. The first finding was fixed before
+them, and the others are open.
+
+1. **Fixed: no old copy succeeded a lost survivor.** A group stalled with one dead drive, and `status` advised `accept-loss`. That happened in
+   3 of 247 rounds of `survivor-lost`. After `e37f8acc` and `3c8791ca` it did not happen in 126.
+2. **Open: a volume and its snapshots were lost, after etcd was restored from a copy.** It happened once, in `stale-first`, with
+   `--seed 31 --drives 2 --drive-size 160M --sync-method fua --flush-time datacenter-nvme --rebuild-grace 2s`.
+   Two of six servers were cut. Then one snapshot of the volume was deleted, and the creation of another hung. The site lost power, etcd was restored,
+   and only those two servers were started. They confirmed the old map, and `map rebuild` called it current. When a third server returned, the
+   managers refused the map. The next rebuild that succeeded left the volume out, as "changed since the newest record of it that was found". No drive was lost, and
+   nobody used `--accept-missing` or `map confirm`. A rebuild from all twelve drives into an emptied etcd did not bring the volume back.
+   The cause is not known. This breaks the promise that every command which succeeded keeps its effect, and the volume's saved writes cannot be read.
+3. **Open: the loss of two servers of six can stop all writes.** After rebuilds, a healthy cluster can have nearly all the copies of a rack on
+   one of its two servers. If two such servers die, the other four are no write quorum. No group then gets a new member until they return or an operator runs
+   `map confirm`, as `status` says. It ended seven runs, all with `--rebuild-grace 2s`. One is `--seed 43 --rebuild-grace 2s survivor-lost`.
+4. **Open: a group had no counted copy left after two servers were cut,** once, with `--seed 64 --rebuild-grace 2s --second-fault survivor-lost`.
+   It was not examined. The third copy may have been left out as limping, as was seen on `d023cb1`.
+5. **A snapshot held half of an unaligned write,** once. The gateway had been killed before it answered, so the documents allow it, but the judge does not.
+6. **`other-half` asks too much of five racks.** It then cuts servers in three racks at once, which took every copy of two groups. The story is wrong
+   there, and has not been changed.
+
+The new stories have not been tried against planted bugs. The judge's new rules have doctored histories in `test_judge.py`.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{GatewayId, LaneId};
+use holdfast_map::{GatewayId, LaneId, ServerId};
 use holdfast_wire::control::CopyState;
 
 use crate::api::{DriveCondition, Event, Rebuild, Tone};
@@ -24,6 +24,8 @@ pub struct Events {
     log: VecDeque<(Time, Tone, String)>,
     started: Option<Time>,
     seen: Scene,
+    /// The drives whose silence the last observation kept to itself.
+    held_back: BTreeSet<DriveId>,
 }
 
 #[derive(Default)]
@@ -71,7 +73,8 @@ impl Events {
     }
 
     pub fn observe(&mut self, view: View, reaches_etcd: bool, rebuild: Option<Rebuild>) {
-        let scene = Scene::of(view, reaches_etcd, rebuild);
+        let mut scene = Scene::of(view, reaches_etcd, rebuild);
+        self.hold_back_partial_silence(&mut scene, |drive| view.map.drives[drive].shard.server);
         if self.started.is_none() {
             self.log.push_back((view.now, Tone::Neutral, "This manager started.".to_owned()));
         }
@@ -85,6 +88,29 @@ impl Events {
             self.log.drain(..self.log.len().saturating_sub(KEPT));
         }
         self.seen = scene;
+    }
+
+    /// A dying server's connections close one after another, and an observation can fall between
+    /// them. So while some of a server's drives still answer, the others' silence waits one more.
+    fn hold_back_partial_silence(
+        &mut self,
+        scene: &mut Scene,
+        server_of: impl Fn(&DriveId) -> ServerId,
+    ) {
+        let answering = scene.drives.iter().filter(|&(_, &it)| it != DriveCondition::Silent);
+        let answering: BTreeSet<_> = answering.map(|(drive, _)| server_of(drive)).collect();
+        let has_waited = std::mem::take(&mut self.held_back);
+        for (drive, condition) in &mut scene.drives {
+            if *condition == DriveCondition::Silent
+                && let Some(&before) = self.seen.drives.get(drive).filter(|&it| it != condition)
+                && answering.contains(&server_of(drive))
+                && !has_waited.contains(drive)
+            {
+                *condition = before;
+                scene.full.extend(self.seen.full.get(drive));
+                self.held_back.insert(*drive);
+            }
+        }
     }
 }
 
@@ -175,4 +201,37 @@ fn cluster(_: View, then: &Scene, now: &Scene) -> Changes {
         note(Tone::Neutral, "A scrub of every drive began.");
     }
     changes
+}
+
+#[cfg(test)]
+mod tests {
+    use DriveCondition::{Silent, Up};
+
+    use super::*;
+
+    /// What the events make of each second's conditions of one server's two drives.
+    fn seen(seconds: &[[DriveCondition; 2]]) -> Vec<Vec<DriveCondition>> {
+        let mut events = Events::default();
+        let observe = |&conditions: &[DriveCondition; 2]| {
+            let drives = [DriveId(1), DriveId(2)].into_iter().zip(conditions).collect();
+            let mut scene = Scene { drives, ..Scene::default() };
+            events.hold_back_partial_silence(&mut scene, |_| ServerId(1));
+            events.seen = scene;
+            events.seen.drives.values().copied().collect()
+        };
+        seconds.iter().map(observe).collect()
+    }
+
+    #[test]
+    fn a_server_that_dies_during_an_observation_makes_one_event() {
+        let seconds = [[Up, Up], [Silent, Up], [Silent, Silent]];
+        assert_eq!(seen(&seconds), [[Up, Up], [Up, Up], [Silent, Silent]]);
+    }
+
+    #[test]
+    fn one_silent_drive_is_reported_a_second_later_and_a_whole_server_at_once() {
+        let seconds = [[Up, Up], [Silent, Up], [Silent, Up], [Silent, Up]];
+        assert_eq!(seen(&seconds), [[Up, Up], [Up, Up], [Silent, Up], [Silent, Up]]);
+        assert_eq!(seen(&[[Up, Up], [Silent, Silent]])[1], [Silent, Silent]);
+    }
 }

@@ -127,3 +127,25 @@ The last run was on the changes of 3d6e9f36, just before they were rebased, so i
 These were seen once each on earlier builds, and nothing was done about them: a server dials that placeholder after a loss is accepted in such a
 group, which is harmless but fails the seed; a rebuild with `--accept-missing` loses a change that it had warned of; a `remove` is refused
 because the server has a copy again, which was not traced; and a backup runs out of time although its reads go on.
+
+## 1.6 million seeds, after successors, quorums and FUA
+
+On 3c8791ca, 57 eight-core machines each ran `holdfast-lab simulate --seeds N.. --duration 1000s`, or a little less. **1,645,988 seeds made 42,157,238
+whole-cluster power cuts, and 42 seeds failed.** That is one in 39,000, where it had been one in 18,000, and the aim is none. Three of them break a promise.
+None has been traced to its cause. Replay one with `holdfast-lab simulate --seed N --trace` on that commit.
+
+| Seeds | What happens |
+|---|---|
+| 30051017057 | **A wrong answer.** The checker finds that a block of a snapshot changed from data to zeros. Layers of the volume were being merged when all servers lost power, and the primary's drive had been rolled back and was rotting. No copy was rolled forward and there was no successor. The reader was a backup that also asked for changed blocks, so either the read or that answer is wrong. |
+| 30021020190, 30072003338 | **A flush succeeds although too few copies are reachable**, 68 and 98 ms after they were lost. Both are in the `migrations` profile. We have not found out whether those flushes had anything to save. |
+| 30073002778 | A volume or snapshot comes or goes, in a run that loses the map. |
+| 30020005184, 30032023782, 30035025754, and nine like them | An operator's command is refused. |
+| 30048003759, 30055007582, 30061024348 | The managers do not answer. |
+| 30040011678, 30057001200 | The cluster does not become balanced. |
+| 30054007262, and three like it | A volume that was refused harms its groups. |
+| 30023011387, and four like it | A limp makes a group change its members too often. |
+| 30072010015 | A limp slows the guests too much. |
+| 30020027304, 30031002799, 30039011574, 30069007843, and seven like them | A stall is over its budget: five when a drive turns slow, three when only gateways cannot reach a server, two when a server is killed, and one when a drive hangs. |
+
+On the same commit, three runs of `holdfast-lab campaign --duration 11m --rate 1000`, with partitions and snapshots, kept every promise through 341 rounds of faults. They
+were seed 717 on simulated drives, seed 719 with `--drive-kind cached`, and seed 716 with `--racks 4 --servers-per-rack 2 --drives-per-server 1`.

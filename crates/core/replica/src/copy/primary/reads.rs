@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{Block, BlockSet, Content, Layers, ObjectKey, Padding, Time};
 use holdfast_map::LaneId;
+use holdfast_wire::peer::Fence;
 use holdfast_wire::stream::{Closure, Merge, Read, Reply, StreamId, WINDOW_BLOCKS, Write};
 
 use super::fences::Fences;
@@ -52,6 +53,14 @@ impl GuestRead {
 pub enum Right {
     OpenStream,
     SealedLayers { shape: u64 },
+}
+
+/// Why a reader that knows the volume's sealed layers in this shape may no longer read them.
+fn outdated_by(fence: &Fence, shape: u64) -> Option<Closure> {
+    if fence.holder.is_nobody() {
+        return Some(Closure::Deleted);
+    }
+    (shape < fence.shape).then_some(Closure::Reshaped { shape: fence.shape })
 }
 
 /// A read that met damage, and what there is for it so far.
@@ -114,14 +123,8 @@ impl Reads {
         if let Right::SealedLayers { shape } = read.right {
             let fence = judges.fences.get(cx, volume);
             let top = read.read.below.highest().max(Some(read.read.extent.object.layer));
-            let refusal = if fence.holder.is_nobody() {
-                Some(Closure::Deleted)
-            } else if shape < fence.shape {
-                Some(Closure::Reshaped { shape: fence.shape })
-            } else {
-                (top >= Some(fence.sealed_below)).then_some(Closure::Reset)
-            };
-            if let Some(closure) = refusal {
+            let unsealed = (top >= Some(fence.sealed_below)).then_some(Closure::Reset);
+            if let Some(closure) = outdated_by(&fence, shape).or(unsealed) {
                 return self.refuse(cx, judges.streams, &read, closure);
             }
             if !judges.fences.is_durable(judges.sequencer, volume) {
@@ -196,6 +199,13 @@ impl Reads {
         read: &GuestRead,
         mut blocks: Vec<Block>,
     ) {
+        // A delete or a merge that began while the read was in the store may have removed what it
+        // was looking for, and absent blocks would be taken for zeros.
+        if let Right::SealedLayers { shape } = read.right
+            && let Some(closure) = outdated_by(&judges.fences.get(cx, read.stream.volume), shape)
+        {
+            return self.refuse(cx, judges.streams, read, closure);
+        }
         let epoch = judges.sequencer.epoch;
         if let Some(loss) = cx.route.record.loss_of(read.stream.volume) {
             let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));

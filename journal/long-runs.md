@@ -132,12 +132,12 @@ because the server has a copy again, which was not traced; and a backup runs out
 
 On 3c8791ca, 57 eight-core machines each ran `holdfast-lab simulate --seeds N.. --duration 1000s`, or a little less. **1,645,988 seeds made 42,157,238
 whole-cluster power cuts, and 42 seeds failed.** That is one in 39,000, where it had been one in 18,000, and the aim is none. Three of them break a promise.
-None has been traced to its cause. Replay one with `holdfast-lab simulate --seed N --trace` on that commit.
+Only the first has been traced and mended, and no long run has followed that. Replay one with `holdfast-lab simulate --seed N --trace` on that commit.
 
 | Seeds | What happens |
 |---|---|
-| 30051017057 | **A wrong answer.** The checker finds that a block of a snapshot changed from data to zeros. Layers of the volume were being merged when all servers lost power, and the primary's drive had been rolled back and was rotting. No copy was rolled forward and there was no successor. The reader was a backup that also asked for changed blocks, so either the read or that answer is wrong. |
-| 30021020190, 30072003338 | **A flush succeeds although too few copies are reachable**, 68 and 98 ms after they were lost. Both are in the `migrations` profile. We have not found out whether those flushes had anything to save. |
+| 30051017057 | **A wrong answer, since mended.** A backup read zeros from a snapshot. Its volume was deleted while the read waited for a slow drive to fetch a node of the index, and the primary had checked for a delete only when the read began. It now checks again before it answers, for a merge too. The rot and the power cut in that seed misled us at first, and had nothing to do with it. A test replays the seed, but any change that reshuffles seeds will blunt it, so it still needs a scripted test and a planted bug. |
+| 30021020190, 30072003338 | **A flush succeeds although too few copies are reachable**, 68 and 98 ms after they were lost. Both are in the `migrations` profile. Both are within the time for which a gateway may answer an empty flush by itself. The checker objects because the same guest had an unanswered write, which we suspect was waiting for a handover. |
 | 30073002778 | A volume or snapshot comes or goes, in a run that loses the map. |
 | 30020005184, 30032023782, 30035025754, and nine like them | An operator's command is refused. |
 | 30048003759, 30055007582, 30061024348 | The managers do not answer. |

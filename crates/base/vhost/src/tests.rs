@@ -199,33 +199,51 @@ fn after_a_kill_at_any_store_exactly_the_unanswered_are_taken_up() {
             let (tags, commands) = rig.take_all();
             working.extend(tags.into_iter().zip(commands));
         }
-        let (tag, command) = working.swap_remove(rng.random_range(0..working.len()));
+        let nth = rng.random_range(0..working.len());
+        let (tag, command) = working.remove(nth);
         let is_killed = rng.random_ratio(1, 20);
         let before = is_killed.then(|| rig.memory(KICK_AT as usize + 2));
         rig.finish(tag);
         if let Some(before) = before {
-            // The stores are the intent, a marker, the entry, and the index. Undo the last few.
+            // The stores are the intent, the markers, the entry, and the index. Undo the last few.
             let used = u16::from_le_bytes([before[USED as usize + 2], before[USED as usize + 3]]);
-            let entry = USED + ENTRIES + 8 * u64::from(used % SLOTS);
-            let stores =
-                [USED..USED + ENTRIES, entry..entry + 8, USED..KICK_AT, KICK_AT..KICK_AT + 2];
-            let undone = rng.random_range(0..=stores.len());
+            let entries = (0..=nth as u16).map(|step| {
+                let entry = USED + ENTRIES + 8 * u64::from(used.wrapping_add(step) % SLOTS);
+                entry..entry + 8
+            });
+            let mut stores = Vec::from_iter(std::iter::once(USED..USED + ENTRIES).chain(entries));
+            stores.push(KICK_AT..KICK_AT + 2);
+            let ends = [0, 1, 2, stores.len() - 1, stores.len()];
+            let anywhere = rng.random_range(0..=stores.len());
+            let undone = ends.get(rng.random_range(0..=ends.len())).copied().unwrap_or(anywhere);
             for bytes in &stores[..undone] {
                 rig.client
                     .driver
                     .write(bytes.start, &before[bytes.start as usize..bytes.end as usize]);
             }
             let mut expected: Vec<_> = working.drain(..).map(|(_, command)| command).collect();
-            expected.extend((undone > 0).then_some(command));
+            if undone > 0 {
+                // It leaves its place with the first marker.
+                expected.insert(if undone + 1 < stores.len() { 0 } else { nth }, command);
+            }
             (0..rng.random_range(1..3)).for_each(|_| rig.restart_gateway());
             let (tags, commands) = rig.take_all();
-            assert!(
-                commands.len() == expected.len() && expected.iter().all(|it| commands.contains(it))
-            );
+            assert_eq!(commands, expected);
             working.extend(tags.into_iter().zip(commands));
         }
         free.extend(rig.answers().into_iter().map(|(number, _)| number));
     }
+}
+
+#[test]
+fn overlapping_writes_keep_their_order_when_a_later_request_is_answered_first() {
+    let mut rig = Rig::new(true);
+    let write = |byte| Command::Write { offset: 0, data: vec![byte; 4096].into(), fua: false };
+    rig.offer([write(1), write(2), Command::Flush]);
+    let (tags, _) = rig.take_all();
+    rig.finish(tags[2]);
+    rig.restart_gateway();
+    assert_eq!(rig.take_all().1, [write(1), write(2)]);
 }
 
 #[test]

@@ -3,11 +3,14 @@
 //!
 //! Each position from the used index up to the available one stands for one unanswered request.
 //! That is the one offered there, unless the used ring's entry at that position, which the guest
-//! does not look at yet, holds a **marker** naming another. Answering out of turn swaps two.
+//! does not look at yet, holds a **marker** naming another. An answer out of turn moves all that
+//! were before it up by one position, so they keep their order.
 //! Running guests carry these marks from one version of the gateway to the next: never change them.
 //!
 //! Invariant: after a kill between any two stores, [`Unanswered::recover`] finds exactly the
-//! requests that were offered and have not been answered.
+//! requests that were offered and have not been answered, in the order in which they were offered.
+//! Only one whose answer had begun may have moved to the front. It had been carried out already, so
+//! no write that it overlaps was ahead of it.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
@@ -44,12 +47,16 @@ impl Unanswered {
         let places = Places { queue, memory };
         let heads = (0..count).map(|nth| places.head_at(used.wrapping_add(nth)));
         let mut heads = heads.collect::<Result<VecDeque<_>, _>>()?;
-        // Halfway through an answer, its head may be at no position. Then it belongs at the first.
+        // Halfway through an answer, its head may be at no position. Then either the move had got as
+        // far as a head that is there twice, or it had ended and left the first position free.
         if let Some(head) = places.intent(used)?
+            && !heads.is_empty()
             && !heads.contains(&head)
-            && let Some(first) = heads.front_mut()
         {
-            *first = head;
+            let free = (1..heads.len()).position(|nth| heads[nth - 1] == heads[nth]).unwrap_or(0);
+            places.move_up(used, &heads, free)?;
+            heads.remove(free);
+            heads.push_front(head);
             places.mark(used, head)?;
         }
         Ok(Self(heads))
@@ -74,10 +81,8 @@ impl Unanswered {
         let nth = self.0.iter().position(|&it| it == head).expect("it was taken");
         let (used, places) = (queue.next_used(), Places { queue, memory });
         places.store(places.kick_index(), used.wrapping_add(INTENT + 2 * head).to_le())?;
-        if nth > 0 {
-            places.mark(used.wrapping_add(nth as u16), self.0[0])?;
-        }
-        self.0.swap_remove_front(nth);
+        places.move_up(used, &self.0, nth)?;
+        self.0.remove(nth);
         Ok(queue.add_used(&memory.ram, head, length)?)
     }
 }
@@ -100,6 +105,12 @@ impl Places<'_> {
     fn mark(&self, position: u16, head: u16) -> Result<(), Error> {
         let marker = MARKER | u32::from(position) << HEAD_BITS | u32::from(head % MAX_RING_SIZE);
         self.store(self.used_entry(position), marker.to_le())
+    }
+
+    /// Moves the first `count` heads up by one position, the last of them first.
+    fn move_up(&self, used: u16, heads: &VecDeque<u16>, count: usize) -> Result<(), Error> {
+        let mut moved = heads.range(..count).enumerate().rev();
+        moved.try_for_each(|(nth, &head)| self.mark(used.wrapping_add(nth as u16 + 1), head))
     }
 
     fn head_at(&self, position: u16) -> Result<u16, Error> {

@@ -6,7 +6,9 @@
 use std::io::IoSlice;
 
 use bytes::Bytes;
-use holdfast_nbd::server::{Event, Export, Limits, ProtocolError, Request, Segment, Session};
+use holdfast_nbd::server::{
+    Context, Event, Export, Limits, ProtocolError, Request, Segment, Session,
+};
 use holdfast_nbd::{Command, Errno, Extent, MAXIMUM_PAYLOAD, MINIMUM_BLOCK};
 use serde::Deserialize;
 
@@ -66,7 +68,7 @@ pub fn run(bytes: &[u8]) {
     let mut input = Input::new(bytes);
     let Some((flags, read_only, piece)) = input.value::<(u32, bool, u16)>() else { return };
     let mut export = Export { read_only, ..Export::new(NAMES[1], 1 << 36) };
-    export.contexts.push(NAMES[4].into());
+    export.contexts.push(Context { name: NAMES[4].into(), id: 1 });
     let mut client = Client {
         session: Session::new(LIMITS),
         export,

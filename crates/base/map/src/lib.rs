@@ -24,5 +24,5 @@ pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Ta
 pub use receipt::{ReceiptKey, SavedReceipt};
 pub use version::{KnownVersions, MapVersion, VersionVector, WriterId};
 pub use visits::{Asker, Handover, Move, Reason, Terms, Visitor, Visits};
-pub use volume::{Backing, CacheMode, Claim, Grant, RateLimits, Source, VolumeSpec};
+pub use volume::{Backing, Baseline, CacheMode, Claim, Grant, RateLimits, Source, VolumeSpec};
 pub use witness::{Term, Witness};

@@ -92,9 +92,18 @@ pub struct Backing {
     pub sources: Vec<Source>,
     /// The gateway is to copy the sources into the clone's layer 0.
     pub flatten: bool,
-    /// For an export: each other snapshot of the first source, with the layers that only one of
-    /// the two reads.
-    pub baselines: Vec<(String, Layers)>,
+    /// For an export: each other snapshot of the first source.
+    pub baselines: Vec<Baseline>,
+}
+
+/// A snapshot that an export can be compared with.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Baseline {
+    /// Its top layer. A later snapshot can take its name, but never this.
+    pub id: LayerId,
+    pub name: String,
+    /// The layers that only one of the two reads.
+    pub layers: Layers,
 }
 
 /// The sealed layers that make up one snapshot in one volume.

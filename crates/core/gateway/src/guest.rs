@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use holdfast_block::VolumeId;
+use holdfast_block::{LayerId, VolumeId};
 use holdfast_map::VolumeSpec;
 
 use crate::Receipt;
@@ -61,7 +61,8 @@ pub enum Request {
     Changes {
         offset: u64,
         length: u32,
-        since: String,
+        /// From [`Event::Baselines`].
+        since: LayerId,
     },
 }
 
@@ -147,10 +148,11 @@ pub enum Event {
     Grown(VolumeSpec),
     /// Time alone has given a rate-limited volume room again.
     Unthrottled(VolumeId),
-    /// An export can now be compared with these snapshots, and with no others.
+    /// An export can now be compared with these snapshots, and with no others. A client must keep
+    /// the id of the one that it chose, because its name can pass to another.
     Baselines {
         volume: VolumeId,
-        names: Vec<String>,
+        snapshots: Vec<(LayerId, String)>,
     },
     /// Its clients' requests have all been answered, and any more will fail.
     Detached {

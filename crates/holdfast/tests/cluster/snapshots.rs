@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use holdfast_campaign::{Cluster, Role, eventually, shell};
-use holdfast_nbd::Command;
-use holdfast_nbd::client::{Answer, Client};
+use holdfast_nbd::client::{Answer, Client, Options};
+use holdfast_nbd::{Command, DIRTY_BITMAP, Extent};
 use serde_json::Value;
 
 use crate::support::*;
@@ -301,6 +301,28 @@ fn backup_tools_read_the_changes_between_two_snapshots() -> Result<()> {
     assert!(open(&cluster, "db@tuesday")?.write(0, vec![1; BLOCK]).is_err());
     cluster.run("volume detach db@tuesday")?;
     eventually("the export to end", || Ok(connect(&tuesday.parse()?).err()))?;
+    cluster.finish()
+}
+
+#[test]
+fn a_backup_that_outlasts_its_baseline_fails_though_the_name_is_used_again() -> Result<()> {
+    let (cluster, mut disk, _) = filled()?;
+    cluster.run("snapshot create db@last")?;
+    save(&mut disk, &noise(1, SIZE))?;
+    cluster.run("snapshot create db@nightly")?;
+    let uri = cluster.run("volume uri db@nightly")?.trim().parse()?;
+    let options = Options { context: format!("{DIRTY_BITMAP}last"), ..Options::default() };
+    let all = |flags| vec![Extent { length: SIZE as u32, flags }];
+    let mut backup = Client::connect_with(&uri, &options)?;
+    assert_eq!(backup.block_status(0, SIZE as u32)?, all(Extent::DIRTY));
+
+    cluster.run("snapshot delete db@last")?;
+    cluster.run("snapshot create db@last")?;
+    eventually("a new backup to be given the new baseline", || {
+        let changes = Client::connect_with(&uri, &options)?.block_status(0, SIZE as u32)?;
+        Ok((changes == all(0)).then_some(()))
+    })?;
+    assert!(backup.block_status(0, SIZE as u32).is_err());
     cluster.finish()
 }
 

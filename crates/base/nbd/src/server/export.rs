@@ -1,8 +1,8 @@
 //! What a server offers. Invariant: an export's flags promise only what its owner must honour:
 //! flush and FUA across all connections, and zeroing that is cheaper than writing.
 
-use crate::BASE_ALLOCATION;
 use crate::protocol::export_flag as flag;
+use crate::{BASE_ALLOCATION, DIRTY_BITMAP};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Export {
@@ -11,8 +11,26 @@ pub struct Export {
     pub read_only: bool,
     /// Whether a client is invited to use several connections at once.
     pub multi_conn: bool,
-    /// The metadata contexts that block status can answer, such as `qemu:dirty-bitmap:NAME`.
-    pub contexts: Vec<String>,
+    pub contexts: Vec<Context>,
+}
+
+/// A metadata context: something that block status can answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Context {
+    pub name: String,
+    /// What the name stands for, in the owner's terms. A session keeps the one that it selected,
+    /// whatever becomes of the name.
+    pub id: u32,
+}
+
+impl Context {
+    pub fn allocation() -> Self {
+        Self { name: BASE_ALLOCATION.into(), id: 0 }
+    }
+
+    pub fn dirty_bitmap(name: &str, id: u32) -> Self {
+        Self { name: format!("{DIRTY_BITMAP}{name}"), id }
+    }
 }
 
 impl Export {
@@ -23,7 +41,7 @@ impl Export {
             size,
             read_only: false,
             multi_conn: true,
-            contexts: vec![BASE_ALLOCATION.into()],
+            contexts: vec![Context::allocation()],
         }
     }
 

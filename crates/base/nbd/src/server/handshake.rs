@@ -5,7 +5,7 @@
 
 use bytes::{Buf, BufMut};
 
-use super::{Export, Exports, ProtocolError, Terms};
+use super::{Context, Export, Exports, ProtocolError, Terms};
 use crate::buffers::{Inbox, Outbox};
 use crate::protocol::{
     GREETING_MAGIC, MAXIMUM_STRING_BYTES, OPTION_HEADER_BYTES, OPTION_MAGIC, OPTION_REPLY_MAGIC,
@@ -38,7 +38,7 @@ pub struct Handshake {
     no_zeroes: bool,
     structured: bool,
     /// An export's name, and the contexts that were selected for it.
-    selected: Option<(String, Vec<String>)>,
+    selected: Option<(String, Vec<Context>)>,
 }
 
 /// An error reply's code and message.
@@ -236,7 +236,7 @@ fn match_contexts(
     mut body: &[u8],
     replies: &mut Replies,
     exports: &(impl Exports + ?Sized),
-) -> Result<(String, Vec<String>), Rejection> {
+) -> Result<(String, Vec<Context>), Rejection> {
     let name = take_string(&mut body)?;
     let count = body.try_get_u32().map_err(malformed)?;
     let queries = (0..count).map(|_| take_string(&mut body)).collect::<Result<Vec<_>, _>>()?;
@@ -245,14 +245,14 @@ fn match_contexts(
     }
     let Export { name, mut contexts, .. } = find(exports, name)?;
     let listing = replies.option == option::LIST_META_CONTEXT;
-    contexts.retain(|context| {
+    contexts.retain(|Context { name: context, .. }| {
         let is_prefix = |query: &&str| query.ends_with(':') && context.starts_with(query);
         queries.contains(&context.as_str())
             || listing && (queries.is_empty() || queries.iter().any(is_prefix))
     });
     for (id, context) in (1u32..).zip(&contexts) {
         let id = if listing { 0 } else { id };
-        replies.send(reply::META_CONTEXT, &[&id.to_be_bytes(), context.as_bytes()]);
+        replies.send(reply::META_CONTEXT, &[&id.to_be_bytes(), context.name.as_bytes()]);
     }
     Ok((name, contexts))
 }

@@ -41,7 +41,7 @@ use std::os::fd::BorrowedFd;
 
 use bytes::Buf;
 
-pub use self::export::{Export, Exports};
+pub use self::export::{Context, Export, Exports};
 use self::handshake::{Handshake, Outcome};
 pub use self::reply::Segment;
 use self::request::{Header, Refusal};
@@ -104,7 +104,7 @@ struct Terms {
     size: u64,
     read_only: bool,
     structured: bool,
-    contexts: Vec<String>,
+    contexts: Vec<Context>,
 }
 
 pub struct Session {
@@ -265,7 +265,7 @@ impl Session {
     }
 
     /// The metadata contexts that the client selected, in the order that block status answers them.
-    pub fn contexts(&self) -> &[String] {
+    pub fn contexts(&self) -> &[Context] {
         &self.terms.contexts
     }
 

@@ -4,7 +4,7 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use holdfast_nbd::server::{Event, Export, Limits, Request, Segment, Session};
+use holdfast_nbd::server::{Context, Event, Export, Limits, Request, Segment, Session};
 use holdfast_nbd::{BASE_ALLOCATION, Command, Extent};
 use tempfile::TempDir;
 
@@ -62,8 +62,8 @@ pub fn answer(session: &mut Session, Request { command, ticket }: Request, disk:
             return session.reply_data(ticket, &segments);
         }
         Command::BlockStatus { offset, length } => {
-            let list = |context: &String| -> Vec<Extent> {
-                let extent = |sector| match (context == BASE_ALLOCATION, is_hole(sector)) {
+            let list = |context: &Context| -> Vec<Extent> {
+                let extent = |sector| match (context.name == BASE_ALLOCATION, is_hole(sector)) {
                     (true, true) => Extent::hole(512),
                     (true, false) => Extent::data(512),
                     (false, hole) => Extent { length: 512, flags: u32::from(!hole) },

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use holdfast_nbd::server::Export;
+use holdfast_nbd::server::{Context, Export};
 
 use crate::ram::serve;
 
@@ -87,7 +87,7 @@ fn nbdcopy_and_qemu_img_agree_on_a_sparse_image() {
 #[test]
 fn each_context_has_its_own_map() {
     let mut export = Export::new("disk", 1 << 20);
-    export.contexts.push("qemu:dirty-bitmap:monday".into());
+    export.contexts.push(Context::dirty_bitmap("monday", 1));
     let server = serve(export);
     qemu_io(&server.uri, &["write 4k 8k"]);
     assert_eq!(

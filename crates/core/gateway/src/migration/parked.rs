@@ -1,17 +1,15 @@
 //! Guests' requests that have yet to start: they wait for a handover to be decided, or for the
 //! answer to a write that they overlap.
 //!
-//! Invariant: none has had any effect, and each volume's keep their order.
+//! Invariant: none has had any effect, and each volume's keep their order. Each is charged the most
+//! that it can cost once it has started, because they may all start together.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::VolumeId;
 
 use crate::Request;
-use crate::volume::ClientCall;
-
-/// What a request costs beyond its data, generously.
-const REQUEST_BYTES: usize = 1024;
+use crate::volume::{ClientCall, most_cost_bytes};
 
 pub struct Waiting {
     pub caller: ClientCall,
@@ -20,7 +18,7 @@ pub struct Waiting {
 
 impl Waiting {
     pub fn cost_bytes(&self) -> usize {
-        REQUEST_BYTES + if let Request::Write { data, .. } = &self.request { data.len() } else { 0 }
+        most_cost_bytes(&self.request)
     }
 }
 

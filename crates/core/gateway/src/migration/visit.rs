@@ -65,11 +65,6 @@ impl Relayed {
             _ => Question::Flush,
         }
     }
-
-    fn cost_bytes(&self) -> usize {
-        let read = if let Request::Read { length, .. } = self.waiting.request { length } else { 0 };
-        self.waiting.cost_bytes() + read as usize
-    }
 }
 
 impl Visit {
@@ -138,7 +133,7 @@ impl Visit {
             return waiting.caller.answer(cx, Err(error));
         }
         let relayed = Relayed { waiting, gathered: Vec::new(), asking: None };
-        self.used_bytes += relayed.cost_bytes();
+        self.used_bytes += relayed.waiting.cost_bytes();
         self.queue.push_back(relayed);
         self.ask(cx, |_| false);
     }
@@ -235,7 +230,7 @@ impl Visit {
             _ => return,
         };
         let relayed = self.queue.remove(position).expect("just seen");
-        self.used_bytes -= relayed.cost_bytes();
+        self.used_bytes -= relayed.waiting.cost_bytes();
         relayed.waiting.caller.answer(cx, result);
         self.ask(cx, |_| false);
     }

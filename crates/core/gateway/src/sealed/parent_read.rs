@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use holdfast_block::{Block, ChecksumKey, Content, Extent, GroupId, ObjectKey, VolumeId};
+use holdfast_block::{Block, ChecksumKey, Content, Extent, GroupId, LayerId, ObjectKey, VolumeId};
 use holdfast_map::Source;
 use holdfast_wire::stream::{Read, Request};
 
@@ -31,7 +31,7 @@ pub struct ParentRead {
 pub enum Purpose {
     Read(RequestKey),
     /// Which blocks differ from the snapshot of this name.
-    Changes(RequestKey, Arc<str>),
+    Changes(RequestKey, LayerId),
     /// The rest of a block that is being partly written, or whether zeros have anything to hide.
     Piece(RequestKey),
     Flatten,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use holdfast_block::{Extent, Layers, ObjectKey};
-use holdfast_map::{Grant, Source};
+use holdfast_map::{Baseline, Grant, Source};
 
 use super::Volume;
 use crate::context::{Context, Rare};
@@ -113,8 +113,9 @@ impl Volume {
         let sources = match &purpose {
             Purpose::Changes(request, since) => {
                 let backing = &self.grant.backing;
-                let baseline = backing.baselines.iter().find(|(name, _)| *name == **since);
-                let Some(((_, layers), own)) = baseline.zip(backing.sources.first()) else {
+                let baseline = backing.baselines.iter().find(|it| it.id == *since);
+                let Some((Baseline { layers, .. }, own)) = baseline.zip(backing.sources.first())
+                else {
                     return self.outstanding.requests.finish(cx, *request, Err(Error::NoBaseline));
                 };
                 Arc::from([Source { layers: layers.clone(), ..own.clone() }])

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Block, Content, Extent};
+use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, OBJECT_BYTES};
 use slab::Slab;
 
 use super::Beneath;
@@ -15,10 +15,27 @@ use crate::context::{Context, Rare};
 use crate::meter::Stamp;
 use crate::sealed::ParentRead;
 use crate::stream::{Piece, Work};
-use crate::{Answer, ClientId, Completion, Error, Receipt, Span};
+use crate::{Answer, ClientId, Completion, Error, MAX_DATA_BYTES, Receipt, Request, Span};
 
 /// What a piece costs beyond its data, generously.
 const PIECE_BYTES: usize = 1024;
+
+/// The most that a volume can be charged for a request, however it is cut into pieces.
+pub fn most_cost_bytes(request: &Request) -> usize {
+    let data_piece = PIECE_BYTES + BLOCK_BYTES;
+    let objects = |length: u32| length as usize / OBJECT_BYTES + 2;
+    match *request {
+        Request::Read { .. } | Request::Write { .. } => {
+            request.bytes().map_or(1, |bytes| blocks_touched(&bytes)) * data_piece
+        }
+        // Either end may be a part of a block.
+        Request::Zero { length, .. } => objects(length) * PIECE_BYTES + 2 * data_piece,
+        Request::Status { length, .. } | Request::Changes { length, .. } => {
+            objects(length.min(MAX_DATA_BYTES)) * PIECE_BYTES
+        }
+        Request::Flush => PIECE_BYTES,
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct RequestKey(usize);

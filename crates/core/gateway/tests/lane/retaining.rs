@@ -1,7 +1,7 @@
 //! The memory that holds a volume's unflushed writes: how it grows, and when it is given back.
 
 use holdfast_block::BLOCK_BYTES;
-use holdfast_gateway::{Answer, Limits, Request};
+use holdfast_gateway::{Answer, Limits, MAX_DATA_BYTES, Request};
 
 use crate::rig::*;
 
@@ -67,6 +67,20 @@ fn flushes_that_wait_count_towards_a_volumes_memory() {
     let accepted =
         (0..100).take_while(|_| rig.lane.has_room(CLIENT) && rig.begin(Request::Flush) > 0);
     assert_eq!(accepted.count(), 16);
+}
+
+#[test]
+fn requests_that_wait_behind_a_write_are_charged_what_they_will_cost() {
+    let long_read = Request::Read { offset: 0, length: MAX_DATA_BYTES };
+    let long_trim = Request::Zero { offset: 0, length: 128 << 20, fua: false };
+    for (request, most) in [(long_read, 1), (long_trim, 8)] {
+        let mut rig = Rig::new();
+        rig.groups[0].frozen = true;
+        rig.begin(write(0, 1));
+        let accepted =
+            (0..100).take_while(|_| rig.lane.has_room(CLIENT) && rig.begin(request.clone()) > 0);
+        assert_eq!(accepted.count(), most);
+    }
 }
 
 #[test]

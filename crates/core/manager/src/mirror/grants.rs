@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{LayerId, Layers, VolumeId};
-use holdfast_map::{Backing, CacheMode, GatewayId, Grant, LaneId, Source, Visits, VolumeSpec};
+use holdfast_map::{
+    Backing, Baseline, CacheMode, GatewayId, Grant, LaneId, Source, Visits, VolumeSpec,
+};
 
 use super::{History, Mirror, Snapshot, VolumeRecord};
 use crate::LONGEST_NAME;
@@ -85,15 +87,15 @@ impl Mirror {
 }
 
 /// The other snapshots, oldest first. If they do not all fit, those nearest in time are kept.
-fn baselines(history: &History, own: &Snapshot, mut room_bytes: usize) -> Vec<(String, Layers)> {
+fn baselines(history: &History, own: &Snapshot, mut room_bytes: usize) -> Vec<Baseline> {
     let is_baseline = |other: &&Snapshot| other.top() != own.top() && history.is_ready(other);
     let mut others: Vec<_> = history.snapshots.iter().filter(is_baseline).collect();
     others.sort_by_key(|other| other.top().0.abs_diff(own.top().0));
     let fitting = others.into_iter().map_while(|other| {
         let layers = other.layers.differences(&own.layers);
         room_bytes =
-            room_bytes.checked_sub(other.name.len() + 3 + RUN_BYTES * layers.run_count())?;
-        Some((other.top(), (other.name.clone(), layers)))
+            room_bytes.checked_sub(other.name.len() + 8 + RUN_BYTES * layers.run_count())?;
+        Some((other.top(), Baseline { id: other.top(), name: other.name.clone(), layers }))
     });
     fitting.collect::<BTreeMap<_, _>>().into_values().collect()
 }

@@ -128,7 +128,7 @@ fn a_lane_with_many_exports_is_offered_the_nearest_baselines() {
     let all = grants(&mut world, "a");
     assert!(postcard::to_stdvec(&all).unwrap().len() < MAX_BODY_BYTES / 5);
     let middle = all.iter().find(|it| it.backing.sources[0].layers.highest() == Some(LayerId(500)));
-    let has = |n| middle.unwrap().backing.baselines.iter().any(|it| name(n).ends_with(&it.0));
+    let has = |n| middle.unwrap().backing.baselines.iter().any(|it| name(n).ends_with(&it.name));
     assert!(has(499) && has(501) && !has(0));
 }
 

@@ -2,10 +2,11 @@
 //!
 //! Invariant: no error is passed on as one that invites the client to reconnect and try again.
 
+use holdfast_block::LayerId;
 use holdfast_gateway::{Answer, Error, Request, Span};
 use holdfast_map::VolumeSpec;
-use holdfast_nbd::server::{Export, Segment, Session, Ticket};
-use holdfast_nbd::{BASE_ALLOCATION, Command, DIRTY_BITMAP, Errno, Extent};
+use holdfast_nbd::server::{Context, Export, Segment, Session, Ticket};
+use holdfast_nbd::{Command, DIRTY_BITMAP, Errno, Extent};
 
 /// An NBD request that the lane is working on.
 pub struct Unanswered {
@@ -23,14 +24,15 @@ struct Survey {
 impl Survey {
     fn next(&self, session: &Session) -> Option<Request> {
         let Self { offset, length, .. } = *self;
-        Some(match session.contexts().get(self.lists.len())?.strip_prefix(DIRTY_BITMAP) {
-            Some(since) => Request::Changes { offset, length, since: since.to_owned() },
-            None => Request::Status { offset, length },
+        let context = session.contexts().get(self.lists.len())?;
+        Some(match context.name.starts_with(DIRTY_BITMAP) {
+            true => Request::Changes { offset, length, since: LayerId(context.id) },
+            false => Request::Status { offset, length },
         })
     }
 
     fn add(&mut self, session: &Session, spans: Vec<Span>) {
-        let is_bitmap = session.contexts()[self.lists.len()].starts_with(DIRTY_BITMAP);
+        let is_bitmap = session.contexts()[self.lists.len()].name.starts_with(DIRTY_BITMAP);
         let extent = |Span { length, hole }| match (is_bitmap, hole) {
             (true, _) => Extent { length, flags: if hole { 0 } else { Extent::DIRTY } },
             (false, true) => Extent::hole(length),
@@ -45,9 +47,9 @@ pub fn export(volume: &VolumeSpec) -> Export {
 }
 
 /// What block status can answer, for an export that can be compared with these snapshots.
-pub fn contexts(baselines: &[String]) -> Vec<String> {
-    let bitmaps = baselines.iter().map(|name| format!("{DIRTY_BITMAP}{name}"));
-    [BASE_ALLOCATION.to_owned()].into_iter().chain(bitmaps).collect()
+pub fn contexts(baselines: &[(LayerId, String)]) -> Vec<Context> {
+    let bitmaps = baselines.iter().map(|(id, name)| Context::dirty_bitmap(name, id.0));
+    [Context::allocation()].into_iter().chain(bitmaps).collect()
 }
 
 pub fn request(session: &Session, command: Command, ticket: Ticket) -> (Unanswered, Request) {

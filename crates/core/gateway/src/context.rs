@@ -155,6 +155,7 @@ rare_paths! {
     AcknowledgedWriteResent => "gateway: acknowledged write resent",
     UnansweredWriteResent => "gateway: unanswered write resent",
     WriteRecovered => "gateway: retained write recovered after a restart",
+    WriteFinished => "gateway: staged write finished after a restart",
     WritesDiscarded => "gateway: retained writes discarded",
     RetentionFull => "gateway: no room to retain",
     WriteRefused => "gateway: write refused for lack of space",

@@ -3,6 +3,7 @@
 //! Invariant: every submitted request gets exactly one completion, unless its client disconnects.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use holdfast_block::{LayerId, VolumeId};
@@ -15,7 +16,7 @@ pub const SECTOR_BYTES: u64 = 512;
 /// The longest read or write, and the most that one status request describes.
 pub const MAX_DATA_BYTES: u32 = 32 << 20;
 
-/// One connection. The caller chooses it, and never uses it twice.
+/// One connection. The caller chooses it, and never uses it twice. The highest is the lane's own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
@@ -89,12 +90,25 @@ pub struct Completion {
     pub client: ClientId,
     pub tag: u64,
     pub result: Result<Answer, Error>,
-    /// With [`Error::NoSpace`], the bytes that were not written. The others have taken effect, so a
-    /// retry must leave them out. If none are named, nothing was written.
-    pub refused: Vec<Range<u64>>,
+    /// Comes with [`Error::NoSpace`], unless nothing was written.
+    pub rest: Option<Rest>,
     /// Until it is given back, no request that overlaps this write starts.
     pub receipt: Option<Receipt>,
 }
+
+/// What is left of a write that found space for only some of its pieces.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rest {
+    /// The bytes that were not written. The others have taken effect, so a retry must leave them out.
+    pub refused: Vec<Range<u64>>,
+    pub pin: Pin,
+}
+
+/// While it is kept, a snapshot that has part of its write stays pending, and
+/// [`Lane::submit_rest`](crate::Lane::submit_rest) can add the rest. A client that reports the write
+/// as failed drops it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Pin(pub(crate) Arc<LayerId>);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {

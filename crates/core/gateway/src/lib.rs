@@ -24,8 +24,8 @@ mod volume;
 
 pub use config::{Config, Fairness, Limits, Timing};
 pub use guest::{
-    Answer, ClientId, Completion, Error, Event, GuestId, MAX_DATA_BYTES, Origin, Request,
-    SECTOR_BYTES, Span,
+    Answer, ClientId, Completion, Error, Event, GuestId, MAX_DATA_BYTES, Origin, Pin, Request,
+    Rest, SECTOR_BYTES, Span,
 };
 pub use host::{Host, Program, Region, Resident, SimulatedHost};
 pub use lane::{Lane, Outlook, Receipt};

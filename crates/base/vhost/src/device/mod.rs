@@ -244,6 +244,13 @@ impl Device {
         Ok(())
     }
 
+    /// Whether the request has been deferred in part, and its other parts are still to be offered.
+    pub fn is_half_done(&self, tag: Tag) -> bool {
+        let (queue, head) = tag.parts();
+        let running = self.queues.get(queue).and_then(|it| it.running.as_ref());
+        running.is_some_and(|it| !it.is_broken && it.ring.part_to_retry(head).is_some())
+    }
+
     pub fn retry_deferred(&mut self) {
         let running = self.queues.iter_mut().filter_map(|queue| queue.running.as_mut());
         running.for_each(|it| it.ring.retry_deferred());

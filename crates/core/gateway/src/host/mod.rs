@@ -86,7 +86,7 @@ pub trait Region: Send {
     fn length(&self) -> usize;
 
     /// New bytes are zero, and once this succeeds storing to them cannot fail. The length is at
-    /// most [`Limits::retained_bytes`](crate::Limits::retained_bytes).
+    /// most [`Limits::region_bytes`](crate::Limits::region_bytes).
     fn resize(&mut self, length: usize) -> io::Result<()>;
 
     fn read(&self, offset: usize, into: &mut [u8]);

@@ -12,7 +12,7 @@ use super::Lane;
 use crate::context::Rare;
 use crate::migration::{Residents, Visit, Waiting};
 use crate::volume::{Caller, ClientCall, Volume};
-use crate::{ClientId, Error, GuestId, Origin, Program, Request};
+use crate::{ClientId, Error, GuestId, Origin, Pin, Program, Request};
 
 #[derive(Clone, Copy)]
 pub struct Client {
@@ -167,11 +167,24 @@ impl Lane {
     }
 
     pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
+        self.submit_rest(now, id, tag, request, None);
+    }
+
+    /// With a `pin`, the request is a part of the write that it came with.
+    pub fn submit_rest(
+        &mut self,
+        now: Time,
+        id: ClientId,
+        tag: u64,
+        request: Request,
+        pin: Option<&Pin>,
+    ) {
         self.cx.now = now;
         let Some(client) = self.clients.get(&id) else { return };
         let stamp = self.cx.meter.arrive(now, client.volume, &request);
+        let resumes_in = pin.map(|pin| *pin.0);
         self.route(Waiting {
-            caller: ClientCall { client: id, tag, stamp, receipt: None },
+            caller: ClientCall { client: id, tag, stamp, receipt: None, resumes_in },
             request,
         });
     }

@@ -139,6 +139,7 @@ impl Lane {
         let volume = self.volumes.get_mut(&id)?;
         self.used_bytes -= volume.used_bytes();
         let outcome = act(volume, &mut self.cx);
+        volume.unstage_ended();
         volume.note_rest(&mut self.cx);
         self.used_bytes += volume.used_bytes();
         while let Some(parent_read) = self.cx.parent_reads.pop_front() {

@@ -12,10 +12,15 @@ use holdfast_block::VolumeId;
 use super::Lane;
 use crate::context::Rare;
 use crate::migration::Waiting;
+use crate::retention::Remains;
+use crate::volume::{Caller, ClientCall};
 use crate::{ClientId, Completion, Error, Request};
 
 /// A request may overtake this many that have to wait. The bound keeps each decision cheap.
 const MAX_OVERTAKEN: usize = 32;
+
+/// Stands for the clients of an earlier process.
+const NOBODY: ClientId = ClientId(u64::MAX);
 
 /// Comes with the answer to a write. Give it to [`Lane::confirm_delivery`] once the answer is in the
 /// client's socket or ring, where it would outlive this process. Over TCP that is at the client's end.
@@ -78,6 +83,27 @@ impl OpenWrites {
 }
 
 impl Lane {
+    /// Takes on what an earlier process left. The writes that it had not finished come before any
+    /// request that overlaps them, like those of a client that has hung up.
+    pub(super) fn inherit(&mut self, id: VolumeId, remains: Remains) {
+        let unfinished = self.with_volume(id, |volume, cx| volume.inherit(cx, remains));
+        for (write, staged) in unfinished.unwrap_or_default() {
+            self.cx.rare.count(Rare::WriteFinished);
+            let (offset, length) =
+                (write.bytes.start, (write.bytes.end - write.bytes.start) as u32);
+            let request = match write.data.clone() {
+                Some(data) => Request::Write { offset, data, fua: true },
+                None => Request::Zero { offset, length, fua: true },
+            };
+            let stamp = self.cx.meter.arrive(self.cx.now, id, &request);
+            let receipt = self.open_writes.begin(id, NOBODY, &request);
+            let caller = ClientCall { client: NOBODY, tag: 0, stamp, receipt, resumes_in: None };
+            self.with_volume(id, |volume, cx| {
+                volume.finish_staged(cx, Caller::Client(caller), &write, staged);
+            });
+        }
+    }
+
     /// Whether the request must be parked behind an earlier one.
     pub(super) fn must_follow(&self, volume: VolumeId, request: &Request) -> bool {
         let Some(bytes) = request.bytes() else { return false };

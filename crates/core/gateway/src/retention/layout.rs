@@ -12,7 +12,7 @@ use crate::Region;
 
 /// The last byte is the format's version.
 pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\0") | (FORMAT as u64) << 56;
-pub const FORMAT: u8 = 3;
+pub const FORMAT: u8 = 4;
 pub const CHUNK_SLOTS: usize = 15;
 pub const CHUNK_BYTES: usize = (CHUNK_SLOTS + 1) * BLOCK_BYTES;
 /// The label comes before the first chunk's descriptors. Other chunks leave that space unused.
@@ -43,11 +43,7 @@ type ReceiptBytes = [u8; 64];
 
 /// Does nothing if the region has a receipt that is as new.
 pub fn store_receipt(region: &mut dyn Region, key: &ChecksumKey, receipt: MapReceipt) {
-    let mut places = RECEIPT_OFFSETS.map(|offset| {
-        let mut revision = U64::ZERO;
-        region.read(offset, revision.as_mut_bytes());
-        (revision.get(), offset)
-    });
+    let mut places = RECEIPT_OFFSETS.map(|offset| (word_at(region, offset), offset));
     places.sort_unstable();
     let [(_, older), (newest, _)] = places;
     if newest < receipt.version.revision {
@@ -78,6 +74,31 @@ pub struct Descriptor {
     pub zeros: U16,
     /// 1 if zeros may hide data of a clone's parents.
     pub covers_parents: u8,
+    /// How many more blocks its piece has. They have the next tickets.
+    pub following: U16,
+}
+
+/// Set in a descriptor's word, it makes that a [`Part`].
+pub const STAGED: u64 = 1 << 63;
+
+/// One slot's share of a staged write. Its word is [`STAGED`] and the write's number.
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Part {
+    /// Of the slot's bytes.
+    pub checksum: U64,
+    /// These four describe the whole write. Zeros have one part, with no bytes.
+    pub offset: U64,
+    pub length: U32,
+    pub layer: U32,
+    pub has_data: u8,
+    pub index: U32,
+}
+
+pub fn word_at(region: &dyn Region, offset: usize) -> u64 {
+    let mut word = U64::ZERO;
+    region.read(offset, word.as_mut_bytes());
+    word.get()
 }
 
 /// Where one descriptor and its block live.
@@ -140,5 +161,6 @@ const _: () = {
     assert!(2 * WORD_BYTES + size_of::<ReceiptBytes>() <= RECEIPT_OFFSETS[1] - RECEIPT_OFFSETS[0]);
     assert!(RECEIPT_OFFSETS[1] + 2 * WORD_BYTES + size_of::<ReceiptBytes>() <= LABEL_BYTES);
     assert!(2 * WORD_BYTES + size_of::<Descriptor>() <= DESCRIPTOR_BYTES);
+    assert!(2 * WORD_BYTES + size_of::<Part>() <= DESCRIPTOR_BYTES);
     assert!(LABEL_BYTES + CHUNK_SLOTS * DESCRIPTOR_BYTES <= BLOCK_BYTES);
 };

@@ -7,6 +7,7 @@
 
 mod layout;
 mod recovery;
+mod staging;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -21,6 +22,10 @@ use crate::{GuestId, Region};
 pub use layout::FORMAT;
 use layout::{CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Label, MAGIC, Slot};
 pub use recovery::Remains;
+pub use staging::{Staged, WholeWrite};
+
+/// Each growth holds up the lane, so a large region takes at most this much beyond its need.
+const STEP_CHUNKS: usize = 64;
 
 /// One volume's retained writes. The region is made by the first write that needs it.
 pub struct Retention {
@@ -34,6 +39,9 @@ pub struct Retention {
     /// By the ticket of each write's first slot.
     kept: BTreeMap<u64, GuestId>,
     next_ticket: u64,
+    staged_slots: usize,
+    /// The number of the last write that was staged.
+    last_staged: u64,
     /// The host refused more memory, and is not asked again until [`Self::reclaim`].
     starved: bool,
 }
@@ -43,8 +51,10 @@ pub struct Retention {
 pub struct Kept {
     pub guest: GuestId,
     ticket: u64,
-    slots: SmallVec<[Slot; 4]>,
+    slots: Slots,
 }
+
+type Slots = SmallVec<[Slot; 4]>;
 
 /// Stands for all the writes retained before some moment.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,15 +77,22 @@ impl Retention {
             free: Vec::new(),
             kept: BTreeMap::new(),
             next_ticket: 1,
+            staged_slots: 0,
+            last_staged: 0,
             starved: false,
         }
     }
 
-    /// Takes over the region of an earlier process. Returns its writes, oldest first.
-    pub fn inherit(&mut self, remains: Remains) -> Vec<Recovered> {
+    /// Takes over the region of an earlier process. Returns the writes that it had acknowledged,
+    /// oldest first, and those that it had not finished.
+    pub fn inherit(&mut self, remains: Remains) -> (Vec<Recovered>, Vec<(WholeWrite, Staged)>) {
         self.slots = remains.region.as_ref().map_or(0, |r| r.length() / CHUNK_BYTES * CHUNK_SLOTS);
         self.region = remains.region;
-        let taken: BTreeSet<u32> = remains.writes.iter().map(|write| write.slot.0).collect();
+        if let Some(region) = self.region.as_deref_mut() {
+            remains.torn.iter().for_each(|slot| region.commit(slot.descriptor_offset(), 0));
+        }
+        let taken = remains.writes.iter().map(|write| write.slot).chain(remains.staged.slots());
+        let taken: BTreeSet<u32> = taken.map(|slot| slot.0).collect();
         let slots = (0..self.slots as u32).rev();
         self.free = slots.filter(|slot| !taken.contains(slot)).map(Slot).collect();
         let recovered = remains.writes.into_iter().map(|write| {
@@ -85,7 +102,7 @@ impl Retention {
                 Kept { guest: write.guest, ticket: write.ticket, slots: smallvec![write.slot] };
             Recovered { extent: write.extent, contents: write.contents, kept }
         });
-        recovered.collect()
+        (recovered.collect(), self.inherit_staged(remains.staged))
     }
 
     /// `None` means that there is no room, so the write must not be acknowledged until durable.
@@ -98,12 +115,13 @@ impl Retention {
     ) -> Option<Kept> {
         let payload = contents.payload();
         let needed = payload.map_or(1, |payload| payload.checksums.len());
-        if self.free.len() < needed && !self.grow(cx, needed) {
+        let most = cx.config.limits.retained_bytes / CHUNK_BYTES * CHUNK_SLOTS;
+        let may_fit = self.kept_slots() + needed <= most;
+        let Some(slots) = may_fit.then(|| self.take_slots(cx, needed)).flatten() else {
             cx.rare.count(Rare::RetentionFull);
             return None;
-        }
+        };
         let region = self.region.as_deref_mut().expect("free slots are in a region");
-        let slots = self.free.drain(self.free.len() - needed..).collect();
         let kept = Kept { guest, ticket: self.next_ticket, slots };
         for (block, (&slot, index)) in kept.slots.iter().zip(extent.indices()).enumerate() {
             let descriptor = Descriptor {
@@ -114,6 +132,7 @@ impl Retention {
                 first: index.into(),
                 zeros: if payload.is_some() { 0 } else { extent.count }.into(),
                 covers_parents: contents.covers_parents().into(),
+                following: ((needed - 1 - block) as u16).into(),
             };
             let (at, ticket) = (slot.descriptor_offset(), self.next_ticket);
             if let Some(Payload { bytes, .. }) = payload {
@@ -129,11 +148,29 @@ impl Retention {
     }
 
     pub fn release(&mut self, kept: Kept) {
-        let region = self.region.as_deref_mut().expect("kept writes are in a region");
-        kept.slots.iter().for_each(|slot| region.commit(slot.descriptor_offset(), 0));
-        self.free.extend(kept.slots);
         assert!(self.kept.remove(&kept.ticket).is_some(), "a write was released twice");
-        assert_eq!(self.kept.is_empty(), self.free.len() == self.slots, "a slot has leaked");
+        self.give_back(kept.slots);
+        assert_eq!(self.kept.is_empty(), self.kept_slots() == 0, "a slot has leaked");
+    }
+
+    fn take_slots(&mut self, cx: &mut Context, needed: usize) -> Option<Slots> {
+        let has_room = self.free.len() >= needed || self.grow(cx, needed);
+        has_room.then(|| self.free.drain(self.free.len() - needed..).collect())
+    }
+
+    fn give_back(&mut self, slots: Slots) {
+        let region = self.region.as_deref_mut().expect("slots are in a region");
+        slots.iter().for_each(|slot| region.commit(slot.descriptor_offset(), 0));
+        self.free.extend(slots);
+    }
+
+    fn kept_slots(&self) -> usize {
+        self.slots - self.free.len() - self.staged_slots
+    }
+
+    /// It holds no write, retained or staged.
+    pub fn is_empty(&self) -> bool {
+        self.free.len() == self.slots
     }
 
     pub fn mark(&self) -> Mark {
@@ -144,14 +181,19 @@ impl Retention {
         self.kept.first_key_value().is_none_or(|(&oldest, _)| oldest >= mark.0)
     }
 
+    /// A staged write is charged as a request, and not here.
     pub fn used_bytes(&self) -> usize {
-        (self.slots - self.free.len()) * BLOCK_BYTES
+        self.kept_slots() * BLOCK_BYTES
     }
 
-    /// Makes `needed` slots free, at least doubling the region so that this is rare.
+    /// Makes `needed` slots free, and more so that this is rare. A small region doubles.
     fn grow(&mut self, cx: &mut Context, needed: usize) -> bool {
         let least = (self.slots - self.free.len() + needed).div_ceil(CHUNK_SLOTS);
-        let most = cx.config.limits.retained_bytes / CHUNK_BYTES;
+        let limits = &cx.config.limits;
+        let most = match self.staged_slots == 0 && least <= limits.retained_bytes / CHUNK_BYTES {
+            true => limits.retained_bytes / CHUNK_BYTES,
+            false => (least + STEP_CHUNKS).min(limits.region_bytes() / CHUNK_BYTES),
+        };
         if self.starved || least > most {
             return false;
         }
@@ -201,7 +243,7 @@ impl Retention {
         self.starved = false;
         if idle
             && self.slots > CHUNK_SLOTS
-            && self.kept.is_empty()
+            && self.is_empty()
             && self.region.as_mut().is_some_and(|region| region.resize(CHUNK_BYTES).is_ok())
         {
             self.slots = CHUNK_SLOTS;
@@ -212,7 +254,7 @@ impl Retention {
     /// Ends the attachment's claim on the host, and throws away any writes still kept.
     pub fn discard(&mut self, cx: &mut Context) {
         let guests = std::mem::take(&mut self.kept).into_values().collect();
-        (self.region, self.slots, self.free) = (None, 0, Vec::new());
+        (self.region, self.slots, self.staged_slots, self.free) = (None, 0, 0, Vec::new());
         bar_and_remove(cx, self.volume, &self.name, guests);
     }
 }

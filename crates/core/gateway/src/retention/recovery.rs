@@ -8,7 +8,10 @@ use std::collections::BTreeSet;
 use holdfast_block::{BLOCK_BYTES, Checksum, Extent, LayerId, ObjectKey, Payload, VolumeId};
 use holdfast_map::MapReceipt;
 
-use super::layout::{self, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Garbled, Label, MAGIC, Slot};
+use super::layout::{
+    self, CHUNK_BYTES, CHUNK_SLOTS, Descriptor, Garbled, Label, MAGIC, STAGED, Slot,
+};
+use super::staging::Found;
 use crate::context::Context;
 use crate::stream::Contents;
 use crate::{GuestId, Region};
@@ -22,12 +25,17 @@ pub struct Remains {
     pub receipt: Option<MapReceipt>,
     /// Oldest first.
     pub(super) writes: Vec<Remnant>,
+    /// Of pieces that were only partly retained.
+    pub(super) torn: Vec<Slot>,
+    pub(super) staged: Found,
     /// Why some of the region could not be read.
     pub flaw: Option<String>,
 }
 
 pub(super) struct Remnant {
     pub ticket: u64,
+    /// Of the last block of its piece.
+    last_ticket: u64,
     pub slot: Slot,
     pub guest: GuestId,
     pub extent: Extent,
@@ -47,6 +55,11 @@ impl Remains {
             Err(error) => remains.flaw = Some(error.to_string()),
         }
         remains.writes.sort_by_key(|write| write.ticket);
+        // A piece's last block is retained last and released last. Without it, the process died
+        // before it could acknowledge the piece, and to replay the other blocks would tear it.
+        let tickets: BTreeSet<_> = remains.writes.iter().map(|write| write.ticket).collect();
+        let is_torn = |it: &mut Remnant| !tickets.contains(&it.last_ticket);
+        remains.torn = remains.writes.extract_if(.., is_torn).map(|it| it.slot).collect();
         remains
     }
 
@@ -64,6 +77,10 @@ impl Remains {
         };
         let mut outcome = layout::load_receipt(region, key).map(|receipt| self.receipt = receipt);
         for slot in (0..).map(Slot).take(region.length() / CHUNK_BYTES * CHUNK_SLOTS) {
+            if layout::word_at(region, slot.descriptor_offset()) & STAGED != 0 {
+                outcome = outcome.and(self.staged.read(region, key, slot));
+                continue;
+            }
             match layout::load(region, key, slot.descriptor_offset()) {
                 Ok(None) => {}
                 Ok(Some((ticket, descriptor))) => {
@@ -114,6 +131,7 @@ impl Remnant {
         } else {
             Contents::Zeros { covers_parents: descriptor.covers_parents != 0 }
         };
-        Self { ticket, slot, guest: GuestId(descriptor.guest.get()), extent, contents }
+        let last_ticket = ticket + u64::from(descriptor.following.get());
+        Self { ticket, last_ticket, slot, guest: GuestId(descriptor.guest.get()), extent, contents }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use holdfast_block::{Extent, Layers, ObjectKey};
+use holdfast_block::{Extent, LayerId, Layers, ObjectKey};
 use holdfast_map::{Baseline, Grant, Source};
 
 use super::Volume;
@@ -25,6 +25,17 @@ impl Beneath {
     pub fn new(layers: &Layers, sources: Option<Arc<[Source]>>) -> Option<Arc<Self>> {
         let is_needed = sources.is_some() || !layers.is_empty();
         is_needed.then(|| Arc::new(Self { layers: layers.clone(), sources }))
+    }
+
+    /// What showed through `layer` while it was being written, given what shows through now.
+    pub fn of_layer(present: &Option<Arc<Self>>, layer: LayerId) -> Option<Arc<Self>> {
+        match present {
+            Some(it) if it.layers.highest() >= Some(layer) => {
+                let lower = it.layers.iter().take_while(|&it| it < layer);
+                Self::new(&lower.collect(), it.sources.clone())
+            }
+            _ => present.clone(),
+        }
     }
 
     pub fn granted(grant: &Grant) -> Option<Arc<Self>> {
@@ -83,7 +94,9 @@ impl Volume {
     }
 
     pub fn has_set_aside(&self) -> bool {
-        !self.outdated.is_empty() || self.flattening.is_some()
+        // Nothing says when a pin is dropped.
+        let may_be_pinned = self.vacated_below < self.spec().layer;
+        !self.outdated.is_empty() || self.flattening.is_some() || may_be_pinned
     }
 
     /// Notices what a manager is waiting to hear of.
@@ -93,6 +106,7 @@ impl Volume {
             && self.failure.is_none()
             && !self.held_back.iter().any(|piece| piece.is_below(layer))
             && !self.streams.iter().any(|stream| stream.has_work_below(layer))
+            && self.outstanding.requests.unpin_below(layer)
         {
             (self.vacated_below, cx.has_news) = (layer, true);
         }

@@ -3,19 +3,23 @@
 //! Invariant: a request is answered once, after all its pieces, and with the first error if any
 //! piece had one.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, OBJECT_BYTES};
+use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, LayerId, OBJECT_BYTES};
 use slab::Slab;
 
 use super::Beneath;
 use crate::context::{Context, Rare};
 use crate::meter::Stamp;
+use crate::retention::Staged;
 use crate::sealed::ParentRead;
 use crate::stream::{Piece, Work};
-use crate::{Answer, ClientId, Completion, Error, MAX_DATA_BYTES, Receipt, Request, Span};
+use crate::{
+    Answer, ClientId, Completion, Error, MAX_DATA_BYTES, Pin, Receipt, Request, Rest, Span,
+};
 
 /// What a piece costs beyond its data, generously.
 const PIECE_BYTES: usize = 1024;
@@ -56,6 +60,8 @@ pub struct ClientCall {
     pub stamp: Stamp,
     /// Of a write that has started.
     pub receipt: Option<Receipt>,
+    /// If this is the rest of a half-done write, the layer that has the other half.
+    pub resumes_in: Option<LayerId>,
 }
 
 impl ClientCall {
@@ -66,20 +72,15 @@ impl ClientCall {
 
 impl Caller {
     pub fn answer(self, cx: &mut Context, result: Result<Answer, Error>) {
-        self.answer_in_part(cx, result, Vec::new());
+        self.answer_in_part(cx, result, None);
     }
 
-    fn answer_in_part(
-        self,
-        cx: &mut Context,
-        result: Result<Answer, Error>,
-        refused: Vec<Range<u64>>,
-    ) {
+    fn answer_in_part(self, cx: &mut Context, result: Result<Answer, Error>, rest: Option<Rest>) {
         match self {
             Self::Visitor(tag) => cx.for_visitors.push_back((tag, result)),
-            Self::Client(ClientCall { client, tag, stamp, receipt }) => {
+            Self::Client(ClientCall { client, tag, stamp, receipt, .. }) => {
                 cx.meter.answer(cx.now, stamp, result.is_ok());
-                cx.completions.push_back(Completion { client, tag, result, refused, receipt });
+                cx.completions.push_back(Completion { client, tag, result, rest, receipt });
             }
         }
     }
@@ -132,8 +133,17 @@ struct Pending {
     pieces_left: usize,
     gathered: Gathered,
     error: Option<Error>,
-    refused: Vec<Range<u64>>,
+    /// Of a write of several pieces.
+    progress: Option<Box<WriteProgress>>,
     cost_bytes: usize,
+}
+
+struct WriteProgress {
+    layer: LayerId,
+    staged: Option<Staged>,
+    /// Some piece has taken effect.
+    has_begun: bool,
+    refused: Vec<Range<u64>>,
 }
 
 #[derive(Default)]
@@ -142,6 +152,9 @@ pub struct Requests {
     used_bytes: usize,
     /// The offsets and outcomes of the copies that have ended.
     pub copied: Vec<(u64, Result<Answer, Error>)>,
+    /// Of the writes that have ended. They must be unstaged before their answers leave the lane.
+    pub to_unstage: Vec<Staged>,
+    pins: BTreeMap<LayerId, Weak<LayerId>>,
 }
 
 impl Requests {
@@ -171,7 +184,7 @@ impl Requests {
             pieces_left: 0,
             gathered,
             error: None,
-            refused: Vec::new(),
+            progress: None,
             cost_bytes: 0,
         };
         RequestKey(self.pending.insert(pending))
@@ -199,6 +212,29 @@ impl Requests {
         })
     }
 
+    /// The request is a write whose pieces may fare differently.
+    pub fn note_divided(&mut self, key: RequestKey, layer: LayerId, staged: Option<Staged>) {
+        let progress = WriteProgress { layer, staged, has_begun: false, refused: Vec::new() };
+        self.pending[key.0].progress = Some(Box::new(progress));
+    }
+
+    fn pin(&mut self, layer: LayerId) -> Pin {
+        let pin = self.pins.get(&layer).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(layer));
+        self.pins.insert(layer, Arc::downgrade(&pin));
+        Pin(pin)
+    }
+
+    /// The layers in which a write is half done, and its client means to finish it. Lowest first.
+    pub fn pinned(&self) -> impl Iterator<Item = LayerId> {
+        self.pins.iter().filter(|(_, pin)| pin.strong_count() > 0).map(|(&layer, _)| layer)
+    }
+
+    /// Returns whether the layers beneath `layer` are free of pins, and if so forgets them.
+    pub fn unpin_below(&mut self, layer: LayerId) -> bool {
+        self.pins.retain(|&it, pin| it >= layer || pin.strong_count() > 0);
+        self.pins.range(..layer).next().is_none()
+    }
+
     /// Finishes a piece of a read or status request. The blocks have been verified.
     pub fn finish_read(&mut self, cx: &mut Context, key: RequestKey, at: Extent, blocks: &[Block]) {
         let pending = &mut self.pending[key.0];
@@ -218,9 +254,13 @@ impl Requests {
         let first = piece.object.volume_block(piece.first);
         let last = first + u64::from(piece.count) - 1;
         let bytes = pending.overlap(first).start..pending.overlap(last).end;
-        match pending.refused.last_mut() {
-            Some(before) if before.end == bytes.start => before.end = bytes.end,
-            _ => pending.refused.push(bytes),
+        if let Some(WriteProgress { refused, .. }) = pending.progress.as_deref_mut() {
+            // A patch may have been sent to several layers.
+            let is_new = !refused.iter().any(|it| it.contains(&bytes.start));
+            match refused.last_mut() {
+                Some(before) if before.end == bytes.start => before.end = bytes.end,
+                _ => refused.extend(is_new.then_some(bytes)),
+            }
         }
         self.finish(cx, key, Err(Error::NoSpace));
     }
@@ -231,15 +271,21 @@ impl Requests {
         // A want of space must not hide a failure that a retry would not mend.
         let graver = result.err().filter(|_| earlier == Some(Error::NoSpace));
         pending.error = graver.or(earlier).or(result.err());
+        pending.progress.iter_mut().for_each(|it| it.has_begun |= result.is_ok());
         assert!(pending.pieces_left > 0, "a piece was finished twice");
         pending.pieces_left -= 1;
         if pending.pieces_left == 0 {
             let mut pending = self.pending.remove(key.0);
-            let refused = std::mem::take(&mut pending.refused);
+            let rest = pending.progress.take().and_then(|progress| {
+                let WriteProgress { layer, staged, has_begun, refused } = *progress;
+                self.to_unstage.extend(staged);
+                let is_half_done = has_begun && pending.error == Some(Error::NoSpace);
+                is_half_done.then(|| Rest { refused, pin: self.pin(layer) })
+            });
             self.used_bytes -= pending.cost_bytes;
             assert!(!self.pending.is_empty() || self.used_bytes == 0, "memory has leaked");
             match pending.owner {
-                Owner::Guest(caller) => caller.answer_in_part(cx, pending.into_result(), refused),
+                Owner::Guest(caller) => caller.answer_in_part(cx, pending.into_result(), rest),
                 Owner::Flattening => self.copied.push((pending.range.start, pending.into_result())),
                 Owner::ParentRead(parent_read) => cx.parent_reads.push_back(*parent_read),
             }

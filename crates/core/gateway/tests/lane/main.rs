@@ -14,3 +14,4 @@ mod rig;
 mod sharing;
 mod streams;
 mod unaligned;
+mod whole_writes;

@@ -38,6 +38,8 @@ pub struct Rig {
     pub answers: BTreeMap<u64, Result<Answer, Error>>,
     /// While this is set, answers get no further than the gateway's own buffers.
     pub undelivered: Option<Vec<Receipt>>,
+    /// By tag, what was left of the writes that found too little space. Kept only if this is set.
+    pub rests: Option<BTreeMap<u64, Rest>>,
     pub relayed: Vec<Relay>,
     /// How long the lane last said that a primary had been silent.
     pub complaint: Duration,
@@ -125,6 +127,7 @@ impl Rig {
             reports: 0,
             answers: BTreeMap::new(),
             undelivered: None,
+            rests: None,
             complaint: Duration::ZERO,
             relayed: Vec::new(),
             limits,
@@ -206,6 +209,12 @@ impl Rig {
         self.last_tag
     }
 
+    pub fn ask_rest(&mut self, request: Request, pin: &Pin) -> Option<Result<Answer, Error>> {
+        self.last_tag += 1;
+        self.lane.submit_rest(self.now, CLIENT, self.last_tag, request, Some(pin));
+        self.answer(self.last_tag)
+    }
+
     pub fn begin(&mut self, request: Request) -> u64 {
         let tag = self.submit_as(CLIENT, request);
         self.settle();
@@ -266,9 +275,12 @@ impl Rig {
             spoke = true;
         }
         while !self.host.is_killed()
-            && let Some(Completion { tag, result, receipt, .. }) = self.lane.poll_completion()
+            && let Some(Completion { tag, result, rest, receipt, .. }) = self.lane.poll_completion()
         {
             assert!(self.answers.insert(tag, result).is_none());
+            if let Some(rests) = &mut self.rests {
+                rests.extend(rest.map(|rest| (tag, rest)));
+            }
             match &mut self.undelivered {
                 Some(receipts) => receipts.extend(receipt),
                 None => receipt.into_iter().for_each(|it| self.lane.confirm_delivery(it)),

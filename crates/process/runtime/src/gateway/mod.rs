@@ -112,7 +112,7 @@ impl Gateway {
     pub fn start(cluster: &ClusterFile, config: GatewayConfig) -> Result<Self, GatewayError> {
         let keyring = cluster.keyring(Role::Hypervisor, &config.name)?;
         let limits = Limits::default();
-        let host = SharedHost::open(&config.retain_dir, cluster.id, limits.retained_bytes)?;
+        let host = SharedHost::open(&config.retain_dir, cluster.id, limits.region_bytes())?;
         let directory = Directory::open(&config.socket_dir, config.lanes)?;
         let listen =
             |address| listen(address).map_err(|source| GatewayError::Listen { address, source });

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_block::{Time, VolumeId};
-use holdfast_gateway::{Answer, Completion, Origin, Request};
+use holdfast_gateway::{Answer, Completion, Origin, Pin, Request};
 use holdfast_vhost::{Command, Device, Disk, Error, Outcome, Tag, Taken};
 use mio::net::UnixStream;
 use mio::{Registry, Token};
@@ -36,6 +36,8 @@ struct Served {
     volume: VolumeId,
     attention: Attention,
     listed_to_notify: bool,
+    /// Of the writes that are half done, and wait for space.
+    pins: FxHashMap<Tag, Pin>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,17 +104,30 @@ impl Devices {
         true
     }
 
-    pub fn answer(&mut self, token: Token, Completion { tag, result, refused, .. }: Completion) {
+    pub fn answer(&mut self, token: Token, Completion { tag, result, rest, .. }: Completion) {
         // QEMU cannot pause a guest on an error here, as it does over NBD. So the write waits instead.
         if result == Err(holdfast_gateway::Error::NoSpace) {
             self.to_retry.insert(token);
             self.retry_at.get_or_insert(now() + RETRY_PAUSE);
         }
-        self.with(token, |Served { device, .. }| match result {
-            Ok(Answer::Data(data)) => device.finish(Tag(tag), &Outcome::Data(data)),
-            Ok(_) => device.finish(Tag(tag), &Outcome::Done),
-            Err(holdfast_gateway::Error::NoSpace) => device.defer(Tag(tag), refused),
-            Err(_) => device.finish(Tag(tag), &Outcome::Failed),
+        self.with(token, |Served { device, pins, .. }| {
+            let tag = Tag(tag);
+            let refused = rest.map(|rest| {
+                pins.insert(tag, rest.pin);
+                rest.refused
+            });
+            match result {
+                Ok(Answer::Data(data)) => device.finish(tag, &Outcome::Data(data)),
+                Ok(_) => device.finish(tag, &Outcome::Done),
+                Err(holdfast_gateway::Error::NoSpace) => {
+                    device.defer(tag, refused.unwrap_or_default())
+                }
+                Err(_) => device.finish(tag, &Outcome::Failed),
+            }?;
+            if !pins.is_empty() && !device.is_half_done(tag) {
+                pins.remove(&tag);
+            }
+            Ok(())
         });
         self.list_to_notify(token);
     }
@@ -168,6 +183,11 @@ impl Devices {
 }
 
 impl Served {
+    /// Call it whenever a ring may have stopped, or a request may have failed inside the device.
+    fn drop_idle_pins(&mut self) {
+        self.pins.retain(|&tag, _| self.device.is_half_done(tag));
+    }
+
     /// It stays watched if a request has slipped in.
     fn await_kick(&mut self) -> Result<(), Error> {
         self.device.want_kicks(true)?;
@@ -217,9 +237,9 @@ impl LaneLoop {
         match admitted {
             Ok(device) => {
                 let attention = Attention::AwaitsKick;
-                self.devices
-                    .all
-                    .insert(token, Served { device, volume, attention, listed_to_notify: false });
+                let (listed_to_notify, pins) = Default::default();
+                let served = Served { device, volume, attention, listed_to_notify, pins };
+                self.devices.all.insert(token, served);
             }
             Err(error) => {
                 tracing::warn!(volume = name, "turning a vhost-user client away: {error}")
@@ -234,7 +254,10 @@ impl LaneLoop {
             devices.retry(now);
         }
         for token in mem::take(&mut devices.to_converse) {
-            if devices.with(token, |served| served.device.converse()) == Some(true) {
+            let has_more = devices.with(token, |served| {
+                served.device.converse().inspect(|_| served.drop_idle_pins())
+            });
+            if has_more == Some(true) {
                 devices.to_converse.insert(token);
             }
             // A ring that has just started may hold requests whose kick went to another gateway.
@@ -264,8 +287,12 @@ impl LaneLoop {
                         if let Command::Write { data, .. } = &command {
                             bytes += data.len();
                         }
+                        let pin = served
+                            .pins
+                            .get(&Tag(tag))
+                            .filter(|_| served.device.is_half_done(Tag(tag)));
                         // The clock is read afterwards: a flush must never seem older than it is.
-                        lane.submit(now(), client(token), tag, request(command));
+                        lane.submit_rest(now(), client(token), tag, request(command), pin);
                     }
                     Some(Taken::Settled) => has_settled = true,
                     None => {
@@ -282,6 +309,7 @@ impl LaneLoop {
             None => {}
         }
         if has_settled {
+            self.devices.all.get_mut(&token).into_iter().for_each(Served::drop_idle_pins);
             self.devices.list_to_notify(token);
         }
     }

@@ -1,0 +1,131 @@
+//! Writes of several pieces, kept whole from before their first piece is sent until their last has
+//! ended. If the process dies in between, the next one finishes them, so no snapshot holds half.
+//!
+//! Invariant: a staged write has all its parts whenever some of its pieces may have taken effect
+//! and others not, and lacks some before its answer leaves the lane. Nothing that overlaps it starts
+//! in between, so doing it again undoes nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use holdfast_block::{BLOCK_BYTES, ChecksumKey, LayerId};
+
+use super::layout::{self, Garbled, Part, STAGED, Slot};
+use super::{Retention, Slots};
+use crate::context::{Context, Rare};
+use crate::{MAX_DATA_BYTES, Region, SECTOR_BYTES};
+
+/// A guest's write, before it is cut into pieces.
+#[derive(Clone)]
+pub struct WholeWrite {
+    pub bytes: Range<u64>,
+    /// Without any, it writes zeros.
+    pub data: Option<Bytes>,
+    pub layer: LayerId,
+}
+
+/// Proof that a write is staged. Only [`Retention::unstage`] uses it up.
+#[must_use]
+pub struct Staged(Slots);
+
+impl Retention {
+    /// `None` means that the host has no memory left.
+    pub fn stage(&mut self, cx: &mut Context, write: &WholeWrite) -> Option<Staged> {
+        let data = write.data.as_deref().unwrap_or_default();
+        let needed = data.len().div_ceil(BLOCK_BYTES).max(1);
+        let Some(slots) = self.take_slots(cx, needed) else {
+            cx.rare.count(Rare::RetentionFull);
+            return None;
+        };
+        let (region, key) = (self.region.as_deref_mut().expect("it has slots"), &cx.config.key);
+        let mut chunks = data.chunks(BLOCK_BYTES);
+        self.last_staged += 1;
+        for (index, slot) in (0..).zip(&slots) {
+            let bytes = chunks.next().unwrap_or_default();
+            let part = Part {
+                checksum: key.of_bytes(bytes).0.into(),
+                offset: write.bytes.start.into(),
+                length: ((write.bytes.end - write.bytes.start) as u32).into(),
+                layer: write.layer.0.into(),
+                has_data: write.data.is_some().into(),
+                index: index.into(),
+            };
+            region.write(slot.data_offset(), bytes);
+            layout::store(region, key, slot.descriptor_offset(), STAGED | self.last_staged, &part);
+        }
+        self.staged_slots += needed;
+        Some(Staged(slots))
+    }
+
+    pub fn unstage(&mut self, Staged(slots): Staged) {
+        self.staged_slots -= slots.len();
+        self.give_back(slots);
+    }
+
+    /// Takes on the staged writes that are whole, oldest first, and frees the slots of the others.
+    pub(super) fn inherit_staged(&mut self, found: Found) -> Vec<(WholeWrite, Staged)> {
+        let mut unfinished = Vec::new();
+        for (number, parts) in found.0 {
+            let staged = Staged(parts.iter().map(|it| it.slot).collect());
+            (self.last_staged, self.staged_slots) = (number, self.staged_slots + parts.len());
+            match assemble(parts) {
+                Some(write) => unfinished.push((write, staged)),
+                None => self.unstage(staged),
+            }
+        }
+        unfinished
+    }
+}
+
+/// The parts that an earlier process left, by the number of their write.
+#[derive(Default)]
+pub struct Found(BTreeMap<u64, Vec<FoundPart>>);
+
+struct FoundPart {
+    slot: Slot,
+    part: Part,
+    bytes: Vec<u8>,
+}
+
+impl Found {
+    pub fn read(
+        &mut self,
+        region: &dyn Region,
+        key: &ChecksumKey,
+        slot: Slot,
+    ) -> Result<(), Garbled> {
+        let (word, part) =
+            layout::load::<Part>(region, key, slot.descriptor_offset())?.ok_or(Garbled)?;
+        let data_bytes = data_bytes(&part);
+        let left = data_bytes.saturating_sub(part.index.get() as usize * BLOCK_BYTES);
+        let mut bytes = vec![0; left.min(BLOCK_BYTES)];
+        region.read(slot.data_offset(), &mut bytes);
+        let is_sound = key.of_bytes(&bytes).0 == part.checksum.get()
+            && data_bytes <= MAX_DATA_BYTES as usize
+            && (part.offset.get() | u64::from(part.length.get())).is_multiple_of(SECTOR_BYTES);
+        self.0.entry(word & !STAGED).or_default().push(FoundPart { slot, part, bytes });
+        if is_sound { Ok(()) } else { Err(Garbled) }
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.0.values().flatten().map(|it| it.slot)
+    }
+}
+
+fn data_bytes(part: &Part) -> usize {
+    if part.has_data == 0 { 0 } else { part.length.get() as usize }
+}
+
+/// `None` if parts are missing. Then either nothing of the write was sent, or all of it has ended.
+fn assemble(mut parts: Vec<FoundPart>) -> Option<WholeWrite> {
+    parts.sort_by_key(|it| it.part.index.get());
+    let data: Vec<u8> = parts.iter().flat_map(|it| &it.bytes).copied().collect();
+    let first = &parts[0].part;
+    let start = first.offset.get();
+    (data.len() == data_bytes(first)).then_some(WholeWrite {
+        bytes: start..start.checked_add(first.length.get().into())?,
+        data: (first.has_data != 0).then(|| data.into()),
+        layer: LayerId(first.layer.get()),
+    })
+}

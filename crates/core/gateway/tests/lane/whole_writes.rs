@@ -1,0 +1,156 @@
+//! A snapshot has all of a write or none, whatever befalls the write on its way.
+
+use holdfast_block::{BLOCK_BYTES, Content, LayerId};
+use holdfast_gateway::{Answer, Error, Request, Rest};
+
+use crate::layers::{report, snapshot};
+use crate::rig::*;
+
+/// The first byte of each of these blocks in the first snapshot, which must be ready.
+fn in_snapshot<const N: usize>(rig: &Rig, blocks: [u64; N]) -> [u8; N] {
+    assert_ne!(report(rig).vacated_below, LayerId(0));
+    blocks.map(|block| match rig.groups[(block / FAR) as usize % 2].durable.get(&block) {
+        Some(Content::Data { bytes, .. }) => bytes[0],
+        _ => 0,
+    })
+}
+
+fn bytes(offset: u64, length: usize, byte: u8) -> Request {
+    Request::Write { offset, data: vec![byte; length].into(), fua: false }
+}
+
+/// The second group never hears of its half from the first process, and the guest does not resend.
+#[test]
+fn a_write_that_a_kill_leaves_half_done_is_finished_in_its_own_layer() {
+    let trim = Request::Zero { offset: (FAR - 1) * BLOCK, length: 2 * BLOCK as u32, fua: false };
+    let unaligned = bytes(FAR * BLOCK - BLOCK, BLOCK_BYTES + 512, 2);
+    for (request, byte) in [(across_groups(2), 2), (unaligned, 2), (trim, 0)] {
+        for is_snapshot_first in [false, true] {
+            let mut rig = Rig::new();
+            assert_eq!(rig.ask(across_groups(1)), DONE);
+            rig.save();
+            rig.groups[1].frozen = true;
+            rig.begin(request.clone());
+            if is_snapshot_first {
+                rig.change_grant(snapshot);
+            }
+            for _ in 0..2 {
+                rig.groups[1].inbox.clear();
+                rig.restart();
+            }
+            rig.groups[1].frozen = false;
+            if !is_snapshot_first {
+                rig.change_grant(snapshot);
+            }
+            rig.pass(3000);
+            rig.save();
+            assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [byte; 2]);
+        }
+    }
+}
+
+/// The storage loses power with the gateway, but for what the first group has saved if `is_lucky`.
+#[test]
+fn no_kill_tears_a_write_or_lets_it_land_over_a_later_one() {
+    for (first, is_lucky) in [(FAR - 1, true), (FAR - 1, false), (0, false)] {
+        for stores in 0.. {
+            let mut rig = Rig::new();
+            rig.host.kill_after(stores);
+            let told = (1..=2)
+                .take_while(|&byte| rig.ask(bytes(first * BLOCK, 2 * BLOCK_BYTES, byte)) == DONE);
+            let told = told.count() as u8;
+            let is_overwritten = told == 2 && rig.ask(write(first, 3)) == DONE;
+            let was_killed = rig.host.is_killed();
+            if is_lucky {
+                rig.groups[0].harden(usize::MAX);
+            }
+            rig.groups.iter_mut().for_each(|group| group.cut_power());
+            rig.restart();
+            rig.change_grant(snapshot);
+            rig.save();
+            let found = in_snapshot(&rig, [first, first + 1]);
+            let is_whole = found == [3, 2] || (found[0] == found[1] && !is_overwritten);
+            assert!(is_whole && found[1] >= told, "{found:?} after {stores} stores");
+            if !was_killed {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn nothing_overtakes_a_write_that_the_next_process_is_finishing() {
+    let mut rig = Rig::new();
+    rig.groups[1].frozen = true;
+    rig.begin(across_groups(1));
+    rig.restart();
+    let later = rig.begin(write(FAR - 1, 2));
+    assert_eq!(rig.answer(later), None);
+    rig.groups[1].frozen = false;
+    rig.pass(3000);
+    rig.save();
+    assert_eq!(rig.answer(later), DONE);
+    rig.restart();
+    rig.save();
+    assert_eq!([FAR - 1, FAR].map(|block| rig.ask(read(block))), [2, 1].map(filled));
+}
+
+#[test]
+fn a_gateway_that_stops_keeps_a_write_that_is_half_done() {
+    let mut rig = Rig::new();
+    rig.groups[1].frozen = true;
+    let data = vec![1; 2 * BLOCK_BYTES].into();
+    rig.begin(Request::Write { offset: (FAR - 1) * BLOCK, data, fua: true });
+    rig.kill().close();
+    assert_ne!(rig.host.used_bytes(), 0);
+}
+
+/// The second group refuses its half, and a snapshot is taken before or after it says so.
+fn half_refused(request: Request, is_snapshot_first: bool) -> (Rig, Rest) {
+    let mut rig = Rig::new();
+    (rig.rests, rig.groups[1].full, rig.groups[1].frozen) =
+        (Some([].into()), true, is_snapshot_first);
+    let tag = rig.begin(request);
+    rig.change_grant(snapshot);
+    rig.groups[1].frozen = false;
+    assert_eq!(rig.answer(tag), Some(Err(Error::NoSpace)));
+    rig.save();
+    rig.pass(3000);
+    rig.groups[1].full = false;
+    let rest = rig.rests.take().unwrap().remove(&tag).unwrap();
+    (rig, rest)
+}
+
+#[test]
+fn a_snapshot_waits_for_the_rest_of_a_write_that_waits_for_space() {
+    for is_snapshot_first in [false, true] {
+        let (mut rig, Rest { refused, pin }) = half_refused(across_groups(1), is_snapshot_first);
+        assert_eq!(refused, Vec::from_iter(Some(FAR * BLOCK..(FAR + 1) * BLOCK)));
+        assert_eq!(report(&rig).vacated_below, LayerId(0));
+        assert_eq!(rig.ask_rest(write(FAR, 1), &pin), DONE);
+        drop(pin);
+        rig.save();
+        assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1]);
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_wait_for_a_write_that_has_been_given_up() {
+    let (mut rig, rest) = half_refused(across_groups(1), false);
+    drop(rest);
+    rig.pass(1100);
+    assert_eq!(report(&rig).vacated_below, LayerId(1));
+}
+
+#[test]
+fn the_rest_of_a_write_is_not_hidden_by_a_neighbour_in_a_later_layer() {
+    let (mut rig, Rest { pin, .. }) = half_refused(bytes(FAR * BLOCK - 512, 1024, 1), false);
+    assert_eq!(rig.ask(bytes(FAR * BLOCK + 512, 512, 2)), DONE);
+    assert_eq!(rig.ask_rest(bytes(FAR * BLOCK, 512, 1), &pin), DONE);
+    let found = rig.ask(Request::Read { offset: FAR * BLOCK, length: 1024 });
+    assert_eq!(found, Some(Ok(Answer::Data([[1; 512], [2; 512]].concat().into()))));
+    drop(pin);
+    rig.save();
+    let Content::Data { bytes, .. } = &rig.groups[1].durable[&FAR] else { panic!("it is missing") };
+    assert_eq!((bytes[0], bytes[512]), (1, 0));
+}

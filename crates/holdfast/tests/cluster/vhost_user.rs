@@ -13,7 +13,7 @@ use holdfast_nbd::client::{Address, Uri};
 use holdfast_vhost::{Client, Command, Outcome, SOCKET_EXTENSION};
 
 use crate::space::{DRIVE, fill};
-use crate::support::{BLOCK, MIB, connect, expect_at, json, noise, save, spec, used_bytes};
+use crate::support::{BLOCK, MIB, connect, expect_at, json, noise, open, save, spec, used_bytes};
 
 const GATEWAY: [&str; 1] = ["gateway1"];
 
@@ -172,6 +172,48 @@ fn writes_wait_for_space() -> Result<()> {
     cluster.run("volume delete hog --force")?;
     await_answers(&mut disk, left)?;
     expect_at(&mut connect(&uri)?, 0, &data)?;
+    cluster.finish()
+}
+
+/// One group's drives are full, and each write spans two objects, so some writes are half refused.
+#[test]
+fn a_snapshot_has_all_of_a_write_that_waits_for_space_or_none() -> Result<()> {
+    const HALF: usize = 16 * BLOCK;
+    let cluster = Cluster::up(Spec { drives_per_server: 4, drive_bytes: 64 << 20, ..spec() })?;
+    cluster.run("balancer pause")?;
+    let uri = cluster.volume("disk", "--size 1G")?;
+    let mut hog = connect(&cluster.volume("hog", "--size 8G")?)?;
+    let groups =
+        json(&cluster, "volume show hog")?["groups"].as_array().context("no groups")?.len();
+    let objects = (0..100).map(|row| row * groups * MIB);
+    let mut places = objects.flat_map(|start| (start..start + MIB).step_by(HALF));
+    let refused = places.find(|&at| hog.write(at as u64, vec![1; HALF]).is_err());
+    refused.context("the drives should be full")?;
+    hog.disconnect();
+
+    let (mut disk, mut reader) = (Client::connect(&socket(&uri))?, connect(&uri)?);
+    let starts: Vec<_> = (1..100).map(|object| (object * MIB - HALF) as u64).collect();
+    for &offset in &starts {
+        disk.submit(offset, Command::Write { offset, data: vec![2; 2 * HALF].into(), fua: false });
+    }
+    disk.send()?;
+    let halves = |disk: &mut holdfast_nbd::client::Client| -> Result<usize> {
+        let found: Result<Vec<_>, _> =
+            starts.iter().map(|&at| disk.read(at, 2 * HALF as u32)).collect();
+        Ok(found?.iter().filter(|data| data[0] != data[2 * HALF - 1]).count())
+    };
+    eventually("a write to be half done", || Ok((halves(&mut reader)? > 0).then_some(())))?;
+
+    let mut creating = cluster.command("snapshot create disk@s").spawn()?;
+    eventually("the snapshot to be recorded", || {
+        Ok(cluster.run("snapshot list disk")?.contains("disk@s").then_some(()))
+    })?;
+    // Time for a gateway that would not wait for the rest to show that.
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.run("volume delete hog --force")?;
+    await_answers(&mut disk, starts.len())?;
+    ensure!(creating.wait()?.success(), "the snapshot was not taken");
+    assert_eq!((halves(&mut open(&cluster, "disk@s")?)?, halves(&mut reader)?), (0, 0));
     cluster.finish()
 }
 

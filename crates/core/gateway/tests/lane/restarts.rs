@@ -62,6 +62,8 @@ fn a_half_done_write_that_is_resent_lands_over_no_later_one() {
     let unanswered: Vec<_> = unanswered.collect();
     rig.groups[0].frozen = false;
     rig.restart();
+    // The new process finishes the write itself, and waits until that is durable.
+    rig.save();
     for (request, _) in unanswered {
         assert!(matches!(rig.ask(request), Some(Ok(_))));
     }

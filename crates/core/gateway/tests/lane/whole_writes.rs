@@ -154,3 +154,31 @@ fn the_rest_of_a_write_is_not_hidden_by_a_neighbour_in_a_later_layer() {
     let Content::Data { bytes, .. } = &rig.groups[1].durable[&FAR] else { panic!("it is missing") };
     assert_eq!((bytes[0], bytes[512]), (1, 0));
 }
+
+/// A pin dies with its process, and likewise when QEMU stops the ring. The guest's write is then
+/// done again whole, but in the new layer.
+#[test]
+#[should_panic(expected = "half a write")]
+fn known_bug_a_restart_forgets_a_write_that_waits_for_space() {
+    let (mut rig, _rest) = half_refused(across_groups(1), false);
+    rig.restart();
+    assert_eq!(rig.ask(across_groups(1)), DONE);
+    rig.save();
+    assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1], "the snapshot has half a write");
+}
+
+#[test]
+#[should_panic(expected = "half a write")]
+fn known_bug_a_host_without_shared_memory_stages_nothing() {
+    let mut rig = Rig::new();
+    rig.host.set_full(true);
+    rig.groups[1].frozen = true;
+    rig.begin(across_groups(1));
+    rig.groups[1].inbox.clear();
+    rig.groups[1].frozen = false;
+    rig.restart();
+    rig.change_grant(snapshot);
+    rig.save();
+    let [first, second] = in_snapshot(&rig, [FAR - 1, FAR]);
+    assert_eq!(first, second, "the snapshot has half a write");
+}

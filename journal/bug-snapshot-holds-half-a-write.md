@@ -24,7 +24,7 @@ All of a write now goes to one layer, even if it takes a second process or sever
 - A write that is half refused comes back with a **pin**. The vhost-user frontend keeps it and gives it with each retry. Over NBD the write
   simply fails, as it always has, and the pin is dropped.
 - Designing the pin showed a trap. A neighbour that patches the same block meanwhile copies it to the new layer, where it would hide the
-  retry: an acknowledged write would be lost. So the patches at the ends of a retry go to every layer from the pinned one up.
+  retry: an acknowledged write would be lost. So a retry goes to every layer from the pinned one up.
 - There was a third way to tear a write. A piece is retained block by block, so a kill in the middle of that, with a power cut of the
   storage, replayed only some of its blocks. A piece whose last block is missing is now left out.
 
@@ -36,19 +36,30 @@ All of a write now goes to one layer, even if it takes a second process or sever
 | Keep a refused piece waiting in its stream | QEMU could not pause the guest until there was room, and 32 such pieces would hold up the trims that make room. |
 | Put off the new layer while a write is half done | The refusal can come after the layer has changed. |
 
+## What the review found
+
+The first version had three bugs of its own. Each now has a test in `whole_writes.rs`.
+
+- It sent only a retry's patches to the higher layers. A second client's patch could still hide a whole block of it.
+- A staged write's pieces in its own layer could end before those above. The layer was then sealed, and after another kill the write could
+  never be finished. It now pins its layer from the start.
+- With a handover pending, a new process took itself to be at rest before it had started its staged writes, and panicked. The simulator found this too.
+
+One burst of large writes also kept its shared memory for as long as the volume stayed busy.
+
 ## What is left
 
 Both have a test that is expected to fail, in `whole_writes.rs`. In both, each block is whole, and the snapshot is a disk that a crash could have left.
 
 - A pin does not outlive the gateway's process, or a stop of the guest's ring. So a full drive, a snapshot and a restart or a pause together
-  still give half a write. The gateway could finish such a write by itself, but it would have to hold up reads of those blocks, and any
+  still give half a write. So does a full drive that refuses a part of a staged write. The gateway could finish such a write by itself, but it would have to hold up reads of those blocks, and any
   migration, for as long as the drive is full.
 - If the host has no shared memory left, a write is sent without being staged.
 
 ## The cost
 
 Every write that is longer than one piece or crosses an object is copied and checksummed once more. Its volume's shared memory grows by the
-writes in flight, and shrinks when it is idle. The format of that memory is now 4.
+writes in flight, and shrinks afterwards. The format of that memory is now 4.
 
 ## Tests
 

@@ -42,6 +42,8 @@ pub struct Retention {
     staged_slots: usize,
     /// The number of the last write that was staged.
     last_staged: u64,
+    /// The most slots that have been in use since [`Self::reclaim`].
+    peak_slots: usize,
     /// The host refused more memory, and is not asked again until [`Self::reclaim`].
     starved: bool,
 }
@@ -79,6 +81,7 @@ impl Retention {
             next_ticket: 1,
             staged_slots: 0,
             last_staged: 0,
+            peak_slots: 0,
             starved: false,
         }
     }
@@ -155,6 +158,7 @@ impl Retention {
 
     fn take_slots(&mut self, cx: &mut Context, needed: usize) -> Option<Slots> {
         let has_room = self.free.len() >= needed || self.grow(cx, needed);
+        self.peak_slots = self.peak_slots.max(self.slots - self.free.len() + needed);
         has_room.then(|| self.free.drain(self.free.len() - needed..).collect())
     }
 
@@ -239,9 +243,13 @@ impl Retention {
     }
 
     /// Called now and then. An idle volume keeps one chunk, so that its next write finds it ready.
-    pub fn reclaim(&mut self, idle: bool) {
+    /// A busy one gives back what it took for a burst of large writes.
+    pub fn reclaim(&mut self, cx: &Context, idle: bool) {
         self.starved = false;
-        if idle
+        let is_swollen = self.slots * BLOCK_BYTES > cx.config.limits.retained_bytes
+            && self.slots > 4 * self.peak_slots;
+        self.peak_slots = 0;
+        if (idle || is_swollen)
             && self.slots > CHUNK_SLOTS
             && self.is_empty()
             && self.region.as_mut().is_some_and(|region| region.resize(CHUNK_BYTES).is_ok())

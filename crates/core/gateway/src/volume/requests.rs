@@ -139,7 +139,8 @@ struct Pending {
 }
 
 struct WriteProgress {
-    layer: LayerId,
+    /// Its layer's own pieces may end before the others.
+    pin: Pin,
     staged: Option<Staged>,
     /// Some piece has taken effect.
     has_begun: bool,
@@ -214,7 +215,8 @@ impl Requests {
 
     /// The request is a write whose pieces may fare differently.
     pub fn note_divided(&mut self, key: RequestKey, layer: LayerId, staged: Option<Staged>) {
-        let progress = WriteProgress { layer, staged, has_begun: false, refused: Vec::new() };
+        let pin = self.pin(layer);
+        let progress = WriteProgress { pin, staged, has_begun: false, refused: Vec::new() };
         self.pending[key.0].progress = Some(Box::new(progress));
     }
 
@@ -224,7 +226,7 @@ impl Requests {
         Pin(pin)
     }
 
-    /// The layers in which a write is half done, and its client means to finish it. Lowest first.
+    /// The layers in which a write may be half done, and is still to be finished. Lowest first.
     pub fn pinned(&self) -> impl Iterator<Item = LayerId> {
         self.pins.iter().filter(|(_, pin)| pin.strong_count() > 0).map(|(&layer, _)| layer)
     }
@@ -255,11 +257,12 @@ impl Requests {
         let last = first + u64::from(piece.count) - 1;
         let bytes = pending.overlap(first).start..pending.overlap(last).end;
         if let Some(WriteProgress { refused, .. }) = pending.progress.as_deref_mut() {
-            // A patch may have been sent to several layers.
+            // It may have been sent to several layers, and cut up in the same way for each.
             let is_new = !refused.iter().any(|it| it.contains(&bytes.start));
             match refused.last_mut() {
+                _ if !is_new => {}
                 Some(before) if before.end == bytes.start => before.end = bytes.end,
-                _ => refused.extend(is_new.then_some(bytes)),
+                _ => refused.push(bytes),
             }
         }
         self.finish(cx, key, Err(Error::NoSpace));
@@ -277,10 +280,10 @@ impl Requests {
         if pending.pieces_left == 0 {
             let mut pending = self.pending.remove(key.0);
             let rest = pending.progress.take().and_then(|progress| {
-                let WriteProgress { layer, staged, has_begun, refused } = *progress;
+                let WriteProgress { pin, staged, has_begun, refused } = *progress;
                 self.to_unstage.extend(staged);
                 let is_half_done = has_begun && pending.error == Some(Error::NoSpace);
-                is_half_done.then(|| Rest { refused, pin: self.pin(layer) })
+                is_half_done.then_some(Rest { refused, pin })
             });
             self.used_bytes -= pending.cost_bytes;
             assert!(!self.pending.is_empty() || self.used_bytes == 0, "memory has leaked");

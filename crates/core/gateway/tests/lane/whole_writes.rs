@@ -2,6 +2,7 @@
 
 use holdfast_block::{BLOCK_BYTES, Content, LayerId};
 use holdfast_gateway::{Answer, Error, Request, Rest};
+use holdfast_map::{Asker, GatewayId, Handover, Reason, Visitor};
 
 use crate::layers::{report, snapshot};
 use crate::rig::*;
@@ -43,7 +44,8 @@ fn a_write_that_a_kill_leaves_half_done_is_finished_in_its_own_layer() {
                 rig.change_grant(snapshot);
             }
             rig.pass(3000);
-            rig.save();
+            // A patch goes to the second layer once it is saved in the first.
+            (0..2).for_each(|_| rig.save());
             assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [byte; 2]);
         }
     }
@@ -153,6 +155,67 @@ fn the_rest_of_a_write_is_not_hidden_by_a_neighbour_in_a_later_layer() {
     rig.save();
     let Content::Data { bytes, .. } = &rig.groups[1].durable[&FAR] else { panic!("it is missing") };
     assert_eq!((bytes[0], bytes[512]), (1, 0));
+}
+
+#[test]
+fn a_handover_waits_for_a_write_that_the_next_process_must_finish() {
+    let mut rig = Rig::new();
+    rig.groups[1].frozen = true;
+    rig.begin(Request::Write { offset: (FAR - 1) * BLOCK, data: vec![1; 8192].into(), fua: true });
+    rig.change_grant(|grant| {
+        let to = GatewayId(2);
+        grant.visits.serial += 1;
+        grant.visits.visitors = vec![Visitor { gateway: to, is_present: true, refused: None }];
+        grant.visits.handover =
+            Some(Handover { to, reason: Reason::Arrival, asker: Some(Asker(9)) });
+    });
+    rig.kill();
+    rig.pass(100);
+    assert_eq!(report(&rig).step, None);
+}
+
+#[test]
+fn a_layer_is_not_vacated_while_a_staged_write_names_it() {
+    let mut rig = Rig::new();
+    rig.groups[1].frozen = true;
+    rig.begin(bytes(FAR * BLOCK - BLOCK, BLOCK_BYTES + 512, 2));
+    rig.change_grant(snapshot);
+    rig.groups[1].inbox.clear();
+    rig.groups[1].frozen = false;
+    rig.restart();
+    rig.groups[0].save();
+    rig.groups[1].harden(1);
+    rig.groups[1].report();
+    rig.settle();
+    // Its piece in the new layer is unsaved, so the next process would do all of it again.
+    assert_eq!(report(&rig).vacated_below, LayerId(0));
+    rig.save();
+    assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [2, 2]);
+}
+
+#[test]
+fn the_rest_of_a_write_is_not_hidden_by_another_clients_patch() {
+    let (mut rig, Rest { pin, .. }) = half_refused(across_groups(1), false);
+    assert_eq!(rig.ask(bytes(FAR * BLOCK, 512, 2)), DONE);
+    assert_eq!(rig.ask_rest(write(FAR, 1), &pin), DONE);
+    let Some(Ok(Answer::Data(found))) = rig.ask(read(FAR)) else { panic!("it cannot be read") };
+    assert_eq!(found[4095], 1, "only the acknowledged write ever touched this sector");
+}
+
+#[test]
+fn the_memory_that_a_large_write_took_is_given_back_though_the_volume_stays_busy() {
+    let mut rig = Rig::new();
+    let tag = rig.begin(bytes(0, 16 << 20, 1));
+    assert!(rig.host.used_bytes() > 16 << 20);
+    while rig.answer(tag).is_none() {
+        rig.save();
+    }
+    for _ in 0..3 {
+        assert_eq!(rig.ask(write(0, 2)), DONE);
+        rig.save();
+        rig.pass(1000);
+    }
+    assert_eq!(rig.host.used_bytes(), 64 << 10);
 }
 
 /// A pin dies with its process, and likewise when QEMU stops the ring. The guest's write is then

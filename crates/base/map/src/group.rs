@@ -77,11 +77,14 @@ pub struct Member {
     /// The config since which every write has waited for this copy. It votes only once it has
     /// activated an epoch of that config or a later one.
     pub counted_since: Option<u32>,
+    /// It is counted, or has been since it joined. Such a copy was once whole, so it may hold saved
+    /// blocks that only one other drive has.
+    pub was_counted: bool,
 }
 
 impl Member {
     pub fn uncounted(drive: DriveId, rack: RackId) -> Self {
-        Self { drive, rack, counted_since: None }
+        Self { drive, rack, counted_since: None, was_counted: false }
     }
 }
 
@@ -113,7 +116,7 @@ impl GroupRecord {
         assert!(drives.len() >= MIN_COUNTED);
         let members = drives
             .iter()
-            .map(|&(drive, rack)| Member { drive, rack, counted_since: Some(1) })
+            .map(|&(drive, rack)| Member { drive, rack, counted_since: Some(1), was_counted: true })
             .collect();
         Self {
             id,
@@ -204,6 +207,7 @@ impl GroupRecord {
         for member in &mut next.members {
             let since = member.counted_since.unwrap_or(next.config);
             member.counted_since = counted.contains(&member.drive).then_some(since);
+            member.was_counted |= member.counted_since.is_some();
         }
         next.name_witnesses(self, witnesses);
         let awaited: Vec<_> = next.awaited().collect();

@@ -123,9 +123,14 @@ impl<'a> Placer<'a> {
         others.flat_map(|(_, drives)| drives.iter().take(FEW_IN_A_RACK)).copied()
     }
 
+    /// Whether a drive that it offers has room for a whole copy of the group.
+    pub fn has_room(&self, drive: DriveId, group: GroupId) -> bool {
+        self.size(group) <= self.rooms[&drive]
+    }
+
     /// The best among the drives that have room for a whole copy of the group.
     pub fn best_with_room(&self, racks: &BTreeSet<&str>, group: GroupId) -> Option<Candidate<'a>> {
-        let fits = |it: &&Candidate| self.size(group) <= self.rooms[&it.drive];
+        let fits = |it: &&Candidate| self.has_room(it.drive, group);
         let others = self.racks.iter().filter(|(rack, _)| !racks.contains(*rack));
         others.filter_map(|(_, drives)| drives.iter().find(fits)).min().copied()
     }

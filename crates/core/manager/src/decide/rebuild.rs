@@ -2,8 +2,8 @@
 //!
 //! Invariant: a new member is uncounted. A member is removed only from a group that says it serves
 //! in this very config, and a counted one only with three others counted, in three racks. The
-//! primary never is. A copy that is still being made gives way to guests who need its room,
-//! unless the group cannot take writes without it.
+//! primary never is. A copy that is still being made gives way to guests who need its room, unless
+//! the group has only one whole copy. One that was ever counted stays until three others are.
 
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
@@ -67,7 +67,8 @@ pub fn review<'a>(
     let unwanted = surplus(view, config, group, &gone);
     if let Some(position) = unwanted.or_else(|| without_room(view, group, &kept, placer)) {
         // The newest member takes its place, and with it the turn to lead.
-        let Member { drive, .. } = next.members.swap_remove(position);
+        let Member { drive, was_counted, .. } = next.members.swap_remove(position);
+        assert!(!was_counted || next.counted().count() >= COPIES, "a needed copy would be erased");
         assert!(drive != group.primary, "the primary would be removed");
         next.moving.take_if(|moving| moving.involves(drive) || next.members.len() == COPIES);
         tracing::info!(group = %group.id, %drive, "removing a surplus member");
@@ -125,11 +126,13 @@ fn add_member<'a>(
         .filter_map(|member| placer.candidate(view.bay(member.drive)?.drive?))
         .filter(|heir| group.member(heir.drive).is_none())
         .find(|heir| !taken.contains(heir.rack) && !view.map.is_leaving(heir.drive));
-    // A replacement drive is to hold what the old one did. And a group that cannot serve for want of
-    // a second copy takes any drive, whose server then guards the room that guests need.
+    // A replacement drive is to hold what the old one did, unless that fits only elsewhere. And a
+    // group that cannot serve for want of a second copy takes any drive, whose server then guards
+    // the room that guests need.
     let is_stalled = matches!(view.stall(group.id), Some(Stall::NoSecondCopy { .. }));
-    let chosen = heir
+    let chosen = (heir.filter(|heir| placer.has_room(heir.drive, group.id)))
         .or_else(|| placer.best_with_room(&taken, group.id))
+        .or(heir)
         .or_else(|| placer.any_outside(&taken, group.id).filter(|_| is_stalled))?;
     // A copy that limps is better than one on a drive that is no fitter.
     let only_limps = group.on_probation.is_some() && gone.iter().all(|it| view.is_up(it.drive));
@@ -152,37 +155,28 @@ fn without_room<'a>(
     kept: &[Member],
     placer: &mut Option<Placer<'a>>,
 ) -> Option<usize> {
-    if group.members.len() <= COPIES || !view.is_serving(group) {
+    // A lone survivor's successor may need whatever any other member holds.
+    if group.members.len() <= COPIES || !view.is_serving(group) || group.has_one_whole_copy() {
         return None;
     }
     let is_heir = |drive| {
         let mut others = group.members.iter().filter(|other| other.drive != drive);
         others.any(|other| view.bay(other.drive).is_some_and(|bay| bay.drive == Some(drive)))
     };
-    // The usual three stand first, unless a move has put its newcomer in the place of one.
-    let is_new = |position, drive| match group.moving {
-        Some(moving) => moving.to == drive,
-        None => position >= COPIES && !is_heir(drive),
+    let mut fits_elsewhere = |member: &Member| {
+        let others = kept.iter().filter(|other| *other != member);
+        let taken = racks(view, others.map(|other| other.drive));
+        let placer = placer.get_or_insert_with(|| Placer::new(view, |_| true));
+        placer.best_with_room(&taken, group.id).is_some()
     };
-    let mut unfinished = group.members.iter().enumerate().filter(|&(position, member)| {
-        !is_needed(group, member.drive) && is_new(position, member.drive)
-    });
-    let gives_way = |&(_, member): &(usize, &Member)| match view.headroom(member.drive) {
-        Headroom::Enough => false,
-        Headroom::Low if group.moving.is_none() => {
-            let others = kept.iter().filter(|other| *other != member);
-            let taken = racks(view, others.map(|other| other.drive));
-            let placer = placer.get_or_insert_with(|| Placer::new(view, |_| true));
-            placer.best_with_room(&taken, group.id).is_some()
-        }
-        Headroom::Low | Headroom::Critical => true,
-    };
-    unfinished.find(gives_way).map(|(position, _)| position)
-}
-
-/// Whether it is counted, or is the witness without which a lone survivor could take no writes.
-fn is_needed(group: &GroupRecord, drive: DriveId) -> bool {
-    group.counts(drive) || group.needs_witness(drive)
+    group.members.iter().position(|member| match (view.headroom(member.drive), group.moving) {
+        _ if member.was_counted => false,
+        (Headroom::Enough, _) => false,
+        (_, Some(moving)) => moving.to == member.drive,
+        // A replacement drive would only be chosen again.
+        (Headroom::Critical, None) if !is_heir(member.drive) => true,
+        (_, None) => fits_elsewhere(member),
+    })
 }
 
 /// The position of the member that the group can best do without.
@@ -227,7 +221,7 @@ fn is_written_off(
     match view.condition(member.drive) {
         DriveCondition::Up => {
             limps::is_given_up(view, config, group, member.drive)
-                || has_no_room_to_return(view, group, member.drive)
+                || has_no_room_to_return(view, group, member)
         }
         DriveCondition::Failed | DriveCondition::Replaced => true,
         // This manager may be the one that is cut off, so the group must miss the drive too.
@@ -250,10 +244,11 @@ fn is_written_off(
     }
 }
 
-/// One of the usual three copies is back on a drive that has filled up meanwhile. It stops catching
+/// A copy that was whole is back on a drive that has filled up meanwhile. It stops catching
 /// up, to leave room for guests, so the group would stay on two copies for ever.
-fn has_no_room_to_return(view: View, group: &GroupRecord, drive: DriveId) -> bool {
-    group.members[..COPIES.min(group.members.len())].iter().any(|member| member.drive == drive)
+fn has_no_room_to_return(view: View, group: &GroupRecord, member: &Member) -> bool {
+    let drive = member.drive;
+    member.was_counted
         && group.moving.is_none()
         && !group.awaits(drive)
         && !group.excused.contains(&drive)

@@ -45,20 +45,23 @@ impl<'a> Candidates<'a> {
         Self { view, racks: None }
     }
 
-    /// Replaces the standbys of a group that needs a witness and has none that answers, as when they
-    /// went dark with the copies beside them. A group needs one if it serves from two drives, or
-    /// is about to: `next` gives a lone survivor a new member.
+    /// Replaces the standbys of a group that needs a witness and has none that is up and in service,
+    /// as when they went dark with the copies beside them. A group needs one if it serves from two
+    /// drives, or is about to: a third is to be taken out of service, or `next` gives a lone survivor
+    /// a new member.
     pub fn replace_silent(&mut self, config: &Config, next: &mut GroupRecord, now: &GroupRecord) {
         let view = self.view;
+        let is_in_service = |drive| view.map.duty(drive) == Duty::InService;
+        let is_ready = |drive| view.is_up(drive) && is_in_service(drive);
         let is_needed = match view.is_serving(now) {
-            true => now.awaited().count() < COPIES,
+            true => now.awaited().filter(|&drive| is_in_service(drive)).count() < COPIES,
             false => next.members != now.members,
         };
-        if is_needed && !next.pure_standbys().any(|drive| view.is_up(drive)) {
+        if is_needed && !next.pure_standbys().any(is_ready) {
             let witnesses = next.pure_standbys().filter(|&it| next.is_witness(it)).collect();
             let fresh =
                 self.standbys_for(config, &GroupRecord { standbys: witnesses, ..next.clone() });
-            if fresh.iter().any(|&drive| view.is_up(drive)) {
+            if fresh.iter().copied().any(is_ready) {
                 next.standbys = fresh;
             }
         }
@@ -141,7 +144,7 @@ fn those_of_copyset(
 pub fn excused(view: View, group: &GroupRecord) -> Vec<DriveId> {
     let is_at_risk = group.members.iter().any(|member| view.map.is_in_maintenance(member.drive))
         || group.on_probation.is_some()
-        || !group.witnesses.is_empty();
+        || group.counted().count() < COPIES;
     let is_going = |&drive: &DriveId| view.map.duty(drive) != Duty::InService;
     group.pure_standbys().filter(|drive| is_at_risk && is_going(drive)).collect()
 }

@@ -1,6 +1,8 @@
+use holdfast_block::DriveId;
+use holdfast_manager::api::{Place, PlaceKind, Request};
 use holdfast_wire::control::Headroom;
 
-use crate::server::DRIVE_BLOCKS;
+use crate::server::{Bay, DRIVE_BLOCKS};
 use crate::world::{GRACE_S, World, assert_says};
 
 /// One server in each rack, with its drives this full.
@@ -106,5 +108,63 @@ fn a_standby_that_has_no_room_to_witness_is_replaced_by_one_that_has_a_little() 
     for group in world.groups() {
         assert_eq!(group.standbys.len(), 2);
         assert!(group.standbys.iter().all(|drive| !full.contains(drive)));
+    }
+}
+
+/// A move puts its source last among the members, where a new copy would stand.
+#[test]
+fn a_copy_that_was_whole_is_never_given_up_as_unfinished() {
+    let mut world = filled(5, 10);
+    world.script.slow_catch_up = true;
+    let place = Place { kind: PlaceKind::Server, name: "server0".into() };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(10);
+    let group = world.groups().into_iter().find(|group| group.moving.is_some()).unwrap();
+    let from = group.moving.unwrap().from;
+
+    // Its absence ends the move, and it returns to a drive that is full.
+    world.servers[0].up = false;
+    world.servers[0].bays.iter_mut().for_each(|bay| bay.headroom = Headroom::Critical);
+    world.run(15);
+    world.servers[0].up = true;
+    world.run(10);
+    let now = world.groups().remove(group.id.0 as usize);
+    assert!(now.moving.is_none() && now.counted().count() == 2, "{now:?}");
+    assert!(now.member(from).is_some(), "{now:?}");
+
+    world.script.slow_catch_up = false;
+    world.run_until_healthy(60);
+}
+
+/// The drives of the first server are swapped for ones of `blocks`.
+fn with_replacements(percent: u64, blocks: u64) -> World {
+    let mut world = filled(4, percent);
+    world.script.slow_catch_up = true;
+    for (number, bay) in (90..).zip(&mut world.servers[0].bays) {
+        *bay = Bay { blocks, ..Bay::blank(DriveId(number)) };
+    }
+    world.run(10);
+    assert_eq!(world.most_members(), 4);
+    world
+}
+
+fn copies_on_replacements(world: &World) -> usize {
+    world.servers[0].bays.iter().map(|bay| world.load(bay.drive)).sum()
+}
+
+#[test]
+fn a_replacement_drive_is_given_no_copy_that_fits_only_elsewhere() {
+    assert_eq!(copies_on_replacements(&with_replacements(10, DRIVE_BLOCKS / 1000)), 0);
+}
+
+#[test]
+fn a_replacement_drive_that_fills_up_gives_way_if_there_is_room_elsewhere() {
+    for (percent, gives_way) in [(10, true), (88, false)] {
+        let mut world = with_replacements(percent, DRIVE_BLOCKS);
+        let copies = copies_on_replacements(&world);
+        assert!(copies > 0);
+        world.servers[0].bays.iter_mut().for_each(|bay| bay.headroom = Headroom::Critical);
+        world.run(10);
+        assert_eq!(copies_on_replacements(&world), if gives_way { 0 } else { copies });
     }
 }

@@ -1,7 +1,9 @@
 use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
-use holdfast_manager::api::{Place, PlaceKind, Request};
+use holdfast_manager::api::{Maintenance, Place, PlaceKind, Request};
+use holdfast_map::{Endpoint, Proposal};
+use holdfast_wire::control::ToManager;
 
 use crate::world::{World, assert_says};
 
@@ -68,4 +70,53 @@ fn status_shows_groups_that_serve_without_a_witness() {
     world.servers[0].up = false;
     world.run(5);
     assert_says(&world.status(0), "no witness");
+}
+
+/// The first group of a cluster of 15 servers has lost a copy and a standby. Its other standby became
+/// its witness, and has then been put in maintenance.
+fn with_a_witness_in_maintenance() -> (World, DriveId) {
+    let mut world = World::healthy(5, 15, 2);
+    let group = world.groups().remove(0);
+    let [witness, other] = group.standbys[..] else { panic!("{group:?} lacks a standby") };
+    for drive in [group.members[2].drive, other] {
+        let server = server_of(&world, drive);
+        world.servers[server].up = false;
+    }
+    world.run(5);
+    propose_witnesses(&mut world, vec![witness]);
+    let name = world.servers[server_of(&world, witness)].name.clone();
+    let place = Place { kind: PlaceKind::Server, name };
+    let maintenance = Maintenance { seconds: 3600, token: Some(1) };
+    world.call(0, Request::StartMaintenance { place, maintenance }).unwrap();
+    world.run(2);
+    (world, witness)
+}
+
+fn propose_witnesses(world: &mut World, witnesses: Vec<DriveId>) {
+    let record = world.groups().remove(0);
+    let (group, config, primary) = (record.id, record.config, record.primary);
+    let counted = record.counted().collect();
+    let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: false };
+    let from = Endpoint::Shard(world.servers[server_of(world, primary)].id);
+    world.tell(0, from, ToManager::Propose(vec![proposal]));
+    world.run(2);
+    assert!(world.groups()[0].config > config);
+}
+
+#[test]
+fn a_witness_in_maintenance_gets_a_standby_that_can_relieve_it() {
+    let (world, witness) = with_a_witness_in_maintenance();
+    let group = world.groups().remove(0);
+    assert!(group.is_witness(witness) && group.excused.contains(&witness), "{group:?}");
+    let working: Vec<_> = world.servers.iter().flat_map(|server| server.working()).collect();
+    assert!(group.standbys.iter().any(|it| *it != witness && working.contains(it)), "{group:?}");
+}
+
+/// Otherwise it would be named again, excused again, and so on without end.
+#[test]
+fn a_witness_that_has_been_let_go_stays_excused() {
+    let (mut world, witness) = with_a_witness_in_maintenance();
+    propose_witnesses(&mut world, Vec::new());
+    let group = world.groups().remove(0);
+    assert!(group.standbys.contains(&witness) && group.excused.contains(&witness), "{group:?}");
 }

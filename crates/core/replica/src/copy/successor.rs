@@ -32,7 +32,7 @@ pub enum Search {
     Nobody,
 }
 
-/// For a group of which no voter answers.
+/// For a group of which no voter answers, or only such as are exposed as old images.
 pub fn find(record: &GroupRecord, answers: &Answers) -> Search {
     if record.open_vote {
         return Search::Nobody;

@@ -33,7 +33,7 @@ pub enum Verdict {
         authority: DriveId,
         recruit: DriveId,
     },
-    /// Nobody votes, but a member can be made whole. It must be counted, and then activated.
+    /// Nobody votes who is not an old image, but a member can be made whole. It must be counted, and then activated.
     Succeed(Succession),
     Stalled(Stall),
 }
@@ -110,13 +110,16 @@ fn without_authority(
     let heard = || answers.iter().map(|&(drive, _)| drive);
     // An operator is offered only a survivor that nobody can show to be an old image.
     let is_exposed = |own: &ReplicaInfo| answers.iter().any(|(_, said)| exposes(said, own));
-    let voters = if voters.is_empty() {
+    let is_old = |&&(drive, said): &&(_, &ReplicaInfo)| voters.contains(&drive) && is_exposed(said);
+    let old_images = answers.iter().filter(is_old).count();
+    // A voter that is known to be an old image must do no more harm than one that is gone.
+    let voters = if old_images == voters.len() {
         match successor::find(record, answers) {
             Search::Found(succession) => return Verdict::Succeed(succession),
             Search::Unproven(latest) => vec![latest],
             Search::Nobody => Vec::new(),
         }
-    } else if answers.iter().any(|(drive, said)| voters.contains(drive) && is_exposed(said)) {
+    } else if old_images > 0 {
         Vec::new()
     } else {
         voters.to_vec()

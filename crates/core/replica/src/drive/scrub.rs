@@ -2,7 +2,7 @@
 //! still good.
 //!
 //! Invariant: one small read is under way at a time. A round that an operator asked for is
-//! reported finished only when all of it has been read since, and the repairs are over.
+//! reported finished only when all of it has been read since, and the repairs are over or stuck.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -116,6 +116,7 @@ impl Scrub {
             return;
         }
         // Repairs keep up with the scrub, so none is forgotten and none outlasts the round.
+        // Those that are stuck are reported instead, or one stalled group would stop it for all.
         if copies.iter().any(|(_, roles)| roles.has_repairs_under_way()) {
             return;
         }

@@ -151,3 +151,21 @@ fn a_copy_that_still_heard_the_primary_is_asked_again_once_that_is_given_up() {
         assert_eq!(it.addressed().contains(&C), is_given_up);
     }
 }
+
+#[test]
+fn an_excused_witness_stays_until_another_can_take_its_place() {
+    let other = DriveId(5);
+    let mut record = record(&[A, B], &[W]);
+    record.standbys.push(other);
+    record.excused.push(W);
+    for (is_resting, witness) in [(true, W), (false, other)] {
+        let mut it = Fixture::new(record.clone());
+        let mut round = PrepareRound::start(&mut it.cx(), Question::Prepare(EPOCH));
+        [A, B, W].into_iter().for_each(|drive| round.record(answer(drive)));
+        assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B], None, &[]), None);
+        let mut said = answer(other);
+        said.info.resting = is_resting;
+        round.record(said);
+        assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B], None, &[]), Some(vec![witness]));
+    }
+}

@@ -3,7 +3,7 @@
 //!
 //! Invariant: the store is read only under the lease, and a damaged block is reported lost only
 //! if the other counted copies have been asked for it and lack it too. No block that an accepted
-//! loss includes is ever served.
+//! loss includes is ever served. A repair gives a waiting read only the very write that it met.
 
 use std::collections::BTreeMap;
 
@@ -220,13 +220,15 @@ impl Reads {
     }
 
     /// Waiting reads take the blocks from here, since the drive that lost them may do so again.
+    ///
+    /// A repair knows one layer of one copy as it is now, and a read is of many layers as they were.
+    /// So any other block than the one that the read met says nothing, and the read is made again.
     pub fn handle_fetched(&mut self, object: ObjectKey, fetched: &[(u16, Block)]) {
         for damaged in self.for_repair.iter_mut().filter(|it| it.objects.contains(&object)) {
             let (lost, asked, read) = (damaged.lost(), damaged.read.blocks(), &damaged.read.read);
             for (index, block) in fetched.iter().filter(|(index, _)| lost.contains(*index)) {
                 let own = &mut damaged.blocks[asked.intersection(BlockSet::range(0..*index)).len()];
-                // Among several layers, only the version shows which one the read had reached.
-                if damaged.objects.len() == 1 || own.version == block.version {
+                if own.version == block.version && *block != Block::ABSENT {
                     own.clone_from(block);
                 }
                 if let (false, Content::Data { bytes, .. }) = (read.with_data, &mut own.content) {
@@ -271,3 +273,6 @@ impl Reads {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -110,3 +110,12 @@ fn an_old_copy_goes_on_as_it_is_only_if_two_drives_show_that_nothing_was_saved_s
     answers.push((W, ReplicaInfo::default()));
     assert_eq!(search(&answers), found(B, B, None));
 }
+
+#[test]
+fn a_survivor_that_is_an_old_image_is_succeeded_as_if_it_were_gone() {
+    use crate::copy::votes::{Verdict, judge};
+    let (image, old, latest, second) = (old_copy(2), old_copy(5), with_delta(3), witness(3));
+    let succession = Verdict::Succeed(Succession { successor: B, latest: N, second: None });
+    assert_eq!(judge(&record(), &[(B, &old), (N, &latest), (W, &second)]), succession);
+    assert_eq!(judge(&record(), &[(A, &image), (B, &old), (N, &latest), (W, &second)]), succession);
+}

@@ -64,6 +64,7 @@ rare_paths! {
     StreamGap "gap in a stream",
     LossCopiedUp "lost blocks copied into a clone",
     CatchUpPaused "catch-up paused to leave room for guests",
+    PullSetAside "pull set aside for lack of room",
     MarkerSpared "trim over nothing in a higher layer",
     TrimWaitedForIndex "trim waited for the index to be read",
     PaddedWriteMerged "unaligned write merged",

@@ -59,7 +59,7 @@ Both have a test that is expected to fail, in `whole_writes.rs`. In both, each b
 ## The cost
 
 Every write that is longer than one piece or crosses an object is copied and checksummed once more. Its volume's shared memory grows by the
-writes in flight, and shrinks afterwards. The format of that memory is now 4.
+writes in flight, and shrinks afterwards. The format of that memory is now 4. A retry takes space in every layer that is pending, on a drive that is short of it.
 
 ## Tests
 

@@ -21,7 +21,10 @@ pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Str
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     let mut text = String::new();
     for row in rows {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        let cells = row.iter().zip(widths).map(|(cell, width)| {
+            // `format!` panics at a width of more than 65,535.
+            cell.clone() + &" ".repeat(width + 2 - cell.chars().count())
+        });
         text += cells.collect::<String>().trim_end();
         text += "\n";
     }

@@ -98,6 +98,8 @@ impl From<Runs> for Layers {
             }
             touches
         });
+        // A set from outside the process may have repeated itself many times.
+        runs.shrink_to_fit();
         Self(runs)
     }
 }

@@ -52,6 +52,11 @@ pub struct LaneId {
     pub index: u16,
 }
 
+impl LaneId {
+    /// Of one gateway. No process speaks to a lane beyond these.
+    pub const MOST: u16 = 256;
+}
+
 /// Lanes dial shards and managers, and shards dial shards and managers. Nobody dials a lane, and
 /// managers dial nobody.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use holdfast_map::{Endpoint, GatewayId, ServerId};
+use holdfast_map::{Endpoint, GatewayId, LaneId, ServerId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +79,7 @@ impl Identity {
         match (self.role, endpoint) {
             (Role::Server, Endpoint::Shard(shard)) => shard.server == ServerId::named(&self.name),
             (Role::Hypervisor, Endpoint::Lane(lane)) => {
-                lane.gateway == GatewayId::named(&self.name)
+                lane.gateway == GatewayId::named(&self.name) && lane.index < LaneId::MOST
             }
             (Role::Manager, Endpoint::Manager(manager)) => manager.0.to_string() == self.name,
             _ => false,

@@ -314,8 +314,25 @@ pub struct GatewayInfo {
     pub host: u64,
     /// A volume is served by the lane that [`VolumeId::lane_among`] gives.
     pub lanes: u16,
-    /// Where guests connect, with `{name}` for the volume's name.
-    pub uri_template: String,
+    /// Where its volumes' sockets are. A gateway does not give whole URIs, because commands on other
+    /// hosts print them: a hostile one could name another tenant's disk, or add options for QEMU.
+    pub socket_dir: String,
+}
+
+impl GatewayInfo {
+    /// A socket address holds 107 bytes: this, a slash, a name of 48 and `.sock`.
+    const LONGEST_DIR: usize = 53;
+
+    /// Short enough, and with nothing that a URI, a shell or QEMU's options would have to escape.
+    pub fn suits_a_uri(dir: &[u8]) -> bool {
+        let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._-".contains(byte);
+        dir.len() <= Self::LONGEST_DIR && dir.iter().all(is_plain)
+    }
+
+    /// Where guests connect to the volume or export of this name.
+    pub fn uri(&self, name: &str) -> String {
+        format!("nbd+unix:///{name}?socket={}/{name}.sock", self.socket_dir)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,10 +8,11 @@ use std::mem;
 
 use bytes::{Buf, Bytes};
 use holdfast_block::ChecksumKey;
+use holdfast_map::Endpoint;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::{Message, PROTOCOL_VERSION};
+use crate::{Message, PROTOCOL_VERSION, from_lane};
 
 /// Far above any payload, because a lane's whole list of volumes is one message.
 pub const MAX_BODY_BYTES: usize = 32 << 20;
@@ -34,7 +35,7 @@ struct Header {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
-    #[error("a message of {0} bytes is over the limit of {MAX_BODY_BYTES}")]
+    #[error("a message of {0} bytes is longer than its sender may send")]
     TooLong(usize),
     #[error("a message failed its checksum; if this recurs, check the network and the memory")]
     Damaged,
@@ -173,11 +174,24 @@ pub struct FrameReader {
     key: FrameKey,
     /// The start of a frame whose end has not arrived.
     partial: Vec<u8>,
+    most_bytes: usize,
+    may_decode: fn(&[u8]) -> bool,
 }
 
 impl FrameReader {
     pub fn new(key: FrameKey) -> Self {
-        Self { key, partial: Vec::new() }
+        Self { key, partial: Vec::new(), most_bytes: MAX_BODY_BYTES, may_decode: |_| true }
+    }
+
+    /// For what a lane sends to this endpoint, which is held to much lower limits.
+    pub fn for_lane(key: FrameKey, to: Endpoint) -> Self {
+        let (most_bytes, may_decode) = (from_lane::most_bytes(to), from_lane::may_decode);
+        Self { most_bytes, may_decode, ..Self::new(key) }
+    }
+
+    /// The memory that is set aside for a frame whose end has not arrived.
+    pub fn held_bytes(&self) -> usize {
+        self.partial.capacity()
     }
 
     /// Hands each message that `input` completes to `accept`. Whole frames are decoded in place,
@@ -192,7 +206,7 @@ impl FrameReader {
             if self.partial.is_empty()
                 && let Some(frame) = input.split_off(..self.frame_bytes(input)?)
             {
-                accept(open(&mut self.key, frame, &mut keep)?);
+                accept(self.open(frame, &mut keep)?);
                 continue;
             }
             let missing = self.frame_bytes(&self.partial)? - self.partial.len();
@@ -202,7 +216,7 @@ impl FrameReader {
             input = rest;
             if self.partial.len() == self.frame_bytes(&self.partial)? {
                 let frame = Bytes::from(mem::take(&mut self.partial));
-                accept(open(&mut self.key, &frame, |bulk| frame.slice_ref(bulk))?);
+                accept(self.open(&frame, |bulk| frame.slice_ref(bulk))?);
             }
         }
         Ok(())
@@ -236,30 +250,32 @@ impl FrameReader {
             return Err(FrameError::Damaged);
         }
         match body_bytes.saturating_add(bulk_bytes) as usize {
-            bytes @ ..=MAX_BODY_BYTES => Ok(HEADER_BYTES + bytes),
+            bytes if bytes <= self.most_bytes => Ok(HEADER_BYTES + bytes),
             bytes => Err(FrameError::TooLong(bytes)),
         }
     }
-}
 
-/// `keep` makes a bulk outlive `frame`.
-fn open(
-    key: &mut FrameKey,
-    frame: &[u8],
-    keep: impl FnOnce(&[u8]) -> Bytes,
-) -> Result<Message, FrameError> {
-    let (header, rest) = Header::ref_from_prefix(frame).expect("the frame was measured");
-    let (body, bulk) = rest.split_at(header.body_bytes.get() as usize);
-    if key.header_for(body, bulk.len() as u32).as_bytes() != header.as_bytes() {
-        return Err(FrameError::Damaged);
+    /// `keep` makes a bulk outlive `frame`.
+    fn open(
+        &mut self,
+        frame: &[u8],
+        keep: impl FnOnce(&[u8]) -> Bytes,
+    ) -> Result<Message, FrameError> {
+        let (header, rest) = Header::ref_from_prefix(frame).expect("the frame was measured");
+        let (body, bulk) = rest.split_at(header.body_bytes.get() as usize);
+        if self.key.header_for(body, bulk.len() as u32).as_bytes() != header.as_bytes() {
+            return Err(FrameError::Damaged);
+        } else if !(self.may_decode)(body) {
+            return Err(FrameError::TooLong(body.len()));
+        }
+        let Ok((mut message, [])) = postcard::take_from_bytes::<Message>(body) else {
+            return Err(FrameError::Unintelligible);
+        };
+        if !bulk.is_empty() && !message.put_bulk(keep(bulk)) {
+            return Err(FrameError::Unintelligible);
+        }
+        Ok(message)
     }
-    let Ok((mut message, [])) = postcard::take_from_bytes::<Message>(body) else {
-        return Err(FrameError::Unintelligible);
-    };
-    if !bulk.is_empty() && !message.put_bulk(keep(bulk)) {
-        return Err(FrameError::Unintelligible);
-    }
-    Ok(message)
 }
 
 #[cfg(test)]

@@ -76,6 +76,11 @@ impl Waits {
         self.micros = self.micros.saturating_add(other.micros);
     }
 
+    /// Whether `record` and `add` could have made it.
+    pub fn is_sound(&self) -> bool {
+        self.buckets.len() <= Self::BUCKETS
+    }
+
     pub fn clear(&mut self) {
         self.buckets.clear();
         self.micros = 0;
@@ -116,6 +121,10 @@ pub struct Traffic {
     pub commits: Waits,
     /// The few volumes that are stalled longest, or else make the most requests.
     pub busiest: Vec<VolumeTraffic>,
+}
+
+impl Traffic {
+    pub const MOST_BUSIEST: usize = 10;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

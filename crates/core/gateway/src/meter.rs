@@ -14,7 +14,6 @@ use rustc_hash::FxHashMap;
 
 use crate::Request;
 
-const BUSIEST: usize = 10;
 /// Longer than any wait of a guest whose cluster is well.
 const STALL: Duration = Duration::from_millis(500);
 
@@ -145,7 +144,7 @@ impl Meter {
         }
         self.volumes.retain(|&volume, _| is_here(volume));
         traffic.busiest.sort_unstable_by_key(|volume| Reverse(volume.interest()));
-        traffic.busiest.truncate(BUSIEST);
+        traffic.busiest.truncate(Traffic::MOST_BUSIEST);
         traffic.per_second = rates(all);
         traffic.commits_per_second = rate(traffic.commits.count());
         self.commits.add(&traffic.commits);

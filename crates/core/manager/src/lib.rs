@@ -22,6 +22,7 @@ mod chronicle;
 mod config;
 mod decide;
 mod diagnosis;
+mod door;
 pub mod etcd;
 mod fleet;
 mod limps;

@@ -166,8 +166,8 @@ impl World {
                 Core::Shard(Box::new(shard))
             }
             Endpoint::Lane(id) => {
-                let (name, uri_template) = (process.name.clone(), "{name}".to_owned());
-                let gateway = GatewayInfo { name, host: 1, lanes: 1, uri_template };
+                let (name, socket_dir) = (process.name.clone(), "/run".to_owned());
+                let gateway = GatewayInfo { name, host: 1, lanes: 1, socket_dir };
                 let (timing, limits) = Default::default();
                 let config = holdfast_gateway::Config {
                     id,

@@ -53,12 +53,7 @@ pub fn key() -> ChecksumKey {
 fn start_lane(now: Time, host: &SimulatedHost, limits: Limits, entropy: u64) -> Lane {
     let config = Config {
         id: LaneId { gateway: GatewayId(1), index: 0 },
-        gateway: GatewayInfo {
-            name: "here".into(),
-            host: 1,
-            lanes: 1,
-            uri_template: String::new(),
-        },
+        gateway: GatewayInfo { name: "here".into(), host: 1, lanes: 1, socket_dir: String::new() },
         key: key(),
         managers: vec![ManagerId(0)],
         timing: Timing::default(),

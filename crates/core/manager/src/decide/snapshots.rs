@@ -168,7 +168,7 @@ pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
         Some(ExportInfo {
             id,
             gateway: gateway.info.name.clone(),
-            uri: gateway.info.uri_template.replace("{name}", &volume.export_name(snapshot, id)),
+            uri: gateway.info.uri(&volume.export_name(snapshot, id)),
             serving: report
                 .is_some_and(|it| it.state == holdfast_wire::control::VolumeState::Serving),
         })

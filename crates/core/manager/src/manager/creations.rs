@@ -57,7 +57,7 @@ impl Manager {
             batch.extract_if(.., |it| it.lock_awaited(&self.map).is_some()).collect();
         for call in ordered {
             let job = Job::Call(Box::new(call));
-            self.step(now, Task { job, deadline: now + TASK_LIFE, current });
+            self.step(now, Task { job, deadline: now + TASK_LIFE, current, place: None });
         }
         let entropy = batch.first().map_or(self.entropy, |call| self.token_for(call));
         let mut creation = Creation::new(self.view(now), batch.len(), &self.config, entropy);

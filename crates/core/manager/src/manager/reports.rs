@@ -6,13 +6,14 @@
 use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_map::{Endpoint, LaneId, ShardId};
 use holdfast_wire::control::{
-    CopyState, DriveReport, DriveState, Headroom, LaneReport, Report, Stall, VolumeReport,
-    VolumeState,
+    CopyState, DriveReport, DriveState, Headroom, Report, Stall, VolumeReport, VolumeState,
 };
 
 use super::doubts::Evidence;
+use super::quotas::Topic;
 use super::{Job, Manager, PendingOrders};
 use crate::decide::{clones, layers};
+use crate::door::{self, Vetted};
 
 const PURGES_AT_ONCE: usize = 16;
 
@@ -110,22 +111,26 @@ impl Manager {
         self.map.groups_listing(drive).filter(is_unknown).chain(old.map(|it| it.group))
     }
 
-    pub(super) fn handle_lane_report(&mut self, now: Time, lane: LaneId, mut report: LaneReport) {
+    pub(super) fn handle_lane_report(
+        &mut self,
+        now: Time,
+        lane: LaneId,
+        report: Vetted<door::Report>,
+    ) {
         if !self.check_receipt(now, lane, report.receipt) {
             return;
         }
-        if report.revision < self.map.grants_changed(lane) || !report.lost_groups.is_empty() {
-            self.grant(now, lane, std::mem::take(&mut report.lost_groups));
+        let lost = &report.lost_groups;
+        if (report.revision < self.map.grants_changed(lane) || !lost.is_empty())
+            && self.quotas.may_ask_for_grants(now, lane.gateway, lost.len())
+        {
+            self.grant(now, lane, lost.clone());
         }
-        for volume in &report.volumes {
-            if let Some(step) = volume.step {
-                self.begin(
-                    now,
-                    Job::Move(volume.volume, (lane.gateway, volume.visits_serial, step)),
-                );
-            }
-            if let Some(job) = self.job_for(lane, volume) {
-                self.begin(now, job);
+        for (&id, volume) in &report.volumes {
+            let step = volume.step.filter(|_| self.map.is_granted(lane, id));
+            let step = step.map(|it| Job::Move(id, (lane.gateway, volume.visits_serial, it)));
+            for job in step.into_iter().chain(self.job_for(lane, volume)) {
+                self.begin_for(now, lane.gateway, Topic::Volume(id), job);
             }
         }
         self.newcomers.hear(now, lane.gateway);

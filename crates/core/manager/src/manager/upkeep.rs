@@ -99,7 +99,7 @@ impl Manager {
         batch.extend(self.plan_refreshes());
         self.upkeep.under_way = batch.len();
         for edit in batch {
-            let task = Task { job: Job::Upkeep, deadline: now, current: false };
+            let task = Task { job: Job::Upkeep, deadline: now, current: false, place: None };
             self.session.submit(task, edit, Priority::Background);
         }
     }

@@ -55,6 +55,12 @@ impl Mirror {
         served.filter_map(|(&(_, id), owner)| Some((id, self.volumes.get(owner)?)))
     }
 
+    /// Whether the volume or export is among the lane's grants.
+    pub fn is_granted(&self, lane: LaneId, id: VolumeId) -> bool {
+        self.served_by_gateway.contains_key(&(lane.gateway, id))
+            && self.lane_at(lane.gateway, id) == Some(lane)
+    }
+
     /// The lane that would serve a volume or export on this gateway.
     pub fn lane_at(&self, gateway: GatewayId, id: VolumeId) -> Option<LaneId> {
         Some(self.gateways.get(&gateway)?.lane_of(id))

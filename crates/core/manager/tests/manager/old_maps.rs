@@ -47,7 +47,7 @@ fn assert_all_refuse(world: &mut World, words: &str) {
     let revision = world.etcd.revision();
     for manager in 0..3 {
         let gateway =
-            GatewayInfo { name: "a".into(), host: 1, lanes: 1, uri_template: String::new() };
+            GatewayInfo { name: "a".into(), host: 1, lanes: 1, socket_dir: String::new() };
         let start = ToManager::StartLane { nonce: 1, gateway, receipt: None };
         world.tell(manager, Endpoint::Lane(lane("a")), start);
         for request in [create("new", 1 << 30, 2), Request::List { after: None }] {

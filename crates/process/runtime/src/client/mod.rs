@@ -21,7 +21,7 @@ use holdfast_manager::api::{
     TrustSurvivors, VolumeInfo,
 };
 use holdfast_map::{CacheMode, RateLimits};
-use holdfast_trust::{Keyring, distrust_in};
+use holdfast_trust::{Keyring, Role, distrust_in};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -53,7 +53,7 @@ pub struct Client {
     /// Or why there is none, which every call then fails with.
     keyring: Result<Arc<Keyring>, Error>,
     encryption: Encryption,
-    /// This machine's gateway.
+    /// This machine's gateway. A hypervisor's credential names it, and otherwise the cluster file may.
     gateway: Option<String>,
     chosen: Arc<Mutex<Option<SocketAddr>>>,
 }
@@ -101,12 +101,14 @@ impl Client {
             config.max_idle_connections(MOST_IDLE).max_idle_connections_per_host(MOST_IDLE);
         let config = config.max_idle_age(READY_TIMEOUT).build();
         let connector = TcpConnector::default().chain(TlsConnector(keyring.clone().ok()));
+        let identity = keyring.as_ref().ok().map(|keyring| keyring.certificate().identity);
+        let hypervisor = identity.filter(|it| it.role == Role::Hypervisor);
         Self {
             agent: Agent::with_parts(config, connector, DefaultResolver::default()),
             managers: cluster.managers.iter().map(|manager| manager.http).collect(),
             keyring,
             encryption: cluster.encryption,
-            gateway: cluster.gateway.clone(),
+            gateway: hypervisor.map(|it| it.name().to_owned()).or(cluster.gateway.clone()),
             chosen: Arc::default(),
         }
     }
@@ -114,6 +116,10 @@ impl Client {
     /// The same client, as if it ran on that gateway's machine.
     pub fn at_gateway(self, gateway: Option<String>) -> Self {
         Self { gateway: gateway.or(self.gateway), ..self }
+    }
+
+    fn is_hypervisor(&self) -> bool {
+        self.keyring.as_ref().is_ok_and(|it| it.certificate().identity.role == Role::Hypervisor)
     }
 
     pub fn create(

@@ -48,20 +48,27 @@ impl Client {
         let volume = self.watch(self.show(name)?, timeout, settled)?;
         let volume = match (volume.state, &self.gateway) {
             (VolumeState::Detached, _) => self.attach(name, Attach::default(), timeout)?,
-            (_, Some(here)) if volume.gateway != self.gateway && settled(&volume) => {
-                return self.visit(name, here, timeout);
-            }
+            (_, Some(_)) if volume.gateway != self.gateway && settled(&volume) => volume,
             _ => self.await_guests(volume, timeout)?,
         };
-        Ok(volume.uri.unwrap_or_default())
+        // Another gateway's sockets mean nothing here, and the volume may have moved meanwhile.
+        match &self.gateway {
+            Some(here) if volume.gateway != self.gateway => self.visit(volume, here, timeout),
+            _ => Ok(volume.uri.unwrap_or_default()),
+        }
     }
 
-    fn visit(&self, name: &str, here: &str, timeout: Duration) -> Result<String, Error> {
+    fn visit(&self, volume: VolumeInfo, here: &str, timeout: Duration) -> Result<String, Error> {
+        let name = &volume.name.clone();
         let uri = |volume: &VolumeInfo| match volume.visitors.iter().find(|it| it.gateway == here) {
             Some(visitor) => visitor.ready.then(|| visitor.uri.clone()),
             None => volume.uri.clone().filter(|_| volume.gateway.as_deref() == Some(here)),
         };
-        let volume = self.watch(self.ask_invite(name, here)?, timeout, |now| uri(now).is_some())?;
+        // A hypervisor cannot invite itself. It uses the invitation that an administrator gave it.
+        let is_invited =
+            self.is_hypervisor() && volume.visitors.iter().any(|it| it.gateway == here);
+        let volume = if is_invited { volume } else { self.ask_invite(name, here)? };
+        let volume = self.watch(volume, timeout, |now| uri(now).is_some())?;
         uri(&volume).ok_or_else(|| {
             ErrorKind::Unavailable.because(format!(
                 "gateway {here} does not answer, so it cannot offer {name}; start it"

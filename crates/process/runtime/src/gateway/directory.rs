@@ -15,13 +15,11 @@ use std::sync::{Mutex, MutexGuard};
 use holdfast_block::VolumeId;
 use holdfast_map::VolumeSpec;
 use holdfast_nbd::server::{Export, Exports};
+use holdfast_wire::control::GatewayInfo;
 use mio::net::UnixListener;
 use rustc_hash::FxHasher;
 
 use super::{GatewayError, lock, make_own_dir, succession, translate};
-
-/// A socket address holds 107 bytes: this, a slash, a name of 48 and `.sock`.
-const MAX_DIR_BYTES: usize = 53;
 
 /// Each volume has a socket for each.
 #[derive(Clone, Copy)]
@@ -70,7 +68,7 @@ impl Directory {
         let real = fs::create_dir_all(configured).and_then(|()| configured.canonicalize());
         let real = real.map_err(GatewayError::at(configured))?;
         let _lock = lock(&real, LOCK_FILE)?;
-        let is_alias = !suits_a_uri(&real);
+        let is_alias = !GatewayInfo::suits_a_uri(real.as_os_str().as_encoded_bytes());
         let dir = if is_alias { make_alias(&real)? } else { real };
         let unclaimed = listen_again(&dir).map_err(GatewayError::at(configured))?;
         let state = State {
@@ -96,11 +94,8 @@ impl Directory {
         unclaimed.chain(std::mem::take(&mut state.spares).into_values()).collect()
     }
 
-    pub fn uri_template(&self) -> String {
-        format!(
-            "nbd+unix:///{{name}}?socket={}",
-            Frontend::Nbd.socket(&self.dir, "{name}").display()
-        )
+    pub fn socket_dir(&self) -> String {
+        self.dir.display().to_string()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -203,13 +198,6 @@ pub fn volume_at(socket: &Path) -> Option<&str> {
     socket.file_stem().filter(|_| socket.with_file_name(LOCK_FILE).exists())?.to_str()
 }
 
-/// Short enough, and with nothing that a URI, a shell or QEMU's options would have to escape.
-fn suits_a_uri(dir: &Path) -> bool {
-    let path = dir.as_os_str().as_encoded_bytes();
-    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._-".contains(byte);
-    path.len() <= MAX_DIR_BYTES && path.iter().all(is_plain)
-}
-
 /// A short link to `real`, the same each time.
 fn make_alias(real: &Path) -> Result<PathBuf, GatewayError> {
     let parent = PathBuf::from(format!("/tmp/holdfast-{}", rustix::process::geteuid().as_raw()));
@@ -243,7 +231,8 @@ mod tests {
     }
 
     fn connect(directory: &Directory, name: &str) -> io::Result<UnixStream> {
-        let uri = directory.uri_template().replace("{name}", name);
+        let socket_dir = directory.socket_dir();
+        let uri = GatewayInfo { name: String::new(), host: 0, lanes: 1, socket_dir }.uri(name);
         UnixStream::connect(uri.split_once("socket=").unwrap().1)
     }
 
@@ -252,7 +241,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (deep, name) = (root.path().join("deep & odd/".repeat(20)), "n".repeat(48));
         let first = Directory::open(&deep, 1).unwrap();
-        let uri = first.uri_template();
+        let dir = first.socket_dir();
         drop((
             first.publish(&volume(1, &name), Frontend::Nbd).unwrap(),
             first.publish(&volume(2, "gone"), Frontend::Nbd),
@@ -260,7 +249,7 @@ mod tests {
         ));
 
         let second = Directory::open(&deep, 1).unwrap();
-        assert_eq!(second.uri_template(), uri);
+        assert_eq!(second.socket_dir(), dir);
         let _early_guest = connect(&second, &name).unwrap();
         second.publish(&volume(1, &name), Frontend::Nbd).unwrap().accept().unwrap();
         second.lane_has_started();

@@ -119,13 +119,9 @@ impl Gateway {
         let tcp = config.nbd_listen.map(listen).transpose()?;
 
         let gateway = GatewayId::named(&config.name);
-        let uri_template = directory.uri_template();
-        let info = GatewayInfo {
-            name: config.name,
-            host: host.identity,
-            lanes: config.lanes,
-            uri_template,
-        };
+        let socket_dir = directory.socket_dir();
+        let info =
+            GatewayInfo { name: config.name, host: host.identity, lanes: config.lanes, socket_dir };
         let (mut doors, mut lanes) = (Vec::new(), Vec::new());
         for id in (0..config.lanes).map(|index| LaneId { gateway, index }) {
             let reactor = Reactor::new(Endpoint::Lane(id), cluster, &keyring, None)?;
@@ -159,7 +155,7 @@ impl Gateway {
             loops.push(LaneLoop::new(lane, reactor, shared.clone(), door, board, running.clone())?);
         }
         workers::start(loops, poll)?;
-        tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri_template);
+        tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri("NAME"));
         Ok(Self { shared, host, lanes: stopped, _remote, _metrics: metrics })
     }
 

@@ -27,6 +27,8 @@ pub(super) enum Breakage {
     TimedOut,
     #[error("the other end takes messages more slowly than they are queued")]
     Overflow,
+    #[error("the gateway sent a message that is refused: {0}")]
+    Forbidden(&'static str),
     #[error(transparent)]
     Io(io::Error),
     #[error("{0}")]
@@ -85,6 +87,7 @@ impl BreakageLog {
             Breakage::Handshake(_)
             | Breakage::Frame(_)
             | Breakage::Overflow
+            | Breakage::Forbidden(_)
             | Breakage::Distrust(_)
             | Breakage::Refused => {
                 tracing::warn!(similar, "closed the connection {connection}: {breakage}");

@@ -99,7 +99,7 @@ impl Transport {
     fn establish(&mut self, token: Token, session: Session) {
         let peer = session.peer;
         let opening = self.openings.remove(&token).expect("it has just been stepped");
-        let Ok(connection) = opening.welcome(session) else { return };
+        let Ok(connection) = opening.welcome(self.own, session) else { return };
         if self.links.get(&peer).is_some_and(|link| matches!(link.state, State::Up { .. })) {
             self.break_link(peer, Breakage::Replaced);
         }
@@ -108,6 +108,9 @@ impl Transport {
         let link = self.links.entry(peer).or_default();
         (link.state, link.dial) = (State::Up { token, since: now() }, None);
         self.connections.insert(token, connection);
+        if let Endpoint::Lane(lane) = peer {
+            self.count_lane(lane);
+        }
         self.review(token);
     }
 

@@ -50,10 +50,10 @@ impl Opening {
     }
 
     /// The acceptor's proof is also its word that this is the connection to use.
-    pub fn welcome(mut self, session: Session) -> io::Result<Connection> {
+    pub fn welcome(mut self, own: Endpoint, session: Session) -> io::Result<Connection> {
         if !self.is_ours() {
             self.stream.write_all(&self.challenge.proof())?;
         }
-        Ok(Connection::new(self.stream, self.tls, session, self.peer_trust))
+        Ok(Connection::new(own, self.stream, self.tls, session, self.peer_trust))
     }
 }

@@ -1,0 +1,135 @@
+//! Where a manager checks what a gateway says, before anything else sees it.
+//!
+//! Invariant: only this file can make a [`Vetted`] value, and the fleet and the tasks take nothing else
+//! from a lane. Each message is taken apart field by field, so a new field does not compile until it
+//! has been considered here. What passes is bounded in size by what the gateway has been granted.
+
+use std::collections::BTreeMap;
+use std::ops::Deref;
+
+use holdfast_block::{GroupId, VolumeId};
+use holdfast_map::{GatewayId, LaneId, MapReceipt};
+use holdfast_wire::control::{GatewayInfo, LaneReport, ToManager, VolumeReport, VolumeState};
+use holdfast_wire::traffic::{Traffic, VolumeTraffic};
+
+use crate::mirror::Mirror;
+
+/// As in a certificate.
+const LONGEST_NAME: usize = 64;
+/// These words end up in every status, and on operators' terminals.
+const LONGEST_FAILURE: usize = 1024;
+/// With one list of grants. The lane asks for the rest in its next report.
+pub const MOST_ROUTES: usize = 16_384;
+/// Another manager may have granted a lane volumes that this one's mirror has yet to show.
+const MOST_EARLY_VOLUMES: usize = 16;
+
+pub struct Vetted<T>(T);
+
+impl<T> Vetted<T> {
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> Deref for Vetted<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// Receipts are still to be checked, since a genuine one can put the map itself in doubt.
+pub enum FromLane {
+    Start { nonce: u64, gateway: Vetted<GatewayInfo>, receipt: Option<MapReceipt> },
+    Report(Vetted<Report>),
+}
+
+pub struct Report {
+    /// It decides only whether the lane is sent its own grants again.
+    pub revision: u64,
+    pub receipt: Option<MapReceipt>,
+    /// The lane's own, and a few that count only if the map comes to say that they are.
+    pub volumes: BTreeMap<VolumeId, VolumeReport>,
+    pub lost_groups: Vec<GroupId>,
+    pub traffic: Traffic,
+}
+
+/// The error is for the audit log.
+pub fn vet(map: &Mirror, lane: LaneId, message: ToManager) -> Result<FromLane, &'static str> {
+    match message {
+        _ if lane.index >= LaneId::MOST => Err("no gateway has that many lanes"),
+        ToManager::StartLane { nonce, gateway, receipt } => {
+            Ok(FromLane::Start { nonce, gateway: vet_gateway(lane, gateway)?, receipt })
+        }
+        ToManager::LaneReport(report) => Ok(FromLane::Report(vet_report(map, lane, report)?)),
+        _ => Err("no gateway may send that"),
+    }
+}
+
+fn vet_gateway(lane: LaneId, info: GatewayInfo) -> Result<Vetted<GatewayInfo>, &'static str> {
+    let GatewayInfo { name, host: _, lanes, socket_dir } = &info;
+    // Anyone can find a second text with the same id, so the transport compares it with the
+    // certificate's too.
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
+    let is_name = name.len() <= LONGEST_NAME && name.bytes().all(is_plain);
+    if !is_name || GatewayId::named(name) != lane.gateway {
+        return Err("that is not its name");
+    } else if !(lane.index + 1..=LaneId::MOST).contains(lanes) {
+        return Err("it cannot have that number of lanes");
+    } else if !GatewayInfo::suits_a_uri(socket_dir.as_bytes()) {
+        return Err("its directory of sockets is too long, or has odd characters");
+    }
+    Ok(Vetted(info))
+}
+
+fn vet_report(
+    map: &Mirror,
+    lane: LaneId,
+    LaneReport { revision, receipt, volumes: said, mut lost_groups, traffic }: LaneReport,
+) -> Result<Vetted<Report>, &'static str> {
+    let Traffic { per_second: _, commits_per_second: _, commits, busiest } = &traffic;
+    if !commits.is_sound() || busiest.len() > Traffic::MOST_BUSIEST {
+        return Err("its figures of traffic are too long");
+    }
+    let is_own = |&&VolumeTraffic { volume, per_second: _, commit_p99: _, stalled_for: _ }: &&_| {
+        map.is_granted(lane, volume)
+    };
+    let traffic = Traffic { busiest: busiest.iter().filter(is_own).copied().collect(), ..traffic };
+    lost_groups.truncate(MOST_ROUTES);
+    lost_groups.shrink_to_fit();
+
+    let (mut volumes, mut strangers) = (BTreeMap::new(), 0);
+    for report in said {
+        let is_granted = map.is_granted(lane, report.volume);
+        strangers += usize::from(!is_granted);
+        if is_granted || strangers <= MOST_EARLY_VOLUMES {
+            volumes.entry(report.volume).or_insert_with(|| vet_volume(report));
+        }
+    }
+    Ok(Vetted(Report { revision, receipt, volumes, lost_groups, traffic }))
+}
+
+fn vet_volume(mut report: VolumeReport) -> VolumeReport {
+    let VolumeReport {
+        volume: _,
+        // These are only shown to operators, or compared with the volume's record.
+        generation: _,
+        size_bytes: _,
+        clients: _,
+        // What the gateway may ask for with these depends on the record when the task edits it.
+        vacated_below: _,
+        parents: _,
+        visits_serial: _,
+        step: _,
+        state,
+    } = &mut report;
+    match state {
+        VolumeState::Failed(why) => {
+            let start = why.chars().take(LONGEST_FAILURE);
+            *why = start.filter(|it| !it.is_control()).collect();
+        }
+        VolumeState::Waiting | VolumeState::Serving | VolumeState::Released => {}
+    }
+    report
+}

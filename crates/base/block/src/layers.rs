@@ -30,6 +30,13 @@ impl Layers {
         self.0.get(run).is_some_and(|&(first, _)| first <= layer)
     }
 
+    pub fn includes(&self, other: &Self) -> bool {
+        other.0.iter().all(|&(first, last)| {
+            let run = self.0.partition_point(|&(_, end)| end < first);
+            self.0.get(run).is_some_and(|&(start, end)| start <= first && last <= end)
+        })
+    }
+
     pub fn lowest(&self) -> Option<LayerId> {
         self.0.first().map(|&(first, _)| LayerId(first))
     }
@@ -128,6 +135,7 @@ mod tests {
             |bits: u32| (0..6).filter(|n| bits >> n & 1 == 1).map(LayerId).collect::<Layers>();
         for (a, b) in (0..64).flat_map(|a| (0..64).map(move |b| (a, b))) {
             assert_eq!(set(a).differences(&set(b)), set(a ^ b));
+            assert_eq!(set(a).includes(&set(b)), a | b == a);
         }
     }
 

@@ -1,7 +1,8 @@
 //! A manager's word, which a gateway shows to servers, of what it may do with one volume.
 //!
 //! Invariant: only managers and servers have the key, and a server needs nothing else to judge a
-//! permit, so it works while managers are away. docs/operating/security.md says what it leaves open.
+//! permit, so it works while managers are away. A permit ends when managers raise the volume's fence
+//! in its groups. docs/operating/security.md explains that.
 
 use std::fmt;
 
@@ -46,37 +47,52 @@ impl Stripe {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Right {
-    /// To open streams in this generation, and so to fence out every earlier one.
+    /// To open streams in this generation, and so to fence out every earlier one. It holds until
+    /// a later generation opens, or managers end this one.
     Attachment { generation: u64, scope: Scope },
     /// To follow the volume's groups, and ask its owner.
     Visit,
-    /// To read the sealed layers beneath a clone.
-    Parent { layers: Layers },
+    /// To read the sealed layers beneath a clone. It outlasts `shape`, unless the snapshot that is
+    /// deleted has been cloned: managers then end all such permits, and renew those still needed.
+    Parent { layers: Layers, shape: u64 },
     /// To read a snapshot until the volume's shape changes, and see where others differ from it.
     Export { layers: Layers, shape: u64 },
 }
 
-/// Where an attachment may write. It bounds the space that a hypervisor can take.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+impl Right {
+    /// In which a right to read sealed layers was given.
+    pub fn shape(&self) -> Option<u64> {
+        match *self {
+            Self::Parent { shape, .. } | Self::Export { shape, .. } => Some(shape),
+            Self::Attachment { .. } | Self::Visit => None,
+        }
+    }
+}
+
+/// Where an attachment may read and write. It bounds the space that a hypervisor can take, and hides
+/// the snapshots that a rollback has left behind.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
     pub size_bytes: u64,
-    pub top_layer: LayerId,
-    /// It is flattening a clone, and so may write in layer 0 although that is sealed.
-    pub may_underlay: bool,
+    /// The writing layer, and those that show through it. They only grow during one attachment.
+    pub layers: Layers,
+    /// It is flattening a clone, and so may write in layer 0 although that is sealed. As with
+    /// [`Right::Parent`], that holds until permits from this shape of the volume are ended.
+    pub underlay_shape: Option<u64>,
 }
 
 impl Scope {
     pub fn covers(&self, object: ObjectKey, is_underlay: bool) -> bool {
         u64::from(object.index) * (OBJECT_BYTES as u64) < self.size_bytes
-            && object.layer <= self.top_layer
-            && (!is_underlay || (self.may_underlay && object.layer == LayerId(0)))
+            && self.layers.contains(object.layer)
+            && (!is_underlay || (self.underlay_shape.is_some() && object.layer == LayerId(0)))
     }
 
     /// Permits may arrive out of order, and a late one must not refuse what is on its way.
-    pub fn widen(&mut self, other: Self) {
+    pub fn widen(&mut self, other: &Self) {
         self.size_bytes = self.size_bytes.max(other.size_bytes);
-        self.top_layer = self.top_layer.max(other.top_layer);
-        self.may_underlay |= other.may_underlay;
+        self.layers = Layers::union([&self.layers, &other.layers].into_iter());
+        self.underlay_shape = self.underlay_shape.max(other.underlay_shape);
     }
 }
 

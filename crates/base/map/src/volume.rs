@@ -123,3 +123,14 @@ pub struct Claim {
     /// Rises with every start of the gateway.
     pub start: u64,
 }
+
+impl Claim {
+    /// Above every claim of this generation, and below all of the next. No gateway may make it.
+    pub fn end_of(generation: u64) -> Self {
+        Self { generation, start: u64::MAX }
+    }
+
+    pub fn is_end(self) -> bool {
+        self == Self::end_of(self.generation)
+    }
+}

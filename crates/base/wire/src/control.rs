@@ -157,13 +157,15 @@ pub struct Purge {
     pub gap: Gap,
 }
 
-/// Brings a group up to date with a volume's layers. docs/operating/snapshots.md explains them.
+/// Brings a group up to date with a volume's layers and permits. docs/operating/snapshots.md explains
+/// the layers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LayerTask {
     pub volume: VolumeId,
-    /// Rises whenever a snapshot is deleted.
+    /// Rises whenever a snapshot is deleted, or an export or a flattening ends.
     pub shape: u64,
-    /// Lower layers take no more writes, and may be read by anyone.
+    pub ended: EndedPermits,
+    /// Lower layers take no more writes, and may be read without a stream.
     pub sealed_below: LayerId,
     /// Of sealed layers only. A group works on one at a time, and ignores others meanwhile.
     pub merge: Option<LayerMerge>,
@@ -171,9 +173,18 @@ pub struct LayerTask {
 
 impl LayerTask {
     /// A higher one supersedes a lower.
-    pub fn urgency(&self) -> (u64, LayerId) {
-        (self.shape, self.sealed_below)
+    pub fn urgency(&self) -> (u64, LayerId, EndedPermits) {
+        (self.shape, self.sealed_below, self.ended)
     }
+}
+
+/// Which of a volume's permits no longer hold. Both numbers only rise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EndedPermits {
+    /// Those of the attachments up to this one.
+    pub generation: u64,
+    /// Those from a lower shape that let a clone read the volume, or let it be flattened.
+    pub least_shape: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -48,7 +48,10 @@ pub fn vet(name: &str, to: Endpoint, message: &Message) -> Result<(), &'static s
         (Message::Notice(Notice::Renewal(Renewal { chain, signature: _ })), _) => {
             chain.len() <= LONGEST_CHAIN
         }
-        (Message::Challenge { .. } | Message::Relay(_), Endpoint::Shard(_)) => true,
+        (
+            Message::Challenge { .. } | Message::Relay(_) | Message::Shun { .. },
+            Endpoint::Shard(_),
+        ) => true,
         (Message::ToPrimary(ToPrimary { request, .. }), Endpoint::Shard(_)) => is_short(request),
         (
             Message::Notice(Notice::Refusal(Refusal { at: _, who, what, why })),

@@ -191,7 +191,7 @@ pub enum Closure {
     Reset,
     /// This copy does not lead the group. The route is its best knowledge, if it has any.
     NotPrimary(Option<Box<Route>>),
-    /// A higher claim has been made. This one is void for ever.
+    /// A higher claim has been made, or the attachment has ended. This claim is void for ever.
     Fenced,
     /// The volume has been deleted.
     Deleted,

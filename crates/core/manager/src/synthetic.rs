@@ -34,6 +34,7 @@ pub fn add_snapshots(
                 size_bytes: volume.spec.size_bytes,
                 layers: layers.clone(),
                 exports: Vec::new(),
+                was_cloned: false,
             });
             layers::start_layer(&map, &mut volume, layers);
         }

@@ -4,8 +4,9 @@
 //! and a handover costs its clients neither their connections nor a request.
 
 use holdfast_block::VolumeId;
-use holdfast_map::{Grant, Handover, Move, Reason, ShardId};
+use holdfast_map::{Endpoint, GatewayId, Grant, Handover, Move, Reason, ShardId};
 use holdfast_wire::relay::{Body, Relay};
+use holdfast_wire::{Message, Outgoing};
 
 use super::Lane;
 use super::clients::ClientState;
@@ -16,6 +17,7 @@ use crate::{Origin, Resident};
 
 impl Lane {
     pub(super) fn handle_relay(&mut self, via: ShardId, Relay { peer, id, body, .. }: Relay) {
+        self.shun_if_stranger(via, peer.gateway, id.volume);
         match body {
             Body::Answer(answer) => {
                 if let Some(visit) = self.visits.get_mut(&id.volume)
@@ -35,6 +37,21 @@ impl Lane {
                     });
                 }
             }
+        }
+    }
+
+    /// A former peer still has its permit to relay, so the shard must be told that it has ended.
+    fn shun_if_stranger(&mut self, via: ShardId, gateway: GatewayId, volume: VolumeId) {
+        let is_shared = |grant: &Grant| {
+            grant.visiting.is_some_and(|owner| owner.gateway == gateway)
+                || grant.visits.visitor(gateway).is_some()
+        };
+        let served = [&volume].into_iter().chain(self.visits.keys()).chain(self.volumes.keys());
+        if let Some(revision) = self.steering.revision
+            && !served.filter_map(|&id| self.grant_of(id)).any(is_shared)
+        {
+            let (to, message) = (Endpoint::Shard(via), Message::Shun { gateway, revision });
+            self.cx.outbox.messages.push_back(Outgoing { to, address: None, message });
         }
     }
 

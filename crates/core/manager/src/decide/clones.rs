@@ -6,7 +6,7 @@
 use holdfast_block::{LayerId, Layers, VolumeId};
 use holdfast_wire::control::Parents;
 
-use super::{Step, affected, checks, layers, lookup, volumes};
+use super::{Step, affected, checks, layers, lookup, snapshots, volumes};
 use crate::Config;
 use crate::api::{Error, ErrorKind, NewClone, NewVolume, SnapshotName};
 use crate::fleet::View;
@@ -45,8 +45,11 @@ pub fn create<'a>(
     clone.history.parents = parent.sources(snapshot).collect();
 
     let mut edit = map.put(Record::LastVolume(clone.spec.id));
-    for (volume, _) in clone.history.parents.iter().filter_map(|it| lookup::snapshot_at(map, it)) {
-        edit = edit.and(map.put(Record::Volume(Box::new(volume.clone()))));
+    for (volume, snapshot) in
+        clone.history.parents.iter().filter_map(|it| lookup::snapshot_at(map, it))
+    {
+        let volume = snapshots::with(volume, snapshot, |it| it.was_cloned = true);
+        edit = edit.and(map.put(Record::Volume(Box::new(volume))));
     }
     Ok(Step::Edit(edit.and(layers::save(map, clone))))
 }
@@ -83,6 +86,7 @@ pub fn flattened(map: &Mirror, id: VolumeId, parents: Parents) -> Option<Edit> {
     if !history.copied {
         (history.parents, history.flattening) = (Vec::new(), false);
         history.copied_losses = losses;
+        history.end_permits_of_this_shape();
         // From now on it is a layer like any other, so what the clone has overwritten can be freed.
         history.occupied.insert(LayerId(0));
     }

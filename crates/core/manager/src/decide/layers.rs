@@ -17,7 +17,13 @@ use crate::mirror::{Edit, Mirror, PendingLayerTask, Record, Saving, VolumeRecord
 const MANY_RUNS: usize = 16;
 
 /// The only way in which a volume's record is written.
-pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
+pub fn save(map: &Mirror, volume: VolumeRecord) -> Edit {
+    let old = map.volumes.get(&volume.spec.id);
+    map.put(Record::Volume(Box::new(with_tasks(old, volume))))
+}
+
+/// Adds the layer tasks that the change from `old` calls for.
+pub fn with_tasks(old: Option<&VolumeRecord>, mut volume: VolumeRecord) -> VolumeRecord {
     if volume.attachment.is_none() {
         volume.history.vacated_below = volume.spec.layer;
     }
@@ -25,20 +31,34 @@ pub fn save(map: &Mirror, mut volume: VolumeRecord) -> Edit {
     let is_sealed = volume.history.sealed_below >= volume.history.vacated_below;
     let may_merge = volume.history.merging.is_none() && is_sealed;
     let merge = may_merge.then(|| next_merge(&volume, volume.history.sealed_below)).flatten();
+    volume.history.ended.generation = volume.history.ended.generation.max(last_ended(&volume));
     let VolumeRecord { spec, history, .. } = &mut volume;
-    let shape = history.shape;
+    let (shape, ended) = (history.shape, history.ended);
+    // That does not wait for an earlier seal, which one stalled group could hold up.
+    let ends_permits =
+        old.is_some_and(|old| (old.history.shape, old.history.ended) != (shape, ended));
     let pending_task = |sealed_below, merge| {
-        let layer_task = LayerTask { volume: spec.id, shape, sealed_below, merge };
+        let layer_task = LayerTask { volume: spec.id, shape, ended, sealed_below, merge };
         Some(PendingLayerTask { layer_task, groups: spec.groups.clone() })
     };
-    if history.sealing.is_none() && history.sealed_below < history.vacated_below {
+    if ends_permits || (history.sealing.is_none() && history.sealed_below < history.vacated_below) {
         history.sealing = pending_task(history.vacated_below, None);
     }
     if let Some(highest) = merge.as_ref().and_then(|merge| merge.layers().highest()) {
         assert!(highest < history.sealed_below, "a layer that may be written would be merged");
         history.merging = pending_task(history.sealed_below, merge);
     }
-    map.put(Record::Volume(Box::new(volume)))
+    volume
+}
+
+/// The last generation whose permits the groups must be told to refuse. A migration's source is
+/// left to its successor to fence out until it has ceased to visit, since the guest is waiting.
+fn last_ended(volume: &VolumeRecord) -> u64 {
+    match volume.attachment {
+        None => volume.generation,
+        Some(_) if volume.visits.visitors.is_empty() => volume.generation.saturating_sub(1),
+        Some(_) => 0,
+    }
 }
 
 /// Leaves the writing layer for a new one, through which `below` shows.

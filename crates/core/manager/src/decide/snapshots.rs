@@ -50,6 +50,7 @@ pub fn create<'a>(
         size_bytes: volume.spec.size_bytes,
         layers: layers.clone(),
         exports: Vec::new(),
+        was_cloned: false,
     });
     layers::start_layer(map, &mut volume, layers);
     Ok(Step::Edit(layers::save(map, volume)))
@@ -68,7 +69,11 @@ pub fn delete(map: &Mirror, name: &SnapshotName, id: &mut Option<u64>) -> Result
     *id = Some(id_of((volume, snapshot)));
     let mut volume = volume.clone();
     volume.history.snapshots.retain(|it| it.name != name.name);
-    volume.history.shape += 1;
+    // Later data is about to be merged into its layers, which its former clones could read.
+    match snapshot.was_cloned {
+        true => volume.history.end_permits_of_this_shape(),
+        false => volume.history.shape += 1,
+    }
     if layers::read_only_by_the_volume(&volume).any(|layer| snapshot.layers.contains(layer)) {
         layers::absorb_writing_layer(map, &mut volume);
     }
@@ -129,14 +134,17 @@ pub fn export<'a>(
 
 pub fn unexport<'a>(map: &'a Mirror, name: &SnapshotName) -> Result<Step<Found<'a>>, Error> {
     let (volume, snapshot) = lookup::snapshot(map, name)?;
-    Ok(match snapshot.exports.is_empty() {
-        true => Step::Done((volume, snapshot)),
-        false => Step::Edit(layers::save(map, with(volume, snapshot, |it| it.exports.clear()))),
-    })
+    if snapshot.exports.is_empty() {
+        return Ok(Step::Done((volume, snapshot)));
+    }
+    let mut volume = with(volume, snapshot, |it| it.exports.clear());
+    // An export's permit holds only in one shape.
+    volume.history.shape += 1;
+    Ok(Step::Edit(layers::save(map, volume)))
 }
 
 /// The volume, with a change made to one of its snapshots.
-fn with(
+pub fn with(
     volume: &VolumeRecord,
     snapshot: &Snapshot,
     change: impl FnMut(&mut Snapshot),

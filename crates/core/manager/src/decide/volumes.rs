@@ -217,7 +217,7 @@ pub fn detach<'a>(view: View<'a>, name: &str, force: bool, began: &mut Option<u6
     })
 }
 
-fn detached(volume: &VolumeRecord) -> VolumeRecord {
+pub fn detached(volume: &VolumeRecord) -> VolumeRecord {
     VolumeRecord { attachment: None, visits: visits::ended(&volume.visits), ..volume.clone() }
 }
 

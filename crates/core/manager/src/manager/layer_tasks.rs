@@ -11,7 +11,7 @@ use holdfast_wire::control::LayerTask;
 
 use super::{Job, Manager};
 use crate::decide::layers;
-use crate::mirror::{Edit, VolumeRecord};
+use crate::mirror::{Edit, History, VolumeRecord};
 
 /// A group merges one volume at a time, so it is offered only the first. Seals are all offered.
 const SEALS_AT_ONCE: usize = 256;
@@ -47,11 +47,11 @@ impl Manager {
             let Some(VolumeRecord { history, .. }) = self.map.volumes.get(&source.volume) else {
                 continue;
             };
-            let (shape, sealed_below) = (history.shape, history.sealed_below);
+            let History { shape, ended, sealed_below, .. } = *history;
             for &group in source.groups.iter().filter(|group| lost.contains(group)) {
                 self.push_layer_task(
                     group,
-                    LayerTask { volume: source.volume, shape, sealed_below, merge: None },
+                    LayerTask { volume: source.volume, shape, ended, sealed_below, merge: None },
                 );
             }
         }

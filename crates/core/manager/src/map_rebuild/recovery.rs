@@ -18,6 +18,7 @@ use super::findings::shortened;
 use super::groups::{FoundGroup, FoundGroups};
 use super::survey::Survey;
 use crate::LONGEST_NAME;
+use crate::decide::{layers, volumes};
 use crate::diagnosis::some;
 use crate::etcd::Revision;
 use crate::fleet::View;
@@ -234,6 +235,11 @@ impl Recovered {
                  is left out, because it might read as it did before; its data stays on the drives."
             ));
         }
+        // A forced detach does not wait to be saved, and the groups may have obeyed it all the same.
+        let has_ended = fences.live.get(&id).is_some_and(|it| it.ended >= volume.generation);
+        if volume.attachment.is_some() && has_ended {
+            volume = layers::with_tasks(Some(&volume), volumes::detached(&volume));
+        }
         if !names.insert(name.clone()) {
             let suffix = format!(".{id}");
             volume.spec.name = format!("{name:.*}{suffix}", LONGEST_NAME - suffix.len());
@@ -362,6 +368,8 @@ struct Fences<'a> {
 #[derive(Clone, Copy, Default)]
 struct Reached {
     generation: u64,
+    /// The last generation that managers have ended.
+    ended: u64,
     sealed_below: u32,
     shape: u64,
 }
@@ -383,6 +391,9 @@ impl<'a> Fences<'a> {
                 let reached = live.entry(id).or_default();
                 if let Holder::Gateway(claim) = fence.holder {
                     reached.generation = reached.generation.max(claim.generation);
+                    if claim.is_end() {
+                        reached.ended = reached.ended.max(claim.generation);
+                    }
                 }
                 reached.sealed_below = reached.sealed_below.max(fence.sealed_below.0);
                 reached.shape = reached.shape.max(fence.shape);

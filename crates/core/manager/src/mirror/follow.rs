@@ -326,11 +326,18 @@ impl Mirror {
                 );
             }
         }
+        let mut served = Vec::new();
         if old.zip(new).is_none_or(|(old, new)| !old.grants_as(new)) {
-            let served: Vec<_> =
-                old.into_iter().chain(new).flat_map(VolumeRecord::served).collect();
-            served.into_iter().for_each(|(gateway, id)| self.touch(self.lane_at(gateway, id)));
+            served.extend(old.into_iter().chain(new).flat_map(VolumeRecord::served));
         }
+        let least_shape = |volume: &VolumeRecord| volume.history.ended.least_shape;
+        if let Some(new) = new.filter(|&new| old.map(least_shape) < Some(least_shape(new))) {
+            // Its clones need new permits.
+            let clones =
+                new.history.snapshots.iter().flat_map(|it| self.readers_of((id, it.top())));
+            served.extend(clones.filter_map(|it| self.volumes.get(&it)).flat_map(|it| it.served()));
+        }
+        served.into_iter().for_each(|(gateway, id)| self.touch(self.lane_at(gateway, id)));
     }
 
     fn touch(&mut self, lane: Option<LaneId>) {

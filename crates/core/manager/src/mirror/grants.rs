@@ -42,7 +42,7 @@ impl Mirror {
             let parents = volume.history.parents.iter().map(|parent| &parent.layers);
             let sources = exported.map(|it| &it.layers).into_iter().chain(parents);
             GRANT_BYTES
-                + RUN_BYTES * volume.spec.below.run_count()
+                + 2 * RUN_BYTES * volume.spec.below.run_count()
                 + sources.map(source_bytes).sum::<usize>()
         };
         self.served_at(gateway).map(size_bytes).sum::<usize>() < GRANTS_BYTES

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{GatewayId, Source};
-use holdfast_wire::control::LayerTask;
+use holdfast_wire::control::{EndedPermits, LayerTask};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +17,10 @@ pub struct History {
     /// The layers beneath the writing one that may hold something. A clone's layer 0 is not
     /// among them until it has been flattened, so nothing merges it before.
     pub occupied: Layers,
-    /// Rises whenever a snapshot is deleted.
+    /// Rises whenever a snapshot is deleted, or an export or a flattening ends.
     pub shape: u64,
+    /// The groups know this, or `sealing` is telling them.
+    pub ended: EndedPermits,
     /// No gateway that has the volume still needs to write beneath this.
     pub vacated_below: LayerId,
     /// No group takes a write beneath this.
@@ -51,6 +53,8 @@ pub struct Snapshot {
     /// The layer that was taking writes, and those that showed through it.
     pub layers: Layers,
     pub exports: Vec<(GatewayId, VolumeId)>,
+    /// Some gateway may have a permit to read it as a clone's parent.
+    pub was_cloned: bool,
 }
 
 /// Names a snapshot for ever: its volume, and its top layer.
@@ -72,6 +76,13 @@ impl Snapshot {
 impl History {
     pub fn snapshot_at(&self, top: LayerId) -> Option<&Snapshot> {
         Some(&self.snapshots[self.snapshots.binary_search_by_key(&top, Snapshot::top).ok()?])
+    }
+
+    /// Ends every permit to read the volume as a clone's parent, or to flatten it. Gateways that
+    /// still need one are sent another.
+    pub fn end_permits_of_this_shape(&mut self) {
+        self.shape += 1;
+        self.ended.least_shape = self.shape;
     }
 
     pub fn parent_ids(&self) -> impl Iterator<Item = SnapshotId> {

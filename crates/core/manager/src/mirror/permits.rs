@@ -9,22 +9,28 @@ use super::Mirror;
 impl Mirror {
     pub fn permits(&self, gateway: GatewayId, grant: &Grant) -> Vec<Permit> {
         let (spec, map_version) = (&grant.volume, self.version());
-        let to_read = |Source { volume, groups, layers, shape, .. }: Source| {
-            let right = match spec.is_export() {
-                true => Right::Export { layers, shape },
-                false => Right::Parent { layers },
-            };
+        let to_read = |source: &Source, right| {
+            let (volume, groups) = (source.volume, source.groups.clone());
             Permit { gateway, volume, groups, right, peers: Vec::new(), map_version }
         };
-        let mut permits: Vec<_> = grant.backing.sources.iter().cloned().map(to_read).collect();
-        let Some(volume) = self.volumes.get(&spec.id) else { return permits };
+        let Some(volume) = self.volumes.get(&spec.id) else {
+            let export = |it: &Source| Right::Export { layers: it.layers.clone(), shape: it.shape };
+            return grant.backing.sources.iter().map(|it| to_read(it, export(it))).collect();
+        };
+        // Reads that began before the grant stopped naming the parents may still need them.
+        let parents = volume.history.parents.iter().filter(|_| grant.visiting.is_none());
+        let to_read_parent = |it: &Source| {
+            let shape = self.volumes.get(&it.volume).map_or(it.shape, |it| it.history.shape);
+            to_read(it, Right::Parent { layers: it.layers.clone(), shape })
+        };
+        let mut permits: Vec<_> = parents.map(to_read_parent).collect();
         let (right, peers) = match grant.visiting {
             Some(owner) => (Right::Visit, vec![owner.gateway]),
             None => {
                 // A copying that began before the grant stopped asking for it may still finish.
-                let may_underlay = volume.history.flattening;
-                let scope =
-                    Scope { size_bytes: spec.size_bytes, top_layer: spec.layer, may_underlay };
+                let underlay_shape = volume.history.flattening.then_some(volume.history.shape);
+                let layers = spec.below.clone().with(spec.layer);
+                let scope = Scope { size_bytes: spec.size_bytes, layers, underlay_shape };
                 let visitors = grant.visits.visitors.iter().map(|it| it.gateway);
                 (Right::Attachment { generation: grant.generation, scope }, visitors.collect())
             }

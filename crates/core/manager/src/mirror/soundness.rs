@@ -60,6 +60,8 @@ fn is_sound_volume(volume: &VolumeRecord, keys: &BTreeSet<Key>) -> bool {
     spec.size_bytes < MOST_BYTES
         && spec.layer < LayerId(MOST_COUNTED_IN_32_BITS)
         && [volume.generation, history.shape, visits.serial].iter().all(|&it| it < MOST_COUNTED)
+        && history.ended.generation <= volume.generation
+        && history.ended.least_shape <= history.shape
         && is_striped(&spec.groups)
         && is_used(&spec.below)
         && history.snapshots.iter().all(|snapshot| is_used(&snapshot.layers))

@@ -84,6 +84,13 @@ fn check_volume(old: &VolumeRecord, new: &VolumeRecord) {
     if holder(new).is_some() && holder(new) != holder(old) {
         assert!(new.generation > old.generation, "{id} was attached in an old generation");
     }
+    let (before, after) = (old.history.ended, new.history.ended);
+    let rise = after.generation >= before.generation && after.least_shape >= before.least_shape;
+    assert!(rise, "{id}'s ended permits would hold again");
+    let spares_the_holder = |it: &VolumeRecord| it.history.ended.generation < it.generation;
+    if holder(new).is_some() && spares_the_holder(old) {
+        assert!(spares_the_holder(new), "{id}'s holder would lose its permit");
+    }
     check_layers(old, new);
 }
 

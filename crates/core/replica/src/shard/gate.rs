@@ -4,7 +4,6 @@
 //! opened with one. So a stream's reads and writes cost nothing here.
 
 use holdfast_map::{LaneId, Permit, PermitKey, Right, Signed};
-use holdfast_wire::relay::Relay;
 use holdfast_wire::stream::{Request, ToPrimary};
 
 pub enum Denial {
@@ -21,7 +20,7 @@ pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(
     if let Request::Write(_) | Request::Read { .. } = request {
         return Ok(());
     }
-    let permit = genuine(key, lane, permit.as_deref())?;
+    let permit = genuine(key, lane, permit.as_deref()).map_err(Forbidden)?;
     let is_here = permit.volume == stream.volume && permit.groups.contains(&stream.group);
     if !is_here {
         return Err(Forbidden("its permit is for another volume or group"));
@@ -29,11 +28,11 @@ pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(
     let (read, layers) = match (request, &permit.right) {
         (Request::Locate { .. }, _) => return Ok(()),
         (Request::Open { .. }, &Right::Attachment { generation, .. })
-            if generation == stream.claim.generation =>
+            if generation == stream.claim.generation && !stream.claim.is_end() =>
         {
             return Ok(());
         }
-        (Request::ReadSealed { read, .. }, Right::Parent { layers }) => (read, layers),
+        (Request::ReadSealed { read, .. }, Right::Parent { layers, .. }) => (read, layers),
         (Request::ReadSealed { read, shape }, Right::Export { layers, shape: granted }) => {
             if *shape < *granted {
                 return Err(Denial::Reshaped { shape: *granted });
@@ -46,28 +45,19 @@ pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(
         }
         _ => return Err(Forbidden("its permit does not give that right")),
     };
-    let mut asked = read.below.iter().chain([read.extent.object.layer]);
-    if asked.all(|layer| layers.contains(layer)) {
+    if layers.contains(read.extent.object.layer) && layers.includes(&read.below) {
         return Ok(());
     }
     Err(Forbidden("its permit is for another snapshot"))
 }
 
-/// Otherwise one gateway could bury any other in messages, until their link broke.
-pub fn admit_relay(key: &PermitKey, lane: LaneId, relay: &mut Relay) -> Result<(), Denial> {
-    let signed = relay.permit.take();
-    let permit = genuine(key, lane, signed.as_deref())?;
-    let is_peer = permit.volume == relay.id.volume && permit.peers.contains(&relay.peer.gateway);
-    is_peer.then_some(()).ok_or(Forbidden("it is in no migration with that gateway"))
-}
-
-fn genuine<'a>(
+pub fn genuine<'a>(
     key: &PermitKey,
     lane: LaneId,
     signed: Option<&'a Signed>,
-) -> Result<&'a Permit, Denial> {
-    let signed = signed.ok_or(Forbidden("it has no permit"))?;
-    let permit = key.verify(signed).ok_or(Forbidden("its permit is forged"))?;
+) -> Result<&'a Permit, &'static str> {
+    let signed = signed.ok_or("it has no permit")?;
+    let permit = key.verify(signed).ok_or("its permit is forged")?;
     let is_own = permit.gateway == lane.gateway;
-    is_own.then_some(permit).ok_or(Forbidden("its permit is another gateway's"))
+    is_own.then_some(permit).ok_or("its permit is another gateway's")
 }

@@ -12,7 +12,10 @@ use mio::Token;
 use super::landing::BUFFER_BYTES;
 use super::{Breakage, State, Timer, Transport};
 
-/// An honest gateway's lanes have less than this outstanding, at all shards together.
+/// Beyond this, nothing more is read from the gateway until it has taken some of its answers.
+const MOST_BYTES_BEFORE_PAUSE: usize = 128 << 20;
+const PAUSE: Duration = Duration::from_millis(2);
+/// Leaves room for the answers to what had been read by then. Beyond it, the longest link is broken.
 const MOST_HELD_BYTES: usize = 384 << 20;
 /// A link that holds less is not worth adding up for. All lanes can hold 32 MiB in this way.
 const NEGLIGIBLE_BYTES: usize = 128 << 10;
@@ -33,6 +36,7 @@ pub(super) struct Budget {
     read: (u64, usize),
     /// At a manager: when the rate would have allowed all that has been read.
     paid_until: Time,
+    is_backlogged: bool,
     /// Connections that have something to read, and wait for [`Timer::Resume`].
     paused: Vec<Token>,
 }
@@ -51,13 +55,14 @@ impl Transport {
 
     pub(super) fn leave_to_read(&mut self, now: Time, lane: LaneId, token: Token) -> Leave {
         let budget = self.budgets.entry(lane.gateway).or_default();
-        if budget.paid_until - now > MANAGERS_BURST {
-            let (is_first, wait) = (budget.paused.is_empty(), budget.paid_until - now);
+        let debt = (budget.paid_until - now).saturating_sub(MANAGERS_BURST);
+        if budget.is_backlogged || !debt.is_zero() {
+            let is_first = budget.paused.is_empty();
             if !budget.paused.contains(&token) {
                 budget.paused.push(token);
             }
             if is_first {
-                self.set_timer(now + (wait - MANAGERS_BURST), Timer::Resume(lane.gateway));
+                self.set_timer(now + debt.max(PAUSE), Timer::Resume(lane.gateway));
             }
             return Leave::Later;
         }
@@ -66,7 +71,9 @@ impl Transport {
     }
 
     pub(super) fn resume(&mut self, gateway: GatewayId) {
+        let is_backlogged = self.held_for_all(gateway) > MOST_BYTES_BEFORE_PAUSE;
         let budget = self.budgets.entry(gateway).or_default();
+        budget.is_backlogged = is_backlogged;
         budget.paused.retain(|token| !self.to_read.contains(token));
         self.to_read.append(&mut budget.paused);
     }
@@ -84,8 +91,13 @@ impl Transport {
 
     /// Call it whenever the lane's link has come to hold more.
     pub(super) fn enforce_budget(&mut self, lane: LaneId) {
-        while self.held_for(lane) > NEGLIGIBLE_BYTES
-            && self.held_for_all(lane.gateway) > MOST_HELD_BYTES
+        if self.held_for(lane) <= NEGLIGIBLE_BYTES
+            || self.held_for_all(lane.gateway) <= MOST_BYTES_BEFORE_PAUSE
+        {
+            return;
+        }
+        self.budgets.entry(lane.gateway).or_default().is_backlogged = true;
+        while self.held_for_all(lane.gateway) > MOST_HELD_BYTES
             && let Some(worst) = self.lanes_of(lane.gateway).max_by_key(|&it| self.held_for(it))
         {
             self.break_link(Endpoint::Lane(worst), Breakage::Overflow);

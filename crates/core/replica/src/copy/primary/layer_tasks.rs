@@ -1,4 +1,4 @@
-//! What managers ask of a primary: delete a volume, seal its layers, and merge them.
+//! What managers ask of a primary: delete a volume, end its permits, seal its layers, and merge them.
 //!
 //! Invariant: a layer task is reported done only once it is durable on every counted copy. None is
 //! remembered beyond the epoch, since managers repeat them, and doing one again changes nothing.
@@ -6,11 +6,14 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::VolumeId;
-use holdfast_wire::control::{LayerTask, Purge, ToManager};
+use holdfast_map::Claim;
+use holdfast_wire::control::{EndedPermits, LayerTask, Purge, ToManager};
+use holdfast_wire::peer::{Fence, Holder};
 
 use super::fences::Fences;
 use super::layer_merge::LayerMerger;
 use super::sequencer::Sequencer;
+use super::streams::Streams;
 use crate::config::LEASE_WAIT;
 use crate::context::Context;
 use crate::copy::member::Damage;
@@ -18,8 +21,8 @@ use crate::copy::member::Damage;
 #[derive(Default)]
 pub struct LayerTasks {
     pub purges: BTreeMap<VolumeId, Purge>,
-    /// Waiting for their fences.
-    reshapes: BTreeMap<VolumeId, LayerTask>,
+    /// Waiting for their fences. A volume's merge has a place of its own, so that it displaces no seal.
+    reshapes: BTreeMap<(VolumeId, bool), LayerTask>,
     /// One at a time. Others are taken up when the managers repeat them.
     pub layer_merge: Option<LayerMerger>,
 }
@@ -27,8 +30,9 @@ pub struct LayerTasks {
 impl LayerTasks {
     pub fn add(&mut self, layer_task: LayerTask) {
         let is_newest = |known: &LayerTask| known.urgency() <= layer_task.urgency();
-        if self.reshapes.get(&layer_task.volume).is_none_or(is_newest) {
-            self.reshapes.insert(layer_task.volume, layer_task);
+        let key = (layer_task.volume, layer_task.merge.is_some());
+        if self.reshapes.get(&key).is_none_or(is_newest) {
+            self.reshapes.insert(key, layer_task);
         }
     }
 
@@ -41,14 +45,14 @@ impl LayerTasks {
         &mut self,
         cx: &mut Context,
         sequencer: &mut Sequencer,
-        fences: &mut Fences,
+        (fences, streams): (&mut Fences, &mut Streams),
         damage: &Damage,
     ) -> Vec<VolumeId> {
         let purged = self.purges.extract_if(.., |_, order| purge(cx, sequencer, fences, *order));
         let purged = purged.map(|(volume, _)| volume).collect();
         for (_, layer_task) in self
             .reshapes
-            .extract_if(.., |_, it| reshape(cx, sequencer, fences, it))
+            .extract_if(.., |_, it| reshape(cx, sequencer, (fences, streams), it))
             .collect::<Vec<_>>()
         {
             if layer_task.merge.is_none() {
@@ -99,18 +103,25 @@ fn purge(cx: &mut Context, sequencer: &mut Sequencer, fences: &mut Fences, order
 fn reshape(
     cx: &mut Context,
     sequencer: &mut Sequencer,
-    fences: &mut Fences,
-    layer_task: &LayerTask,
+    (fences, streams): (&mut Fences, &mut Streams),
+    &LayerTask { volume, shape, ended, sealed_below, .. }: &LayerTask,
 ) -> bool {
-    let fence = fences.get(cx, layer_task.volume);
-    if !fence.holder.is_nobody()
-        && (fence.shape < layer_task.shape || fence.sealed_below < layer_task.sealed_below)
-    {
-        fences.change(cx, sequencer, layer_task.volume, |fence| {
-            fence.shape = fence.shape.max(layer_task.shape);
-            fence.sealed_below = fence.sealed_below.max(layer_task.sealed_below);
-        });
+    let EndedPermits { generation, least_shape } = ended;
+    // No attachment has generation 0.
+    let holder =
+        if generation > 0 { Holder::Gateway(Claim::end_of(generation)) } else { Holder::Unclaimed };
+    let raised = |fence: Fence| Fence {
+        holder: fence.holder.max(holder),
+        shape: fence.shape.max(shape),
+        least_shape: fence.least_shape.max(least_shape),
+        sealed_below: fence.sealed_below.max(sealed_below),
+        ..fence
+    };
+    let fence = fences.get(cx, volume);
+    if !fence.holder.is_nobody() && raised(fence) != fence {
+        fences.change(cx, sequencer, volume, |fence| *fence = raised(*fence));
+        streams.close_below(cx, volume, holder);
         return false;
     }
-    fences.is_durable(sequencer, layer_task.volume)
+    fences.is_durable(sequencer, volume)
 }

@@ -1,5 +1,5 @@
-//! Guests' reads at the primary: of an attached volume through its stream, and of sealed layers by
-//! anyone. The ends of an unaligned write are read in the same way.
+//! Guests' reads at the primary: of an attached volume through its stream, and of sealed layers
+//! with a permit. The ends of an unaligned write are read in the same way.
 //!
 //! Invariant: the store is read only under the lease, and a damaged block is reported lost only
 //! if the other counted copies have been asked for it and lack it too. No block that an accepted
@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{Block, BlockSet, Content, Layers, ObjectKey, Padding, Time};
-use holdfast_map::LaneId;
+use holdfast_block::{Block, BlockSet, Checksum, Content, Layers, ObjectKey, Padding, Time};
+use holdfast_map::{GatewayId, LaneId};
 use holdfast_wire::peer::Fence;
 use holdfast_wire::stream::{Closure, Merge, Read, Reply, StreamId, WINDOW_BLOCKS, Write};
 
@@ -17,6 +17,10 @@ use super::sequencer::Sequencer;
 use super::streams::Streams;
 use crate::context::{Context, Purpose, Rare, lost_among};
 use crate::copy::member::Damage;
+
+/// For one gateway in one group: of its reads of sealed layers, and of all its reads that are in the
+/// store. A window alone would not do, since a gateway can open more lanes, or a stream anew.
+const GATEWAYS_BLOCKS: u32 = 8 * WINDOW_BLOCKS;
 
 pub struct GuestRead {
     lane: LaneId,
@@ -52,15 +56,22 @@ impl GuestRead {
 #[derive(Clone, Copy)]
 pub enum Right {
     OpenStream,
-    SealedLayers { shape: u64 },
+    /// `shape` is the reader's own word, and `permitted` is the shape in its permit.
+    SealedLayers {
+        shape: u64,
+        permitted: u64,
+    },
 }
 
 /// Why a reader that knows the volume's sealed layers in this shape may no longer read them.
-fn outdated_by(fence: &Fence, shape: u64) -> Option<Closure> {
+fn outdated_by(fence: &Fence, shape: u64, permitted: u64) -> Option<Closure> {
     if fence.holder.is_nobody() {
         return Some(Closure::Deleted);
+    } else if shape < fence.shape {
+        return Some(Closure::Reshaped { shape: fence.shape });
     }
-    (shape < fence.shape).then_some(Closure::Reshaped { shape: fence.shape })
+    // If the reader's clone still needs the snapshot, a new permit is on its way to it.
+    (permitted < fence.least_shape).then_some(Closure::Reset)
 }
 
 /// A read that met damage, and what there is for it so far.
@@ -79,10 +90,11 @@ impl Damaged {
 
 #[derive(Default)]
 pub struct Reads {
-    /// For the lease, or for a fence to be durable.
+    /// For the lease, for a fence to be durable, or for their gateway's other reads.
     waiting: Vec<GuestRead>,
     /// With when each went there.
     in_store: BTreeMap<u64, (GuestRead, Time)>,
+    blocks_in_store: BTreeMap<GatewayId, u32>,
     for_repair: Vec<Damaged>,
     /// The window that each lane's reads of sealed layers share.
     sealed_blocks: BTreeMap<LaneId, u32>,
@@ -101,6 +113,7 @@ impl Reads {
         *window += read.read.window_blocks();
         let extent = read.read.extent;
         if *window <= WINDOW_BLOCKS
+            && self.is_within_gateways_share(&read)
             && extent.is_valid()
             && extent.object.volume == read.stream.volume
         {
@@ -108,6 +121,12 @@ impl Reads {
         } else {
             self.refuse(cx, judges.streams, &read, Closure::Reset);
         }
+    }
+
+    fn is_within_gateways_share(&self, read: &GuestRead) -> bool {
+        let lanes = LaneId { index: 0, ..read.lane }..=LaneId { index: u16::MAX, ..read.lane };
+        matches!(read.right, Right::OpenStream)
+            || self.sealed_blocks.range(lanes).map(|(_, it)| it).sum::<u32>() <= GATEWAYS_BLOCKS
     }
 
     /// `None` if the read's stream has ended.
@@ -120,11 +139,11 @@ impl Reads {
 
     fn try_start(&mut self, cx: &mut Context, judges: &mut Judges, read: GuestRead) {
         let volume = read.stream.volume;
-        if let Right::SealedLayers { shape } = read.right {
+        if let Right::SealedLayers { shape, permitted } = read.right {
             let fence = judges.fences.get(cx, volume);
             let top = read.read.below.highest().max(Some(read.read.extent.object.layer));
             let unsealed = (top >= Some(fence.sealed_below)).then_some(Closure::Reset);
-            if let Some(closure) = outdated_by(&fence, shape).or(unsealed) {
+            if let Some(closure) = outdated_by(&fence, shape, permitted).or(unsealed) {
                 return self.refuse(cx, judges.streams, &read, closure);
             }
             if !judges.fences.is_durable(judges.sequencer, volume) {
@@ -140,6 +159,11 @@ impl Reads {
             cx.count(Rare::ReadWaitedForLease);
             return self.waiting.push(read);
         }
+        let in_store = self.blocks_in_store.entry(read.lane.gateway).or_default();
+        if *in_store >= GATEWAYS_BLOCKS {
+            return self.waiting.push(read);
+        }
+        *in_store += read.read.window_blocks();
         let (id, group) = (cx.shared.nonce(), cx.group());
         cx.local.pace.note_guest(cx.shared.now);
         cx.local.read_through(group, &read.read, read.blocks(), Purpose::GuestRead { id });
@@ -177,6 +201,7 @@ impl Reads {
         damage: &mut Damage,
     ) {
         let Some((mut read, _)) = self.in_store.remove(&id) else { return };
+        *self.blocks_in_store.entry(read.lane.gateway).or_default() -= read.read.window_blocks();
         let lost = lost_among(read.blocks(), &blocks);
         if !lost.is_empty() {
             let top = read.read.extent.object;
@@ -201,8 +226,9 @@ impl Reads {
     ) {
         // A delete or a merge that began while the read was in the store may have removed what it
         // was looking for, and absent blocks would be taken for zeros.
-        if let Right::SealedLayers { shape } = read.right
-            && let Some(closure) = outdated_by(&judges.fences.get(cx, read.stream.volume), shape)
+        if let Right::SealedLayers { shape, permitted } = read.right
+            && let Some(closure) =
+                outdated_by(&judges.fences.get(cx, read.stream.volume), shape, permitted)
         {
             return self.refuse(cx, judges.streams, read, closure);
         }
@@ -210,6 +236,14 @@ impl Reads {
         if let Some(loss) = cx.route.record.loss_of(read.stream.volume) {
             let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));
             lost.for_each(|block| *block = Block::given_up(epoch));
+        }
+        // An export may ask where any snapshot has blocks. Checksums would let it test guesses.
+        if matches!(read.right, Right::SealedLayers { .. }) && !read.read.with_data {
+            for block in &mut blocks {
+                if let Content::Data { checksum, .. } = &mut block.content {
+                    *checksum = Checksum(0);
+                }
+            }
         }
         if let Some(((number, _), stream)) = read.for_write.zip(judges.streams.get(read.stream)) {
             stream.merge(cx, number, &blocks);

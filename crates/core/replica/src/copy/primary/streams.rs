@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use holdfast_block::{Block, Content, Epoch, LayerId, VolumeId};
+use holdfast_block::{Block, Content, Epoch, LayerId, Layers, VolumeId};
 use holdfast_map::{LaneId, Right, SavedReceipt, Scope, Stripe};
 use holdfast_wire::peer::{Holder, Operation, Room};
 use holdfast_wire::stream::{
@@ -23,7 +23,7 @@ use crate::config::LEASE_WAIT;
 use crate::context::{Context, Rare};
 
 /// A gateway's request to open a stream.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Opening {
     pub lane: LaneId,
     pub id: StreamId,
@@ -38,13 +38,13 @@ impl Opening {
     pub fn asked(lane: LaneId, message: &ToPrimary) -> Option<Self> {
         let (id, permit) = (message.stream, &message.permit.as_ref()?.permit);
         match (&message.request, &permit.right) {
-            (&Request::Open { saved, handed_over }, &Right::Attachment { scope, .. }) => {
+            (&Request::Open { saved, handed_over }, Right::Attachment { scope, .. }) => {
                 Some(Self {
                     lane,
                     id,
                     saved,
                     handed_over,
-                    scope,
+                    scope: scope.clone(),
                     stripe: permit.stripe_in(id.group)?,
                 })
             }
@@ -123,13 +123,25 @@ impl Stream {
         }
         let (object, is_underlay) =
             (write.extent.object, write.parent_relation == ParentRelation::CopyUp);
-        let is_in_scope = self.scope.covers(object, is_underlay);
+        let is_in_scope = self.scope.covers(object, is_underlay)
+            && write.merge.as_ref().is_none_or(|merge| self.scope.layers.includes(&merge.below));
         if !is_in_scope || !self.stripe.has(object.index) {
             let why = "it wrote beyond its permit";
             cx.shared.post.note_refusal(cx.shared.now, lane, id.volume, why);
             return false;
         }
         true
+    }
+
+    /// Closes the stream if it may not. An honest lane opens another, with its newest permit.
+    pub fn may_read(&mut self, cx: &mut Context, top: LayerId, below: &Layers) -> bool {
+        let is_in_scope = self.scope.layers.contains(top) && self.scope.layers.includes(below);
+        if !is_in_scope {
+            let why = "it read beyond its permit";
+            cx.shared.post.note_refusal(cx.shared.now, self.lane, self.id.volume, why);
+            self.close(cx, Closure::Reset);
+        }
+        is_in_scope
     }
 
     /// Takes the blocks that the padded write of this number has been waiting for.
@@ -147,15 +159,19 @@ impl Stream {
         match fences.get(cx, volume).holder {
             _ if self.state != State::Fencing => {}
             Holder::Nobody(_) => self.close(cx, Closure::Deleted),
+            Holder::Gateway(fenced) if fenced > claim => self.close(cx, Closure::Fenced),
             Holder::Gateway(fenced) if fenced == claim => {
                 if fences.is_durable(sequencer, volume) {
                     self.state = State::Open;
                     self.reply(cx, opened(sequencer));
                 }
             }
-            // Only the generation that yielded is known to have stopped reading.
+            // Only the generation that yielded is known to have stopped reading. A manager's
+            // end of a generation does not wait for that, and hides who held the volume before.
             Holder::Gateway(fenced)
-                if fenced.generation < claim.generation.saturating_sub(self.handed_over.into())
+                if (fenced.is_end()
+                    || fenced.generation
+                        < claim.generation.saturating_sub(self.handed_over.into()))
                     && cx.now() - sequencer.started < LEASE_WAIT =>
             {
                 cx.count(Rare::TakeoverWaitedForLease);
@@ -210,7 +226,7 @@ impl Streams {
     ) {
         let Opening { lane, id, saved, .. } = opening;
         if let Some(stream) = self.streams.get_mut(&id.volume).filter(|it| it.id == id) {
-            stream.scope.widen(opening.scope);
+            stream.scope.widen(&opening.scope);
         }
         let current = self.streams.get(&id.volume);
         let asking = current.map_or(Holder::Unclaimed, |stream| Holder::Gateway(stream.id.claim));
@@ -321,6 +337,14 @@ impl Streams {
         }
     }
 
+    /// Closes the volume's stream if this holder shuts it out.
+    pub fn close_below(&mut self, cx: &mut Context, volume: VolumeId, holder: Holder) {
+        let stream = self.streams.get_mut(&volume);
+        if let Some(stream) = stream.filter(|it| Holder::Gateway(it.id.claim) < holder) {
+            stream.close(cx, Closure::Fenced);
+        }
+    }
+
     /// Its fence refuses whatever may still come.
     pub fn forget_deleted(&mut self, cx: &mut Context, volume: VolumeId) {
         self.close_deleted(cx, volume);
@@ -387,7 +411,7 @@ impl Streams {
             // The guest may read whatever a refusal leaves in place, so that must be durable.
             let may_refuse = sequencer.durable >= stream.opened_after;
             let may_go = room == Room::Plenty && (blocks == 0 || waiting_for_room.is_none());
-            if is_sealed(cx, fences, write) {
+            if is_sealed(cx, fences, &stream.scope, write) {
                 stream.close(cx, Closure::Sealed);
             } else if room == Room::Full && may_refuse {
                 refuse(cx, stream);
@@ -466,10 +490,13 @@ fn is_sound(cx: &Context, id: StreamId, write @ Write { extent, payload, .. }: &
             .is_none_or(|it| extent.count <= MAX_WRITE_BLOCKS && it.verifies(key, *extent))
 }
 
-fn is_sealed(cx: &Context, fences: &Fences, write: &Write) -> bool {
+fn is_sealed(cx: &Context, fences: &Fences, scope: &Scope, write: &Write) -> bool {
     let object = write.extent.object;
-    write.parent_relation != ParentRelation::CopyUp
-        && object.layer < fences.get(cx, object.volume).sealed_below
+    let fence = fences.get(cx, object.volume);
+    match write.parent_relation {
+        ParentRelation::CopyUp => scope.underlay_shape < Some(fence.least_shape),
+        ParentRelation::Ground | ParentRelation::Covering => object.layer < fence.sealed_below,
+    }
 }
 
 fn window_cost(write: &Write) -> u32 {

@@ -43,3 +43,12 @@ pub fn print(text: &str) -> anyhow::Result<()> {
         _ => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_column_may_be_of_any_width() {
+        let text = super::table([["x".repeat(70_000), "a".into()], ["y".into(), "b".into()]]);
+        assert!(text.lines().all(|line| line.len() == 70_003));
+    }
+}

@@ -7,7 +7,7 @@ use holdfast_wire::stream::{Merge, ParentRelation, Write};
 use super::*;
 
 /// A new write that calls itself acknowledged.
-fn false_resend(extent: Extent, payload: Option<Payload>) -> Write {
+pub(super) fn false_resend(extent: Extent, payload: Option<Payload>) -> Write {
     Write {
         epoch: Epoch::ZERO,
         number: 0,
@@ -23,7 +23,7 @@ fn false_resend(extent: Extent, payload: Option<Payload>) -> Write {
 
 impl Intruder {
     /// The place of its permit for this volume, once it has asked for its grants again.
-    fn permit_for(&mut self, volume: VolumeId) -> u8 {
+    pub(super) fn permit_for(&mut self, volume: VolumeId) -> u8 {
         self.take(Step::Report(LaneReport::default()));
         let place = self.permits.iter().rposition(|it| it.permit.volume == volume);
         place.expect("the volume is attached to it") as u8

@@ -6,6 +6,10 @@
 
 #[cfg(test)]
 mod attacks;
+#[cfg(test)]
+mod every_field;
+#[cfg(test)]
+mod old_permits;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;

@@ -89,7 +89,7 @@ impl Costs {
                 Body::Order { .. } | Body::Ack { .. } => &mut self.replication,
                 _ => &mut self.peering,
             },
-            Message::Relay(_) => &mut self.replication,
+            Message::Relay(_) | Message::Shun { .. } => &mut self.replication,
             Message::ToManager(ToManager::Report(_) | ToManager::LaneReport(_)) => {
                 &mut self.reports
             }

@@ -7,6 +7,7 @@ mod catalogs;
 mod copysets;
 mod etcd;
 mod founding;
+mod hostile;
 mod intents;
 mod limps;
 mod loss;

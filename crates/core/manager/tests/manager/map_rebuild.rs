@@ -51,6 +51,24 @@ fn names(world: &mut World) -> Vec<String> {
 }
 
 #[test]
+fn a_detach_that_only_a_fence_remembers_is_kept() {
+    use holdfast_wire::peer::{Fence, Holder};
+
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "a", 1);
+    world.volume(0, create("db", SIZE, 1));
+    let db = world.volume(0, attach("a", false));
+    let holder = Holder::Gateway(holdfast_map::Claim::end_of(db.generation));
+    let fences = world.catalogs.fences.entry(db.groups[0]).or_default();
+    fences.insert(db.id, Fence { holder, ..Fence::default() });
+    lose_etcd_and_managers(&mut world);
+    world.run(5);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.run_until_healthy(20);
+    assert_eq!(world.volume(0, Request::Show { name: "db".into() }).gateway, None);
+}
+
+#[test]
 fn the_newest_entry_wins_wherever_it_is_and_counters_go_on_rising() {
     let mut world = World::healthy(3, 6, 2);
     let last_start = (1..4).map(|nonce| start(&mut world, 0, "a", nonce)).max().unwrap();

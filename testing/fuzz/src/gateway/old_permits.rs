@@ -1,0 +1,329 @@
+//! A permit opens only what its grant shows, and only while that grant lasts.
+
+use holdfast_block::{Content, Extent, LayerId, Layers, ObjectKey, Padding};
+use holdfast_map::SavedReceipt;
+use holdfast_wire::relay::Question;
+use holdfast_wire::stream::{Closure, Merge, ParentRelation, Read, Write};
+
+use super::attacks::false_resend;
+use super::*;
+
+const GUEST: ClientId = VICTIM;
+const REFUSED: Reply = Reply::Closed(Closure::Reset);
+const FENCED: Reply = Reply::Closed(Closure::Fenced);
+
+fn named(text: &str) -> SnapshotName {
+    text.parse().expect("it has an @")
+}
+
+fn first_block(volume: VolumeId, layer: u32) -> Extent {
+    Extent { object: ObjectKey { volume, layer: LayerId(layer), index: 0 }, first: 0, count: 1 }
+}
+
+fn read(volume: VolumeId, layer: u32, below: &[u32]) -> Read {
+    let below: Layers = below.iter().copied().map(LayerId).collect();
+    Read { id: 1, extent: first_block(volume, layer), below, with_data: true }
+}
+
+/// The byte that fills the block in the reply. An absent block is zeros.
+fn shown(reply: Reply) -> Result<u8, Reply> {
+    let Reply::Blocks { blocks, .. } = reply else { return Err(reply) };
+    Ok(if let Content::Data { bytes, .. } = &blocks[0].content { bytes[0] } else { 0 })
+}
+
+/// An operator's commands, each of which is given time to reach the groups.
+impl Intruder {
+    fn order(&mut self, request: api::Request) {
+        self.cluster.call(request).expect("the operator is obeyed");
+        self.take(Step::Wait { millis: 1500 });
+        self.take(Step::Wait { millis: 1500 });
+    }
+
+    fn snapshot(&mut self, name: &str) {
+        self.order(api::Request::CreateSnapshot {
+            snapshot: named(name),
+            token: None,
+            unix_time: 0,
+        });
+    }
+
+    fn delete_snapshot(&mut self, name: &str) {
+        self.order(api::Request::DeleteSnapshot { snapshot: named(name), id: None });
+    }
+
+    fn detach(&mut self, name: &str) {
+        self.order(api::Request::Detach { name: name.into(), force: true });
+    }
+
+    fn attach(&mut self, name: &str, gateway: &str) {
+        let how = Attach { gateway: Some(gateway.into()), force: true, cache: None };
+        self.order(api::Request::Attach { name: name.into(), how });
+    }
+
+    fn clone_to(&mut self, of: &str, name: &str, gateway: &str) -> VolumeId {
+        let clone = NewClone { name: name.into(), cache: Default::default(), token: None };
+        let made = self.cluster.call(api::Request::Clone { snapshot: named(of), clone });
+        let Ok(api::Response::Volume(made)) = made else { panic!("{made:?}") };
+        self.attach(name, gateway);
+        made.id
+    }
+
+    fn honest_guest_does(&mut self, volume: VolumeId, request: guest::Request) -> Answer {
+        self.take(Step::Wait { millis: 100 });
+        self.cluster.lane.disconnect(GUEST);
+        let connected = self.cluster.lane.connect(GUEST, volume, Origin::Local(GuestId(1)));
+        connected.expect("the volume is attached");
+        let answer = self.victim_does(request);
+        self.cluster.lane.disconnect(GUEST);
+        answer
+    }
+
+    fn honest_guest_writes(&mut self, volume: VolumeId, byte: u8) {
+        let data = vec![byte; BLOCK_BYTES].into();
+        self.honest_guest_does(volume, guest::Request::Write { offset: 0, data, fua: true });
+    }
+}
+
+/// The hostile gateway's own requests, all to the group that has the first object.
+impl Intruder {
+    fn newest_permit(&mut self, volume: VolumeId) -> Signed {
+        let place = self.permit_for(volume);
+        self.permits[usize::from(place)].clone()
+    }
+
+    fn replies(&mut self, signed: &Signed, claim: Claim, number: u64, it: Request) -> Vec<Reply> {
+        let Permit { volume, ref groups, .. } = signed.permit;
+        let stream = StreamId { group: groups[0], volume, claim, number };
+        self.request(stream, it, Some(Box::new(signed.clone())), false);
+        self.cluster.run_until(Duration::from_secs(2), |_| false);
+        let reply = |message| match message {
+            Message::ToLane(ToLane { stream: to, reply }) if to == stream => Some(reply),
+            _ => None,
+        };
+        self.cluster.outside.drain(..).filter_map(reply).collect()
+    }
+
+    fn read_sealed(&mut self, signed: &Signed, read: Read) -> Reply {
+        let request = Request::ReadSealed { read, shape: u64::MAX };
+        self.replies(signed, Claim::default(), 1, request).remove(0)
+    }
+
+    /// Opens a new stream, and gives the first answer to the request. Or else to the opening.
+    fn on_a_stream(&mut self, signed: &Signed, request: impl FnOnce(Epoch) -> Request) -> Reply {
+        let Right::Attachment { generation, .. } = signed.permit.right else { panic!() };
+        let (claim, number) = (Claim { generation, start: 1 }, self.cluster.now.0);
+        let open = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
+        match self.replies(signed, claim, number, open).remove(0) {
+            Reply::Opened { epoch } => {
+                self.replies(signed, claim, number, request(epoch)).remove(0)
+            }
+            refusal => refusal,
+        }
+    }
+
+    fn writing(&self, volume: VolumeId, layer: u32) -> Write {
+        let extent = first_block(volume, layer);
+        let payload = Payload::checksummed(&self.cluster.key, extent, vec![6; BLOCK_BYTES].into());
+        Write { number: 1, acknowledged: false, ..false_resend(extent, Some(payload)) }
+    }
+
+    fn try_write(&mut self, signed: &Signed, write: Write) -> Result<(), Reply> {
+        match self.on_a_stream(signed, |epoch| Request::Write(Write { epoch, ..write })) {
+            Reply::Progress(_) => Ok(()),
+            refusal => Err(refusal),
+        }
+    }
+}
+
+#[test]
+fn a_stream_reads_no_layer_that_its_volume_does_not_show() {
+    let mut it = Intruder::new();
+    let db = it.cluster.create("db", HONEST);
+    it.honest_guest_writes(db, 1);
+    it.snapshot("db@blank");
+    it.honest_guest_writes(db, 2);
+    it.snapshot("db@archive");
+    it.detach("db");
+    it.order(api::Request::Rollback { snapshot: named("db@blank"), token: None });
+    it.attach("db", HOSTILE);
+    let permit = it.newest_permit(db);
+    for (below, expected) in [(&[0][..], Ok(1)), (&[1], Err(REFUSED)), (&[0, 1], Err(REFUSED))] {
+        let read = read(db, 3, below);
+        let (id, padding, below) = (1, Padding { head: 512, tail: 512 }, read.below.clone());
+        assert_eq!(shown(it.on_a_stream(&permit, |epoch| Request::Read { epoch, read })), expected);
+        // The ends of an unaligned write are read too.
+        if expected.is_err() {
+            let merge = Some(Box::new(Merge { id, padding, below, has_parents: false }));
+            assert_eq!(it.try_write(&permit, Write { merge, ..it.writing(db, 3) }), Err(REFUSED));
+        }
+    }
+}
+
+#[test]
+fn a_detach_ends_the_permit_and_its_open_stream() {
+    let mut it = Intruder::new();
+    let db = it.cluster.create("db", HOSTILE);
+    let permit = it.newest_permit(db);
+    let (claim, open) = (
+        Claim { generation: 1, start: 1 },
+        Request::Open { saved: SavedReceipt::NONE, handed_over: false },
+    );
+    let Reply::Opened { epoch } = it.replies(&permit, claim, 1, open.clone())[0] else { panic!() };
+    it.detach("db");
+    let write = Request::Write(Write { epoch, ..it.writing(db, 0) });
+    assert_eq!(it.replies(&permit, claim, 1, write), [REFUSED]);
+    assert_eq!(it.try_write(&permit, it.writing(db, 0)), Err(FENCED));
+    let forbidden = Reply::Closed(Closure::Forbidden);
+    assert_eq!(it.replies(&permit, Claim::end_of(1), 2, open), [forbidden]);
+
+    it.attach("db", HOSTILE);
+    let renewed = it.newest_permit(db);
+    assert_eq!(it.try_write(&renewed, it.writing(db, 0)), Ok(()));
+}
+
+#[test]
+fn a_takeover_ends_the_permit_even_if_the_new_holder_never_opens() {
+    let mut it = Intruder::new();
+    let start = ToManager::StartLane { nonce: 1, gateway: gateway_info("dead"), receipt: None };
+    it.cluster.send(Endpoint::Lane(lane_of("dead")), MANAGER, Message::ToManager(start));
+    let db = it.cluster.create("db", HOSTILE);
+    let permit = it.newest_permit(db);
+    it.attach("db", "dead");
+    assert_eq!(it.try_write(&permit, it.writing(db, 0)), Err(FENCED));
+}
+
+#[test]
+fn an_export_shows_no_checksum_of_another_snapshot_and_its_permit_ends_with_it() {
+    let mut it = Intruder::new();
+    let db = it.cluster.create("db", HONEST);
+    for (byte, name) in [(1, "db@public"), (2, "db@private")] {
+        it.honest_guest_writes(db, byte);
+        it.snapshot(name);
+    }
+    it.order(api::Request::Export { snapshot: named("db@public"), gateway: Some(HOSTILE.into()) });
+    let permit = it.newest_permit(db);
+    assert_eq!(shown(it.read_sealed(&permit, read(db, 0, &[]))), Ok(1));
+    let changes = it.read_sealed(&permit, Read { with_data: false, ..read(db, 1, &[]) });
+    let Reply::Blocks { blocks, .. } = changes else { panic!("{changes:?}") };
+    assert!(matches!(blocks[0].content, Content::Data { checksum, .. } if checksum.0 == 0));
+
+    it.order(api::Request::Unexport { snapshot: named("db@public") });
+    let reshaped = Reply::Closed(Closure::Reshaped { shape: 1 });
+    assert_eq!(it.read_sealed(&permit, read(db, 0, &[])), reshaped);
+}
+
+#[test]
+fn a_former_clone_reads_nothing_that_its_parent_got_later_and_other_clones_go_on() {
+    let mut it = Intruder::new();
+    let image = it.cluster.create("image", HONEST);
+    for (byte, name) in [(1, "image@public"), (2, "image@private")] {
+        it.honest_guest_writes(image, byte);
+        it.snapshot(name);
+    }
+    let neighbour = it.clone_to("image@private", "neighbour", HONEST);
+    it.clone_to("image@public", "clone", HOSTILE);
+    let permit = it.newest_permit(image);
+    // This leaves the permit alone, so that clones seldom need a manager.
+    it.snapshot("image@never-cloned");
+    it.delete_snapshot("image@never-cloned");
+    assert_eq!(shown(it.read_sealed(&permit, read(image, 0, &[]))), Ok(1));
+
+    it.detach("clone");
+    it.order(api::Request::Delete { name: "clone".into(), id: None });
+    it.delete_snapshot("image@public");
+    assert_eq!(shown(it.read_sealed(&permit, read(image, 0, &[]))), Err(REFUSED));
+
+    let began = it.cluster.now;
+    let answer = it.honest_guest_does(neighbour, guest::Request::Read { offset: 0, length: 512 });
+    assert!(answer == Answer::Data(vec![2; 512].into()));
+    assert!(it.cluster.now - began < Duration::from_millis(500), "it had to ask for a permit");
+}
+
+#[test]
+fn the_right_to_write_beneath_a_seal_ends_with_the_flattening() {
+    use holdfast_wire::control::{Parents, VolumeReport, VolumeState};
+
+    let mut it = Intruder::new();
+    it.snapshot("victim@public");
+    let clone = it.clone_to("victim@public", "clone", HOSTILE);
+    it.order(api::Request::Flatten { name: "clone".into() });
+    let permit = it.newest_permit(clone);
+    let copy_up = Write { parent_relation: ParentRelation::CopyUp, ..it.writing(clone, 0) };
+    assert_eq!(it.try_write(&permit, copy_up.clone()), Ok(()));
+    for parents in [Parents::Copied, Parents::Unused] {
+        let volumes = vec![VolumeReport {
+            volume: clone,
+            generation: 1,
+            size_bytes: VOLUME_BYTES,
+            state: VolumeState::Serving,
+            clients: 0,
+            vacated_below: LayerId(0),
+            parents,
+            visits_serial: 0,
+            step: None,
+        }];
+        it.take(Step::Report(LaneReport { volumes, ..LaneReport::default() }));
+        it.take(Step::Wait { millis: 1500 });
+    }
+    assert_eq!(it.try_write(&permit, copy_up), Err(Reply::Closed(Closure::Sealed)));
+}
+
+#[test]
+fn a_former_visitor_can_relay_nothing_until_it_is_invited_again() {
+    let mut it = Intruder::new();
+    let relayed = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = relayed.clone();
+    it.cluster.tamper = Box::new(move |_, outgoing| {
+        let is_for_it = outgoing.to == Endpoint::Lane(lane_of(HONEST));
+        let is_relay = matches!(outgoing.message, Message::Relay(_));
+        counter.set(counter.get() + u32::from(is_for_it && is_relay));
+        Some(outgoing)
+    });
+    let ask_ten_times = |it: &mut Intruder, permit| {
+        for number in 0..10 {
+            let id = QuestionId { volume: it.shared, start: 1, number };
+            it.take(Step::Relay { permit, id, body: Body::Question(Question::Flush) });
+        }
+        relayed.take()
+    };
+    let permit = it.permit_for(it.shared);
+    assert_eq!(ask_ten_times(&mut it, permit), 10);
+    it.order(api::Request::Dismiss { name: "shared".into() });
+    assert_eq!(ask_ten_times(&mut it, permit), 1);
+
+    it.permits.clear();
+    it.order(Deed::Invite.on("shared"));
+    let permit = it.permit_for(it.shared);
+    assert_eq!(ask_ten_times(&mut it, permit), 10);
+}
+
+#[test]
+fn more_lanes_get_a_gateway_no_more_reads_at_once() {
+    let mut it = Intruder::new();
+    let db = it.cluster.create("db", HONEST);
+    it.snapshot("db@public");
+    it.clone_to("db@public", "clone", HOSTILE);
+    let signed = it.newest_permit(db);
+    let group = it.cluster.manager.groups().find(|it| it.id == signed.permit.groups[0]).unwrap();
+    let (drive, group, now) = (group.primary, group.id, it.cluster.now);
+    let has_it = |shard: &holdfast_replica::Shard| {
+        shard.store(holdfast_replica::Bay(0)).is_some_and(|it| it.identity().drive == drive)
+    };
+    let shard = &mut it.cluster.shards.iter_mut().find(|it| has_it(&it.1)).unwrap().1;
+    // Each lane asks for a whole window, and the drive has not yet answered any.
+    for index in (0..256).flat_map(|index| [index; 8]) {
+        let read = Read { extent: Extent { count: 256, ..first_block(db, 0) }, ..read(db, 0, &[]) };
+        let message = Message::ToPrimary(ToPrimary {
+            drive,
+            stream: StreamId { group, volume: db, claim: Claim::default(), number: 1 },
+            request: Request::ReadSealed { read, shape: 0 },
+            permit: Some(Box::new(signed.clone())),
+        });
+        let lane = Endpoint::Lane(holdfast_map::LaneId { index, ..lane_of(HOSTILE) });
+        holdfast_wire::Node::handle_message(shard, now, lane, message);
+    }
+    it.cluster.run_until(Duration::from_secs(1), |_| false);
+    let is_data =
+        |it: &&Message| matches!(it, Message::ToLane(ToLane { reply: Reply::Blocks { .. }, .. }));
+    assert_eq!(it.cluster.outside.iter().filter(is_data).count(), 64, "megabytes");
+}

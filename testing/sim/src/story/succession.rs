@@ -6,11 +6,12 @@
 //! The cluster is that of the plots against witnesses. The survivor is `a`.
 
 use holdfast_checker::{Extent, Request};
+use holdfast_drive::sim::Faults;
 
 use super::snapshots::Deed;
 use super::witnesses::{Cast, Plot};
 use crate::Failure;
-use crate::dice::millis;
+use crate::dice::{micros, millis};
 use crate::nemesis::Undo;
 use crate::opened::Opened;
 use crate::world::World;
@@ -23,6 +24,7 @@ impl<'a> World<'a> {
             ("survivor-lost-with-a-tail", Self::survivor_lost_with_a_tail),
             ("survivor-lost-in-a-merge", Self::survivor_lost_in_a_merge),
             ("survivor-lost-as-a-copy-returns", Self::survivor_lost_as_a_copy_returns),
+            ("site-cut-as-a-copy-returns", Self::site_cut_as_a_copy_returns),
             ("old-copies-have-a-tail", Self::old_copies_have_a_tail),
             ("delta-is-an-old-image", Self::delta_is_an_old_image),
             ("old-copy-is-an-old-image", Self::old_copy_is_an_old_image),
@@ -160,6 +162,28 @@ impl<'a> World<'a> {
         (0..3).try_for_each(|_| self.write_a_little())?;
         self.lose_survivor(a, &[])?;
         self.restore_power(c);
+        Ok(())
+    }
+
+    /// A dead guest's last writes never reach the witnesses. Were they sent to the old copy that is
+    /// catching up, it would succeed the survivor without the saved blocks beneath them.
+    fn site_cut_as_a_copy_returns(&mut self, cast @ [a, b, c]: Cast) -> Result<(), Failure> {
+        self.go_on_alone(cast)?;
+        self.network.fetches_left = Some(0);
+        self.write_a_little()?;
+        self.restore_power(b);
+        self.run_for(self.silence() * 4 + millis(1000))?;
+        let span = self.silence() / 8;
+        for slot in self.witness_slots()? {
+            self.afflict(slot, Faults::hung(), span + micros(1));
+        }
+        let writes: Vec<_> = self.disks[0].workload.regions().map(saved_write).collect();
+        self.dictate(0, &writes);
+        self.run_for(span)?;
+        self.cut_site(&[a]);
+        self.network.fetches_left = None;
+        self.quiesce()?;
+        [a, c].into_iter().for_each(|id| self.restore_power(id));
         Ok(())
     }
 

@@ -3,13 +3,13 @@
 //! Invariant: everything here comes from acks under one incarnation, so it can never describe an
 //! earlier life of the copy.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, Time, Version};
 use holdfast_wire::peer::{Ack, AppendHeader, Body, Follow, Operation, Order};
 
 use super::backlog::Backlog;
+use super::stopwatch::Latecomer;
 use crate::context::Context;
 
 pub struct FollowerProgress {
@@ -19,10 +19,10 @@ pub struct FollowerProgress {
     pub is_awaited: bool,
     /// What it was told when it began to follow.
     pub may_use_headroom: bool,
-    /// Only a copy on probation has one. Writes do not even wait for its credits.
+    /// It has one unless writes wait for it.
     pub backlog: Option<Backlog>,
-    /// The first operation that the stopwatch times on it. One that is catching up is not timed.
-    pub timed_from: Option<u64>,
+    /// Times it, if it has a backlog and has caught up.
+    pub latecomer: Latecomer,
     pub ack: Ack,
     /// Of the credits.
     pub spent: u64,
@@ -45,14 +45,14 @@ impl FollowerProgress {
         follow: Follow,
     ) -> Self {
         let is_awaited = cx.route.record.awaits(drive);
-        let is_on_probation = !is_awaited && cx.route.record.on_probation == Some(drive);
-        let progress = Self {
+        let is_on_probation = cx.route.record.on_probation == Some(drive);
+        let mut progress = Self {
             drive,
             incarnation,
             is_awaited,
             may_use_headroom: follow.may_use_headroom,
-            backlog: is_on_probation.then(Backlog::default),
-            timed_from: None,
+            backlog: None,
+            latecomer: Latecomer::default(),
             ack: Ack { held: follow.after, durable: follow.after, ..Ack::default() },
             spent: 0,
             wanted: 0,
@@ -60,7 +60,12 @@ impl FollowerProgress {
             quiet_since: cx.now(),
             debt: Duration::ZERO,
         };
-        progress.order(cx, epoch, Order::Follow(follow));
+        if is_awaited {
+            progress.order(cx, epoch, Order::Follow(follow));
+        } else {
+            progress.backlog = Some(Backlog::new(Some(follow), is_on_probation));
+            progress.drain_backlog(cx, epoch);
+        }
         progress
     }
 
@@ -69,6 +74,9 @@ impl FollowerProgress {
     }
 
     pub fn confirm(&self, cx: &mut Context, epoch: Epoch, header: AppendHeader) {
+        if self.backlog.as_ref().is_some_and(|backlog| !backlog.has_begun()) {
+            return;
+        }
         let header = self.backlog.as_ref().and_then(Backlog::header_before).unwrap_or(header);
         self.order(cx, epoch, Order::Confirm { header, wanted: self.wanted, spent: self.spent });
     }
@@ -96,16 +104,22 @@ impl FollowerProgress {
     ) {
         let blocks = operation.data_blocks();
         assert!(self.has_room_for(blocks), "a write was sent to a copy that has no room for it");
+        assert!(
+            self.is_awaited || self.backlog.as_ref().is_some_and(|it| it.is_saved(header.sequence)),
+            "an unsaved write was sent to a copy that writes do not wait for"
+        );
         self.spent += blocks;
         if self.ack.durable + 1 == header.sequence {
             self.quiet_since = cx.now();
         }
-        let report_held = report_held && self.is_awaited;
         self.order(cx, epoch, Order::Append { header, operation, report_held });
     }
 
-    /// Sends as much of the backlog as there are credits for, and asks for the rest.
+    /// Sends as much of the backlog as is saved and there are credits for, and asks for more credits.
     pub fn drain_backlog(&mut self, cx: &mut Context, epoch: Epoch) {
+        if let Some(follow) = self.backlog.as_mut().and_then(Backlog::take_follow) {
+            self.order(cx, epoch, Order::Follow(follow));
+        }
         while let Some(backlog) = &self.backlog
             && let Some((blocks, header)) = backlog.next_blocks().zip(backlog.header_before())
         {
@@ -115,11 +129,6 @@ impl FollowerProgress {
             let next = self.backlog.as_mut().and_then(Backlog::pop).expect("it has a next");
             self.append(cx, epoch, next, false);
         }
-    }
-
-    /// The operations up to `last` that are being timed on it.
-    pub fn timed_until(&self, last: u64) -> RangeInclusive<u64> {
-        self.timed_from.unwrap_or(last + 1).max(self.ack.durable + 1)..=last
     }
 
     pub fn drive_time(&self) -> Duration {

@@ -1,7 +1,7 @@
 //! Numbering an epoch's operations, and knowing how far every counted copy has got with them.
 //!
-//! Invariant: an operation gets its number only when every follower has room for it, but for one on
-//! probation. It is held, or durable, only when it is so on every counted copy and every witness.
+//! Invariant: an operation gets its number only when every counted copy and every witness has room
+//! for it. It is held, or durable, only when it is so on all of those. Other copies get it afterwards.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,10 +11,11 @@ use holdfast_map::{MIN_COUNTED, MapVersion};
 use holdfast_store::Peek;
 use holdfast_wire::peer::{Ack, AppendHeader, Lineage, Operation, Room};
 
+use super::backlog::Backlog;
 use super::manager_lease::ManagerLease;
 use super::peering::Activated;
 use super::progress::FollowerProgress;
-use super::stopwatch::Stopwatch;
+use super::stopwatch::{Saved, Stopwatch};
 use crate::config::LEASE;
 use crate::context::Context;
 
@@ -62,6 +63,7 @@ pub enum Origin {
 struct InFlight {
     origin: Origin,
     writes: Option<ObjectKey>,
+    blocks: u32,
     sent: Time,
     twice_durable_at: Option<Time>,
 }
@@ -160,8 +162,9 @@ impl Sequencer {
     pub fn make_room(&mut self, cx: &mut Context, blocks: u64) -> bool {
         let header = self.header(cx);
         let mut fits = self.in_flight.len() < MAX_IN_FLIGHT && !self.is_read_only();
-        let lacks_room =
-            |it: &&mut FollowerProgress| it.backlog.is_none() && !it.has_room_for(blocks);
+        let mut backlogs = self.followers.iter().filter_map(|it| it.backlog.as_ref());
+        fits &= !backlogs.any(Backlog::holds_writes_back);
+        let lacks_room = |it: &&mut FollowerProgress| it.is_awaited && !it.has_room_for(blocks);
         for progress in self.followers.iter_mut().filter(lacks_room) {
             fits = false;
             progress.ask_for_room(cx, self.epoch, header, blocks);
@@ -178,7 +181,7 @@ impl Sequencer {
         );
         assert!(self.awaited().count() >= MIN_COUNTED, "a write was numbered for one drive");
         self.last += 1;
-        let (mut header, blocks) = (self.header(cx), operation.data_blocks());
+        let (mut header, blocks) = (self.header(cx), operation.data_blocks() as u32);
         if std::mem::replace(&mut self.map_version, header.map_version) == header.map_version {
             header.map_version = None;
         }
@@ -189,15 +192,13 @@ impl Sequencer {
         self.in_flight.push_back(InFlight {
             origin,
             writes,
+            blocks,
             sent: cx.now(),
             twice_durable_at: None,
         });
         let report_held = matches!(origin, Origin::Write { report_held: true, .. });
         let operations = std::iter::repeat_n(operation, self.followers.len());
         for (progress, operation) in self.followers.iter_mut().zip(operations) {
-            if progress.is_awaited || progress.ack.ready {
-                progress.timed_from.get_or_insert(self.last);
-            }
             if let Some(backlog) = &mut progress.backlog {
                 backlog.push(header, operation);
                 progress.drain_backlog(cx, self.epoch);
@@ -205,8 +206,7 @@ impl Sequencer {
                 progress.append(cx, self.epoch, (header, operation), report_held);
             }
         }
-        let timed = self.followers.iter().filter(|progress| progress.timed_from.is_some());
-        self.stopwatch.start(cx.now(), blocks, timed.count());
+        self.stopwatch.start(cx.now(), blocks, self.awaited().count());
         self.last
     }
 
@@ -235,9 +235,13 @@ impl Sequencer {
         if ack.durable > ack.held || ack.held > self.last || ack.durable < progress.ack.durable {
             return;
         }
-        let (now, first_timed) = (cx.now(), *progress.timed_until(self.last).start());
+        let (now, first_timed) = (cx.now(), progress.ack.durable + 1);
         progress.handle_ack(now, ack);
-        self.stopwatch.stop(cx, first_timed..=progress.ack.durable, from, progress.drive_time());
+        let (durable, drive_time) = (progress.ack.durable, progress.drive_time());
+        match progress.is_awaited {
+            true => self.stopwatch.stop(cx, first_timed..=durable, from, drive_time),
+            false => progress.latecomer.stop(cx, durable, from, drive_time),
+        }
         progress.drain_backlog(cx, self.epoch);
         self.twice_durable = self.twice_durable.max(self.durable);
         while self.awaited().filter(|progress| progress.ack.durable > self.twice_durable).count()
@@ -249,13 +253,18 @@ impl Sequencer {
         }
     }
 
+    /// Adds a copy that writes do not wait for.
+    pub fn enlist(&mut self, cx: &mut Context, mut progress: FollowerProgress) {
+        progress.backlog.iter_mut().for_each(|backlog| backlog.note_saved(self.durable));
+        progress.drain_backlog(cx, self.epoch);
+        self.followers.push(progress);
+    }
+
     /// Stops sending to a copy that writes do not wait for. Says whether there was one.
     pub fn dismiss(&mut self, drive: DriveId) -> bool {
         let is_it =
             |progress: &mut FollowerProgress| progress.drive == drive && !progress.is_awaited;
-        let Some(progress) = self.followers.extract_if(.., is_it).next() else { return false };
-        self.stopwatch.cancel(progress.timed_until(self.last));
-        true
+        self.followers.extract_if(.., is_it).next().is_some()
     }
 
     /// The next operation that every counted copy has come to hold.
@@ -270,7 +279,7 @@ impl Sequencer {
     }
 
     /// The next operation that every counted copy has durably flushed.
-    pub fn next_durable(&mut self, cx: &Context) -> Option<Origin> {
+    pub fn next_durable(&mut self, cx: &mut Context) -> Option<Origin> {
         let has_it = |progress: &FollowerProgress| progress.ack.durable > self.durable;
         if !self.awaited().all(has_it) {
             return None;
@@ -278,6 +287,15 @@ impl Sequencer {
         let done = self.in_flight.pop_front()?;
         self.durable += 1;
         self.latency = cx.now() - done.sent;
+        for progress in &mut self.followers {
+            let Some(backlog) = &mut progress.backlog else { continue };
+            backlog.note_saved(self.durable);
+            if progress.ack.ready {
+                let (sequence, blocks, others_took) = (self.durable, done.blocks, self.latency);
+                progress.latecomer.start(Saved { sequence, blocks, at: cx.now(), others_took });
+            }
+            progress.drain_backlog(cx, self.epoch);
+        }
         Some(done.origin)
     }
 

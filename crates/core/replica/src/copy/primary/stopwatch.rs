@@ -1,7 +1,8 @@
 //! Times each operation on each copy, to find the one that the others wait for.
 //!
 //! Invariant: only the last copy to make an operation durable can be late, and only by the time that
-//! the group would have saved without it. So when all copies are slow, none is late.
+//! the group would have saved without it. So when all copies are slow, none is late. A copy that
+//! is sent each operation only after the others is timed as if it had been sent it with them.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -27,14 +28,40 @@ struct Timed {
     last_durable: Option<Time>,
 }
 
+/// The operations that are being timed on a copy that writes do not wait for.
+#[derive(Default)]
+pub struct Latecomer(VecDeque<Saved>);
+
+pub struct Saved {
+    pub sequence: u64,
+    pub blocks: u32,
+    pub at: Time,
+    pub others_took: Duration,
+}
+
+impl Latecomer {
+    pub fn start(&mut self, saved: Saved) {
+        self.0.push_back(saved);
+    }
+
+    /// The copy has made the operations up to `durable` durable.
+    pub fn stop(&mut self, cx: &mut Context, durable: u64, drive: DriveId, drive_time: Duration) {
+        let now = cx.now();
+        while let Some(it) = self.0.pop_front_if(|it| it.sequence <= durable) {
+            let (blocks, took) = (it.blocks, now - it.at);
+            let late_by = (took >= it.others_took * 2).then(|| took - it.others_took);
+            cx.shared.timings.note(now, drive, Measurement { blocks, took, drive_time, late_by });
+        }
+    }
+}
+
 impl Stopwatch {
     /// For the next operation.
-    pub fn start(&mut self, sent: Time, blocks: u64, copies: usize) {
-        let blocks = blocks as u32;
+    pub fn start(&mut self, sent: Time, blocks: u32, copies: usize) {
         self.running.push_back(Timed { sent, blocks, copies_left: copies, last_durable: None });
     }
 
-    /// These operations have become durable on one of the copies that they are timed on.
+    /// These operations have become durable on one of the drives that writes wait for.
     pub fn stop(
         &mut self,
         cx: &mut Context,
@@ -43,26 +70,15 @@ impl Stopwatch {
         drive_time: Duration,
     ) {
         let now = cx.now();
-        self.strike_off(sequences, |timed| {
+        for sequence in sequences {
+            assert!(sequence > self.finished, "a copy is timed only once for each operation");
+            let timed = &mut self.running[(sequence - self.finished - 1) as usize];
+            timed.copies_left -= 1;
             let others_done = timed.last_durable.replace(now).filter(|_| timed.copies_left == 0);
             let has_doubled_the_wait = |&done: &Time| now - done >= done - timed.sent;
             let late_by = others_done.filter(has_doubled_the_wait).map(|done| now - done);
             let (blocks, took) = (timed.blocks, now - timed.sent);
             cx.shared.timings.note(now, drive, Measurement { blocks, took, drive_time, late_by });
-        });
-    }
-
-    /// One of the copies will never answer for these.
-    pub fn cancel(&mut self, sequences: RangeInclusive<u64>) {
-        self.strike_off(sequences, |_| {});
-    }
-
-    fn strike_off(&mut self, sequences: RangeInclusive<u64>, mut each: impl FnMut(&mut Timed)) {
-        for sequence in sequences {
-            assert!(sequence > self.finished, "a copy is timed only once for each operation");
-            let timed = &mut self.running[(sequence - self.finished - 1) as usize];
-            timed.copies_left -= 1;
-            each(timed);
         }
         while self.running.pop_front_if(|timed| timed.copies_left == 0).is_some() {
             self.finished += 1;

@@ -1,5 +1,5 @@
 use holdfast_wire::catalog::{Entry, Subject};
-use holdfast_wire::peer::{Body, Order};
+use holdfast_wire::peer::{Body, Follow, Order};
 use holdfast_wire::stream::{ParentRelation, Write};
 
 use super::*;
@@ -28,8 +28,8 @@ impl Rig {
             incarnation: 1,
             is_awaited: counted.contains(&drive),
             may_use_headroom: true,
-            backlog: None,
-            timed_from: None,
+            backlog: (!counted.contains(&drive)).then(Backlog::default),
+            latecomer: Default::default(),
             ack: Ack { credits: 10, ..Ack::default() },
             spent: 0,
             wanted: 0,
@@ -60,7 +60,17 @@ impl Rig {
     /// Returns whether that made one more operation held, and one more durable.
     fn ack(&mut self, drive: DriveId, held: u64, durable: u64) -> (bool, bool) {
         self.hear(drive, |ack| (ack.held, ack.durable) = (held, durable));
-        (self.sequencer.next_held().is_some(), self.sequencer.next_durable(&self.it.cx()).is_some())
+        (
+            self.sequencer.next_held().is_some(),
+            self.sequencer.next_durable(&mut self.it.cx()).is_some(),
+        )
+    }
+
+    /// Every operation so far becomes durable on `A` and `B`.
+    fn save(&mut self) {
+        let last = self.sequencer.last;
+        [A, B].into_iter().for_each(|drive| _ = self.ack(drive, last, last));
+        while self.sequencer.next_durable(&mut self.it.cx()).is_some() {}
     }
 
     fn prodded_after(&mut self, span: Duration) -> Vec<DriveId> {
@@ -78,13 +88,14 @@ fn an_operation_is_held_and_then_durable_once_it_is_so_on_every_drive_that_is_aw
     let asks_if_held = |(_, body)| {
         matches!(body, Body::Order { order: Order::Append { report_held: true, .. }, .. })
     };
-    assert_eq!(Vec::from_iter(rig.it.sent().into_iter().map(asks_if_held)), [true, true, false]);
+    assert_eq!(Vec::from_iter(rig.it.sent().into_iter().map(asks_if_held)), [true, true]);
     assert_eq!([rig.ack(C, 1, 1), rig.ack(A, 1, 1)], [(false, false); 2]);
     assert_eq!(rig.ack(B, 1, 0), (true, false));
     assert_eq!((rig.sequencer.settled(), rig.sequencer.is_idle()), (EARLIER.at(9), false));
     assert_eq!(rig.sequencer.lineage().last(), EPOCH.at(1));
     assert_eq!(rig.ack(B, 1, 1), (false, true));
     assert_eq!((rig.sequencer.settled(), rig.sequencer.is_idle()), (EPOCH.at(1), true));
+    assert_eq!(Vec::from_iter(rig.it.sent().into_iter().map(asks_if_held)), [false]);
 }
 
 #[test]
@@ -269,6 +280,7 @@ fn orders_to(rig: &mut Rig, drive: DriveId) -> Vec<(u64, bool)> {
     let describe = |(_, body)| match body {
         Body::Order { order: Order::Append { header, .. }, .. } => (header.sequence, true),
         Body::Order { order: Order::Confirm { header, .. }, .. } => (header.sequence, false),
+        Body::Order { order: Order::Follow(follow), .. } => (follow.after, false),
         other => panic!("{other:?}"),
     };
     sent.map(describe).collect()
@@ -277,14 +289,16 @@ fn orders_to(rig: &mut Rig, drive: DriveId) -> Vec<(u64, bool)> {
 #[test]
 fn a_copy_on_probation_gets_every_operation_in_order_but_holds_none_back() {
     let mut rig = Rig::new(&[A, B]);
-    rig.follower(C).backlog = Some(Default::default());
+    rig.follower(C).backlog = Some(Backlog::new(None, true));
     [A, B].into_iter().for_each(|drive| rig.hear(drive, |ack| ack.credits = 10_000));
     let write = |rig: &mut Rig| {
         assert!(rig.sequencer.make_room(&mut rig.it.cx(), 10));
         rig.sequencer.append(&mut rig.it.cx(), ten_blocks(), WRITE);
+        rig.save();
     };
     (0..3).for_each(|_| write(&mut rig));
     rig.append();
+    rig.save();
     assert_eq!(orders_to(&mut rig, C), [(1, true), (1, false)]);
     rig.hear(C, |ack| ack.credits = 30);
     assert_eq!(orders_to(&mut rig, C), [(2, true), (3, true), (4, true)]);
@@ -293,6 +307,56 @@ fn a_copy_on_probation_gets_every_operation_in_order_but_holds_none_back() {
     assert!(rig.follower(C).backlog.as_ref().is_some_and(|it| it.has_overflowed()));
     rig.hear(C, |ack| ack.credits = 10_000);
     assert_eq!(orders_to(&mut rig, C), [(4, false)]);
+}
+
+/// It would pull the first write, as one from before it joined, and be sent the second.
+#[test]
+fn a_joiner_hears_of_nothing_that_is_not_saved() {
+    let mut rig = Rig::new(&[A, B]);
+    rig.sequencer.dismiss(C);
+    rig.append();
+    let follow = Follow { source: A, after: 1, ..Follow::default() };
+    let joiner = FollowerProgress::offer(&mut rig.it.cx(), EPOCH, C, 1, follow);
+    rig.sequencer.enlist(&mut rig.it.cx(), joiner);
+    rig.append();
+    rig.ack(A, 2, 2);
+    assert_eq!(orders_to(&mut rig, C), []);
+    assert!(!rig.prodded_after(Duration::from_secs(1)).contains(&C));
+
+    rig.ack(B, 2, 1);
+    assert_eq!(orders_to(&mut rig, C), [(1, false)]);
+    rig.ack(B, 2, 2);
+    assert_eq!(orders_to(&mut rig, C), [(2, true)]);
+}
+
+#[test]
+fn a_joiner_holds_writes_back_only_while_its_backlog_is_full_of_saved_ones() {
+    let mut rig = Rig::new(&[A, B]);
+    [A, B].into_iter().for_each(|drive| rig.hear(drive, |ack| ack.credits = 10_000));
+    for _ in 0..200 {
+        assert!(rig.sequencer.make_room(&mut rig.it.cx(), 10));
+        rig.sequencer.append(&mut rig.it.cx(), ten_blocks(), WRITE);
+    }
+    rig.save();
+    assert!(!rig.sequencer.make_room(&mut rig.it.cx(), 10));
+    rig.hear(C, |ack| ack.credits = 1000);
+    assert!(rig.sequencer.make_room(&mut rig.it.cx(), 10));
+}
+
+#[test]
+fn a_joiner_is_not_late_for_having_waited_until_the_others_were_done() {
+    let mut rig = Rig::new(&[A, B]);
+    rig.hear(C, |ack| ack.ready = true);
+    for (sequence, took) in [(1, 15), (2, 25)] {
+        rig.append();
+        rig.it.pass(Duration::from_millis(10));
+        rig.save();
+        rig.it.pass(Duration::from_millis(took));
+        rig.ack(C, sequence, sequence);
+    }
+    let report = rig.it.shared.timings.take_report(holdfast_map::RackId(0)).unwrap();
+    let (_, joiner) = report.drives.iter().find(|(drive, _)| *drive == C).unwrap();
+    assert_eq!((joiner.operations, joiner.on_the_way.late[0]), (2, 1));
 }
 
 #[test]
@@ -307,7 +371,7 @@ fn only_the_last_copy_is_late_and_only_if_it_doubles_the_wait() {
         rig.hear(C, |ack| {
             (ack.held, ack.durable, ack.drive_micros) = (sequence, sequence, drive * 1000)
         });
-        assert!(rig.sequencer.next_durable(&rig.it.cx()).is_some());
+        assert!(rig.sequencer.next_durable(&mut rig.it.cx()).is_some());
     }
     let report = rig.it.shared.timings.take_report(holdfast_map::RackId(0)).unwrap();
     for (drive, it) in report.drives {

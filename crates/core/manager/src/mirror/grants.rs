@@ -44,7 +44,7 @@ impl Mirror {
             let parents = volume.history.parents.iter().map(|parent| &parent.layers);
             let sources = exported.map(|it| &it.layers).into_iter().chain(parents);
             GRANT_BYTES
-                + RUN_BYTES * volume.spec.below.run_count()
+                + 2 * RUN_BYTES * volume.spec.below.run_count()
                 + sources.map(source_bytes).sum::<usize>()
         };
         self.served_at(gateway).map(size_bytes).sum::<usize>() < GRANTS_BYTES
@@ -55,6 +55,12 @@ impl Mirror {
         let served =
             self.served_by_gateway.range((gateway, VolumeId(0))..=(gateway, VolumeId::MAX));
         served.filter_map(|(&(_, id), owner)| Some((id, self.volumes.get(owner)?)))
+    }
+
+    /// Whether the volume or export is among the lane's grants.
+    pub fn is_granted(&self, lane: LaneId, id: VolumeId) -> bool {
+        self.served_by_gateway.contains_key(&(lane.gateway, id))
+            && self.lane_at(lane.gateway, id) == Some(lane)
     }
 
     /// The lane that would serve a volume or export on this gateway.

@@ -84,3 +84,6 @@ On the same code we then tried, without one hang:
 Reading the gateway's paths that wait found nothing either. The test is unchanged. What we did change is what the next failure will tell us:
 a failed test now prints the end of every log, the guest's console included, and a gateway logs any volume whose guests have waited for ten
 seconds, with the groups that are silent. If that line is absent, no request was waiting in the gateway.
+
+Since then the guest says on its console which command it has begun. And before a test gives up on a guest, it prints QEMU's `query-status` and
+`query-blockstats`, and the tasks that the guest's kernel has blocked. The cause is still unknown.

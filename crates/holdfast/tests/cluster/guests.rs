@@ -42,6 +42,19 @@ fn over_vhost_user_postgresql_only_pauses() -> Result<()> {
 }
 
 #[test]
+fn a_guest_that_hangs_can_be_asked_why() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.volume("disk", "--size 64M")?;
+    let mut guest = Machine::boot(&image()?, &cluster, &Frontend::Nbd.disk(&cluster, "disk")?)?;
+    let symptoms = guest.symptoms();
+    for sign in [r#""running":true"#, "rd_operations", "Show Blocked State"] {
+        ensure!(symptoms.contains(sign), "{sign} is not in {symptoms}");
+    }
+    guest.kill()?;
+    cluster.finish()
+}
+
+#[test]
 fn the_kernels_nbd_client_mounts_xfs_and_fstrim_frees_the_space() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;

@@ -50,6 +50,7 @@ pub struct Machine {
     shell: BufReader<UnixStream>,
     monitor: Monitor,
     sockets: TempDir,
+    console: PathBuf,
 }
 
 impl Machine {
@@ -90,8 +91,10 @@ impl Machine {
         let [kernel, initramfs] = image.kernel_and_initramfs();
         command.arg("-kernel").arg(kernel).arg("-initrd").arg(initramfs);
         // On a busy host the kernel's test of its timer fails for no fault of the timer's.
-        command.args(["-append", "console=ttyS0 quiet panic=-1 no_timer_check"]);
-        command.args(port("console", cluster.dir().join("logs/guest.log")));
+        command
+            .args(["-append", "console=ttyS0 quiet panic=-1 no_timer_check sysrq_always_enabled"]);
+        let console = cluster.dir().join("logs/guest.log");
+        command.args(port("console", console.clone()));
         command.arg("-serial").arg(format!("unix:{}", shell.display()));
         command.arg("-qmp").arg(format!("unix:{}", monitor.display()));
         command.args(port("outbox", Self::outbox(cluster))).args(devices);
@@ -107,7 +110,7 @@ impl Machine {
         let (shell, monitor) =
             (shell?, Monitor::open(monitor?).with_context(|| qemu_said(cluster))?);
         shell.set_read_timeout(Some(LONGEST_COMMAND))?;
-        Ok(Self { qemu, shell: BufReader::new(shell), monitor, sockets })
+        Ok(Self { qemu, shell: BufReader::new(shell), monitor, sockets, console })
     }
 
     pub fn monitor(&mut self) -> &mut Monitor {
@@ -137,11 +140,39 @@ impl Machine {
         eventually("QEMU to end", || Ok(self.qemu.has_ended()?.then_some(())))
     }
 
+    /// What tells a guest that waits for its disk from one that has hung by itself.
+    pub fn symptoms(&mut self) -> String {
+        let queries = ["query-status", "query-blockstats"].map(|query| {
+            let answer = self.monitor.call(query, json!({}));
+            format!(
+                "{query}: {}\n",
+                answer.map_or_else(|it| format!("{it:#}"), |it| it.to_string())
+            )
+        });
+        let tasks = self.blocked_tasks().unwrap_or_else(|error| format!("{error:#}"));
+        format!("{}blocked tasks: {tasks}", queries.concat())
+    }
+
+    /// Asks the guest's kernel by SysRq, which needs no process of the guest's to run.
+    fn blocked_tasks(&mut self) -> Result<String> {
+        let before = fs::metadata(&self.console)?.len() as usize;
+        // The first key makes the console show everything. The last one's heading marks the end.
+        for key in ["9", "w", "m"] {
+            let keys = ["alt", "sysrq", key].map(|data| json!({"type": "qcode", "data": data}));
+            self.monitor.call("send-key", json!({"keys": keys}))?;
+        }
+        eventually("the guest's kernel to answer SysRq", || {
+            let said = String::from_utf8_lossy(&fs::read(&self.console)?[before..]).into_owned();
+            Ok(said.split_once("Show Memory").map(|(tasks, _)| tasks.to_owned()))
+        })
+    }
+
     fn answer(&mut self) -> Result<String> {
         let mut output = String::new();
         loop {
             let mut line = String::new();
-            let length = self.shell.read_line(&mut line).with_context(|| output.clone())?;
+            let length = self.shell.read_line(&mut line);
+            let length = length.with_context(|| format!("{output}\n{}", self.symptoms()))?;
             ensure!(length > 0, "the guest has stopped; see logs/guest.log. {output}");
             if let Some(status) = line.trim().strip_prefix("@done ") {
                 ensure!(status == "0", "status {status}: {}", output.trim());

@@ -138,7 +138,8 @@ pub(crate) fn create(path: &Path, bytes: u64, sparse: bool) -> Result<(), Access
 /// Really writes the zeros. In space that was only reserved, the first write to each block would
 /// make the next barrier wait for the file system's own journal too.
 fn fill(path: &Path, blocks: u64, sparse: bool) -> io::Result<()> {
-    let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
+    let mut options = File::options();
+    let file = options.read(true).write(true).create(true).truncate(true).mode(0o600).open(path)?;
     let bytes = blocks * BLOCK_BYTES as u64;
     file.set_len(bytes)?;
     if !sparse {

@@ -140,6 +140,8 @@ fn wrong_paths_are_refused() {
     let (directory, path) = drive_file(Kind::File);
     assert!(matches!(create(&path, 4096, SIM), Err(AccessError::Exists { .. })));
     assert_eq!(fs::metadata(&path).unwrap().len(), BYTES);
+    let mode = std::os::unix::fs::MetadataExt::mode(&fs::metadata(&path).unwrap());
+    assert_eq!(mode & 0o777, 0o600, "other users could read tenants' data");
     assert!(matches!(open(directory.path(), SIM), Err(AccessError::NotADrive { .. })));
     assert!(matches!(open(&directory.path().join("no"), SIM), Err(AccessError::Missing { .. })));
     // A file is no directory, and a running program cannot be opened for writing.

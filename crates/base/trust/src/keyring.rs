@@ -26,6 +26,8 @@ pub struct Keyring {
 impl Keyring {
     /// `state` is the directory that remembers revocations.
     pub fn open(credential_file: &Path, state: &Path) -> Result<Arc<Self>, Error> {
+        // From now on a jump in the time of day is noticed.
+        crate::clock::steady_time();
         let own = Credential::load(credential_file)?;
         let revoked_file = state.join(format!("{}.revoked", own.certificate.identity));
         let revoked = read_revoked(&revoked_file)?;

@@ -1,15 +1,17 @@
 //! A read-only pass for a browser or a scraper, which cannot easily present a certificate.
 //!
-//! Invariant: a token ends no later than the credential that asked for it, by expiry or revocation.
+//! Invariant: a token ends no later than the credential that asked for it, or that of the manager that
+//! signed it, by expiry or revocation.
 
 use std::time::Duration;
 
-use hmac::{Hmac, KeyInit, Mac};
+use holdfast_wire::notice::Renewal;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use sha2::Sha256;
+use sha2::{Digest, Sha256};
 
-use crate::{Certificate, Distrust, Trust, unix_time};
+use crate::clock::steady_time;
+use crate::{Certificate, Distrust, Role, Trust};
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 pub struct Token {
@@ -23,18 +25,29 @@ impl Trust {
     /// Any manager accepts it. `None` if this is not a manager.
     pub fn token_for(&self, asker: &Certificate, valid_for: Duration) -> Option<Token> {
         let Certificate { identity, serial, authority, expires, .. } = asker;
-        let expires = unix_time().saturating_add(valid_for.as_secs()).min(*expires);
-        let claim = format!("{identity}~{serial}~{authority}~{expires}");
-        let tag = hex::encode(self.token_mac(&claim)?.finalize().into_bytes());
-        Some(Token { token: format!("{claim}~{tag}"), expires })
+        let own = Some(&self.own.certificate).filter(|it| it.identity.role == Role::Manager)?;
+        let expires =
+            steady_time().saturating_add(valid_for.as_secs()).min(*expires).min(own.expires);
+        self.sign_token(&format!("{identity}~{serial}~{authority}~{expires}"))
+            .map(|token| Token { token, expires })
+    }
+
+    /// Appends the signature, and the chain of certificates that it is checked by.
+    fn sign_token(&self, claim: &str) -> Option<String> {
+        let Renewal { chain, signature } = self.renewal(&binding(claim))?;
+        let proof: Vec<_> = [signature].into_iter().chain(chain).map(hex::encode).collect();
+        Some(format!("{claim}~{}", proof.join(".")))
     }
 
     /// Who asked for the token, as a certificate that expires with it.
     pub fn judge_token(&self, token: &str) -> Result<Certificate, Distrust> {
         let read = || {
-            let (claim, tag) = token.rsplit_once('~')?;
-            self.token_mac(claim)?.verify_slice(&hex::decode(tag).ok()?).ok()?;
-            let mut parts = claim.split('~');
+            let (claim, proof) = token.rsplit_once('~')?;
+            let mut proof = proof.split('.').map(|it| hex::decode(it).ok());
+            let renewal =
+                Renewal { signature: proof.next()??, chain: proof.collect::<Option<_>>()? };
+            let (_, signer) = self.judge_renewal(renewal, &binding(claim)).ok()?;
+            let mut parts = (signer.identity.role == Role::Manager).then(|| claim.split('~'))?;
             Some(Certificate {
                 identity: parts.next()?.parse().ok()?,
                 serial: parts.next()?.parse().ok()?,
@@ -47,9 +60,33 @@ impl Trust {
         let asker = read().ok_or(Distrust::Foreign)?;
         self.still_accepts(&asker).map(|()| asker)
     }
+}
 
-    fn token_mac(&self, claim: &str) -> Option<Hmac<Sha256>> {
-        let mac = Hmac::new_from_slice(&self.own.permit_key?).ok()?;
-        Some(mac.chain_update("token ").chain_update(claim))
+/// Takes the place of a connection's secret, which nobody can make equal to it.
+fn binding(claim: &str) -> [u8; 32] {
+    Sha256::new().chain_update("token ").chain_update(claim).finalize().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Authority, Terms};
+
+    #[test]
+    fn only_a_manager_that_is_not_revoked_can_sign_a_token() {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority::create(dir.path()).unwrap();
+        let [signer, mut judge, server] = ["manager-0", "manager-1", "server-a"].map(|identity| {
+            let own = authority.issue(&identity.parse().unwrap(), &Terms::default()).unwrap();
+            Trust { own, revoked: Default::default() }
+        });
+        let claim = "admin-nobody~0000000000000001~0000000000000002~99999999999";
+        let [genuine, forged] = [&signer, &server].map(|it| it.sign_token(claim).unwrap());
+        assert!(judge.judge_token(&genuine).is_ok());
+        assert_eq!(judge.judge_token(&forged), Err(Distrust::Foreign));
+        assert_eq!(judge.judge_token(&genuine.replace("nobody", "other")), Err(Distrust::Foreign));
+        assert_eq!(judge.judge_token(&format!("{claim}~00")), Err(Distrust::Foreign));
+        judge.revoked.insert(signer.own.certificate.serial);
+        assert_eq!(judge.judge_token(&genuine), Err(Distrust::Foreign));
     }
 }

@@ -11,7 +11,8 @@ use rustls::SignatureScheme;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, anchor_from_trusted_cert, ring::ECDSA_P256_SHA256};
 
-use crate::{Certificate, Chain, Credential, Identity, Serial, unix_time};
+use crate::clock::steady_time;
+use crate::{Certificate, Chain, Credential, Identity, Serial};
 
 /// Keeps a renewal's signature from meaning anything else.
 const RENEWAL: &[u8] = b"Holdfast renewal ";
@@ -73,7 +74,7 @@ impl Trust {
         let is_revoked = [serial, authority].iter().any(|it| self.revoked.contains(it));
         if is_revoked {
             Err(Distrust::Revoked(identity.clone()))
-        } else if *expires < unix_time() {
+        } else if *expires < steady_time() {
             Err(Distrust::Expired(identity.clone()))
         } else {
             Ok(())

@@ -60,7 +60,7 @@ pub struct Issue {
 pub struct Rotate {
     #[arg(group = "which", value_name = "ROLE-NAME")]
     identities: Vec<Identity>,
-    /// Every credential that is neither revoked nor expired.
+    /// Every credential that is not revoked, even if it has expired.
     #[arg(long, group = "which")]
     all: bool,
     /// Make a new authority first, and then do as --all does.
@@ -147,7 +147,7 @@ impl Rotate {
         let known = asked.map(|it| it.found).unwrap_or_default();
         let mut chosen = survey(authority.issued()?, &known);
         chosen.retain(|it| match is_sweeping {
-            true => !it.replaced && !it.revoked && !it.expired,
+            true => !it.replaced && !it.revoked,
             false => !it.replaced && self.identities.contains(&it.certificate.identity),
         });
         for identity in &self.identities {
@@ -198,7 +198,13 @@ impl Revoke {
             }
             let late = known.in_use.iter().filter(|it| is_hit(&serials, it));
             let late: Vec<_> = late.map(|it| it.identity.to_string()).collect();
-            ensure!(late.is_empty(), "still in use by {}; copy their new files", late.join(", "));
+            ensure!(
+                late.is_empty(),
+                "still in use by {}; copy their new files. If a thief may be keeping one in use, revoke by \
+                 serial number instead: {}",
+                late.join(", "),
+                Vec::from_iter(serials.iter().map(Serial::to_string)).join(" ")
+            );
         }
         let own = cluster.operators_keyring()?.certificate();
         ensure!(!is_hit(&serials, &own), "that would lock you out; use another administrator's");

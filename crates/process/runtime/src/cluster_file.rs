@@ -5,6 +5,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -104,10 +105,20 @@ impl ClusterFile {
             return Ok(path.into());
         }
         let starts = [std::env::current_dir(), std::env::current_exe()];
-        let folders = starts.iter().flatten().flat_map(|start| start.ancestors());
-        let in_clones = folders.map(|folder| folder.join(CLONE_CLUSTER));
-        let mut candidates = in_clones.chain([INSTALLED_CLUSTER.into()]);
-        candidates.find(|path| path.exists()).ok_or(ClusterFileError::Unnamed)
+        let user = rustix::process::geteuid().as_raw();
+        let in_clone = starts.iter().flatten().find_map(|start| Self::in_clone(start, user));
+        let installed = || Some(PathBuf::from(INSTALLED_CLUSTER)).filter(|path| path.exists());
+        in_clone.or_else(installed).ok_or(ClusterFileError::Unnamed)
+    }
+
+    /// Another user could have planted one in a parent folder, to have commands go to his cluster.
+    /// So the file, and the folders that lead to it from there, must be this user's or root's.
+    fn in_clone(start: &Path, user: u32) -> Option<PathBuf> {
+        let is_trusted =
+            |path: &Path| fs::symlink_metadata(path).is_ok_and(|it| [user, 0].contains(&it.uid()));
+        let depth = Path::new(CLONE_CLUSTER).components().count();
+        let mut paths = start.ancestors().map(|folder| folder.join(CLONE_CLUSTER));
+        paths.find(|path| path.ancestors().take(depth).all(is_trusted))
     }
 
     pub fn load(path: &Path) -> Result<Self, ClusterFileError> {
@@ -189,6 +200,19 @@ mod tests {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         let loaded = ClusterFile::load(&path).unwrap();
         assert_eq!((loaded.id, loaded.checksum_key()), (first.id, first.checksum_key()));
+    }
+
+    #[test]
+    fn one_that_another_user_has_planted_is_not_found() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, start) = (dir.path().join(CLONE_CLUSTER), dir.path().join("some/where"));
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, "").unwrap();
+        // Root's own are trusted by everyone.
+        std::os::unix::fs::chown(&path, Some(65_534), None).ok();
+        let owner = fs::metadata(&path).unwrap().uid();
+        assert_eq!(ClusterFile::in_clone(&start, owner).as_ref(), Some(&path));
+        assert!(owner == 0 || ClusterFile::in_clone(&start, owner + 1).as_ref() != Some(&path));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use holdfast_block::{Content, Extent, LayerId, Layers, ObjectKey, Padding};
 use holdfast_map::SavedReceipt;
+use holdfast_wire::control::{Parents, VolumeReport, VolumeState};
 use holdfast_wire::relay::Question;
 use holdfast_wire::stream::{Closure, Merge, ParentRelation, Read, Write};
 
@@ -89,6 +90,22 @@ impl Intruder {
     fn newest_permit(&mut self, volume: VolumeId) -> Signed {
         let place = self.permit_for(volume);
         self.permits[usize::from(place)].clone()
+    }
+
+    fn report(&mut self, volume: VolumeId, vacated_below: LayerId, parents: Parents) {
+        let volumes = vec![VolumeReport {
+            volume,
+            generation: 1,
+            size_bytes: VOLUME_BYTES,
+            state: VolumeState::Serving,
+            clients: 0,
+            vacated_below,
+            parents,
+            visits_serial: 0,
+            step: None,
+        }];
+        self.take(Step::Report(LaneReport { volumes, ..LaneReport::default() }));
+        self.take(Step::Wait { millis: 1500 });
     }
 
     fn replies(&mut self, signed: &Signed, claim: Claim, number: u64, it: Request) -> Vec<Reply> {
@@ -240,9 +257,19 @@ fn a_former_clone_reads_nothing_that_its_parent_got_later_and_other_clones_go_on
 }
 
 #[test]
-fn the_right_to_write_beneath_a_seal_ends_with_the_flattening() {
-    use holdfast_wire::control::{Parents, VolumeReport, VolumeState};
+fn a_holder_cannot_write_into_a_snapshot_once_it_is_sealed() {
+    let mut it = Intruder::new();
+    let db = it.cluster.create("db", HOSTILE);
+    it.snapshot("db@a");
+    let permit = it.newest_permit(db);
+    assert_eq!(it.try_write(&permit, it.writing(db, 0)), Ok(()));
+    it.report(db, LayerId(1), Parents::Needed);
+    assert_eq!(it.try_write(&permit, it.writing(db, 0)), Err(Reply::Closed(Closure::Sealed)));
+    assert_eq!(it.try_write(&permit, it.writing(db, 1)), Ok(()));
+}
 
+#[test]
+fn the_right_to_write_beneath_a_seal_ends_with_the_flattening() {
     let mut it = Intruder::new();
     it.snapshot("victim@public");
     let clone = it.clone_to("victim@public", "clone", HOSTILE);
@@ -251,19 +278,7 @@ fn the_right_to_write_beneath_a_seal_ends_with_the_flattening() {
     let copy_up = Write { parent_relation: ParentRelation::CopyUp, ..it.writing(clone, 0) };
     assert_eq!(it.try_write(&permit, copy_up.clone()), Ok(()));
     for parents in [Parents::Copied, Parents::Unused] {
-        let volumes = vec![VolumeReport {
-            volume: clone,
-            generation: 1,
-            size_bytes: VOLUME_BYTES,
-            state: VolumeState::Serving,
-            clients: 0,
-            vacated_below: LayerId(0),
-            parents,
-            visits_serial: 0,
-            step: None,
-        }];
-        it.take(Step::Report(LaneReport { volumes, ..LaneReport::default() }));
-        it.take(Step::Wait { millis: 1500 });
+        it.report(clone, LayerId(0), parents);
     }
     assert_eq!(it.try_write(&permit, copy_up), Err(Reply::Closed(Closure::Sealed)));
 }

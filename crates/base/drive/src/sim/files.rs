@@ -6,7 +6,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use holdfast_block::BLOCK_BYTES;
@@ -62,7 +62,13 @@ impl Files {
         let log_path = access::beside(path, ".cache");
         let failed = AccessError::during("use", &log_path);
         let mut options = File::options();
-        let log = options.read(true).write(true).create(true).open(&log_path).map_err(&failed)?;
+        let log = options
+            .read(true)
+            .write(true)
+            .create(true)
+            .mode(0o600)
+            .open(&log_path)
+            .map_err(&failed)?;
         let mut files = Self { drive, log, flushed: 0, next: 0 };
         files.resume().map_err(&failed)?;
         if files.next == files.flushed || !files.log_describes_drive().map_err(&failed)? {

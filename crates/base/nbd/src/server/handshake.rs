@@ -16,6 +16,9 @@ use crate::{MAXIMUM_PAYLOAD, MINIMUM_BLOCK, PREFERRED_BLOCK};
 const MAXIMUM_OPTION_BYTES: usize = 64 << 10;
 const FLAGS: u16 = handshake_flag::FIXED_NEWSTYLE | handshake_flag::NO_ZEROES;
 
+/// A client that does not know that TLS is needed tries a few options before it finds out.
+const MOST_OPTIONS_BEFORE_TLS: u8 = 16;
+
 pub enum Outcome {
     NeedsInput,
     Continues,
@@ -35,6 +38,7 @@ pub struct Handshake {
     stage: Stage,
     /// Until it has begun, nothing is told or opened.
     pub needs_tls: bool,
+    options_before_tls: u8,
     no_zeroes: bool,
     structured: bool,
     /// An export's name, and the contexts that were selected for it.
@@ -57,6 +61,7 @@ impl Handshake {
         Self {
             stage: Stage::ClientFlags,
             needs_tls: false,
+            options_before_tls: 0,
             no_zeroes: false,
             structured: false,
             selected: None,
@@ -132,7 +137,12 @@ impl Handshake {
         if option == option::EXPORT_NAME && length > MAXIMUM_STRING_BYTES {
             return Err(ProtocolError::UnknownExport(format!("({length} bytes)")));
         }
+        // Otherwise a stranger could have a megabyte of refusals kept for each of its connections.
+        if self.needs_tls && self.options_before_tls >= MOST_OPTIONS_BEFORE_TLS {
+            return Err(ProtocolError::NoTls);
+        }
         if length > MAXIMUM_OPTION_BYTES {
+            self.options_before_tls += u8::from(self.needs_tls);
             inbox.skip(OPTION_HEADER_BYTES);
             self.stage = Stage::SkippingOption { option, remaining: length };
             return Ok(Outcome::Continues);
@@ -140,6 +150,7 @@ impl Handshake {
         let Some(message) = inbox.take(OPTION_HEADER_BYTES + length) else {
             return Ok(Outcome::NeedsInput);
         };
+        self.options_before_tls += u8::from(self.needs_tls);
         let body = &message[OPTION_HEADER_BYTES..];
         if option == option::EXPORT_NAME {
             return self.open_by_name(body, outbox, exports);

@@ -94,6 +94,15 @@ fn disk() -> Export {
 }
 
 #[test]
+fn a_stranger_gets_only_a_few_refusals_before_tls() {
+    let mut guest = Guest::greeted(ram::export(SIZE), Limits::default());
+    guest.session = Session::requiring_tls(Limits::default());
+    guest.send(&CLIENT_FLAGS).unwrap();
+    guest.send(&option(3, b"").repeat(16)).unwrap();
+    assert!(matches!(guest.send(&option(3, b"")), Err(ProtocolError::NoTls)));
+}
+
+#[test]
 fn bad_requests_get_their_error_and_the_stream_stays_in_step() {
     let mut guest = Guest::opened(disk(), Limits::default());
     let write = |offset, length| [request(1, 0, offset, length), vec![9; length as usize]].concat();

@@ -73,8 +73,13 @@ fn the_api_refuses_and_logs_strangers_wrong_roles_and_dead_credentials() -> Resu
     soon("the token's end", || Ok(curl(&link, "GET")?.contains("revoked").then_some(())))?;
 
     cluster.run("credential rotate server-server2 --valid-for 10d")?;
+    cluster.run("volume create last --size 1M")?;
+    await_audit(&cluster, "admin-root", r#""name":"last""#)?;
+    assert!(!cluster.run("audit --json")?.contains("/v1/tokens"), "a reader can flood the log");
     let is_warned = || anyhow::Ok(cluster.run("status")?.contains("9 days: server-server2"));
     soon("a warning of expiry", || Ok(is_warned()?.then_some(())))?;
+    let renewed = cluster.run("credential rotate --all")?;
+    assert!(renewed.contains("admin-brief") && !renewed.contains(viewer), "{renewed}");
     cluster.finish()
 }
 

@@ -95,7 +95,7 @@ fn disk() -> Export {
 
 #[test]
 fn a_stranger_gets_only_a_few_refusals_before_tls() {
-    let mut guest = Guest::greeted(ram::export(SIZE), Limits::default());
+    let mut guest = Guest::greeted(disk(), Limits::default());
     guest.session = Session::requiring_tls(Limits::default());
     guest.send(&CLIENT_FLAGS).unwrap();
     guest.send(&option(3, b"").repeat(16)).unwrap();

@@ -1,0 +1,20 @@
+# A wrong time of day stopped every guest
+
+**How it showed.** The servers' and managers' clocks jumped three years ahead. Every credential seemed to have expired, and every connection was cut.
+After a real expiry, `credential rotate --all` skipped the expired credentials and reported success.
+
+**The cause.** Expiry was judged by the time of day alone.
+
+**The fix.** A process judges it by the time at which it started, plus what the monotonic clock has counted, unless the time of day is earlier
+(`trust/src/clock.rs`). Sparing only live connections would not do, since a failover makes new ones. A jump that lasts a week is believed,
+because the clock may have been behind at the start. `rotate --all` renews expired credentials too.
+
+**What it cost.** A process that started with its clock behind accepts expired credentials for up to a week after the clock is put right.
+
+**What is left.** A process that *starts* while its clock is ahead believes it, and refuses its peers until the clock is put right. It has
+nothing else to go by.
+
+**Tests.** `a_jump_forward_is_believed_only_once_it_has_lasted`, with the planted bug `expiry-follows-a-clocks-jump`; and the end of
+`security::credentials::the_api…` for the rotation.
+
+**The original script**, `clock-ahead-stops-the-cluster`: RUNS.

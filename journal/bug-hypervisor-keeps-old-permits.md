@@ -24,6 +24,9 @@ sends it to the volume's groups with the task that seals layers. [security.md](.
 | The clone's own group signs that the clone is still attached | It needs two new signatures on the read path, and does not cover a flattened clone. |
 | **End it when a cloned snapshot is deleted** | Chosen. Until then it opens only bytes that were granted, and that cannot change. |
 
+**The review** found that an export of a clone's snapshot had an export's rights in the clone's parents too, which outlived it and showed where
+their later snapshots have blocks. It now has only a clone's rights there.
+
 **What it cost.** The wire protocol is 13, the map's format 8 and the drives' format 7. Each detach now writes a fence in each of the volume's
 groups, and changes its record at least once more. After a forced detach, a guest whose gateway reaches no manager gets `EIO` at once, and not
 at the next attach. A clone whose gateway reaches no manager, just when another cloned snapshot of its parent is deleted, waits for one.

@@ -230,6 +230,22 @@ fn an_export_shows_no_checksum_of_another_snapshot_and_its_permit_ends_with_it()
 }
 
 #[test]
+fn an_export_of_a_clone_shows_nothing_of_its_parents_other_snapshots() {
+    let mut it = Intruder::new();
+    let image = it.cluster.create("image", HONEST);
+    it.honest_guest_writes(image, 1);
+    it.snapshot("image@public");
+    it.snapshot("image@private");
+    it.clone_to("image@public", "clone", HONEST);
+    it.snapshot("clone@a");
+    it.order(api::Request::Export { snapshot: named("clone@a"), gateway: Some(HOSTILE.into()) });
+    let permit = it.newest_permit(image);
+    assert_eq!(shown(it.read_sealed(&permit, read(image, 0, &[]))), Ok(1));
+    let changes = it.read_sealed(&permit, Read { with_data: false, ..read(image, 1, &[]) });
+    assert_eq!(changes, Reply::Closed(Closure::Forbidden));
+}
+
+#[test]
 fn a_former_clone_reads_nothing_that_its_parent_got_later_and_other_clones_go_on() {
     let mut it = Intruder::new();
     let image = it.cluster.create("image", HONEST);

@@ -1,7 +1,8 @@
 //! Each gateway's share of a manager, however many lanes it opens.
 //!
 //! Invariant: a gateway holds at most [`MOST_FOR_A_GATEWAY`] tasks for its volumes, and a few for each
-//! lane. Its volumes that are stuck cannot use up that share by repeating themselves.
+//! lane. Its volumes that are stuck cannot use up that share by repeating themselves. And it can
+//! change the map only so often, since every drive may have to note each change.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +11,9 @@ use std::time::Duration;
 use holdfast_block::{Time, VolumeId};
 use holdfast_map::GatewayId;
 
+use crate::etcd::Revision;
+use crate::mirror::Key;
+
 const MOST_FOR_A_GATEWAY: usize = 1024;
 /// A lane repeats a request until it sees the effect, and may have a new one before the old has ended.
 const MOST_FOR_A_TOPIC: usize = 4;
@@ -17,6 +21,10 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// In each period. A list of grants counts as [`ROUTES_FOR_A_LIST`] routes.
 const MOST_ROUTES_ASKED: usize = 1 << 16;
 const ROUTES_FOR_A_LIST: usize = 128;
+
+/// Of one record by one gateway: so many at once, which is four starts of 256 lanes, and then one in each gap.
+const CHANGES_AT_ONCE: u32 = 1024;
+const GAP_BETWEEN_CHANGES: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topic {
@@ -35,6 +43,8 @@ pub struct Quotas {
     /// Each is also held by every task that counts towards it. `None` stands for all topics.
     tasks: BTreeMap<(GatewayId, Option<Topic>), Arc<()>>,
     routes_asked: BTreeMap<GatewayId, usize>,
+    /// The revision of the record that it last changed, and when its changes will all have been paid for.
+    changes: BTreeMap<(GatewayId, Key), (Revision, Time)>,
     period_ends_at: Time,
 }
 
@@ -61,11 +71,22 @@ impl Quotas {
         is_allowed
     }
 
+    /// Whether the gateway may change this record, which was last `modified` then. Only one change to
+    /// that revision can succeed, so it pays once however many of its tasks try.
+    pub fn may_change(&mut self, now: Time, by: GatewayId, key: Key, modified: Revision) -> bool {
+        let (paid_for, paid_until) = self.changes.entry((by, key)).or_insert((Revision::MAX, now));
+        if *paid_for != modified && *paid_until - now < GAP_BETWEEN_CHANGES * CHANGES_AT_ONCE {
+            (*paid_for, *paid_until) = (modified, now.max(*paid_until) + GAP_BETWEEN_CHANGES);
+        }
+        *paid_for == modified
+    }
+
     fn tidy(&mut self, now: Time) {
         if now >= self.period_ends_at {
             self.period_ends_at = now + PERIOD;
             self.tasks.retain(|_, counter| Arc::strong_count(counter) > 1);
             self.routes_asked.clear();
+            self.changes.retain(|_, &mut (_, paid_until)| paid_until > now);
         }
     }
 }

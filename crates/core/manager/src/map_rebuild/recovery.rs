@@ -196,6 +196,13 @@ impl Recovered {
                 self.put(Record::Purge(id, purge));
             }
         }
+        // A clone's entry may have been saved, and not its parent's that came with it.
+        let parents: BTreeSet<_> = self.volumes().flat_map(|it| it.history.parent_ids()).collect();
+        for (id, top) in parents {
+            if let Some(Record::Volume(parent)) = self.records.get_mut(&Key::Volume(id)) {
+                parent.history.snapshots.iter_mut().for_each(|it| it.was_cloned |= it.top() == top);
+            }
+        }
         // If no catalog can have been lost, a volume without a record was being deleted.
         if self.may_lack_entries() {
             orphans.keys().for_each(|&id| self.leave_unclaimed(id));

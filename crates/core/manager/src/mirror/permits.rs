@@ -13,16 +13,20 @@ impl Mirror {
             let (volume, groups) = (source.volume, source.groups.clone());
             Permit { gateway, volume, groups, right, peers: Vec::new(), map_version }
         };
-        let Some(volume) = self.volumes.get(&spec.id) else {
-            let export = |it: &Source| Right::Export { layers: it.layers.clone(), shape: it.shape };
-            return grant.backing.sources.iter().map(|it| to_read(it, export(it))).collect();
-        };
-        // Reads that began before the grant stopped naming the parents may still need them.
-        let parents = volume.history.parents.iter().filter(|_| grant.visiting.is_none());
         let to_read_parent = |it: &Source| {
             let shape = self.volumes.get(&it.volume).map_or(it.shape, |it| it.history.shape);
             to_read(it, Right::Parent { layers: it.layers.clone(), shape })
         };
+        let Some(volume) = self.volumes.get(&spec.id) else {
+            let Some((own, parents)) = grant.backing.sources.split_first() else { return vec![] };
+            let export = Right::Export { layers: own.layers.clone(), shape: own.shape };
+            return [to_read(own, export)]
+                .into_iter()
+                .chain(parents.iter().map(to_read_parent))
+                .collect();
+        };
+        // Reads that began before the grant stopped naming the parents may still need them.
+        let parents = volume.history.parents.iter().filter(|_| grant.visiting.is_none());
         let mut permits: Vec<_> = parents.map(to_read_parent).collect();
         let (right, peers) = match grant.visiting {
             Some(owner) => (Right::Visit, vec![owner.gateway]),

@@ -78,6 +78,47 @@ fn a_flood_of_moves_keeps_no_other_gateway_from_starting() {
     assert!(is_started(&mut world, info("honest")));
 }
 
+/// `pester` is called in every tick, with the serial of the visits in the gateway's last grant.
+fn revisions_in_the_last_ten_of_90_seconds(pester: impl Fn(&mut World, VolumeId, u64)) -> u64 {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "evil", 1);
+    world.volume(0, create("db", 1 << 20, 1));
+    let (own, mut serial) = (world.volume(0, attach("evil", false)).id, 0);
+    let [_, revisions] = [80, 10].map(|seconds| {
+        let before = world.etcd.revision();
+        for _ in 0..seconds * 100 {
+            for (_, message) in world.to_lanes.drain(..) {
+                let FromManager::Grants { grants, .. } = message else { continue };
+                serial = grants.first().map_or(serial, |it| it.visits.serial);
+            }
+            pester(&mut world, own, serial);
+            world.tick();
+        }
+        world.etcd.revision() - before
+    });
+    revisions
+}
+
+#[test]
+fn a_gateway_changes_the_map_only_so_often() {
+    let starts = revisions_in_the_last_ten_of_90_seconds(|world, _, _| {
+        let start =
+            ToManager::StartLane { nonce: world.now.0, gateway: info("evil"), receipt: None };
+        world.tell(0, Endpoint::Lane(lane("evil")), start);
+    });
+    let moves = revisions_in_the_last_ten_of_90_seconds(|world, own, visits_serial| {
+        let step = Some(Move::RemoteClients(true));
+        let volumes = vec![VolumeReport { visits_serial, step, ..moving(own) }];
+        report(
+            world,
+            lane("evil"),
+            LaneReport { revision: u64::MAX, volumes, ..Default::default() },
+        );
+    });
+    // Two changes a second, each of which takes two revisions.
+    assert!([starts, moves].iter().all(|it| (20..=50).contains(it)), "{starts} and {moves}");
+}
+
 #[test]
 fn more_lanes_get_a_gateway_no_more_routes() {
     let mut world = World::healthy(3, 3, 1);

@@ -136,6 +136,11 @@ impl GroupRecord {
         }
     }
 
+    /// Whether it has yet to serve for the first time.
+    pub fn is_new(&self) -> bool {
+        self.open_vote && self.history_from == 1
+    }
+
     /// Whether the group may serve from these copies alone: they must stand in two racks. A move
     /// or a rebuild can leave two members in one rack, or even in one server.
     pub fn suffices(&self, drives: &[DriveId]) -> bool {

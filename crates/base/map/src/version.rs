@@ -36,6 +36,8 @@ pub struct VersionVector {
     pub horizon: u64,
     /// The last change of each of some writers, always including the map's last change.
     pub latest: Vec<MapVersion>,
+    /// How many groups the map has. They are numbered from 0.
+    pub groups: u32,
 }
 
 impl VersionVector {
@@ -66,6 +68,9 @@ pub struct KnownVersions {
     pub obeyed: Option<MapVersion>,
     /// The revision of the last announcement that it took. Its routes are at least that new.
     pub announcement: u64,
+    /// How many groups the last map that it obeyed had. From this a rebuild of the map learns of
+    /// groups that lie wholly on drives which it cannot hear.
+    pub groups: u32,
 }
 
 impl KnownVersions {
@@ -85,6 +90,7 @@ impl KnownVersions {
         self.iter().all(|seen| map.contains(seen)).then_some(Self {
             newest,
             obeyed: newest,
+            groups: map.groups,
             ..self
         })
     }

@@ -50,7 +50,8 @@ pub enum ToManager {
     LaneReport(LaneReport),
     /// To every manager, in answer to [`Orders::entries`].
     Saved(Vec<Saved>),
-    /// To every manager, in answer to [`Orders::announcements`]. Each drive has made this durable.
+    /// To every manager, in answer to [`Orders::announcements`] or [`Orders::must_note`]. Each drive
+    /// has made this durable.
     Announced(Vec<(DriveId, KnownVersions)>),
     Answer(Inquiry, catalog::Answer),
 }
@@ -137,9 +138,14 @@ pub struct Orders {
     pub layer_tasks: Vec<(GroupId, LayerTask)>,
     /// For the catalogs of the groups that it leads. Repeated until `Saved`.
     pub entries: Vec<(GroupId, catalog::Entry)>,
+    /// Lost blocks of those catalogs that may be overwritten, because all that they can have held
+    /// has been saved again. Repeated while they are reported lost.
+    pub replaced_blocks: Vec<(GroupId, u64)>,
     /// Each tells a drive that, with `routes`, it has all its routes as of the announcement with this
     /// revision. Repeated until `Announced`.
     pub announcements: Vec<(DriveId, u64)>,
+    /// Drives that are to say when they have made `versions` durable. Repeated until `Announced`.
+    pub must_note: Vec<DriveId>,
     /// Drives that are up although the map lacks them, and must enrol again. A blank drive can have
     /// enrolled in an emptied etcd, which leaves it no version to show that.
     pub unknown_drives: Vec<DriveId>,

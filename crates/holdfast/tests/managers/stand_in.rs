@@ -143,6 +143,10 @@ impl StandIn {
                         });
                         self.send(from, Message::ToManager(ToManager::Announced(taken.collect())));
                     }
+                    if !orders.must_note.is_empty() {
+                        let noted = orders.must_note.iter().map(|&it| (it, self.map_versions));
+                        self.send(from, Message::ToManager(ToManager::Announced(noted.collect())));
+                    }
                     if !orders.entries.is_empty() {
                         let saved = orders.entries.iter().map(|(group, it)| it.saved_in(*group));
                         self.send(from, Message::ToManager(ToManager::Saved(saved.collect())));

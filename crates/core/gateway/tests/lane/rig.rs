@@ -184,7 +184,7 @@ impl Rig {
         let permits = permits.collect();
         self.hear_manager(FromManager::Grants {
             receipt: PermitKey::new([7; 32]).receipt(version),
-            versions: VersionVector { horizon: 0, latest: vec![version] },
+            versions: VersionVector { horizon: 0, latest: vec![version], groups: 1 },
             grants: Vec::from_iter(grant),
             permits,
             routes,

@@ -167,7 +167,7 @@ fn after_loss<'a>(
     }
     let next = padded.after_accepting_loss(&survivors);
     let mut next = next.map_err(|why| ErrorKind::Conflict.because(format!("{id}: {why}")))?;
-    let has_never_served = group.open_vote && group.history_from == 1;
+    let has_never_served = group.is_new();
     if has_never_served {
         return Ok(next);
     }

@@ -44,9 +44,26 @@ struct Count {
     copies: usize,
 }
 
+/// Whether these drives are a write quorum. New groups change who is one, and other drives may not
+/// have heard of them. So until their founding has been announced, which comes before they first
+/// serve, the drives must be one both with those groups and without.
+pub fn can_announce(view: View, is_present: impl Fn(DriveId) -> bool) -> bool {
+    let formerly = || Tally::weighing(view, &is_present, |drive| view.map.former_load(drive));
+    Tally::of(view, &is_present).is_write_quorum()
+        && (!view.map.has_new_groups() || formerly().is_write_quorum())
+}
+
 impl Tally {
     /// Of the drives in the map.
     pub fn of(view: View, is_present: impl Fn(DriveId) -> bool) -> Self {
+        Self::weighing(view, is_present, |drive| view.map.load(drive))
+    }
+
+    fn weighing(
+        view: View,
+        is_present: impl Fn(DriveId) -> bool,
+        copies: impl Fn(DriveId) -> usize,
+    ) -> Self {
         let mut tally = Self::default();
         for &drive in view.map.drives.keys() {
             let presence = match is_present(drive) {
@@ -54,7 +71,7 @@ impl Tally {
                 false if view.is_gone(drive) => Presence::Gone,
                 false => Presence::Absent,
             };
-            tally.add(presence, view.map.rack_id(drive), view.map.load(drive));
+            tally.add(presence, view.map.rack_id(drive), copies(drive));
         }
         tally
     }
@@ -83,7 +100,7 @@ impl Tally {
         is_read_quorum(&self.present, &self.absent, &self.gone)
     }
 
-    pub fn is_write_quorum(&self) -> bool {
+    fn is_write_quorum(&self) -> bool {
         // One rack serves no group by itself, whatever map it is given.
         self.absent.0.len() <= 1 || !is_read_quorum(&self.absent, &self.present, &self.gone)
     }

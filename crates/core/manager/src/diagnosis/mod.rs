@@ -65,6 +65,7 @@ pub fn status(
     list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
     examine_losses(view, &mut status);
+    examine_catalogs(view, &mut status);
     examine_accepted_losses(view, &mut status);
     status.healthy = settled && groups_well;
     examine_balance(view, &need, &mut status);
@@ -225,6 +226,19 @@ fn examine_losses(view: View, status: &mut Status) {
         );
         let lost = |offset_bytes| LostBlock { volume: volume.clone(), offset_bytes };
         status.lost_blocks.extend(offsets.into_iter().map(lost));
+    }
+}
+
+fn examine_catalogs(view: View, status: &mut Status) {
+    let losses = view.reports().flat_map(|(_, report)| &report.drives).flat_map(|bay| &bay.losses);
+    let of_catalogs = losses.filter(|loss| loss.volume == holdfast_block::VolumeId::CATALOG);
+    let groups = Vec::from_iter(BTreeSet::from_iter(of_catalogs.map(|loss| loss.group)));
+    if !groups.is_empty() {
+        status.warn(
+            format!("A block of the catalog of {} cannot be read.", some("group", &groups)),
+            "Wait. It is repaired from another copy, or else its records are saved again from etcd, \
+             which needs their groups to serve.",
+        );
     }
 }
 

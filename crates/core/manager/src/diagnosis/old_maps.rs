@@ -28,7 +28,8 @@ pub fn unconfirmed(tally: &Tally) -> Problem {
 
 pub fn no_write_quorum() -> Problem {
     let what = "So few drives are running that the others could later confirm a map from before now. \
-                No gateway can start, no copy is rebuilt, and no group goes on from a single copy.";
+                No volume can be changed, no gateway can start, no copy is rebuilt, and no group goes \
+                on from a single copy.";
     waits_for_drives(what.to_owned())
 }
 

@@ -28,6 +28,7 @@ impl Manager {
             for bay in &report.drives {
                 let Some(drive) = bay.drive else { continue };
                 self.check_drive(now, drive, bay, &mut orders);
+                self.check_catalogs(shard, drive, &bay.losses);
                 if bay.state == DriveState::Up && !self.map.drives.contains_key(&drive) {
                     self.orders.entry(shard).or_default().unknown_drives.insert(drive);
                 }

@@ -1,8 +1,12 @@
 //! Getting intents saved on the drives, and then making them take effect.
 //!
 //! Invariant: an intent takes effect only once a quorum of groups have reported its very version
-//! durable. The manager whose task waits for an intent sees to it at once. Every manager looks for
-//! intents that linger, so none depends on the manager that made it.
+//! durable, and its entry is sent only once a write quorum of drives has [noted](super::noting) that
+//! version. So every map that can be confirmed follows every entry on the drives, and of two entries
+//! the higher version is truly the later.
+//!
+//! The manager whose task waits for an intent sees to it at once. Every manager looks for intents that
+//! linger, so none depends on the manager that made it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -41,10 +45,12 @@ pub struct Saves {
 
 struct Save {
     version: Revision,
-    /// Known from the first round on.
+    /// Known from the first round on, which waits until the version has been noted.
     quorum: Option<usize>,
     saved_in: BTreeSet<GroupId>,
     rounds: usize,
+    /// Its first round is due, and waits only for the drives to note its version.
+    is_held: bool,
     due_at: Time,
 }
 
@@ -73,7 +79,8 @@ impl Manager {
             Some(save) => save.due_at = at,
             None => {
                 let saved_in = BTreeSet::new();
-                let save = Save { version, quorum: None, saved_in, rounds: 0, due_at: at };
+                let save =
+                    Save { version, quorum: None, saved_in, rounds: 0, is_held: false, due_at: at };
                 self.saves.under_way.insert(subject, save);
             }
         }
@@ -125,6 +132,13 @@ impl Manager {
                 self.next_round(now, subject);
             }
         }
+        if self.advance_noting(now) {
+            let is_ready = |save: &Save| save.is_held && save.version <= self.noting.complete;
+            let ready = self.saves.under_way.iter().filter(|(_, it)| is_ready(it));
+            for subject in Vec::from_iter(ready.map(|(&subject, _)| subject)) {
+                self.next_round(now, subject);
+            }
+        }
     }
 
     pub(super) fn saves_wake_at(&self) -> Option<Time> {
@@ -165,14 +179,20 @@ impl Manager {
     fn next_round(&mut self, now: Time, subject: Subject) {
         let Some(mut save) = self.saves.under_way.remove(&subject) else { return };
         let is_wanted = self.session.has_map() && save.rounds < MOST_ROUNDS;
-        let parcel =
-            self.map.parcel(subject).filter(|it| is_wanted && it.entry.version == save.version);
-        let Some(parcel) = parcel else { return };
-        save.quorum = Some(parcel.quorum);
-        if !save.is_saved() {
-            self.send_parcel(now, parcel, &save);
+        if !is_wanted || self.map.intent_version(subject) != Some(save.version) {
+            return;
         }
-        (save.rounds, save.due_at) = (save.rounds + 1, now + RESEND_AFTER);
+        save.is_held = save.version > self.noting.complete;
+        if save.is_held {
+            self.noting.wanted = self.noting.wanted.max(save.version);
+        } else if let Some(parcel) = self.map.parcel(subject) {
+            save.quorum = Some(parcel.quorum);
+            if !save.is_saved() {
+                self.send_parcel(now, parcel, &save);
+            }
+            save.rounds += 1;
+        }
+        save.due_at = now + RESEND_AFTER;
         self.saves.due.insert((save.due_at, subject));
         self.saves.under_way.insert(subject, save);
         if self.is_saved(subject) {
@@ -182,6 +202,10 @@ impl Manager {
 
     /// To the same first few groups each time if they serve, so that old versions are replaced.
     fn send_parcel(&mut self, now: Time, Parcel { entry, groups, .. }: Parcel, save: &Save) {
+        assert!(
+            entry.version <= self.noting.complete,
+            "a map without this entry could be confirmed"
+        );
         let view = self.view(now);
         let mut groups: Vec<_> = groups.iter().filter_map(|id| self.map.groups.get(id)).collect();
         groups.sort_by_cached_key(|group| !view.is_serving(group));

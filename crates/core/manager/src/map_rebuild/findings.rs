@@ -56,12 +56,12 @@ impl Recovered {
     }
 
     fn needed_drives(&self) -> Vec<NeededDrive> {
-        let mut needed = BTreeMap::<DriveId, usize>::new();
+        let (mut needed, silent) = (BTreeMap::<DriveId, usize>::new(), self.silent_drives());
         for id in &self.doubtful {
             // Any absent drive may hold a group of which no copy was found.
             let drives = match self.found.groups.get(id) {
                 Some(group) => group.route.record.awaited().collect(),
-                None => Vec::from_iter(self.found.absent.keys().copied()),
+                None => Vec::from_iter(silent.iter().copied()),
             };
             for drive in drives.into_iter().filter(|drive| !self.heard.contains(drive)) {
                 *needed.entry(drive).or_default() += 1;

@@ -11,7 +11,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GroupRecord, RackId, ServerId, ShardId, Site};
-use holdfast_wire::catalog::Subject;
+use holdfast_wire::catalog::{Entry, Subject};
 use holdfast_wire::peer::Holder;
 
 use super::findings::shortened;
@@ -22,8 +22,8 @@ use crate::diagnosis::some;
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
-    DriveRecord, Intent, Key, LaneStart, PurgeRecord, Record, Scope, VolumeRecord, find_unsound,
-    read_entry,
+    DriveRecord, Intent, Key, LaneStart, MOST_COUNTED, PurgeRecord, Record, Scope, VolumeRecord,
+    find_unsound, read_entry,
 };
 
 /// More than can have been committed to etcd without any drive noting them.
@@ -36,6 +36,8 @@ pub const UNKNOWN_SHARD: ShardId = ShardId { server: ServerId(0), index: 0 };
 
 pub struct Recovered {
     pub(super) records: BTreeMap<Key, Record>,
+    /// Each volume's entries that are older than its newest, newest first.
+    older: BTreeMap<VolumeId, Vec<Entry>>,
     pub(super) found: FoundGroups,
     pub(super) heard: BTreeSet<DriveId>,
     /// Groups whose record may be out of date, or of which no copy was found.
@@ -55,6 +57,7 @@ impl Recovered {
     pub fn new(view: View, survey: &mut Survey) -> Self {
         let mut it = Self {
             records: BTreeMap::new(),
+            older: BTreeMap::new(),
             found: FoundGroups::default(),
             heard: survey.drives.keys().copied().collect(),
             doubtful: BTreeSet::new(),
@@ -76,6 +79,10 @@ impl Recovered {
         it.note_rivals();
         if let Some(key) = find_unsound(&it.records) {
             it.fault = Some(format!("the record {key} that the drives hold cannot be right"));
+        }
+        if it.highest_revision >= MOST_COUNTED {
+            it.fault =
+                Some("the revision of the map that the drives hold cannot be right".to_owned());
         }
         it
     }
@@ -136,10 +143,12 @@ impl Recovered {
     }
 
     fn take_entries(&mut self, survey: &mut Survey) {
-        for (subject, entry) in std::mem::take(&mut survey.entries) {
+        for (subject, mut entries) in std::mem::take(&mut survey.entries) {
+            let entry = entries.remove(0);
             self.highest_revision = self.highest_revision.max(entry.version);
             if let Subject::Volume(id) = subject {
                 self.last_volume = self.last_volume.max(id);
+                self.older.insert(id, entries);
             }
             match read_entry(&entry) {
                 Some(records) => records.into_iter().for_each(|record| self.put(record)),
@@ -227,11 +236,20 @@ impl Recovered {
         let (id, name) = (volume.spec.id, volume.spec.name.clone());
         let exports = volume.history.exports().map(|(_, export, _)| export);
         self.last_volume = exports.fold(self.last_volume, VolumeId::max);
-        if fences.live.get(&id).is_some_and(|reached| reached.is_beyond(&volume)) {
-            self.leave_unclaimed(id);
-            return self.losses.push(format!(
-                "Volume {name} ({id}) has changed since the newest record of it that was found. It \
-                 is left out, because it might read as it did before; its data stays on the drives."
+        let fits = |it: &VolumeRecord| fences.live.get(&id).is_none_or(|at| !at.is_beyond(it));
+        if !fits(&volume) {
+            // Versions from two maps say nothing about which of them the guest's data followed.
+            let Some(older) = self.older_records(id).find(fits) else {
+                self.leave_unclaimed(id);
+                return self.losses.push(format!(
+                    "Volume {name} ({id}) has changed since the newest record of it that was found. It \
+                     is left out, because it might read as it did before; its data stays on the drives."
+                ));
+            };
+            volume = older;
+            self.losses.push(format!(
+                "Volume {name} ({id}) was also changed under an old map. It is kept without those \
+                 changes, which do not fit its data."
             ));
         }
         if !names.insert(name.clone()) {
@@ -246,7 +264,30 @@ impl Recovered {
         self.put(Record::Volume(Box::new(volume)));
     }
 
+    fn older_records(&self, id: VolumeId) -> impl Iterator<Item = VolumeRecord> {
+        let records = self.older.get(&id).into_iter().flatten().filter_map(read_entry).flatten();
+        records.filter_map(|record| match record {
+            Record::Volume(volume) => Some(*volume),
+            _ => None,
+        })
+    }
+
+    /// Those that may hold a group of which no copy was found: all that have not answered, unless
+    /// they have been removed, or another drive has taken their slot.
+    pub(super) fn silent_drives(&self) -> BTreeSet<DriveId> {
+        let slot = |id| self.drive(id).map(|it| (&it.server, &it.slot));
+        let taken: BTreeSet<_> = self.heard.iter().map(|&id| slot(id)).collect();
+        let is_removed = |id| matches!(self.records.get(&Key::Notices), Some(Record::Notices(it)) if it.removed.contains(&id));
+        let recorded = self.records.keys().filter_map(|key| match *key {
+            Key::Drive(id) if !UNKNOWN_DRIVES.contains(&id) => Some(id),
+            _ => None,
+        });
+        let silent = recorded.filter(|&id| !taken.contains(&slot(id)) && !is_removed(id));
+        silent.chain(self.found.absent.keys().copied()).collect()
+    }
+
     fn take_groups(&mut self, view: View) {
+        let is_every_drive_here = self.silent_drives().is_empty();
         let found = std::mem::take(&mut self.found);
         for (&id, group) in &found.groups {
             let mut record = group.route.record.clone();
@@ -270,7 +311,7 @@ impl Recovered {
         let mut unseen: BTreeSet<_> =
             used.filter(|id| !found.groups.contains_key(id)).copied().collect();
         // If every drive is here, a hole is only a group whose founding no drive had heard of.
-        unseen.extend(found.holes().filter(|_| !found.absent.is_empty()));
+        unseen.extend(found.holes().filter(|_| !is_every_drive_here));
         unseen.into_iter().for_each(|id| self.stand_in_for(id));
         self.found = found;
     }
@@ -377,7 +418,7 @@ impl Reached {
 impl<'a> Fences<'a> {
     fn new(survey: &'a Survey) -> Self {
         let (mut live, mut highest_id) = (BTreeMap::<_, Reached>::new(), VolumeId::default());
-        for &(id, fence) in survey.fences.values().flatten() {
+        for &(id, fence) in survey.fences.values().flatten().flatten() {
             highest_id = highest_id.max(fence.holder.gap().map_or(id, |gap| gap.last));
             if !fence.holder.is_nobody() {
                 let reached = live.entry(id).or_default();
@@ -393,11 +434,12 @@ impl<'a> Fences<'a> {
 
     /// The group must be one of the volume's. Its gaps cover other groups' volumes too.
     fn has_purged(&self, group: GroupId, volume: VolumeId) -> bool {
-        let Some(fences) = self.survey.fences.get(&group) else { return false };
-        // A gap is kept under an id within it, so only the nearest fence on each side can cover this.
-        let above = fences.partition_point(|&(id, _)| id < volume);
-        let nearest = fences.iter().skip(above.saturating_sub(1)).take(2);
-        nearest.filter_map(|(_, fence)| fence.holder.gap()).any(|gap| gap.contains(volume))
+        self.survey.fences.get(&group).into_iter().flatten().any(|fences| {
+            // A gap is kept under an id within it, so only the nearest fence on each side can cover this.
+            let above = fences.partition_point(|&(id, _)| id < volume);
+            let nearest = fences.iter().skip(above.saturating_sub(1)).take(2);
+            nearest.filter_map(|(_, fence)| fence.holder.gap()).any(|gap| gap.contains(volume))
+        })
     }
 
     fn is_deleted(&self, volume: &VolumeRecord) -> bool {

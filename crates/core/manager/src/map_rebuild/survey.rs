@@ -1,8 +1,8 @@
 //! Asking the drives what they hold: first each for its copies, then each group's best copy for its
 //! catalog.
 //!
-//! Invariant: only the newest entry of each subject is kept, and few questions are out at a time,
-//! so a survey needs about as much memory as the map. If a drive stops answering, it begins again.
+//! Invariant: only each group's newest entry of a subject is kept, and few questions are out at a time,
+//! so a survey needs little more memory than the map. If a drive stops answering, it begins again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -34,12 +34,13 @@ pub struct Survey {
     nonce: u64,
     pub drives: BTreeMap<DriveId, DriveDescription>,
     pub shards: BTreeMap<DriveId, ShardId>,
-    pub entries: BTreeMap<Subject, Entry>,
+    /// The different ones that groups have, newest first.
+    pub entries: BTreeMap<Subject, Vec<Entry>>,
     /// From every entry, and not only the newest. After a fork, or a rebuild that went on without
     /// some drives, the newest need not have all that older ones do.
     pub revoked: BTreeSet<Serial>,
-    /// Of each group whose catalog has been read.
-    pub fences: BTreeMap<GroupId, Vec<(VolumeId, Fence)>>,
+    /// Of each group's copies whose catalogs have been read, each in order.
+    pub fences: BTreeMap<GroupId, Vec<Vec<(VolumeId, Fence)>>>,
     /// Groups of which no copy could give the whole catalog.
     pub damaged: BTreeSet<GroupId>,
     silent: BTreeSet<DriveId>,
@@ -56,6 +57,10 @@ pub struct Survey {
 struct Reading {
     /// The first is being read. The others are for if it proves to be damaged.
     sources: VecDeque<DriveId>,
+    /// These are read after a whole catalog, because they have later writes to it.
+    ahead: Vec<DriveId>,
+    /// The last object of any catalog so far. A witness lacks those that it has seen no write to.
+    last_object: u32,
     fragments: Vec<Fragment>,
     is_damaged: bool,
 }
@@ -151,7 +156,8 @@ impl Survey {
         let (found, quiet) =
             (FoundGroups::new(&self.drives, &BTreeSet::new()), view.now - self.last_news);
         let is_everyone_here = found.absent.is_empty() && view.listened_for() >= ROLL_CALL / 2;
-        let is_enough = found.are_all_certain() && !is_any_opening;
+        let is_enough =
+            found.are_all_certain() && found.holes().next().is_none() && !is_any_opening;
         if quiet >= PATIENCE || (is_enough && (is_everyone_here || quiet >= ROLL_CALL)) {
             self.begin_readings(found);
         }
@@ -160,9 +166,17 @@ impl Survey {
     fn begin_readings(&mut self, found: FoundGroups) {
         let readings = self.readings.insert(BTreeMap::new());
         for (group, found) in found.groups {
-            let Some(&best) = found.sources.first() else { continue };
-            let reading =
-                Reading { sources: found.sources.into(), fragments: Vec::new(), is_damaged: false };
+            let (mut sources, mut ahead) = (VecDeque::from(found.sources), found.ahead);
+            sources.retain(|drive| !ahead.contains(drive));
+            sources.extend(ahead.pop_if(|_| sources.is_empty()));
+            let Some(&best) = sources.front() else { continue };
+            let reading = Reading {
+                sources,
+                ahead,
+                last_object: 0,
+                fragments: Vec::new(),
+                is_damaged: false,
+            };
             readings.insert(group, reading);
             self.unasked.push_back((best, Question::Catalog { group, object: 0 }));
         }
@@ -191,12 +205,16 @@ impl Survey {
         reading.fragments.extend(part.fragments);
         reading.is_damaged |= part.is_damaged;
         let mut next = Some(object.saturating_add(1));
-        if part.is_last {
-            self.fences.entry(group).or_insert(part.fences);
+        if part.is_last && object >= reading.last_object {
+            self.fences.entry(group).or_default().push(part.fences);
             reading.sources.pop_front();
+            reading.last_object = object;
             let is_damaged = std::mem::take(&mut reading.is_damaged);
-            next = (is_damaged && !reading.sources.is_empty()).then_some(0);
-            self.damaged.extend((is_damaged && next.is_none()).then_some(group));
+            if !is_damaged || reading.sources.is_empty() {
+                self.damaged.extend(is_damaged.then_some(group));
+                reading.sources = reading.ahead.pop().into_iter().collect();
+            }
+            next = (!reading.sources.is_empty()).then_some(0);
         }
         // A reading's next question goes first, so that few readings are half done at a time.
         if let Some(object) = next {
@@ -217,9 +235,10 @@ impl Survey {
 
     fn keep(&mut self, entry: Entry) {
         self.keep_revocations(&entry);
-        let known = self.entries.get(&entry.subject);
-        if known.is_none_or(|known| known.version < entry.version) {
-            self.entries.insert(entry.subject, entry);
+        let known = self.entries.entry(entry.subject).or_default();
+        if !known.contains(&entry) {
+            let place = known.partition_point(|it| it.version >= entry.version);
+            known.insert(place, entry);
         }
     }
 }

@@ -26,8 +26,8 @@ pub struct News {
     pub drive_added: bool,
     pub notices: bool,
     pub groups_changed: usize,
-    /// Those that have taken effect, or have been replaced.
-    pub intents_ended: Vec<Subject>,
+    /// Those that have taken effect, or have been replaced, with their versions.
+    pub intents_ended: Vec<(Subject, Revision)>,
     pub losses_accepted: Vec<GroupId>,
 }
 
@@ -177,11 +177,11 @@ impl Mirror {
 
     /// Only volumes, purges, intents and writers are ever deleted. `insert` replaces the others.
     fn remove(&mut self, key: Key) {
-        self.modified.remove(&key);
+        let modified = self.modified.remove(&key).unwrap_or(0);
         match key {
             Key::Writer(id) => self.versions.remove(id),
             Key::Volume(id) => self.remove_volume(id),
-            Key::Intent(subject) => self.remove_intent(subject),
+            Key::Intent(subject) => self.remove_intent(subject, modified),
             Key::Purge(id) => {
                 let purge = self.purges.remove(&id).unwrap_or_default();
                 for group in purge.groups {
@@ -248,6 +248,11 @@ impl Mirror {
         if old.is_some_and(|old| old.history_from != group.history_from) {
             self.news.losses_accepted.push(id);
         }
+        for member in old.iter().filter(|old| old.is_new()).flat_map(|old| &old.members) {
+            self.new_groups_by_drive.remove(&(member.drive, id));
+        }
+        let newcomers = group.members.iter().filter(|_| group.is_new());
+        self.new_groups_by_drive.extend(newcomers.map(|member| (member.drive, id)));
         let members = old.iter().flat_map(|old| &old.members);
         for member in members.filter(|member| group.member(member.drive).is_none()) {
             self.groups_by_drive.entry(member.drive).or_default().remove(&id);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::GroupId;
+use holdfast_block::{GroupId, VolumeId};
 use holdfast_map::VolumeSpec;
 use holdfast_wire::catalog::{Entry, Subject};
 use serde::{Deserialize, Serialize};
@@ -217,7 +217,9 @@ impl Mirror {
     /// The records whose entries a group may hold. Those that belong to no volume are all included,
     /// because the groups that they drew depend on how many there were when they were saved.
     pub fn saved_in(&self, group: GroupId) -> BTreeSet<Key> {
-        let volumes = self.volumes_in(group).map(Key::Volume);
+        let promised = self.promised_by_group.range((group, VolumeId(0))..=(group, VolumeId::MAX));
+        let volumes = self.volumes_in(group).chain(promised.map(|it| it.1)).map(Key::Volume);
+        let volumes = volumes.chain(self.purges_in(group).map(|it| Key::Purge(it.1)));
         let may_be_here = |key: &&Key| matches!(key.subject(), Some(Subject::Record(_)));
         let others = self.modified.keys().filter(may_be_here);
         volumes.chain(others.copied()).collect()
@@ -234,9 +236,9 @@ impl Mirror {
         self.intents.insert(intent.subject, intent);
     }
 
-    pub(super) fn remove_intent(&mut self, subject: Subject) {
+    pub(super) fn remove_intent(&mut self, subject: Subject, version: Revision) {
         let Some(intent) = self.intents.remove(&subject) else { return };
-        self.news.intents_ended.push(subject);
+        self.news.intents_ended.push((subject, version));
         let Some(spec) = intent.promise else { return };
         // A reload can show the name promised again, to a volume that was taken in first.
         if self.promised_names.get(&spec.name) == Some(&spec.id) {

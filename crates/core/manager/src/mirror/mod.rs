@@ -36,7 +36,7 @@ pub use records::{
     Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
     UNFINISHED, VolumeRecord,
 };
-pub use soundness::find_unsound;
+pub use soundness::{MOST_COUNTED, MOST_GROUPS, find_unsound};
 pub use versions::{LastChanges, successor_of};
 
 use crate::etcd::{Change, Revision};
@@ -64,6 +64,8 @@ pub struct Mirror {
     page_names: BTreeMap<VolumeId, layout::PageNames>,
     summaries: Vec<summaries::Summary>,
     groups_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
+    /// Those of them that have never served.
+    new_groups_by_drive: BTreeSet<(DriveId, GroupId)>,
     /// The groups that name each drive as a standby.
     standbys_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
     volumes_by_name: BTreeMap<String, VolumeId>,
@@ -208,6 +210,16 @@ impl Mirror {
 
     pub fn load(&self, drive: DriveId) -> usize {
         self.groups_by_drive.get(&drive).map_or(0, BTreeSet::len)
+    }
+
+    pub fn has_new_groups(&self) -> bool {
+        !self.new_groups_by_drive.is_empty()
+    }
+
+    /// Without the groups that have never served.
+    pub fn former_load(&self, drive: DriveId) -> usize {
+        let new = self.new_groups_by_drive.range((drive, GroupId(0))..=(drive, GroupId(u32::MAX)));
+        self.load(drive) - new.count()
     }
 
     pub fn standby_load(&self, drive: DriveId) -> usize {

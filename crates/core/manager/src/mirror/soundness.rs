@@ -10,8 +10,8 @@ use holdfast_map::GroupRecord;
 
 use super::{Key, Record, VolumeRecord};
 
-const MOST_GROUPS: u32 = 1 << 20;
-const MOST_COUNTED: u64 = 1 << 56;
+pub const MOST_GROUPS: u32 = 1 << 20;
+pub const MOST_COUNTED: u64 = 1 << 56;
 const MOST_COUNTED_IN_32_BITS: u32 = u32::MAX - (1 << 20);
 const MOST_LAYERS: usize = 1 << 16;
 const MOST_BYTES: u64 = 1 << 50;

@@ -103,7 +103,8 @@ impl Mirror {
         let since = self.versions.newest_first().take_while(|&it| Some(it) >= oldest);
         let named = reported.iter().filter_map(|it| self.versions.of(it.writer));
         let latest: BTreeSet<_> = since.take(MOST_SENT).chain(named).chain([newest]).collect();
-        VersionVector { horizon: self.versions.horizon, latest: latest.into_iter().collect() }
+        let (horizon, groups) = (self.versions.horizon, self.next_group().0);
+        VersionVector { horizon, latest: latest.into_iter().collect(), groups }
     }
 
     /// Keeps the writers' records from piling up for ever.

@@ -4,9 +4,11 @@ use holdfast_manager::api::Request;
 use holdfast_map::{Endpoint, GroupRecord};
 use holdfast_wire::control::{FromManager, GatewayInfo, ToManager};
 
+use crate::intents::assert_waits;
+use crate::map_rebuild::grow;
 use crate::old_maps::{restart_managers, set_up};
 use crate::volumes::lane;
-use crate::world::{GRACE_S, World, assert_says};
+use crate::world::{GRACE_S, World, assert_says, create};
 
 fn with_survivors_that_go_on(racks: usize, servers: usize, drives: u64) -> World {
     let mut world = World::healthy(racks, servers, drives);
@@ -96,4 +98,23 @@ fn a_survivor_waits_if_the_manager_has_never_heard_the_other_copies() {
     (0..3).for_each(|manager| drop(world.call(manager, Request::ConfirmMap).unwrap()));
     world.run(5);
     assert!(gone_on_alone(&world).iter().any(|group| !group.unannounced));
+}
+
+/// Two of the three old servers lose power just as groups are founded on new ones. They still take
+/// themselves for a read quorum, so the others must not become a write quorum without them.
+#[test]
+fn new_groups_make_no_write_quorum_until_the_former_one_knows_of_them() {
+    let mut world = World::healthy(3, 3, 1);
+    for bay in world.servers[..2].iter_mut().flat_map(|server| &mut server.bays) {
+        (bay.takes_announcements, bay.notes_versions) = (false, false);
+    }
+    grow(&mut world);
+    assert!(world.groups()[3..].iter().all(GroupRecord::is_new));
+    assert_waits(&mut world, create("db", 1 << 30, 1));
+
+    let bay = &mut world.servers[0].bays[0];
+    (bay.takes_announcements, bay.notes_versions) = (true, true);
+    world.run(5);
+    assert!(!world.groups().iter().any(GroupRecord::is_new));
+    world.volume(0, create("db", 1 << 30, 1));
 }

@@ -19,6 +19,8 @@ pub struct Catalogs {
     pub rotten_drives: BTreeSet<DriveId>,
     /// These drives have noted later routes, but have not served since this config.
     pub last_served: BTreeMap<DriveId, u32>,
+    /// Old images, each with the entries that it has. Their copies are one write behind the others.
+    pub images: BTreeMap<DriveId, BTreeMap<(GroupId, Subject), Entry>>,
 }
 
 impl Catalogs {
@@ -54,15 +56,16 @@ impl Catalogs {
 
     fn answer(&self, server: &Server, Inquiry { drive, question, .. }: Inquiry) -> Option<Answer> {
         let Question::Catalog { group, .. } = question else {
-            let copies = server.groups_on(drive).map(|route| CopyDescription {
-                group: route.record.id,
-                route: Some(route.clone()),
-                activated: Epoch {
-                    config: *self.last_served.get(&drive).unwrap_or(&route.record.config),
-                    round: 1,
-                },
-                head: Default::default(),
-                outdated: false,
+            let copies = server.groups_on(drive).map(|route| {
+                let config = *self.last_served.get(&drive).unwrap_or(&route.record.config);
+                let activated = Epoch { config, round: 1 };
+                CopyDescription {
+                    group: route.record.id,
+                    route: Some(route.clone()),
+                    activated,
+                    head: activated.at(u64::from(!self.images.contains_key(&drive))),
+                    outdated: false,
+                }
             });
             let enrolment = server.enrolment(server.bays.iter().position(|it| it.drive == drive)?);
             return Some(Answer::Copies(Box::new(DriveDescription {
@@ -79,7 +82,8 @@ impl Catalogs {
         };
         let all = (group, Subject::Volume(VolumeId(0)))..=(group, Subject::Record(u64::MAX));
         let is_damaged = self.rotten_drives.contains(&drive);
-        let entries = self.entries.range(all).filter(|_| !is_damaged);
+        let entries =
+            self.images.get(&drive).unwrap_or(&self.entries).range(all).filter(|_| !is_damaged);
         Some(Answer::Catalog(CatalogPart {
             fragments: entries.map(|(_, entry)| whole(entry.clone())).collect(),
             is_damaged,

@@ -1,19 +1,21 @@
 //! The rules of a rebuild, each by itself. The simulator runs it against real drives.
 
-use holdfast_block::DriveId;
+use holdfast_block::{DriveId, VolumeId};
 use holdfast_manager::api::{
     MapRebuild, MapRebuildState as State, Place, PlaceKind, RebuildMap, Request, Response,
     SnapshotName,
 };
-use holdfast_map::{Claim, GroupRecord, Member, Proposal, Route, Site};
+use holdfast_map::{Claim, Endpoint, GroupRecord, Member, Proposal, Route, Site};
 use holdfast_wire::catalog::Subject;
+use holdfast_wire::control::{LaneReport, Loss, ToManager};
 use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::{Fence, Holder};
 
 use crate::etcd::Etcd;
 use crate::intents::snapshot;
-use crate::server::Server;
-use crate::volumes::{attach, start};
+use crate::old_maps::set_up;
+use crate::server::{DRIVE_BLOCKS, Server};
+use crate::volumes::{attach, lane, start};
 use crate::world::{ManagerNode, World, assert_says, create};
 
 const SIZE: u64 = 1 << 30;
@@ -397,4 +399,116 @@ fn the_drain_of_a_drive_whose_record_is_lost_is_forgotten() {
     assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
     world.run_until_healthy(10);
     assert_eq!(world.status(0).drains.len(), 0);
+}
+
+/// Each of three racks gets a second server, whose drive is so large that it takes all the new groups.
+pub fn grow(world: &mut World) {
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    let before = world.groups().len();
+    world.servers.extend((3..6).map(|number| Server::new(number, number % 3, 1)));
+    world.servers[3..].iter_mut().for_each(|server| server.bays[0].blocks = 100 * DRIVE_BLOCKS);
+    world.run(20);
+    let (groups, is_new) = (world.groups(), |member: &Member| member.drive.0 >= 3 * 256);
+    assert!(
+        groups.len() > before && groups[before..].iter().all(|it| it.members.iter().all(is_new))
+    );
+}
+
+/// The old servers hold every group that they know a copy of. Two may have been left behind by the
+/// other four, and all three lack the volumes that lie wholly in the new groups.
+#[test]
+fn the_old_servers_of_a_cluster_that_has_grown_cannot_rebuild_its_map() {
+    for running in [2, 3] {
+        let mut world = World::healthy(3, 3, 1);
+        world.volume(0, create("db", SIZE, 1));
+        grow(&mut world);
+        lose_etcd_and_managers(&mut world);
+        set_up(&mut world, |server| server < running);
+        let MapRebuild { state, findings, .. } = rebuild(&mut world, 0, APPLY);
+        assert!(state == State::Refused && world.etcd.entries.is_empty(), "{state:?}");
+        assert!(findings.unwrap().needed_drives.iter().any(|it| it.server == "server5"));
+
+        set_up(&mut world, |server| server % 3 != 2);
+        assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+        assert_eq!(names(&mut world), ["db"]);
+    }
+}
+
+/// As after an operator has confirmed an old map, and changed the volume under it.
+#[test]
+fn an_entry_that_fits_the_fences_is_preferred_to_a_higher_one_that_does_not() {
+    let mut world = World::healthy(3, 6, 2);
+    start(&mut world, 0, "a", 1);
+    let volume = world.volume(0, create("db", SIZE, 1));
+    let of_volume = |world: &World| {
+        let mut entries = world.catalogs.entries.clone().into_iter();
+        entries.find(|(key, _)| key.1 == Subject::Volume(volume.id)).unwrap()
+    };
+    let (place, mut stale) = of_volume(&world);
+    world.volume(0, attach("a", false));
+    lose_etcd_and_managers(&mut world);
+    stale.version = of_volume(&world).1.version + 10;
+    world.catalogs.entries.insert(place, stale);
+    let claimed =
+        Fence { holder: Holder::Gateway(Claim { generation: 1, start: 1 }), ..Fence::default() };
+    world.catalogs.fences.entry(volume.groups[0]).or_default().insert(volume.id, claimed);
+
+    let found = rebuild(&mut world, 0, APPLY).findings.unwrap();
+    assert!(found.unrecoverable[0].contains("also changed under an old map"), "{found:?}");
+    assert_eq!(world.volume(0, Request::Show { name: "db".into() }).generation, 1);
+}
+
+/// Every group has one whole copy, which is an image from before the last change, and a witness.
+#[test]
+fn the_catalog_of_a_witness_is_read_beside_a_voter_that_is_behind_it() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", SIZE, 1));
+    let [voter, witness] = [0, 1].map(|server| world.servers[server].bays[0].drive);
+    world.catalogs.images.insert(voter, world.catalogs.entries.clone());
+    world.volume(0, Request::Resize { name: "db".into(), size_bytes: 2 * SIZE });
+    lose_etcd_and_managers(&mut world);
+    for route in world.servers.iter_mut().flat_map(|server| server.routes.values_mut()) {
+        *route = counting(route, &[voter], &[witness]);
+    }
+    let found = rebuild(&mut world, 0, RebuildMap::default()).findings.unwrap();
+    assert_eq!((found.first_volumes[0].size_bytes, found.doubts), (2 * SIZE, Vec::new()));
+}
+
+#[test]
+fn a_gateways_bare_word_does_not_number_the_rebuilt_map() {
+    for revision in [1 << 57, u64::MAX - (1 << 32) - 300, u64::MAX] {
+        let mut world = World::healthy(3, 3, 1);
+        start(&mut world, 0, "a", 1);
+        lose_etcd_and_managers(&mut world);
+        let mut state = step(&mut world, 0, APPLY).state;
+        while matches!(state, State::Surveying | State::Writing) {
+            let report = LaneReport { revision, ..LaneReport::default() };
+            world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
+            world.tick();
+            state = world.managers[0].core.map_rebuild().state;
+        }
+        assert_eq!(state, State::Done);
+        assert!(world.status(0).revision < 1 << 33);
+    }
+}
+
+#[test]
+fn a_lost_catalog_block_is_reported_and_given_up_only_once_its_records_are_saved_again() {
+    let mut world = World::healthy(3, 3, 1);
+    let volume = world.volume(0, create("db", SIZE, 1));
+    world.run(2);
+    world.catalogs.entries.retain(|key, _| key.1 != Subject::Volume(volume.id));
+    world.catalogs.deaf_groups.extend(&volume.groups);
+    let GroupRecord { id: group, primary, .. } = world.groups()[0];
+    let server = primary.0 as usize / 256;
+    world.servers[server].bays[0].losses.push(Loss { group, volume: VolumeId::CATALOG, block: 0 });
+    world.run(5);
+    assert_says(&world.status(0), "A block of the catalog of group g0");
+
+    world.catalogs.deaf_groups.clear();
+    world.run(5);
+    assert_eq!(world.servers[server].bays[0].losses, []);
+    lose_etcd_and_managers(&mut world);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    assert_eq!(names(&mut world), ["db"]);
 }

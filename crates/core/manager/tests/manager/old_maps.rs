@@ -307,6 +307,61 @@ fn racks_that_were_dark_cannot_confirm_a_map_although_they_hold_most_copies() {
     assert_that_the_others_cannot_confirm(&mut world);
 }
 
+/// The four that run hold enough groups to save the change, but the five could confirm a map without it.
+#[test]
+fn a_change_is_neither_saved_nor_done_while_a_read_quorum_is_dark() {
+    let mut world = World::healthy(3, 9, 1);
+    world.volume(0, create("db", 1 << 30, 1));
+    world.run(2);
+    let entries = world.catalogs.entries.clone();
+    let is_dark = |server| [1, 3, 4, 6, 7].contains(&server);
+    set_up(&mut world, |server| !is_dark(server));
+    assert_waits(&mut world, snapshot("first"));
+    assert!(world.catalogs.entries == entries);
+
+    // One more makes a write quorum, and so one of the five knows.
+    world.servers[1].up = true;
+    world.run(2);
+    assert_eq!(world.volume(0, Request::Show { name: "db".into() }).snapshots, 1);
+}
+
+/// The power goes before any drive could have heard of the change in answer to a report.
+#[test]
+fn no_read_quorum_confirms_a_map_without_a_change_that_was_done() {
+    let mut world = World::healthy(3, 9, 1);
+    world.volume(0, create("db", 1 << 30, 1));
+    world.run(2);
+    let old = world.etcd.clone();
+    world.script.nobody_reports = true;
+    world.volume(0, Request::Resize { name: "db".into(), size_bytes: 2 << 30 });
+    let version = old.version();
+    let bays = world.servers.iter().flat_map(|server| &server.bays);
+    assert!(bays.into_iter().all(|bay| bay.map_versions.newest > Some(version)));
+
+    (world.etcd, world.script.nobody_reports) = (old, false);
+    restart_managers(&mut world);
+    world.run(3);
+    assert_all_refuse(&mut world, REBUILD);
+}
+
+/// The managers follow the restored etcd as if it were the empty one's future, by its watch or a load.
+#[test]
+fn the_confirmation_of_an_empty_etcd_does_not_cover_a_map_that_replaces_it() {
+    for is_watched in [true, false] {
+        let mut world = World::healthy(3, 3, 1);
+        let old = std::mem::take(&mut world.etcd);
+        set_up(&mut world, |_| false);
+        restart_managers(&mut world);
+        world.run(2);
+        world.etcd = old;
+        world.managers.iter_mut().for_each(|node| node.watch_stalled = !is_watched);
+        world.run(3);
+        assert_all_refuse(&mut world, UNCONFIRMED);
+        set_up(&mut world, |_| true);
+        world.run_until_healthy(10);
+    }
+}
+
 /// Nothing shows whether the etcd that it was copied from went on to report the change as done.
 #[test]
 fn a_copy_from_the_middle_of_a_change_does_not_deny_that_change() {

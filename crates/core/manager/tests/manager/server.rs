@@ -32,6 +32,7 @@ pub struct Bay {
     pub known_starts: Option<u64>,
     pub map_versions: KnownVersions,
     pub takes_announcements: bool,
+    pub notes_versions: bool,
     pub state: DriveState,
     pub losses: Vec<Loss>,
     pub full: bool,
@@ -73,6 +74,7 @@ impl Bay {
             known_starts: None,
             map_versions: KnownVersions::default(),
             takes_announcements: true,
+            notes_versions: true,
             state,
             losses: Vec::new(),
             full: false,
@@ -151,6 +153,12 @@ impl Server {
                     bay.map_versions.announcement = bay.map_versions.announcement.max(revision);
                     announced.push((drive, bay.map_versions));
                 }
+                for bay in &mut self.bays {
+                    bay.losses.retain(|it| !orders.replaced_blocks.contains(&(it.group, it.block)));
+                }
+                let notes = |it: &&Bay| orders.must_note.contains(&it.drive) && it.notes_versions;
+                announced
+                    .extend(self.bays.iter().filter(notes).map(|it| (it.drive, it.map_versions)));
                 orders.routes
             }
             FromManager::Inquiry(_) => return None,

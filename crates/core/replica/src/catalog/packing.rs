@@ -4,6 +4,8 @@
 //! Invariant: a block is rewritten with every fragment that it held, until [`Packing::commit`]
 //! says that a newer version is durable. Each block's write is atomic, so after a cut at any point
 //! every subject still has a whole version, no older than the last one that was reported saved.
+//! A block that cannot be read is left alone until [`Packing::overwrite`]: a copy that is away may
+//! have it, and nothing else shows that its entries must be saved again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +37,7 @@ pub struct Packing {
 struct Page {
     fragments: Vec<Fragment>,
     used_bytes: usize,
+    is_lost: bool,
 }
 
 struct Placement {
@@ -44,7 +47,7 @@ struct Placement {
 
 impl Page {
     fn room(&self) -> usize {
-        ROOM_BYTES.saturating_sub(self.used_bytes + HEADER_BYTES)
+        if self.is_lost { 0 } else { ROOM_BYTES.saturating_sub(self.used_bytes + HEADER_BYTES) }
     }
 
     fn add(&mut self, fragment: Fragment) {
@@ -62,18 +65,21 @@ impl Page {
 }
 
 impl Packing {
-    /// From what each block holds. `None` is a block that no copy could restore; it is used afresh.
+    /// From what each block holds. `None` is a block that no counted copy could restore.
     pub fn load(blocks: Vec<Option<Vec<Fragment>>>) -> Self {
         let newest = catalog::assemble(blocks.iter().flatten().flatten());
-        let mut packing = Self::default();
+        let (mut packing, is_any_lost) = (Self::default(), blocks.contains(&None));
         for (number, fragments) in blocks.into_iter().enumerate() {
-            packing.dirty.extend(fragments.is_none().then_some(number));
-            let mut page = Page::default();
+            let mut page = Page { is_lost: fragments.is_none(), ..Page::default() };
             for fragment in fragments.into_iter().flatten() {
                 let Fragment { subject, version, .. } = fragment;
-                if newest.get(&subject).is_some_and(|entry| entry.version == version) {
+                let whole = newest.get(&subject).map(|entry| entry.version);
+                if whole == Some(version) {
                     let placement = Placement { version, blocks: Vec::new() };
                     packing.stored.entry(subject).or_insert(placement).blocks.push(number);
+                    page.add(fragment);
+                } else if is_any_lost && whole < Some(version) {
+                    // The rest of its entry may come back with the lost block.
                     page.add(fragment);
                 }
             }
@@ -119,6 +125,14 @@ impl Packing {
         assert!(earlier.is_none(), "a subject was placed twice before a commit");
     }
 
+    /// Has a block written again: empty if it was lost when it was loaded, and otherwise as it was.
+    pub fn overwrite(&mut self, number: usize) {
+        if let Some(page) = self.blocks.get_mut(number) {
+            page.is_lost = false;
+            self.dirty.insert(number);
+        }
+    }
+
     pub fn is_dirty(&self) -> bool {
         !self.dirty.is_empty()
     }
@@ -126,6 +140,7 @@ impl Packing {
     /// The lowest block that must be written, and its bytes.
     pub fn take_dirty(&mut self) -> Option<(usize, Bytes)> {
         let number = self.dirty.pop_first()?;
+        assert!(!self.blocks[number].is_lost, "a lost block would be overwritten unreported");
         Some((number, super::encode(&self.blocks[number].fragments)))
     }
 
@@ -171,6 +186,34 @@ mod tests {
         let content = |bytes: &Bytes| Content::Data { checksum: Checksum(0), bytes: bytes.clone() };
         let block = |bytes| Block { version: Version::ZERO, content: content(bytes) };
         disk.iter().map(|bytes| crate::catalog::decode(&block(bytes))).collect()
+    }
+
+    fn write(packing: &mut Packing, disk: &mut Vec<Bytes>) -> Vec<usize> {
+        let blocks: Vec<_> = std::iter::from_fn(|| packing.take_dirty()).collect();
+        for (number, bytes) in &blocks {
+            disk.resize(disk.len().max(number + 1), Bytes::new());
+            disk[*number] = bytes.clone();
+        }
+        packing.commit();
+        blocks.into_iter().map(|it| it.0).collect()
+    }
+
+    /// The entry spans two blocks. A copy that is away has the one that is lost.
+    #[test]
+    fn a_lost_block_and_the_rest_of_its_entries_are_kept_until_they_are_given_up() {
+        let (mut disk, mut packing, large) = (Vec::new(), Packing::default(), entry(1, 2));
+        let large = Entry { bytes: vec![1; 6000].into(), ..large };
+        packing.place(large.clone());
+        assert_eq!(write(&mut packing, &mut disk), [0, 1]);
+
+        let mut packing = Packing::load(vec![None, read(&disk).remove(1)]);
+        packing.place(entry(2, 3));
+        assert_eq!(write(&mut packing, &mut disk), [1]);
+        let found = catalog::assemble(read(&disk).iter().flatten().flatten());
+        assert_eq!(found.get(&large.subject), Some(&large));
+
+        packing.overwrite(0);
+        assert_eq!(write(&mut packing, &mut disk), [0]);
     }
 
     /// Every third update is cut off after one block, and the next primary loads what is there.

@@ -41,7 +41,7 @@ impl Local {
         self.save_map_versions(KnownVersions { announcement, ..self.map_versions })
     }
 
-    fn save_map_versions(&mut self, known: KnownVersions) -> Result<Ticket, Refusal> {
+    pub fn save_map_versions(&mut self, known: KnownVersions) -> Result<Ticket, Refusal> {
         let change = metadata::set(MAP_VERSIONS, &known);
         let ticket = self.store.submit(Entry { group: OF_THE_DRIVE, change, head: None })?;
         self.map_versions = known;

@@ -24,7 +24,7 @@ pub const ROUTE: u64 = 1 << 48;
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {

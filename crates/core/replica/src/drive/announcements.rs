@@ -1,4 +1,5 @@
-//! Taking an announcement of the managers'. docs/old-maps.md says what they are for.
+//! Taking an announcement of the managers', or noting a version of the map for them.
+//! docs/design/old-maps.md says what both are for.
 //!
 //! Invariant: a drive notes an announcement only behind all the routes that came with it, and tells the
 //! managers so only once a power cut cannot take that back.
@@ -26,6 +27,14 @@ impl Announcements {
             && let Ok(ticket) = copies.local.note_announcement(revision)
         {
             self.unconfirmed.push_back((ticket, copies.local.map_versions));
+        }
+    }
+
+    /// Likewise for the version of the map that the drive has just obeyed.
+    pub fn note_version(&mut self, local: &mut Local) {
+        let is_under_way = self.unconfirmed.back().is_some_and(|it| it.1 == local.map_versions);
+        if !is_under_way && let Ok(ticket) = local.save_map_versions(local.map_versions) {
+            self.unconfirmed.push_back((ticket, local.map_versions));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use holdfast_block::{DriveId, Epoch, Time};
 use holdfast_drive::sim::SimDrive;
-use holdfast_map::{Endpoint, Proposal};
+use holdfast_map::{Endpoint, KnownVersions, Proposal};
 use holdfast_map::{GroupRecord, MapVersion, RackId, Route, Site, VersionVector, WriterId};
 use holdfast_replica::Shard;
 use holdfast_wire::control::ToManager;
@@ -38,7 +38,7 @@ fn a_copy_is_not_erased_on_the_word_of_a_fork() {
     let [seen, forked] = [(10, 1), (1000, 2)]
         .map(|(revision, writer)| MapVersion { revision, writer: WriterId(writer) });
     let mut copies_after = |latest: &[MapVersion], routes| {
-        let versions = VersionVector { horizon: 0, latest: latest.to_vec() };
+        let versions = VersionVector { horizon: 0, latest: latest.to_vec(), groups: 1 };
         let orders = FromManager::Orders(Orders { versions, routes, ..Orders::default() });
         shard.handle_message(now, MANAGER, Message::FromManager(orders));
         run(&mut shard, &mut drives, &mut now);
@@ -101,4 +101,27 @@ fn an_announcement_is_confirmed_only_once_it_is_durable() {
     assert_eq!(confirmed(&mut shard), None);
     run(&mut shard, &mut drives, &mut now);
     assert_eq!(confirmed(&mut shard), Some(7));
+}
+
+#[test]
+fn a_version_is_said_to_be_noted_only_once_it_is_durable() {
+    let (mut shard, mut drives, mut now) = enrolled();
+    let version = MapVersion { revision: 10, writer: WriterId(1) };
+    let versions = VersionVector { horizon: 0, latest: vec![version], groups: 5 };
+    let orders = Orders { versions, must_note: vec![DriveId(1)], ..Orders::default() };
+    shard.handle_message(now, MANAGER, Message::FromManager(FromManager::Orders(orders)));
+    let noted = |shard: &mut Shard| {
+        std::iter::from_fn(|| shard.poll_message()).find_map(|it| match it.message {
+            Message::ToManager(ToManager::Announced(drives)) => Some(drives[0].1),
+            _ => None,
+        })
+    };
+    shard.advance(now);
+    assert_eq!(noted(&mut shard), None);
+    run(&mut shard, &mut drives, &mut now);
+    let (newest, obeyed) = (Some(version), Some(version));
+    assert_eq!(
+        noted(&mut shard),
+        Some(KnownVersions { newest, obeyed, announcement: 0, groups: 5 })
+    );
 }

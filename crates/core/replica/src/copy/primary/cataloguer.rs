@@ -3,7 +3,7 @@
 //! Invariant: an entry is reported saved only once it is durable on every counted copy. One batch
 //! is written at a time. Nothing is remembered beyond the epoch, since managers repeat their orders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{Block, BlockSet, Content, Extent, OBJECT_BLOCKS, Payload};
 use holdfast_wire::catalog::{Entry, Fragment, Saved, Subject};
@@ -23,6 +23,8 @@ const BLOCKS_ALWAYS_ALLOWED: usize = 8;
 pub struct Cataloguer {
     waiting: BTreeMap<Subject, Entry>,
     waiting_bytes: usize,
+    /// Lost blocks that a manager has allowed to be overwritten.
+    replaced: BTreeSet<u64>,
     /// The blocks that have been read so far. The catalog is read when an epoch first needs it.
     read: Vec<Option<Vec<Fragment>>>,
     packing: Packing,
@@ -60,8 +62,14 @@ impl Cataloguer {
         }
     }
 
+    /// All that this lost block can have held has been saved again.
+    pub fn overwrite(&mut self, block: u64) {
+        self.replaced.insert(block);
+    }
+
     pub fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty() || !self.batch.is_empty()
+        let is_writing = matches!(self.step, Step::Writing | Step::Flushing { .. });
+        is_writing || !self.waiting.is_empty() || !self.replaced.is_empty()
     }
 
     pub fn advance(&mut self, cx: &mut Context, sequencer: &mut Sequencer, damage: &Damage) {
@@ -132,6 +140,9 @@ impl Cataloguer {
         // A full drive's reserve may be used to change or delete a volume, but not to add more.
         let takes_new = sequencer.room() != Room::Full || blocks < BLOCKS_ALWAYS_ALLOWED;
         self.waiting_bytes = 0;
+        for block in std::mem::take(&mut self.replaced) {
+            self.packing.overwrite(block as usize);
+        }
         for entry in std::mem::take(&mut self.waiting).into_values() {
             let saved = entry.saved_in(cx.group());
             match self.packing.version(saved.subject) {

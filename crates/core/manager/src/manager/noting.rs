@@ -1,0 +1,92 @@
+//! Having a write quorum of drives note the version of the map that ordered a change.
+//!
+//! An entry is saved in only a few groups, which a read quorum need not include. Without this, the
+//! other drives could later confirm a map that lacks the change. Unlike an announcement it needs no
+//! transaction, and says nothing of a drive's routes.
+//!
+//! Invariant: a revision counts as noted only once a write quorum of drives has durably stored a
+//! version of this map that is at least as new. No map that lacks it can then be confirmed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::{DriveId, Time};
+use holdfast_map::MapVersion;
+
+use super::Manager;
+use crate::decide::quorum;
+use crate::etcd::Revision;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// Every drive is asked, so in a large cluster more changes share each round.
+const ROUND_PERIOD_PER_DRIVE: Duration = Duration::from_micros(25);
+
+#[derive(Default)]
+pub struct Noting {
+    /// The newest that each drive has made durable.
+    by_drive: BTreeMap<DriveId, Revision>,
+    /// The newest that a write quorum has.
+    pub complete: Revision,
+    /// The newest that a save waits for.
+    pub wanted: Revision,
+    /// The map's revision when the drives were last asked.
+    asked: Revision,
+    asked_at: Time,
+    counted_at: Time,
+    has_news: bool,
+}
+
+impl Manager {
+    /// A version that the mirror lacks is a fork's, or answers another manager's question.
+    pub(super) fn handle_noted(&mut self, drive: DriveId, version: MapVersion) {
+        if self.map.versions.contains(version) {
+            let noted = self.noting.by_drive.entry(drive).or_default();
+            (*noted, self.noting.has_news) = (version.revision.max(*noted), true);
+        }
+    }
+
+    pub(super) fn noting_wake_at(&self) -> Option<Time> {
+        let is_waiting = self.session.has_map() && self.noting.wanted > self.noting.complete;
+        let count_at = self.noting.has_news.then(|| self.noting.counted_at + self.count_period());
+        is_waiting.then(|| count_at.into_iter().fold(self.next_round_at(), Time::min))
+    }
+
+    fn next_round_at(&self) -> Time {
+        let period = ROUND_PERIOD_PER_DRIVE * self.map.drives.len() as u32;
+        let is_repeat = self.noting.wanted <= self.noting.asked;
+        self.noting.asked_at + if is_repeat { period.max(ASK_AGAIN_AFTER) } else { period }
+    }
+
+    /// Says whether more has been noted.
+    pub(super) fn advance_noting(&mut self, now: Time) -> bool {
+        if self.noting_wake_at().is_none_or(|at| now < at) {
+            return false;
+        }
+        let newest = self.newest_noted(now);
+        self.noting.complete = newest.unwrap_or(self.noting.complete);
+        (self.noting.counted_at, self.noting.has_news) = (now, false);
+        if self.noting.wanted > self.noting.complete && now >= self.next_round_at() {
+            (self.noting.asked, self.noting.asked_at) = (self.map.revision, now);
+            for (&id, drive) in &self.map.drives {
+                let has_noted = self.noting.by_drive.get(&id) >= Some(&self.noting.wanted);
+                if !has_noted && self.map.load(id) > 0 {
+                    self.orders.entry(drive.shard).or_default().must_note.insert(id);
+                }
+            }
+        }
+        newest.is_some()
+    }
+
+    /// `None` if it is no newer than at the last count.
+    fn newest_noted(&self, now: Time) -> Option<Revision> {
+        let Noting { by_drive, complete, wanted, .. } = &self.noting;
+        let mut revisions: Vec<_> =
+            by_drive.values().chain([wanted]).filter(|&it| it > complete).collect();
+        revisions.sort_unstable();
+        revisions.dedup();
+        let noted = revisions.partition_point(|&revision| {
+            quorum::can_announce(self.view(now), |drive| by_drive.get(&drive) >= Some(revision))
+        });
+        revisions[..noted].last().map(|&&it| it)
+    }
+}

@@ -45,7 +45,7 @@ struct Count {
 }
 
 /// Whether these drives are a write quorum. New groups change who is one, and other drives may not
-/// have heard of them. So until their founding has been announced, which comes before they first
+/// have heard of them. So until their founding has been noted, which comes before they first
 /// serve, the drives must be one both with those groups and without.
 pub fn can_announce(view: View, is_present: impl Fn(DriveId) -> bool) -> bool {
     let formerly = || Tally::weighing(view, &is_present, |drive| view.map.former_load(drive));

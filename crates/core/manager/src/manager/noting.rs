@@ -27,8 +27,8 @@ pub struct Noting {
     by_drive: BTreeMap<DriveId, Revision>,
     /// The newest that a write quorum has.
     pub complete: Revision,
-    /// The newest that a save waits for.
-    pub wanted: Revision,
+    /// The newest that anything waits for.
+    wanted: Revision,
     /// The map's revision when the drives were last asked.
     asked: Revision,
     asked_at: Time,
@@ -43,6 +43,12 @@ impl Manager {
             let noted = self.noting.by_drive.entry(drive).or_default();
             (*noted, self.noting.has_news) = (version.revision.max(*noted), true);
         }
+    }
+
+    /// Whether the revision has been noted. If not, the drives are asked to note it.
+    pub(super) fn seek_note_of(&mut self, revision: Revision) -> bool {
+        self.noting.wanted = self.noting.wanted.max(revision);
+        revision <= self.noting.complete
     }
 
     pub(super) fn noting_wake_at(&self) -> Option<Time> {

@@ -182,10 +182,10 @@ impl Manager {
         if !is_wanted || self.map.intent_version(subject) != Some(save.version) {
             return;
         }
-        save.is_held = save.version > self.noting.complete;
-        if save.is_held {
-            self.noting.wanted = self.noting.wanted.max(save.version);
-        } else if let Some(parcel) = self.map.parcel(subject) {
+        save.is_held = !self.seek_note_of(save.version);
+        if !save.is_held
+            && let Some(parcel) = self.map.parcel(subject)
+        {
             save.quorum = Some(parcel.quorum);
             if !save.is_saved() {
                 self.send_parcel(now, parcel, &save);

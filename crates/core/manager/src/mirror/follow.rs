@@ -24,6 +24,7 @@ pub struct News {
     pub scrub: bool,
     pub announcement: bool,
     pub drive_added: bool,
+    pub group_founded: bool,
     pub notices: bool,
     pub groups_changed: usize,
     /// Those that have taken effect, or have been replaced, with their versions.
@@ -283,6 +284,7 @@ impl Mirror {
         self.summarise(id);
         self.news.groups_changed += 1;
         if is_new {
+            self.news.group_founded = true;
             self.provision(id, |bytes| bytes);
         }
     }

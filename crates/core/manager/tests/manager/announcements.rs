@@ -106,14 +106,13 @@ fn a_survivor_waits_if_the_manager_has_never_heard_the_other_copies() {
 fn new_groups_make_no_write_quorum_until_the_former_one_knows_of_them() {
     let mut world = World::healthy(3, 3, 1);
     for bay in world.servers[..2].iter_mut().flat_map(|server| &mut server.bays) {
-        (bay.takes_announcements, bay.notes_versions) = (false, false);
+        bay.notes_versions = false;
     }
     grow(&mut world);
     assert!(world.groups()[3..].iter().all(GroupRecord::is_new));
     assert_waits(&mut world, create("db", 1 << 30, 1));
 
-    let bay = &mut world.servers[0].bays[0];
-    (bay.takes_announcements, bay.notes_versions) = (true, true);
+    world.servers[0].bays[0].notes_versions = true;
     world.run(5);
     assert!(!world.groups().iter().any(GroupRecord::is_new));
     world.volume(0, create("db", 1 << 30, 1));

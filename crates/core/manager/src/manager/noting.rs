@@ -11,15 +11,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
-use holdfast_map::MapVersion;
+use holdfast_map::{MapVersion, ServerId};
 
 use super::Manager;
 use crate::decide::quorum;
 use crate::etcd::Revision;
+use crate::mirror::shuffle;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// Every drive is asked, so in a large cluster more changes share each round.
-const ROUND_PERIOD_PER_DRIVE: Duration = Duration::from_micros(25);
+/// With more drives than this, one server in [`SAMPLED`] is nearly always a write quorum. The others
+/// are asked only if that has not been enough.
+const MOST_ASKED_AT_FIRST: usize = 1024;
+const SAMPLED: u64 = 4;
 
 #[derive(Default)]
 pub struct Noting {
@@ -29,7 +32,7 @@ pub struct Noting {
     pub complete: Revision,
     /// The newest that anything waits for.
     wanted: Revision,
-    /// The map's revision when the drives were last asked.
+    /// What was wanted when the drives were last asked.
     asked: Revision,
     asked_at: Time,
     counted_at: Time,
@@ -41,7 +44,8 @@ impl Manager {
     pub(super) fn handle_noted(&mut self, drive: DriveId, version: MapVersion) {
         if self.map.versions.contains(version) {
             let noted = self.noting.by_drive.entry(drive).or_default();
-            (*noted, self.noting.has_news) = (version.revision.max(*noted), true);
+            *noted = version.revision.max(*noted);
+            self.noting.has_news |= version.revision > self.noting.complete;
         }
     }
 
@@ -58,9 +62,14 @@ impl Manager {
     }
 
     fn next_round_at(&self) -> Time {
-        let period = ROUND_PERIOD_PER_DRIVE * self.map.drives.len() as u32;
-        let is_repeat = self.noting.wanted <= self.noting.asked;
-        self.noting.asked_at + if is_repeat { period.max(ASK_AGAIN_AFTER) } else { period }
+        self.noting.asked_at
+            + if self.is_asking_again() { ASK_AGAIN_AFTER } else { self.count_period() }
+    }
+
+    /// Whether the last round has not been enough for what was wanted then. So one round is under way
+    /// at a time, and all that is wanted meanwhile shares the next.
+    fn is_asking_again(&self) -> bool {
+        self.noting.complete < self.noting.asked
     }
 
     /// Says whether more has been noted.
@@ -68,12 +77,17 @@ impl Manager {
         if self.noting_wake_at().is_none_or(|at| now < at) {
             return false;
         }
-        let newest = self.newest_noted(now);
+        // Drives can also complete a quorum by being found to have failed, which no answer shows.
+        let must_count = self.noting.has_news || self.is_asking_again();
+        let newest = must_count.then(|| self.newest_noted(now)).flatten();
         self.noting.complete = newest.unwrap_or(self.noting.complete);
         (self.noting.counted_at, self.noting.has_news) = (now, false);
         if self.noting.wanted > self.noting.complete && now >= self.next_round_at() {
-            (self.noting.asked, self.noting.asked_at) = (self.map.revision, now);
-            for (&id, drive) in &self.map.drives {
+            let asks_all = self.is_asking_again() || self.map.drives.len() <= MOST_ASKED_AT_FIRST;
+            (self.noting.asked, self.noting.asked_at) = (self.noting.wanted, now);
+            let is_asked =
+                |server: ServerId| asks_all || shuffle(server.0, now.0).is_multiple_of(SAMPLED);
+            for (&id, drive) in self.map.drives.iter().filter(|it| is_asked(it.1.shard.server)) {
                 let has_noted = self.noting.by_drive.get(&id) >= Some(&self.noting.wanted);
                 if !has_noted && self.map.load(id) > 0 {
                     self.orders.entry(drive.shard).or_default().must_note.insert(id);

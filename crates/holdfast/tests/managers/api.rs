@@ -1,9 +1,11 @@
 //! The HTTP API as another program would meet it.
 
+use std::num::NonZeroU64;
 use std::process::Command;
 
 use anyhow::{Context, Result};
 use holdfast_campaign::shell;
+use holdfast_map::RateLimits;
 use serde_json::Value;
 
 use crate::LIMIT;
@@ -12,10 +14,20 @@ use crate::stand_in::Fleet;
 
 /// The status code and the body, which must be JSON whatever was asked.
 fn exchange(plane: &ControlPlane, who: &str, line: &str, body: &str) -> Result<(u16, Value)> {
+    exchange_with(plane, who, line, body, &[])
+}
+
+fn exchange_with(
+    plane: &ControlPlane,
+    who: &str,
+    line: &str,
+    body: &str,
+    options: &[&str],
+) -> Result<(u16, Value)> {
     let (method, path) = line.split_once(' ').context("no path")?;
     let (folder, mut curl) = (&plane.file.folder, Command::new("curl"));
     curl.args(["--silent", "--noproxy", "*", "--write-out", "%{http_code}", "--request", method]);
-    curl.args(["--header", "content-type: application/json", "--data", body]);
+    curl.args(["--header", "content-type: application/json", "--data", body]).args(options);
     curl.arg("--cacert").arg(folder.join("authority/ca.pem"));
     match who.strip_prefix("token ") {
         Some(token) => curl.args(["--oauth2-bearer", token]),
@@ -68,5 +80,33 @@ fn every_refusal_is_json_and_says_why() -> Result<()> {
         assert!(answer.0 == code && says, "{line} {body}: {answer:?}");
     }
     assert_eq!(plane.client.list()?.len(), 1);
+    Ok(())
+}
+
+/// The audit log shows just what the command sent, so the test can send it again.
+#[test]
+fn a_commands_request_that_arrives_again_later_undoes_nothing() -> Result<()> {
+    let plane = ControlPlane::start()?;
+    let _fleet = Fleet::start(&plane.file, 3, 3, 1)?;
+    plane.client.wait_healthy(LIMIT, |_| {})?;
+    let limits = |iops| RateLimits { iops: NonZeroU64::new(iops), bytes_per_second: None };
+    plane.client.create("db", 4096, Default::default())?;
+    plane.client.limit("db", limits(100))?;
+    let sent = holdfast_campaign::eventually("the audit log", || {
+        let mut entries = plane.client.audit(100)?.found.into_iter();
+        Ok(entries.find(|it| it.what.starts_with("POST /v1/volumes/db/limits")))
+    })?;
+    let (_, rest) = sent.what.split_once(" as of revision ").context("it named no revision")?;
+    let (seen, body) = rest.split_once(' ').context("it had no body")?;
+    plane.client.limit("db", limits(200))?;
+
+    let header = ["--header", &format!("holdfast-seen: {seen}")];
+    let (code, error) = holdfast_campaign::eventually("etcd to answer", || {
+        let answer =
+            exchange_with(&plane, "admin-root", "POST /v1/volumes/db/limits", body, &header)?;
+        Ok(Some(answer).filter(|(code, _)| *code != 503))
+    })?;
+    assert_eq!((code, &error["kind"]), (412, &"outdated".into()));
+    assert_eq!(plane.client.show("db")?.limits, limits(200));
     Ok(())
 }

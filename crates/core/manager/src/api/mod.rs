@@ -1,7 +1,8 @@
 //! What operators ask of a manager. The HTTP API and the commands are thin layers over this.
 //!
 //! Invariant: every request can be repeated, to any manager, and is judged against a map at least
-//! as new as the request. None waits for a gateway: the caller watches [`VolumeInfo::state`].
+//! as new as the request. If it names the revision that its caller saw, it does no harm however late it
+//! arrives. None waits for a gateway: the caller watches [`VolumeInfo::state`].
 
 mod activity;
 mod limps;
@@ -135,6 +136,8 @@ pub enum Request {
     Status {
         fresh: bool,
     },
+    /// For a caller to name in its next change. See [`crate::Manager::handle_call_as_of`].
+    ShowRevision,
     /// Answered at once, from what this manager has heard.
     Activity,
     /// Begins to make a current map from the drives, and is answered at once.
@@ -247,9 +250,16 @@ pub enum Response {
     Activity(Activity),
     MapRebuild(Box<MapRebuild>),
     Scrub(ScrubRound),
+    Revision(MapRevision),
     Place(Place),
     Affected(Affected),
     Done {},
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct MapRevision {
+    /// It has every change that was done before the request.
+    pub revision: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -328,6 +338,9 @@ pub enum ErrorKind {
     Forbidden,
     NotFound,
     Conflict,
+    /// What the request depends on has changed since the revision that it names. An earlier try of it
+    /// may have taken effect.
+    Outdated,
     /// Try again, here or at another manager. The request may or may not have taken effect.
     Unavailable,
 }

@@ -9,6 +9,7 @@ mod checks;
 pub mod clones;
 pub mod copysets;
 pub mod founding;
+pub mod late_calls;
 pub mod layers;
 pub mod limps;
 pub mod lookup;

@@ -116,7 +116,7 @@ fn includes(map: &Mirror, outer: &Scope, inner: &Scope) -> bool {
     map.drives_in(inner).all(|drive| map.covers(outer, drive))
 }
 
-fn find(view: View, place: &Place) -> Result<Scope, Error> {
+pub fn find(view: View, place: &Place) -> Result<Scope, Error> {
     let name = &place.name;
     let scope = match place.kind {
         PlaceKind::Drive => find_drive(view, name).map(Scope::Drive),

@@ -64,7 +64,12 @@ impl Manager {
         let mut answers = Vec::new();
         batch.retain(|call| {
             let Request::Create(new) = &call.request else { unreachable!("only these are queued") };
-            let outcome = creation.add(new, new.token.unwrap_or(self.token_for(call))).transpose();
+            let in_time = match self.map.volume_named(&new.name) {
+                Some(_) => Ok(()),
+                None => call.check_in_time(self.view(now), &Edit::default()),
+            };
+            let token = new.token.unwrap_or(self.token_for(call));
+            let outcome = in_time.and_then(|()| creation.add(new, token)).transpose();
             let Some(outcome) = outcome.filter(|_| current) else { return true };
             let shown = outcome.map(|volume| volumes::describe(self.view(now), volume));
             answers.push((call.id, shown.map(Response::Volume)));

@@ -9,6 +9,7 @@ use holdfast_map::{GroupRecord, LaneId, MapVersion};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::LayerTask;
 
+use super::changes::Changes;
 use super::layout::{PageNames, Parts, locate};
 use super::records::{FORMAT, UNFINISHED};
 use super::{DriveRecord, GatewayRecord, Key, Mirror, Provision, Record, VolumeRecord};
@@ -99,7 +100,11 @@ impl Mirror {
         }
         let revision = self.revision + 1;
         let read = |(key, parts)| Ok((key, self.read(key, &parts, revision, false)?));
-        self.advance_to(revision, changed.into_iter().map(read).collect::<Result<_, _>>()?)
+        let records: BTreeMap<_, _> = changed.into_iter().map(read).collect::<Result<_, _>>()?;
+        for (&key, stored) in &records {
+            self.note_change(key, stored.as_ref().map(|it| &it.record));
+        }
+        self.advance_to(revision, records)
     }
 
     /// Takes a snapshot as the difference from what is here, so that its news is not lost.
@@ -119,7 +124,9 @@ impl Mirror {
                 records.insert(key, self.read(key, &parts, modified, true)?);
             }
         }
-        self.advance_to(revision, records)
+        self.advance_to(revision, records)?;
+        self.changes = Changes::unknown_until(revision);
+        Ok(())
     }
 
     /// `None` if the record has been deleted.

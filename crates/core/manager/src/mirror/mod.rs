@@ -3,6 +3,7 @@
 //! Invariant: it changes only by what etcd has committed, a whole revision at a time, so an
 //! [`Edit`] planned from it either finds the same records in etcd or does nothing.
 
+mod changes;
 mod follow;
 mod grants;
 mod history;
@@ -27,6 +28,7 @@ use holdfast_wire::control::{LayerTask, Purge};
 use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::Gap;
 
+pub use changes::{Aspect, Topic};
 pub use follow::{News, Refusal};
 pub use history::{History, PendingLayerTask, Snapshot, SnapshotId};
 pub use intents::{Intent, Locked, Parcel, SAVED_IN, quorum, read_entry};
@@ -61,6 +63,7 @@ pub struct Mirror {
     pub intents: BTreeMap<Subject, Intent>,
 
     modified: BTreeMap<Key, Revision>,
+    changes: changes::Changes,
     page_names: BTreeMap<VolumeId, layout::PageNames>,
     summaries: Vec<summaries::Summary>,
     groups_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,

@@ -17,7 +17,7 @@ fn trust(groups: &[GroupId]) -> Request {
 }
 
 /// Every drive but the first group's primary is replaced. Returns that one.
-fn leave_one_drive(world: &mut World, it_votes: bool) -> DriveId {
+pub fn leave_one_drive(world: &mut World, it_votes: bool) -> DriveId {
     let survivor = world.groups()[0].primary;
     let voters = it_votes.then_some(survivor).into_iter().collect();
     let stall = Stall::TooFewVotes { voters, outdated: vec![], missing: vec![] };

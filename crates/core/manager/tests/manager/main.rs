@@ -8,6 +8,7 @@ mod copysets;
 mod etcd;
 mod founding;
 mod intents;
+mod late_calls;
 mod limps;
 mod loss;
 mod map;

@@ -202,6 +202,18 @@ impl World {
         self.calls
     }
 
+    /// For a caller that saw the map at revision `seen`.
+    pub fn call_as_of(
+        &mut self,
+        manager: usize,
+        request: Request,
+        seen: Revision,
+    ) -> Result<Response, api::Error> {
+        self.calls += 1;
+        self.managers[manager].core.handle_call_as_of(self.now, self.calls, request, Some(seen));
+        self.answer(self.calls)
+    }
+
     /// Takes no time if the call has been answered already.
     pub fn answer_soon(&mut self, call: u64) -> Result<Response, api::Error> {
         self.responses.remove(&call).unwrap_or_else(|| self.answer(call))

@@ -8,3 +8,6 @@ mod credentials;
 pub use audit::{AuditEntry, AuditKind};
 pub use credentials::Credentials;
 pub(crate) use credentials::warn_of_expiry;
+
+/// Holds the revision of the map that a caller saw before its first try of a change.
+pub(crate) const SEEN_HEADER: &str = "holdfast-seen";

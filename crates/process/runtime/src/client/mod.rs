@@ -1,7 +1,8 @@
 //! A blocking client of the HTTP API, which finds a manager that works.
 //!
 //! Invariant: it repeats only requests that are safe to repeat, which all of them are, and gives
-//! up in bounded time.
+//! up in bounded time. Every try of a change names the revision from before the first, so one that
+//! is held up on its way does no harm later.
 
 mod connector;
 mod credentials;
@@ -17,8 +18,8 @@ use std::time::{Duration, Instant};
 
 use holdfast_block::{GroupId, VolumeId};
 use holdfast_manager::api::{
-    AcceptLoss, Activity, Affected, Attach, Error, ErrorKind, NewVolume, ScrubRound, Status,
-    TrustSurvivors, VolumeInfo,
+    AcceptLoss, Activity, Affected, Attach, Error, ErrorKind, MapRevision, NewVolume, ScrubRound,
+    Status, TrustSurvivors, VolumeInfo,
 };
 use holdfast_map::{CacheMode, RateLimits};
 use holdfast_trust::{Keyring, distrust_in};
@@ -33,7 +34,7 @@ use ureq::unversioned::transport::{Connector, TcpConnector};
 use self::connector::TlsConnector;
 pub use self::workflows::Deletion;
 use crate::api::bodies::{Detach, Invite, Resize};
-use crate::api::warn_of_expiry;
+use crate::api::{SEEN_HEADER, warn_of_expiry};
 use crate::{ClusterFile, Encryption, entropy, tls};
 
 /// How long to go on trying while no manager can help.
@@ -58,15 +59,17 @@ pub struct Client {
     chosen: Arc<Mutex<Option<SocketAddr>>>,
 }
 
+#[derive(Clone)]
 struct Call {
     method: Method,
     path: String,
     body: Vec<u8>,
+    seen: Option<u64>,
 }
 
 impl Call {
     pub fn get(path: impl Into<String>) -> Self {
-        Self { method: Method::GET, path: path.into(), body: Vec::new() }
+        Self { method: Method::GET, path: path.into(), body: Vec::new(), seen: None }
     }
 
     pub fn delete(path: impl Into<String>) -> Self {
@@ -75,7 +78,7 @@ impl Call {
 
     pub fn post(path: impl Into<String>, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("a request is plain data");
-        Self { method: Method::POST, path: path.into(), body }
+        Self { method: Method::POST, path: path.into(), body, seen: None }
     }
 }
 
@@ -133,12 +136,12 @@ impl Client {
         limits: RateLimits,
     ) -> Result<VolumeInfo, Error> {
         let (name, token) = (name.to_owned(), Some(entropy()));
-        self.call(&Call::post("volumes", &NewVolume { name, size_bytes, cache, limits, token }))
+        self.add(&Call::post("volumes", &NewVolume { name, size_bytes, cache, limits, token }))
     }
 
     /// Replaces both limits.
     pub fn limit(&self, name: &str, limits: RateLimits) -> Result<VolumeInfo, Error> {
-        self.call(&Call::post(volume_path(name, "/limits"), &limits))
+        self.change(&Call::post(volume_path(name, "/limits"), &limits))
     }
 
     pub fn list(&self) -> Result<Vec<VolumeInfo>, Error> {
@@ -199,39 +202,40 @@ impl Client {
 
     pub fn trust_survivors(&self, groups: Vec<GroupId>) -> Result<(), Error> {
         let call = Call::post("groups/trust-survivors", &TrustSurvivors { groups });
-        self.call(&call).map(|IgnoredAny| ())
+        self.change(&call).map(|IgnoredAny| ())
     }
 
     pub fn accept_loss(&self, loss: &AcceptLoss) -> Result<Affected, Error> {
-        self.call(&Call::post("groups/accept-loss", loss))
+        self.change(&Call::post("groups/accept-loss", loss))
     }
 
     pub fn dismiss_loss(&self, name: &str) -> Result<VolumeInfo, Error> {
-        self.call(&Call::post(volume_path(name, "/dismiss-loss"), &()))
+        self.add(&Call::post(volume_path(name, "/dismiss-loss"), &()))
     }
 
     fn ask_resize(&self, name: &str, size_bytes: u64) -> Result<VolumeInfo, Error> {
-        self.call(&Call::post(volume_path(name, "/resize"), &Resize { size_bytes }))
+        self.change(&Call::post(volume_path(name, "/resize"), &Resize { size_bytes }))
     }
 
     /// Returns once etcd has the attachment, without waiting for the gateway.
     pub fn ask_attach(&self, name: &str, how: &Attach) -> Result<VolumeInfo, Error> {
-        self.call(&Call::post(volume_path(name, "/attach"), how))
+        let call = Call::post(volume_path(name, "/attach"), how);
+        if how.force { self.change(&call) } else { self.add(&call) }
     }
 
     fn ask_invite(&self, name: &str, gateway: &str) -> Result<VolumeInfo, Error> {
-        self.call(&Call::post(
+        self.add(&Call::post(
             volume_path(name, "/invite"),
             &Invite { gateway: Some(gateway.into()) },
         ))
     }
 
     pub fn dismiss(&self, name: &str) -> Result<VolumeInfo, Error> {
-        self.call(&Call::delete(volume_path(name, "/invite")))
+        self.change(&Call::delete(volume_path(name, "/invite")))
     }
 
     fn ask_detach(&self, name: &str, force: bool) -> Result<VolumeInfo, Error> {
-        self.call(&Call::post(volume_path(name, "/detach"), &Detach { force }))
+        self.change(&Call::post(volume_path(name, "/detach"), &Detach { force }))
     }
 
     fn ask_delete(&self, name: &str, id: VolumeId) -> Result<(), Error> {
@@ -246,6 +250,23 @@ impl Client {
 
     fn remember(&self, manager: Option<SocketAddr>) -> Option<SocketAddr> {
         std::mem::replace(&mut self.chosen.lock().expect("no panic under this lock"), manager)
+    }
+
+    /// Fails if what the call depends on changes before it has taken effect.
+    fn change<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+        let MapRevision { revision } = self.call(&Call::get("revision"))?;
+        self.call(&Call { seen: Some(revision), ..call.clone() })
+    }
+
+    /// For a change that takes nothing from anyone. If it is overtaken, it is simply asked for anew.
+    fn add<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+        let give_up_at = Instant::now() + PATIENCE;
+        loop {
+            match self.change(call) {
+                Err(error) if error.kind == ErrorKind::Outdated && Instant::now() < give_up_at => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
@@ -334,7 +355,9 @@ impl Client {
     ) -> Result<Result<T, Error>, Error> {
         let own = self.keyring.clone()?.certificate();
         let exchange = || -> Result<_, Box<dyn std::error::Error>> {
-            let request = Request::builder()
+            let seen = call.seen.into_iter();
+            let request = seen
+                .fold(Request::builder(), |it, seen| it.header(SEEN_HEADER, seen))
                 .method(&call.method)
                 .uri(format!("https://{manager}/v1/{}", call.path))
                 .header("content-type", "application/json")

@@ -17,28 +17,28 @@ use crate::entropy;
 impl Client {
     /// Each of these five gives the place as the cluster names it, which the waits need.
     pub fn drain(&self, place: &Place) -> Result<Place, Error> {
-        self.call(&Call::post(path(place, "drain"), &()))
+        self.change(&Call::post(path(place, "drain"), &()))
     }
 
     pub fn undrain(&self, place: &Place) -> Result<Place, Error> {
-        self.call(&Call::delete(path(place, "drain")))
+        self.change(&Call::delete(path(place, "drain")))
     }
 
     pub fn remove(&self, place: &Place) -> Result<Place, Error> {
-        self.call(&Call::post(path(place, "remove"), &()))
+        self.change(&Call::post(path(place, "remove"), &()))
     }
 
     pub fn start_maintenance(&self, place: &Place, length: Duration) -> Result<Place, Error> {
         let maintenance = Maintenance { seconds: length.as_secs(), token: Some(entropy()) };
-        self.call(&Call::post(path(place, "maintenance"), &maintenance))
+        self.change(&Call::post(path(place, "maintenance"), &maintenance))
     }
 
     pub fn end_maintenance(&self, place: &Place) -> Result<Place, Error> {
-        self.call(&Call::delete(path(place, "maintenance")))
+        self.change(&Call::delete(path(place, "maintenance")))
     }
 
     pub fn pause_balancer(&self, paused: bool) -> Result<(), Error> {
-        self.call(&Call::post("balancer", &Balancer { paused })).map(|IgnoredAny| ())
+        self.change(&Call::post("balancer", &Balancer { paused })).map(|IgnoredAny| ())
     }
 
     /// `observe` sees how many copies are left, again and again.

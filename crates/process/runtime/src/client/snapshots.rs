@@ -26,7 +26,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<SnapshotInfo, Error> {
         let body = NewSnapshot { name: new.name.clone(), token: Some(entropy()) };
-        let asked = self.call(&Call::post(volume_path(&new.volume, "/snapshots"), &body))?;
+        let asked = self.add(&Call::post(volume_path(&new.volume, "/snapshots"), &body))?;
         let is_ready = |now: &SnapshotInfo| now.state == SnapshotState::Ready;
         let snapshot = self.poll(asked, timeout, |_| self.show_snapshot(new), is_ready)?;
         is_ready(&snapshot).then_some(snapshot).ok_or_else(|| {
@@ -96,7 +96,7 @@ impl Client {
         let gateway = before.gateway.clone().filter(|_| !force);
         self.take_from_guests(before, force, timeout)?;
         let rolled =
-            self.call(&Call::post(path(to, "/rollback"), &Rollback { token: Some(entropy()) }));
+            self.change(&Call::post(path(to, "/rollback"), &Rollback { token: Some(entropy()) }));
         if gateway.is_none() {
             return rolled;
         }
@@ -110,13 +110,14 @@ impl Client {
         cache: CacheMode,
     ) -> Result<VolumeInfo, Error> {
         let new = NewClone { name: name.to_owned(), cache, token: Some(entropy()) };
-        self.call(&Call::post(path(of, "/clone"), &new))
+        self.add(&Call::post(path(of, "/clone"), &new))
     }
 
     /// Waits, however long the copying takes, as long as the volume's gateway keeps answering. A
     /// detached clone is attached here meanwhile.
     pub fn flatten(&self, name: &str, timeout: Duration) -> Result<VolumeInfo, Error> {
-        let mut volume: VolumeInfo = self.call(&Call::post(volume_path(name, "/flatten"), &()))?;
+        let mut volume: VolumeInfo =
+            self.change(&Call::post(volume_path(name, "/flatten"), &()))?;
         let is_borrowed = volume.flattening && volume.gateway.is_none();
         if is_borrowed {
             volume = self.attach(name, Attach::default(), timeout)?;
@@ -140,7 +141,7 @@ impl Client {
     /// Where the snapshot can be read, once it can, on this machine's gateway.
     pub fn export(&self, snapshot: &SnapshotName, timeout: Duration) -> Result<String, Error> {
         let export = Export { gateway: self.gateway.clone() };
-        let asked = self.call(&Call::post(path(snapshot, "/export"), &export))?;
+        let asked = self.add(&Call::post(path(snapshot, "/export"), &export))?;
         let uri = |now: &SnapshotInfo| {
             let is_wanted = |name| export.gateway.as_ref().is_none_or(|wanted| wanted == name);
             let found = now.exports.iter().find(|it| it.serving && is_wanted(&it.gateway));
@@ -154,7 +155,7 @@ impl Client {
     }
 
     pub fn unexport(&self, snapshot: &SnapshotName) -> Result<SnapshotInfo, Error> {
-        self.call(&Call::delete(path(snapshot, "/export")))
+        self.change(&Call::delete(path(snapshot, "/export")))
     }
 }
 

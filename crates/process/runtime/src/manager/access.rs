@@ -17,6 +17,7 @@ use holdfast_trust::{Certificate, Distrust, Keyring, Role};
 use holdfast_wire::notice::{Culprit, Refusals};
 
 use super::responses::{LARGEST_BYTES, failure};
+use crate::api::SEEN_HEADER;
 use crate::api::audit::{AuditEntry, AuditKind, AuditLog};
 use crate::http_server::{Doorman, Peer};
 use crate::{Encryption, now};
@@ -47,7 +48,7 @@ impl Caller {
             Role::Admin => true,
             Role::ReadOnly => reads || path == "/v1/tokens",
             Role::Hypervisor if reads && (is_one_volume || path == "/v1/volumes") => true,
-            _ => reads && path == "/v1/ready",
+            _ => reads && ["/v1/ready", "/v1/revision"].contains(&path),
         }
     }
 
@@ -142,7 +143,9 @@ pub(super) async fn guard(
     let Ok(body) = to_bytes(body, LARGEST_BYTES).await else {
         return failure(ErrorKind::Invalid.because("the request's body is too long, or cut short"));
     };
-    let what = format!("{what} {}", String::from_utf8_lossy(&body));
+    let seen = head.headers.get(SEEN_HEADER).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+    let seen = seen.map(|revision| format!(" as of revision {revision}")).unwrap_or_default();
+    let what = format!("{what}{seen} {}", String::from_utf8_lossy(&body));
     let outcome = "no answer was given, so it may or may not have taken effect".to_owned();
     let mut change = Change { access, who, what, outcome };
     let response = next.run(Request::from_parts(head, body.into())).await;

@@ -22,7 +22,8 @@ pub enum Input {
         asked: Time,
         state: api::PeerState,
     },
-    Call(api::Request, Reply),
+    /// With the revision that its caller saw.
+    Call(api::Request, Option<etcd::Revision>, Reply),
     /// Answered with what hinders the manager, if anything.
     Ready(oneshot::Sender<Option<String>>),
     Credentials(oneshot::Sender<crate::api::Credentials>),

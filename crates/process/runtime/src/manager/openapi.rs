@@ -12,11 +12,14 @@ use schemars::{JsonSchema, SchemaGenerator};
 use serde_json::{Value, json};
 
 use super::inbox::Sender;
+use crate::api::SEEN_HEADER;
 
 const INTRODUCTION: &str = "Any manager answers. A change returns once etcd has it, without \
     waiting for a gateway. After a timeout or a 503 it may or may not have happened: repeat it, at \
     any manager. Where a request takes a random `token` or an `id`, that is what makes a repeat \
-    safe, so always send one. docs/operating/security.md says which roles may ask what.";
+    safe, so always send one. And before the first try of a change, get /v1/revision, and send it with \
+    every try in the header `holdfast-seen`. A try that was held up on its way then cannot undo what \
+    has been done since. docs/operating/security.md says which roles may ask what.";
 
 pub struct Routes {
     pub router: Router<Sender>,
@@ -54,11 +57,13 @@ impl Routes {
 
         let names = path.split('/').filter_map(|part| part.strip_prefix('{')?.strip_suffix('}'));
         let parameter = |name| json!({"name": name, "in": "path", "required": true, "schema": {"type": "string"}});
+        let seen = json!({"name": SEEN_HEADER, "in": "header", "schema": {"type": "integer", "minimum": 0}});
+        let seen = (method != "GET").then_some(seen);
         let description = &mut self.paths[path][method.to_lowercase()];
         *description = json!({
             "operationId": id,
             "summary": summary,
-            "parameters": names.map(parameter).collect::<Value>(),
+            "parameters": names.map(parameter).chain(seen).collect::<Value>(),
             "responses": {"default": {"$ref": "#/components/responses/Failure"}},
         });
         Operation { description, schemas: &mut self.schemas }
@@ -67,7 +72,7 @@ impl Routes {
     pub fn document(mut self) -> Value {
         let failure = json!({
             "description": "400 invalid, 401 unauthorized, 403 forbidden, 404 not-found, \
-                            409 conflict or 503 unavailable",
+                            409 conflict, 412 outdated or 503 unavailable",
             "content": content::<api::Error>(&mut self.schemas),
         });
         let version = env!("CARGO_PKG_VERSION");

@@ -2,8 +2,9 @@
 //!
 //! Invariant: each kind of error has one status code.
 
-use axum::extract::State;
+use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use holdfast_manager::api::{self, ErrorKind, Request as Call};
@@ -11,14 +12,34 @@ use serde::Serialize;
 use tokio::sync::oneshot;
 
 use super::inbox::{Input, Sender};
+use crate::api::SEEN_HEADER;
 
 pub(super) const LARGEST_BYTES: usize = 16 << 10;
 
-pub(super) type Core = State<Sender>;
+/// The way to the core, for one request.
+#[derive(Clone)]
+pub(super) struct Core {
+    pub sender: Sender,
+    seen: Option<u64>,
+}
 
-pub(super) async fn ask(State(core): Core, request: Call) -> Result<api::Response, api::Error> {
+impl FromRequestParts<Sender> for Core {
+    type Rejection = Response;
+
+    async fn from_request_parts(parts: &mut Parts, sender: &Sender) -> Result<Self, Response> {
+        match parts.headers.get(SEEN_HEADER).map(|it| it.to_str().ok()?.parse().ok()) {
+            Some(None) => {
+                let why = format!("the header {SEEN_HEADER} must be a revision, from /v1/revision");
+                Err(failure(ErrorKind::Invalid.because(why)))
+            }
+            seen => Ok(Self { sender: sender.clone(), seen: seen.flatten() }),
+        }
+    }
+}
+
+pub(super) async fn ask(core: Core, request: Call) -> Result<api::Response, api::Error> {
     let (reply, response) = oneshot::channel();
-    core.send(Input::Call(request, reply)).await;
+    core.sender.send(Input::Call(request, core.seen, reply)).await;
     response.await.unwrap_or_else(|_| Err(stopping()))
 }
 
@@ -41,6 +62,7 @@ pub(super) fn failure(error: api::Error) -> Response {
         ErrorKind::Forbidden => StatusCode::FORBIDDEN,
         ErrorKind::NotFound => StatusCode::NOT_FOUND,
         ErrorKind::Conflict => StatusCode::CONFLICT,
+        ErrorKind::Outdated => StatusCode::PRECONDITION_FAILED,
         ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
     };
     (status, Extension(error.clone()), Json(error)).into_response()

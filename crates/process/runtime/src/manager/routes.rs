@@ -5,13 +5,13 @@
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, Query};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use holdfast_block::VolumeId;
 use holdfast_manager::api::{
-    self, AcceptLoss, Activity, Affected, Attach, ErrorKind, Maintenance, MapRebuild, NewClone,
-    NewVolume, Place, PlaceKind, RebuildMap, Request as Call, ScrubRound, SnapshotInfo,
+    self, AcceptLoss, Activity, Affected, Attach, ErrorKind, Maintenance, MapRebuild, MapRevision,
+    NewClone, NewVolume, Place, PlaceKind, RebuildMap, Request as Call, ScrubRound, SnapshotInfo,
     SnapshotName, Status, TrustSurvivors, VolumeInfo,
 };
 use holdfast_map::RateLimits;
@@ -86,6 +86,9 @@ fn cluster(api: &mut Routes) {
     api.add("GET /v1/status", "status", "What is wrong, and what to do", status)
         .query::<bool>("fresh", "Count only reports written after this request")
         .gives::<Status>();
+    let revision = |core| call(core, Call::ShowRevision);
+    api.add("GET /v1/revision", "showRevision", "The map's revision, for a change to name", revision)
+        .gives::<MapRevision>();
     let activity = |core| call(core, Call::Activity);
     api.add("GET /v1/activity", "activity", "Recent traffic and events", activity)
         .gives::<Activity>();
@@ -290,9 +293,9 @@ async fn show_volume(
     failure(ErrorKind::Forbidden.because(why))
 }
 
-async fn credentials(State(core): Core) -> Response {
+async fn credentials(core: Core) -> Response {
     let (reply, credentials) = oneshot::channel();
-    core.send(Input::Credentials(reply)).await;
+    core.sender.send(Input::Credentials(reply)).await;
     respond(credentials.await.map_err(|_| stopping()))
 }
 
@@ -310,9 +313,9 @@ async fn audit(Extension(access): Gate, Query(AuditQuery { last }): Query<AuditQ
     respond(entries.ok_or_else(|| ErrorKind::Unavailable.because("the log is busy; try again")))
 }
 
-async fn ready(State(core): Core) -> Response {
+async fn ready(core: Core) -> Response {
     let (reply, hindrance) = oneshot::channel();
-    core.send(Input::Ready(reply)).await;
+    core.sender.send(Input::Ready(reply)).await;
     match hindrance.await {
         Ok(None) => Json(api::Response::Done {}).into_response(),
         Ok(Some(why)) => failure(ErrorKind::Unavailable.because(why)),

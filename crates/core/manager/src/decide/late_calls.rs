@@ -1,0 +1,105 @@
+//! Refusing a call that has been overtaken on its way.
+//!
+//! A caller that gets no answer repeats its call at another manager. The first may still arrive, long
+//! after the second has succeeded and others have built on that. So a call names the revision of the
+//! map that its caller saw before the first try.
+//!
+//! Invariant: such a call changes nothing if what it depends on has changed since that revision. A
+//! repeat that finds the map as it wants it has nothing to change, and so still succeeds.
+
+use holdfast_block::LayerId;
+
+use super::{affected, lookup, notices};
+use crate::api::{Error, ErrorKind, Request, SnapshotName};
+use crate::etcd::Revision;
+use crate::fleet::View;
+use crate::mirror::{Aspect, Edit, Key, Mirror, Topic};
+
+/// `edit` is what the request would do.
+pub fn check(view: View, request: &Request, edit: &Edit, seen: Revision) -> Result<(), Error> {
+    if topics(view, request, edit).iter().all(|topic| view.map.last_change(topic) <= seen) {
+        return Ok(());
+    }
+    Err(ErrorKind::Outdated.because(
+        "what this command is about has changed since the command was given, so it has gone no \
+         further. An earlier try of it may have taken effect. Look again, and repeat it if it is \
+         still wanted",
+    ))
+}
+
+fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
+    use Aspect::*;
+    let map = view.map;
+    match request {
+        Request::Create(new) => vec![Topic::name(&new.name)],
+        Request::Clone { snapshot, clone } => {
+            [of_snapshot(map, snapshot, |_| Vec::new()), vec![Topic::name(&clone.name)]].concat()
+        }
+        Request::Resize { name, .. } | Request::Flatten { name } => of_volume(map, name, &[]),
+        Request::Limit { name, .. } => of_volume(map, name, &[Limits]),
+        Request::Attach { name, .. } | Request::Dismiss { name } => {
+            of_volume(map, name, &[Attachment, VisitBegun])
+        }
+        Request::Invite { name, .. } => of_volume(map, name, &[Attachment, VisitEnded]),
+        Request::Detach { name, force: true } => of_volume(map, name, &[Attachment]),
+        Request::Detach { name, force: false } => of_volume(map, name, &[Attachment, Release]),
+        Request::Delete { name, .. } => of_volume(map, name, &[]),
+        Request::CreateSnapshot { snapshot, .. } => {
+            of_volume(map, &snapshot.volume, &[SnapshotDeleted])
+        }
+        Request::DeleteSnapshot { snapshot, .. } => of_snapshot(map, snapshot, |_| Vec::new()),
+        Request::Rollback { snapshot, .. } => of_snapshot(map, snapshot, |_| vec![Attachment]),
+        Request::Export { snapshot, .. } => of_snapshot(map, snapshot, |it| vec![ExportEnded(it)]),
+        Request::Unexport { snapshot } => of_snapshot(map, snapshot, |it| vec![ExportBegun(it)]),
+        Request::DismissLoss { name } => {
+            let losses =
+                map.volume_named(name).into_iter().flat_map(|it| affected::losses(map, it));
+            losses.map(|(group, _)| Topic::Group(group)).chain(of_volume(map, name, &[])).collect()
+        }
+        // These take several edits, and pass over the groups that they have dealt with.
+        Request::TrustSurvivors(_) | Request::AcceptLoss(_) => {
+            let group = |key| if let Key::Group(id) = key { Some(Topic::Group(id)) } else { None };
+            edit.keys().filter_map(group).collect()
+        }
+        Request::Drain { place }
+        | Request::Undrain { place }
+        | Request::Remove { place }
+        | Request::StartMaintenance { place, .. }
+        | Request::EndMaintenance { place } => {
+            notices::find(view, place).map(|it| map.duties_around(&it)).unwrap_or_default()
+        }
+        Request::PauseBalancer { .. } => vec![Topic::Balancer],
+        // Nothing undoes these, so they are never too late.
+        Request::Scrub | Request::Revoke { .. } => Vec::new(),
+        // These make no edit.
+        Request::List { .. }
+        | Request::Show { .. }
+        | Request::ShowSnapshot { .. }
+        | Request::ListSnapshots { .. }
+        | Request::ListAllSnapshots { .. }
+        | Request::Status { .. }
+        | Request::ShowRevision
+        | Request::Activity
+        | Request::RebuildMap(_)
+        | Request::ShowMapRebuild
+        | Request::ConfirmMap => Vec::new(),
+    }
+}
+
+/// The volume must also be the one that had the name then.
+fn of_volume(map: &Mirror, name: &str, aspects: &[Aspect]) -> Vec<Topic> {
+    let Some(volume) = map.volume_named(name) else { return Vec::new() };
+    let aspects = aspects.iter().chain([&Aspect::Created]);
+    aspects.map(|&aspect| Topic::Volume(volume.spec.id, aspect)).collect()
+}
+
+/// Likewise the snapshot. `aspects` is given its top layer.
+fn of_snapshot(
+    map: &Mirror,
+    name: &SnapshotName,
+    aspects: impl Fn(LayerId) -> Vec<Aspect>,
+) -> Vec<Topic> {
+    let Ok((_, snapshot)) = lookup::snapshot(map, name) else { return Vec::new() };
+    let top = snapshot.top();
+    of_volume(map, &name.volume, &[aspects(top), vec![Aspect::SnapshotTaken(top)]].concat())
+}

@@ -1,0 +1,173 @@
+//! When each thing that a call can depend on last changed.
+//!
+//! A record's own revision would not do. Gateways and groups rewrite records all the time, and a
+//! hostile gateway could do so on purpose, to keep its volume from being taken.
+//!
+//! Invariant: [`Mirror::last_change`] is never earlier than the truth. For what has not changed since
+//! the map was loaded it may be later.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{GroupId, LayerId, VolumeId};
+use holdfast_map::{GatewayId, GroupRecord};
+use twox_hash::XxHash3_64;
+
+use super::{Key, Mirror, Notices, Record, Scope, VolumeRecord};
+use crate::etcd::Revision;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    Volume(VolumeId, Aspect),
+    /// A volume was deleted. Names share these, so that there are only so many.
+    Name(u8),
+    /// Who counts in the group, or an operator's decision for it.
+    Group(GroupId),
+    /// Its drain, its maintenance or its removal.
+    Duty(Scope),
+    Balancer,
+}
+
+/// Each that concerns a snapshot names its top layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Aspect {
+    Created,
+    /// It was attached or detached. A handover goes on with the same attachment.
+    Attachment,
+    /// Its gateway was asked to let go, or refused to.
+    Release,
+    VisitBegun,
+    VisitEnded,
+    Limits,
+    SnapshotDeleted,
+    SnapshotTaken(LayerId),
+    ExportBegun(LayerId),
+    ExportEnded(LayerId),
+}
+
+#[derive(Default)]
+pub struct Changes {
+    loaded_at: Revision,
+    since_then: BTreeMap<Topic, Revision>,
+}
+
+impl Topic {
+    pub fn name(name: &str) -> Self {
+        Self::Name(XxHash3_64::oneshot(name.as_bytes()) as u8)
+    }
+}
+
+impl Changes {
+    /// A load does not show what has happened and been undone again.
+    pub fn unknown_until(loaded_at: Revision) -> Self {
+        Self { loaded_at, since_then: BTreeMap::new() }
+    }
+}
+
+impl Mirror {
+    pub fn last_change(&self, topic: &Topic) -> Revision {
+        let of_its_record = match *topic {
+            Topic::Volume(id, _) => self.modified(Key::Volume(id)),
+            Topic::Name(_) => Revision::MAX,
+            Topic::Group(id) => self.modified(Key::Group(id)),
+            Topic::Duty(_) | Topic::Balancer => self.modified(Key::Notices),
+        };
+        let known = self.changes.since_then.get(topic).copied();
+        known.unwrap_or(of_its_record.min(self.changes.loaded_at))
+    }
+
+    /// Of this place, and of those that it lies in or has within it.
+    pub fn duties_around(&self, scope: &Scope) -> Vec<Topic> {
+        let duties = self.changes.since_then.range(Topic::Group(GroupId(u32::MAX))..);
+        let drives: Vec<_> = self.drives_in(scope).collect();
+        let overlaps = |topic: &&Topic| matches!(topic, Topic::Duty(other) if drives.iter().any(|&it| self.covers(other, it)));
+        let others = duties.map(|(topic, _)| topic).filter(overlaps).cloned();
+        others.chain([Topic::Duty(scope.clone())]).collect()
+    }
+
+    /// The record is about to become `new`, in the next revision.
+    pub(super) fn note_change(&mut self, key: Key, new: Option<&Record>) {
+        let topics = match (key, new) {
+            (Key::Volume(id), Some(Record::Volume(new))) => {
+                let aspects = aspects_changed(self.volumes.get(&id), new);
+                if aspects.contains(&Aspect::SnapshotDeleted) {
+                    self.forget_changes(id, |aspect| is_of_a_deleted_snapshot(aspect, new));
+                }
+                aspects.into_iter().map(|aspect| Topic::Volume(id, aspect)).collect()
+            }
+            (Key::Volume(id), None) => {
+                self.forget_changes(id, |_| true);
+                Vec::from_iter(self.volumes.get(&id).map(|old| Topic::name(&old.spec.name)))
+            }
+            (Key::Group(id), Some(Record::Group(new))) => {
+                let is_same = self.groups.get(&id).is_some_and(|old| stands_as(old, new));
+                Vec::from_iter((!is_same).then_some(Topic::Group(id)))
+            }
+            (_, Some(Record::Notices(new))) => notices_changed(&self.notices, new),
+            _ => return,
+        };
+        let revision = self.revision + 1;
+        self.changes.since_then.extend(topics.into_iter().map(|topic| (topic, revision)));
+    }
+
+    fn forget_changes(&mut self, id: VolumeId, is_gone: impl Fn(Aspect) -> bool) {
+        let last = Aspect::ExportEnded(LayerId(u32::MAX));
+        let its = Topic::Volume(id, Aspect::Created)..=Topic::Volume(id, last);
+        let goes = |it: &Topic, _: &mut _| matches!(*it, Topic::Volume(_, it) if is_gone(it));
+        self.changes.since_then.extract_if(its, goes).for_each(drop);
+    }
+}
+
+fn aspects_changed(old: Option<&VolumeRecord>, new: &VolumeRecord) -> Vec<Aspect> {
+    let Some(old) = old else { return vec![Aspect::Created] };
+    let attachment = |it: &VolumeRecord| it.attachment.map(|_| it.visits.terms.first);
+    let is_releasing = |it: &VolumeRecord| it.attachment.is_some_and(|it| it.releasing);
+    let (before, after) = (gateways_of(old), gateways_of(new));
+    let is_deleted = |top| new.history.snapshot_at(top).is_none();
+    let mut aspects = vec![
+        (Aspect::Attachment, attachment(old) != attachment(new)),
+        (Aspect::Release, is_releasing(old) != is_releasing(new)),
+        (Aspect::VisitBegun, !after.is_subset(&before)),
+        (Aspect::VisitEnded, !before.is_subset(&after)),
+        (Aspect::Limits, old.spec.limits != new.spec.limits),
+        (Aspect::SnapshotDeleted, old.history.snapshots.iter().any(|it| is_deleted(it.top()))),
+    ];
+    for snapshot in &new.history.snapshots {
+        let (top, after) = (snapshot.top(), &snapshot.exports);
+        match old.history.snapshot_at(top).map(|it| &it.exports) {
+            None => aspects.push((Aspect::SnapshotTaken(top), true)),
+            Some(before) if before == after => {}
+            Some(before) => {
+                let [before, after] = [before, after].map(BTreeSet::from_iter);
+                aspects.push((Aspect::ExportBegun(top), !after.is_subset(&before)));
+                aspects.push((Aspect::ExportEnded(top), !before.is_subset(&after)));
+            }
+        }
+    }
+    aspects.into_iter().filter_map(|(aspect, has_changed)| has_changed.then_some(aspect)).collect()
+}
+
+/// In a handover the owner and a visitor only change places.
+fn gateways_of(volume: &VolumeRecord) -> BTreeSet<GatewayId> {
+    let visitors = volume.visits.visitors.iter().map(|it| it.gateway);
+    visitors.chain(volume.attachment.map(|it| it.gateway)).collect()
+}
+
+fn is_of_a_deleted_snapshot(aspect: Aspect, volume: &VolumeRecord) -> bool {
+    use Aspect::{ExportBegun, ExportEnded, SnapshotTaken};
+    let (SnapshotTaken(top) | ExportBegun(top) | ExportEnded(top)) = aspect else { return false };
+    volume.history.snapshot_at(top).is_none()
+}
+
+fn stands_as(old: &GroupRecord, new: &GroupRecord) -> bool {
+    (old.trusted, old.history_from) == (new.trusted, new.history_from)
+        && old.counted().eq(new.counted())
+}
+
+fn notices_changed(old: &Notices, new: &Notices) -> Vec<Topic> {
+    let windows = old.maintenance.keys().chain(new.maintenance.keys());
+    let windows = windows.filter(|it| old.maintenance.get(it) != new.maintenance.get(it));
+    let scopes = old.draining.symmetric_difference(&new.draining).chain(windows).cloned();
+    let removals = old.removed.symmetric_difference(&new.removed).copied().map(Scope::Drive);
+    let balancer = (old.balancer_paused != new.balancer_paused).then_some(Topic::Balancer);
+    scopes.chain(removals).map(Topic::Duty).chain(balancer).collect()
+}

@@ -105,7 +105,10 @@ impl Cluster {
 
     pub fn healthy() -> Self {
         let mut cluster = Self::new(Etcd { revision: 1, ..Etcd::default() });
-        let is_up = |it: &mut Self| it.manager.status(it.now).healthy;
+        let is_up = |it: &mut Self| {
+            let has_gateway = it.manager.gateway_name(GatewayId::named(HONEST)).is_some();
+            has_gateway && it.manager.status(it.now).healthy
+        };
         assert!(cluster.run_until(Duration::from_secs(10), is_up), "the cluster does not start");
         cluster
     }

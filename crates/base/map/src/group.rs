@@ -14,10 +14,15 @@ use crate::{AcceptedLoss, Dropped, MapVersion, RackId, ShardId, Term, Witness};
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
 pub const MIN_COUNTED: usize = 2;
+/// The multiplier of Fibonacci hashing.
+const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupRecord {
     pub id: GroupId,
+    /// A digest of the drives that it was founded on. It never changes, so it tells a group that has
+    /// moved from another that a second map founded with the same id.
+    pub origin: u32,
     pub config: u32,
     pub primary: DriveId,
     /// Three, or more while a copy moves. The first leads whenever it is counted and healthy.
@@ -118,8 +123,10 @@ impl GroupRecord {
             .iter()
             .map(|&(drive, rack)| Member { drive, rack, counted_since: Some(1), was_counted: true })
             .collect();
+        let mix = |sum: u64, (drive, _): &(DriveId, _)| (sum ^ drive.0).wrapping_mul(GOLDEN_RATIO);
         Self {
             id,
+            origin: (drives.iter().fold(1, mix) >> 32) as u32,
             config: 1,
             primary: drives[0].0,
             members,

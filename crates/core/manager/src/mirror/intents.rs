@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::layout::{Parts, locate};
 use super::records::{Saving, decode, encode};
-use super::{Edit, Key, Mirror, Record, Write};
+use super::{Edit, Key, Mirror, PurgeRecord, Record, Write};
 use crate::etcd::{Change, Revision};
 
 /// How many groups must have an entry, if it has that many to choose from.
@@ -97,14 +97,17 @@ impl Mirror {
     pub fn write_ahead(&self, edit: Edit) -> Result<Edit, Locked> {
         let (mut direct, mut intents) = (Edit::default(), BTreeMap::<Subject, Intent>::new());
         let (mut afterwards, mut are_all_new) = (BTreeMap::new(), true);
+        let mut cancelled = BTreeSet::new();
         for write in edit.0 {
             let Some(subject) = write.key.subject() else {
                 direct.0.push(write);
                 continue;
             };
-            if let Some(lock) = self.lock_on(subject).filter(|_| !self.may_cancel(subject, &write))
-            {
-                return Err(lock);
+            // Nobody has been told of a change that is only an intent, so it can be cancelled.
+            match self.lock_on(subject) {
+                Some(lock) if write.saving != Saving::Afterwards => return Err(lock),
+                Some(_) => cancelled.extend(self.tied_to(subject).skip(1)),
+                None => {}
             }
             if write.saving != Saving::First {
                 // A new intent is a new version, so one version never has two contents.
@@ -132,14 +135,24 @@ impl Mirror {
         for intent in intents.values_mut() {
             intent.with = together.iter().copied().filter(|&it| it != intent.subject).collect();
         }
+        // A change is cancelled for all its subjects, or for none.
+        let direct = cancelled.into_iter().map(|it| self.cancel(it)).fold(direct, Edit::and);
         let intents = intents.into_values().chain(afterwards.into_values());
         Ok(intents.fold(direct, |edit, it| edit.and(self.put(Record::Intent(Box::new(it))))))
     }
 
-    /// Nobody has been told of a change that is only an intent, so it can be cancelled. But not
-    /// a part of one.
-    fn may_cancel(&self, subject: Subject, write: &Write) -> bool {
-        write.saving == Saving::Afterwards && self.tied_to(subject).count() == 1
+    /// Some groups may have saved the intent's entry already, so a newer one must take its place. A
+    /// volume that was to be created is saved as deleted.
+    fn cancel(&self, subject: Subject) -> Edit {
+        let Some(intent) = self.intents.get(&subject) else { return Edit::default() };
+        let purge = intent.promise.as_ref().map(|spec| {
+            Record::Purge(spec.id, PurgeRecord { groups: spec.groups.clone(), parents: Vec::new() })
+        });
+        let keys = intent.writes.iter().map(|it| it.0).chain(purge.as_ref().map(Record::key));
+        let writes = keys.map(|key| (key, Vec::new())).collect();
+        let unchanged =
+            self.put(Record::Intent(Box::new(Intent { writes, ..Intent::blank(subject) })));
+        purge.into_iter().map(|it| self.put(it)).fold(unchanged, Edit::and)
     }
 
     /// Has a record saved as it is. `None` if it is gone, or is being saved already.

@@ -38,6 +38,7 @@ impl Mirror {
 fn check_group(old: &GroupRecord, new: &GroupRecord) {
     let id = new.id;
     assert!(new.config > old.config, "{id} changed without a new config");
+    assert!(new.origin == old.origin, "{id} was founded anew");
     let has_distinct_members = |group: &GroupRecord| {
         let drives: BTreeSet<_> = group.members.iter().map(|member| member.drive).collect();
         drives.len() == group.members.len()

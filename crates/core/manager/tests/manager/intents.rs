@@ -4,6 +4,7 @@ use holdfast_manager::api::{ErrorKind, Request, SnapshotName};
 use holdfast_map::Endpoint;
 use holdfast_wire::control::ToManager;
 
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, names, rebuild};
 use crate::snapshots::{clone, run};
 use crate::volumes::{attach, grants, start};
 use crate::world::{ManagerNode, World, create};
@@ -107,6 +108,26 @@ fn a_volume_whose_groups_save_nothing_can_still_be_detached_and_purged() {
     assert!(
         volume.groups.iter().all(|group| world.catalogs.fences[group].contains_key(&volume.id))
     );
+}
+
+/// Only the clone's groups save anything, so they have an entry for it that must be superseded.
+#[test]
+fn a_forced_detach_cancels_a_clone_that_is_stuck() {
+    let mut world = World::healthy(3, 9, 2);
+    start(&mut world, 0, "a", 1);
+    let groups = world.volume(0, create("db", SIZE, 1)).groups;
+    run(&mut world, [snapshot("gold"), attach("a", false)]);
+    world.catalogs.deaf_groups.extend(&groups);
+    assert_waits(&mut world, clone("db@gold", "copy"));
+    assert_eq!(world.volume(0, Request::Detach { name: "db".into(), force: true }).gateway, None);
+
+    world.catalogs.deaf_groups.clear();
+    world.run(3);
+    assert_eq!(names(&mut world), ["db"]);
+    lose_etcd_and_managers(&mut world);
+    rebuild(&mut world, 0, APPLY);
+    assert_eq!(names(&mut world), ["db"]);
+    world.call(0, clone("db@gold", "copy")).unwrap();
 }
 
 #[test]

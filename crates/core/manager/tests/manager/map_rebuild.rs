@@ -19,9 +19,9 @@ use crate::volumes::{attach, lane, start};
 use crate::world::{ManagerNode, World, assert_says, create};
 
 const SIZE: u64 = 1 << 30;
-const APPLY: RebuildMap = RebuildMap { apply: true, accept_missing: false };
+pub const APPLY: RebuildMap = RebuildMap { apply: true, accept_missing: false };
 
-fn lose_etcd_and_managers(world: &mut World) {
+pub fn lose_etcd_and_managers(world: &mut World) {
     world.run(1);
     world.etcd = Etcd::default();
     world.managers.fill_with(|| ManagerNode::new(world.now));
@@ -32,7 +32,7 @@ fn step(world: &mut World, manager: usize, how: RebuildMap) -> MapRebuild {
     world.managers[manager].core.rebuild_map(world.now, how)
 }
 
-fn rebuild(world: &mut World, manager: usize, how: RebuildMap) -> MapRebuild {
+pub fn rebuild(world: &mut World, manager: usize, how: RebuildMap) -> MapRebuild {
     step(world, manager, how);
     for _ in 0..10_000 {
         match world.call(manager, Request::ShowMapRebuild) {
@@ -47,7 +47,7 @@ fn rebuild(world: &mut World, manager: usize, how: RebuildMap) -> MapRebuild {
     panic!("the rebuild does not end");
 }
 
-fn names(world: &mut World) -> Vec<String> {
+pub fn names(world: &mut World) -> Vec<String> {
     let Ok(Response::Volumes(all)) = world.call(0, Request::List { after: None }) else { panic!() };
     all.into_iter().map(|volume| volume.name).collect()
 }
@@ -303,6 +303,35 @@ fn groups_that_new_drives_founded_in_the_empty_etcd_do_not_displace_the_real_one
     let members = world.groups().into_iter().flat_map(|group| group.members);
     assert!(members.into_iter().all(|member| member.drive.0 < 3 * 256));
     assert_eq!(names(&mut world), ["db"]);
+}
+
+/// Two drives were away while the group was moved off all three, and still have their copies.
+#[test]
+fn a_group_that_has_moved_is_not_taken_for_two() {
+    let mut world = World::healthy(3, 6, 1);
+    world.volume(0, create("db", SIZE, 1));
+    lose_etcd_and_managers(&mut world);
+    let mut routes = world.servers.iter().flat_map(|server| server.routes.values());
+    let old = routes.find(|route| route.record.id.0 == 0).unwrap().clone();
+    let mut moved = old.clone();
+    moved.record.config += 20;
+    (moved.record.standbys, moved.sites) = (Vec::new(), Vec::new());
+    for member in &mut moved.record.members {
+        let server = &world.servers[(member.drive.0 as usize / 256 + 3) % 6];
+        member.drive = server.bays[0].drive;
+        member.counted_since = Some(old.record.config + 10);
+        let (drive, rack, shard) = (member.drive, member.rack, server.id);
+        moved.sites.push(Site { drive, rack, shard, ..old.sites[0] });
+    }
+    moved.record.primary = moved.record.members[0].drive;
+    for server in &mut world.servers {
+        if moved.record.lists(server.bays[0].drive) {
+            server.routes.insert(moved.record.id, moved.clone());
+        }
+    }
+    let done = rebuild(&mut world, 0, APPLY);
+    assert_eq!(done.state, State::Done, "{}", done.detail);
+    assert_eq!(world.groups()[0].members, moved.record.members);
 }
 
 #[test]

@@ -8,17 +8,23 @@ import signal
 import sys
 import tempfile
 import time
+import traceback
 from collections import Counter
 from contextlib import nullcontext
 from pathlib import Path
 
-import map_stories  # noqa: F401 (importing a file adds its stories to STORIES)
+import copy_stories  # noqa: F401 (importing a file adds its stories to STORIES)
+import gateway_stories  # noqa: F401
+import map_stories  # noqa: F401
+import ownership_stories  # noqa: F401
 import stories  # noqa: F401
+import trust_stories  # noqa: F401
 from cluster import Cluster, Stuck
-from faults import STORIES, second_fault
+from faults import STORIES, NotReached, second_fault
 from judge import judge
 from network import Network
 from network_stories import NETWORK_STORIES
+from open_bugs import OPEN_BUGS
 from operator_stories import accept_loss
 from record import NEVER
 from world import World
@@ -29,10 +35,12 @@ RARE_PATHS = r"sync_method=\w+|RecruitMadeWitness|SuccessorProposed|replacing th
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("stories", nargs="*", metavar="STORY", help=f"default: all of {', '.join(STORIES)}")
+    parser.add_argument("stories", nargs="*", metavar="STORY", help=f"of {', '.join(STORIES)}")
     parser.add_argument("--seed", type=int, default=1, help="decides the faults, but not their timing")
     parser.add_argument("--seconds", type=int, default=600, help="start no round after this long")
+    parser.add_argument("--once", action="store_true", help="play each story once, however long that takes")
     parser.add_argument("--racks", type=int, default=3)
+    parser.add_argument("--servers", type=int, default=2, help="in each rack")
     parser.add_argument("--drives", type=int, default=1, help="in each server")
     parser.add_argument("--drive-size", default="256M")
     parser.add_argument("--flush-time", default="2ms", help="how long the drives keep writes volatile")
@@ -45,6 +53,8 @@ def arguments():
         default="mixed",
         help="mixed draws one whenever servers are started",
     )
+    parser.add_argument("--set", action="append", default=[], help="as for `holdfast local up`")
+    parser.add_argument("--light-load", action="store_true", help="one loaded volume, and no tenants")
     parser.add_argument("--second-fault", action="store_true", help="keep something else wrong in each round")
     parser.add_argument("--unaligned", type=float, default=0.2, help="share of requests that cut across blocks")
     parser.add_argument("--snapshots", type=int, default=8, help="how many each tenant keeps")
@@ -65,6 +75,13 @@ def arguments():
         STORIES.update(NETWORK_STORIES)
     if unknown := set(options.stories) - set(STORIES):
         parser.error(f"no such story: {', '.join(unknown)}")
+    if alone := [name for name in options.stories if hasattr(STORIES[name], "options")]:
+        if len(options.stories) > 1:
+            parser.error(f"{alone[0]} must be played alone")
+        parser.set_defaults(once=True, **STORIES[alone[0]].options)
+        return parser.parse_args()
+    shared = [name for name, story in STORIES.items() if not hasattr(story, "options")]
+    options.stories = options.stories or [name for name in shared if name not in OPEN_BUGS]
     return options
 
 
@@ -73,22 +90,38 @@ def play(world, name, story, with_second_fault=False):
     world.cluster.note(f"ROUND {name}")
     print(f"{time.monotonic():.3f} {name}", file=sys.stderr, flush=True)
     world.dwell(2)
-    with second_fault(world) if with_second_fault else nullcontext():
-        story(world)
-    world.settle()
+    world.has_second_fault = with_second_fault
+    try:
+        with second_fault(world) if with_second_fault else nullcontext():
+            story(world)
+    except NotReached as reason:
+        print(f"not reached: {name}: {reason}")
+    if not getattr(story, "options", {}).get("ends_stalled"):
+        world.settle()
 
 
 def can_go_on(world):
     return all(promise == "commands" for _, promise, _ in world.record.troubles)
 
 
+def deal(world, options):
+    deadline = time.monotonic() + options.seconds
+    while True:
+        for name in world.random.sample(options.stories, len(options.stories)):
+            if not options.once and time.monotonic() > deadline:
+                return
+            yield name
+        if options.once:
+            return
+
+
 def run(world, options):
-    world.admit_tenants(options.snapshots, options.scattered_mib)
-    deadline, deck = time.monotonic() + options.seconds, []
-    while time.monotonic() < deadline and can_go_on(world):
-        names = options.stories or list(STORIES)
-        deck = deck or world.random.sample(names, len(names))
-        name = deck.pop()
+    world.admit_guests()
+    if not options.light_load:
+        world.admit_tenants(options.snapshots, options.scattered_mib)
+    for name in deal(world, options):
+        if not can_go_on(world):
+            break
         play(world, name, STORIES[name], options.second_fault)
     if options.end_in_loss and can_go_on(world):
         play(world, "accept-loss", accept_loss)
@@ -100,6 +133,7 @@ def report(record, violations):
     print(f"requests: {requests.total()}", dict(requests))
     readings = sum(snapshot.readings for snapshot in record.snapshots.values())
     print(f"boots: {len(record.boots)}, snapshots: {len(record.snapshots)}, read {readings} times")
+    print(f"bitmaps: {len(record.bitmaps)}")
     print("violations:", dict(Counter(promise for _, promise, _ in violations)))
     for when, promise, text in violations[:10]:
         story = [name for start, name in [[-NEVER, "the start"], *record.rounds] if start < when][-1]
@@ -110,12 +144,13 @@ def main():
     options = arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="check-", dir=options.dir))
-    shape = ["--racks", options.racks, "--servers-per-rack", 2, "--drives-per-server", options.drives]
+    shape = ["--racks", options.racks, "--servers-per-rack", options.servers]
+    shape += ["--drives-per-server", options.drives, "--gateways", 3]
     network = Network(options.racks) if options.partitions else None
     shape += network.options() if network else []
     drives = ["--drive-size", options.drive_size, "--sim-latency", options.flush_time]
     settings = ["server.poll=0s", "gateway.poll=0s", "manager.urgent-grace=2s"]
-    settings.append(f"manager.rebuild-grace={options.rebuild_grace}")
+    settings += ["gateway.lanes=2", f"manager.rebuild-grace={options.rebuild_grace}", *options.set]
     methods = ["fua", "barrier"] if options.sync_method == "mixed" else [options.sync_method]
     cluster = Cluster(folder, [*shape, *drives, *[f"--set={setting}" for setting in settings]], methods)
     world = World(cluster, network, options.seed, options.pause, options.unaligned)
@@ -123,6 +158,8 @@ def main():
         run(world, options)
     except Stuck as stuck:
         world.complain("service", str(stuck))
+    except Exception:
+        world.complain("harness", traceback.format_exc())
     finally:
         for panic in cluster.panics():
             world.complain("crashes", panic)
@@ -134,6 +171,7 @@ def main():
     record = world.record.load(folder / "record.json")
     violations = judge(record)
     print("in the logs:", dict(cluster.count_in_logs(RARE_PATHS)))
+    print("reached:", dict(world.reached))
     report(record, violations)
     if options.keep == "always" or (violations and options.keep == "on-failure"):
         print(f"The record, the diary and the cluster are in {folder}")

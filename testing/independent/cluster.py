@@ -6,12 +6,19 @@ import random
 import re
 import shutil
 import signal
+import ssl
 import subprocess
+import threading
 import time
 from collections import Counter
 from pathlib import Path
 
-PATIENCE = 120  # Seconds to wait for anything that should happen by itself.
+PATIENCE = int(os.environ.get("PATIENCE", 120))  # Seconds to wait for anything that should happen by itself.
+QUICKLY = ["--timeout", "10s"]
+EXISTS, GONE = ["already"], ["there is no", "There is no", "has no snapshot"]
+
+# `local up` gives all gateways the same settings, and only the first is to listen on TCP.
+GATEWAY_WRAPPER = """case "$*" in *gateway1.toml*) set -- "$@" --nbd-listen %s:%d ;; esac; exec "$@" """
 
 
 class Stuck(Exception):
@@ -26,23 +33,43 @@ def wait_until(condition, what, seconds=PATIENCE):
         time.sleep(0.05)
 
 
+def tls_context(*credential):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if credential:
+        context.load_cert_chain(*credential)
+    return context
+
+
 class Cluster:
     def __init__(self, folder, options, sync_methods):
         self.folder = Path(folder) / "cluster"
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
-        self.sync_methods = sync_methods
-        options = [*options, f"--set=server.sync-method={sync_methods[0]}"]
+        self.sync_methods, self._editing = sync_methods, threading.Lock()
+        # An address of its own, since other checks may be running. All of 127/8 is loopback.
+        self.nbd_address = ".".join(map(str, [127, *(os.getpid() + (1 << 23)).to_bytes(3, "big")])), 10809
+        wrapper = Path(folder) / "gateway.sh"
+        wrapper.write_text(GATEWAY_WRAPPER % self.nbd_address)
+        options = [*options, f"--set=server.sync-method={sync_methods[0]}", f"--role-exec=gateway=sh {wrapper}"]
         self.must("local", "up", "--dir", self.folder, "--drive-kind", "sim", "--detach", *options)
+        self.read_layout()
+
+    def read_layout(self):
         self.layout = {process["name"]: process for process in self.json("local", "ps")}
         self.racks = sorted({self.layout[name]["rack"] for name in self.named("server")})
+
+    def nbd_tls(self, client):
+        """For the credential `nbd-client-CLIENT`. The gateway is not what is being authenticated here."""
+        folder = self.folder / "credentials" / f"nbd-client-{client}"
+        return tls_context(folder / "client-cert.pem", folder / "client-key.pem")
 
     def note(self, text):
         print(f"{time.monotonic():.3f} {text}", file=self.diary)
 
-    def spawn(self, *words):
+    def spawn(self, *words, **pipes):
         command = ["holdfast", *map(str, words)]
         environment = {**os.environ, "HOLDFAST_CLUSTER": str(self.folder / "cluster.toml")}
-        pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE) | pipes
         return subprocess.Popen(command, env=environment, text=True, **pipes)
 
     def run(self, *words):
@@ -103,15 +130,21 @@ class Cluster:
 
     def start(self, *names):
         """Its status is ignored, because it also reports whether the cluster then serves."""
-        self._draw_sync_method()
+        self.set("server.sync-method", random.choice(self.sync_methods))
         self.run("local", "start", *names)
 
-    def _draw_sync_method(self):
-        """`local start` takes its settings from layout.json. Servers that are running keep their method."""
+    def set(self, setting, value):
+        """`local start` takes its settings from layout.json. Processes that are running keep theirs."""
         layout, new = self.folder / "layout.json", self.folder / "layout.new"
-        method = random.choice(self.sync_methods)
-        new.write_text(re.sub(r'("server.sync-method": )"\w+"', rf'\1"{method}"', layout.read_text()))
-        new.replace(layout)
+        with self._editing:
+            new.write_text(re.sub(rf'("{setting}": )"\w+"', rf'\1"{value}"', layout.read_text()))
+            new.replace(layout)
+
+    def status(self):
+        return self.json("status")
+
+    def wait_healthy(self):
+        self.must("wait", "healthy", "--timeout", f"{PATIENCE}s")
 
     def copy(self, source, target):
         self.note(f"copy {source} to {target}")

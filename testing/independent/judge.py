@@ -28,8 +28,13 @@ def judge(record):
         found += history.check_reads()
         found += check_answers(record, history.boot)
         found += check_first_image(record, histories, history.boot)
+        found += check_predecessor(record, history)
     for name, snapshot in record.snapshots.items():
         found += check_snapshot(record, histories[snapshot.boot], name, snapshot)
+    for time, name, baseline, dirty in record.bitmaps:
+        changed = differences(record.snapshots[name].images[0], record.snapshots[baseline].images[0])
+        if missed := sorted(set(changed) - set(dirty)):
+            found.append((time, "bitmaps", f"{name} differs from {baseline} in unmarked blocks {missed[:5]}"))
     for time, expected, listed in record.listings:
         if set(expected) != set(listed):
             found.append((time, "catalog", f"missing or revived: {set(expected) ^ set(listed)}"))
@@ -182,19 +187,41 @@ class History:
                 yield latest, "1", f"{name} block {block} has {value}, but {lost[-1]} was saved"
 
 
+def may_get_eio(record, boot, request):
+    return request.end > min(record.loss_accepted, boot.deposed) or any(
+        request.kind == "read" and volume == boot.volume and block in request.blocks
+        for start, end, volume, block in record.ruined
+        if start < request.end and request.start < end
+    )
+
+
 def check_answers(record, boot):
     for request in boot.requests:
         what = f"{boot.volume} {request.kind} {request.id}"
         if request.error == errno.ENOSPC and request.kind in CHANGES:
             fair = any(start < request.end and request.start < end for start, end in record.full_drives)
         else:
-            fair = not request.error or (request.error == errno.EIO and request.end > record.loss_accepted)
+            fair = not request.error or (request.error == errno.EIO and may_get_eio(record, boot, request))
         if not fair:
             yield request.end, "errors", f"{what} at {request.offset} failed with errno {request.error}"
-        if request.succeeded and request.kind != "read":
+        if request.succeeded and request.kind in (*CHANGES, "flush"):
             delay = IDLE_FLUSH_SECONDS if request.kind == "flush" else 0
-            if any(start + delay < request.start and request.end < end for start, end in record.outages):
+            outages = [(start + delay, end) for start, end in record.outages] + record.strict_outages
+            if any(start < request.start and request.end < end for start, end in outages):
                 yield request.end, "5", f"{what} succeeded with too few copies"
+        if request.succeeded and request.kind in (*CHANGES, "read") and request.start > boot.barred:
+            yield request.end, "ownership", f"{what} succeeded after the guest had lost its disk"
+
+
+def check_predecessor(record, history):
+    """Once a guest has booted, the one before it changes nothing, and reads nothing that it has changed."""
+    boot = history.boot
+    for old in record.boots[boot.origin[1]].requests if boot.origin[0] == "crash" else []:
+        if old.succeeded and old.start > boot.start:
+            changes = (change for block in old.blocks for change in history.changes.get(block, []))
+            is_stale = old.kind == "read" and any(c.succeeded and c.end < old.start for c in changes)
+            if is_stale or old.kind in CHANGES:
+                yield old.end, "ownership", f"{boot.volume} {old.kind} {old.id} succeeded beside a later guest"
 
 
 def differences(one, other):
@@ -224,6 +251,9 @@ def check_snapshot(record, history, name, snapshot):
             yield time, "snapshots", f"{name} changed later, in blocks {blocks[:5]}"
         if None in later and record.loss_accepted == NEVER:
             yield time, "errors", f"{name} block {later.index(None)} cannot be read"
+    for block, value in snapshot.last_reads:
+        if image[block] not in (None, value):
+            yield time, "snapshots", f"{name} block {block} became {value} as the snapshot was deleted"
     if not snapshot.host_survived:
         yield from history.check_crash_image(name, image, snapshot.start, snapshot.end)
         return

@@ -77,7 +77,8 @@ class Boot:
     """One guest, from reading its whole disk until it stops or its host loses power.
 
     The origin says what `image`, that first reading, must be: ["blank"], ["snapshot", NAME], or
-    ["crash", the index of the boot before].
+    ["crash", the index of the boot before]. From `deposed` on, an operator may have taken the guest's
+    disk or its unflushed writes by force. From `barred` on, that is certain.
     """
 
     volume: str
@@ -85,6 +86,8 @@ class Boot:
     start: float
     image: list
     requests: list = field(default_factory=list)
+    deposed: float = NEVER
+    barred: float = NEVER
 
 
 @dataclass
@@ -97,6 +100,7 @@ class Snapshot:
     host_survived: bool
     images: list = field(default_factory=list)
     readings: int = 0
+    last_reads: list = field(default_factory=list)  # [block, value], read while it was being deleted
 
 
 @dataclass
@@ -104,8 +108,11 @@ class Record:
     boots: list = field(default_factory=list)
     snapshots: dict = field(default_factory=dict)
     outages: list = field(default_factory=list)  # [start, end] with servers in at most one rack
+    strict_outages: list = field(default_factory=list)  # the same, with no second of grace for a flush
     full_drives: list = field(default_factory=list)  # [start, end] in which ENOSPC is fair
     loss_accepted: float = NEVER  # from then on EIO is fair
+    ruined: list = field(default_factory=list)  # [start, end, volume, block] with no intact copy
+    bitmaps: list = field(default_factory=list)  # [time, snapshot, baseline, blocks marked as changed]
     listings: list = field(default_factory=list)  # [time, names expected, names listed]
     troubles: list = field(default_factory=list)  # [time, promise, text], seen by the operator
     rounds: list = field(default_factory=list)  # [time, story]

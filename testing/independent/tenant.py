@@ -1,20 +1,21 @@
 """A tenant who keeps taking snapshots, cloning, rolling back and deleting, whatever is broken.
 
 A command that fails is repeated until it succeeds, as the documents allow. So between two commands
-it is known exactly which volumes and snapshots must exist.
+it is known exactly which volumes and snapshots must exist, and with what size and limit.
 """
 
 import itertools
 import random
 import threading
 import time
+from contextlib import suppress
 
-from cluster import PATIENCE, wait_until
-from guest import Guest, HostLost, Queue
-from record import Snapshot
-
-EXISTS, GONE = ["already"], ["there is no", "There is no", "has no snapshot"]
-QUICKLY = ["--timeout", "10s"]
+import snapshots
+from cluster import EXISTS, GONE, PATIENCE, QUICKLY, wait_until
+from guest import Guest
+from host import Ended, Process
+from nbd_client import Connection
+from record import BLOCK
 
 
 class Tenant:
@@ -26,14 +27,16 @@ class Tenant:
         self.guests, self.snapshots, self.parent = {}, [], None
         self.second, self.numbers = f"{name}-second", itertools.count()
         self.busy = threading.Lock()
+        self.size, self.iops = shape.size * shape.stride, None
         self.create(name)
         world.spawn(self._act)
 
     def names(self):
-        return [*self.guests, *self.snapshots]
+        return [*self.guests, *self.snapshots, f"{self.name}: {self.size} bytes, {self.iops} iops"]
 
     def _act(self):
         actions = [self.take_snapshot] * 4 + [self.roll_back, self.change_second, self.change_second]
+        actions.append(self.grow)
         while True:
             time.sleep(self.random.uniform(0.05, 0.6))
             self.world.tenants_may_act.wait()
@@ -43,7 +46,8 @@ class Tenant:
 
     def _start_guest(self, volume, origin):
         self.cluster.insist("volume", "uri", volume, *QUICKLY)
-        guest = self.guests[volume] = Guest(self.world, volume, self.shape, origin)
+        frontend = self.random.choice(["nbd", "nbd", "vhost"])
+        guest = self.guests[volume] = Guest(self.world, volume, self.shape, origin, frontend=frontend)
         wait_until(guest.is_up, f"{volume} to be read", 3 * PATIENCE)
 
     def _stop_guest(self, volume):
@@ -61,38 +65,38 @@ class Tenant:
         guest = self.random.choice(list(self.guests.values()))
         name = f"{guest.volume}@s{next(self.numbers)}"
         with guest.may_boot:
-            start = time.monotonic()
-            if self.cluster.run("snapshot", "create", name, *QUICKLY).returncode:
-                self.cluster.insist("snapshot", "create", name, *QUICKLY, done=EXISTS)
-                wait_until(lambda: self._is_ready(name), f"{name} to be ready", 3 * PATIENCE)
-            taken = Snapshot(guest.boot_index, start, time.monotonic(), guest.is_up())
-        self.world.record.snapshots[name] = taken
-        self.snapshots.append(name)
+            snapshots.take(self.world, guest.machine, name)
         self.read_snapshot(name)
-
-    def _is_ready(self, name):
-        listed = self.cluster.json("snapshot", "list")
-        return any(f"{s['volume']}@{s['name']}" == name and s["state"] == "ready" for s in listed)
+        self.snapshots.append(name)
 
     def read_snapshot(self, name):
-        snapshot, host, image = self.world.record.snapshots[name], self.world.host, None
-        self.cluster.insist("volume", "uri", name, *QUICKLY)
-        while not image:
-            try:
-                with Queue(host, name, self.shape, host.await_power()) as queue:
-                    image = queue.image()
-            except HostLost:
-                pass
-        snapshot.readings += 1
-        if image not in snapshot.images:
-            snapshot.images.append(image)
-        self.cluster.insist("volume", "detach", name, *QUICKLY)
+        others = [s for s in self.snapshots if s != name and s.split("@")[0] == name.split("@")[0]]
+        snapshots.read(self.world, name, self.shape, others and self.random.choice(others))
 
     def delete_snapshot(self):
         name = self.random.choice([name for name in self.snapshots if name != self.parent])
         self.read_snapshot(name)
-        self.cluster.insist("snapshot", "delete", name, done=GONE)
+        if self.random.random() < 0.5:
+            snapshots.delete_beneath_a_reader(self.world, name, self.shape)
+        else:
+            self.cluster.insist("snapshot", "delete", name, done=GONE)
         self.snapshots.remove(name)
+
+    def grow(self):
+        """The limit is too high to slow the guest."""
+        size, iops = self.size + BLOCK * self.random.choice([1, 7, 300]), self.random.randrange(10**6, 10**7)
+        self.cluster.insist("volume", "resize", self.name, "--size", size, *QUICKLY)
+        self.cluster.insist("volume", "limit", self.name, "--iops", iops, *QUICKLY)
+        added, self.size, self.iops = size - self.size, size, iops
+        process = Process(self.world.host, self.name, "tool")
+        with suppress(OSError, Ended), Connection(process.dial(f"{self.name}.sock"), self.name) as disk:
+            if disk.size == size:
+                disk.send(0, "read", size - added, added)
+                _, error, data = disk.receive({0: added})
+                if any(data) or (error and time.monotonic() < self.world.record.loss_accepted):
+                    self.world.complain("isolation", f"what {self.name} gained is not zeros: errno {error}")
+                self.world.reached["resizes"] += 1
+        process.end()
 
     def roll_back(self):
         if self.snapshots:

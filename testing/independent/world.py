@@ -1,31 +1,47 @@
 """A cluster, its tenants and the record, with the steps that all the stories share."""
 
+import itertools
 import random
 import threading
 import time
 import traceback
+from collections import Counter
 from contextlib import contextmanager
 
-from cluster import PATIENCE, Stuck, wait_until
-from guest import MIB, Guest, Host, HostLost, Shape, request
-from record import BLOCK, NEVER, Record
+from cluster import EXISTS, PATIENCE, Stuck, wait_until
+from guest import Guest
+from host import Ended, Host
+from record import NEVER, Record
 from tenant import Tenant
+from workload import DENSE, MIB, Shape, cover, request, spread
 
-DENSE = Shape(8 * MIB)
+
+def describe(volume):
+    return f"{volume['name']}: {volume['size_bytes']} bytes, {volume['limits']['iops']} iops"
 
 
 class World:
     def __init__(self, cluster, network, seed, pause, unaligned):
         self.cluster, self.network, self.random = cluster, network, random.Random(seed)
         self.pause, self.unaligned = pause, unaligned
-        self.record, self.host = Record(), Host(cluster.folder / "gateway1")
+        self.record, self.reached, self.has_second_fault = Record(), Counter(), False
+        self.hosts = [Host(name, cluster.folder / name) for name in cluster.named("gateway")]
+        self.host, self.other_hosts = self.hosts[0], self.hosts[1:]  # The others run only a story's guests.
         self.guests, self.tenants, self.tenants_may_act = {}, [], threading.Event()
-        self._adding = threading.Lock()
+        self._adding, self._numbers = threading.Lock(), itertools.count(1)
+
+    def admit_guests(self):
+        """One volume is always loaded. Another is idle, so that a probe there waits for nobody."""
+        self.new_guest("steady", DENSE)
+        self.new_guest("idle", DENSE, queues=0)
 
     def admit_tenants(self, most_snapshots, scattered_mib):
-        """Also makes a volume that is always loaded, and an idle one where a probe waits for nobody."""
-        for name, queues in [("steady", 2), ("idle", 0)]:
-            self.guests[name] = self.new_guest(name, DENSE, queues)
+        """Also a guest for each other way in, and a cold one, most of whose blocks are written only once."""
+        self.new_guest("ring", DENSE, frontend="vhost", slowness=2)
+        self.new_guest("through", DENSE, queues=1, frontend="write-through", slowness=2)
+        self.new_guest("remote", DENSE, queues=1, frontend="tcp", slowness=2)
+        self.new_guest("cold", Shape(16 * MIB), queues=1, slowness=20)
+        self.complete("cold", *cover("write", 16 * MIB))
         scattered = Shape(scattered_mib * MIB, stride=1021)
         self.tenants = [
             Tenant(self, "a", DENSE, most_snapshots),
@@ -33,20 +49,34 @@ class World:
         ]
         self.tenants_may_act.set()
 
-    def new_guest(self, volume, shape, queues):
-        self.cluster.insist("volume", "create", volume, "--size", shape.size)
-        self.cluster.insist("volume", "uri", volume)
-        guest = Guest(self, volume, shape, ["blank"], queues)
+    def new_name(self, stem):
+        return f"{stem}{next(self._numbers)}"
+
+    def new_volume(self, volume, size, host, frontend="nbd"):
+        cache = "write-through" if frontend == "write-through" else "write-back"
+        self.cluster.insist("volume", "create", volume, "--size", size, "--cache", cache, done=EXISTS)
+        self.cluster.insist("volume", "uri", volume, "--gateway", host.gateway)
+        if frontend == "tcp":
+            self.cluster.insist("credential", "issue", "nbd-client", volume, "--volume", volume)
+
+    def new_guest(self, volume, shape, queues=2, frontend="nbd", slowness=1):
+        self.new_volume(volume, shape.size, self.host, frontend)
+        guest = self.guests[volume] = Guest(self, volume, shape, ["blank"], queues, frontend, slowness)
         wait_until(guest.is_up, f"{volume} to be read")
         return guest
 
-    def spawn(self, function):
+    def stop_guest(self, volume):
+        guest = self.guests.pop(volume)
+        guest.stopping = True
+        self.wait_for(guest.thread, f"{volume}'s last answers")
+
+    def spawn(self, function, *arguments):
         def guarded():
             try:
-                function()
+                function(*arguments)
             except Stuck as stuck:
                 self.complain("service", str(stuck))
-            except HostLost:
+            except Ended:
                 pass
             except Exception:
                 self.complain("harness", traceback.format_exc())
@@ -54,6 +84,15 @@ class World:
         thread = threading.Thread(target=guarded, daemon=True)
         thread.start()
         return thread
+
+    def wait_for(self, thread, what, seconds=PATIENCE):
+        thread.join(seconds)
+        if thread.is_alive():
+            raise Stuck(f"waited {seconds} s for {what}")
+
+    def do(self, what, function, *arguments):
+        """For anything that waits for a guest's answers, and so could wait for ever."""
+        self.wait_for(self.spawn(function, *arguments), what)
 
     def add_boot(self, boot):
         with self._adding:
@@ -73,17 +112,20 @@ class World:
         return self.random.random() < probability
 
     def cut(self, *what):
+        """A gateway among them takes its host and guests with it."""
+        hosts = [host for host in self.hosts if host.gateway in what or "--all" in what]
+        for host in hosts:
+            host.lose_power()
         self.cluster.must("local", "power-cut", *what, "--seed", self.random.randrange(1 << 32))
+        for host in hosts:
+            host.regain_power()
 
     def cut_site(self, sparing=()):
-        self.host.powered.clear()
-        self.host.cuts += 1
         self.cut(*[name for name in self.cluster.layout if name not in sparing] if sparing else ["--all"])
-        self.host.powered.set()
 
     @contextmanager
-    def during(self, periods):
-        period = [time.monotonic(), NEVER]
+    def during(self, periods, *details):
+        period = [time.monotonic(), NEVER, *details]
         periods.append(period)
         try:
             yield
@@ -101,13 +143,13 @@ class World:
 
         return self.spawn(run)
 
+    def complete(self, volume, *batches):
+        self.wait_for(self.send(volume, *batches), f"{volume}'s requests to be answered")
+
     def probe(self, *kinds, volume="idle"):
         """Sends requests of these kinds to every mebibyte of a volume, and so to many groups."""
-
-        def spread(kind):
-            return [request(kind, at, BLOCK) for at in range(MIB // 2, DENSE.size, MIB)]
-
-        return self.send(volume, *[[request(kind)] if kind == "flush" else spread(kind) for kind in kinds])
+        batches = [[request(kind)] if kind == "flush" else spread(kind, DENSE.size) for kind in kinds]
+        return self.send(volume, *batches)
 
     def outage(self, seconds):
         """Call while servers run in one rack at most. Nothing that saves data may then succeed."""
@@ -126,12 +168,14 @@ class World:
         """Ends a round: all must be healthy, and everything is listed and read back."""
         self.cluster.start()
         self.expect_service("with everything running")
-        self.cluster.must("wait", "healthy", "--timeout", f"{PATIENCE}s")
+        self.cluster.wait_healthy()
         self.tenants_may_act.clear()
         for tenant in self.tenants:
             if not tenant.busy.acquire(timeout=PATIENCE):
                 raise Stuck(f"tenant {tenant.name}'s command does not finish on a healthy cluster")
-        listed = [volume["name"] for volume in self.cluster.json("volume", "list")]
+        volumes, owners = self.cluster.json("volume", "list"), [tenant.name for tenant in self.tenants]
+        listed = [volume["name"] for volume in volumes]
+        listed += [describe(volume) for volume in volumes if volume["name"] in owners]
         listed += [f"{s['volume']}@{s['name']}" for s in self.cluster.json("snapshot", "list")]
         expected = [*self.guests, *(name for tenant in self.tenants for name in tenant.names())]
         self.record.listings.append([time.monotonic(), expected, listed])

@@ -1,0 +1,421 @@
+"""Stories in which some drive has the last good copy of a saved block.
+
+Their blocks are cold: written once, and then left alone. A guest that keeps rewriting its blocks would hide a loss.
+"""
+
+import os
+import time
+from contextlib import contextmanager
+
+import snapshots
+from cluster import PATIENCE, wait_until
+from faults import (
+    any_server,
+    comes_true,
+    cut_rack_by_rack,
+    damage,
+    extra_volume,
+    fill,
+    frozen,
+    holders,
+    obey_until_served,
+    replace_with_blank_drives,
+    require,
+    restart_gateway,
+    set_faults,
+    shuffled,
+    slowed,
+    start_all_but,
+    story,
+    story_alone,
+    take_image,
+)
+from record import BLOCK
+from workload import MIB, Shape, request, spread
+
+
+@contextmanager
+def cold_volume(w, size):
+    """Yields its guest, the write of each mebibyte, and the three servers that hold the first, in any order."""
+    with extra_volume(w, w.new_name("cold"), size) as guest:
+        writes = fill(w, guest)
+        copies = shuffled(w, list(holders(w, writes[0])))
+        require(len(copies) == 3, f"the first block is on {copies}")
+        yield guest, writes, copies
+
+
+def says(w, words):
+    return words in w.cluster.run("status").stdout
+
+
+@story_alone(light_load=True, servers=1, sync_method="barrier", set=["server.heartbeat=1s"])
+def interrupted_catch_up(w):
+    """A copy falls behind as it catches up, and meets blocks that are being rewritten. Then the site is cut."""
+    cluster, size = w.cluster, 240 * MIB
+    late, *others = shuffled(w, cluster.named("server"))
+
+    def caught_up():
+        counters = next(drive["counters"] for drive in cluster.status()["drives"] if drive["server"] == late)
+        return counters["caught_up_blocks"] if counters else 0
+
+    with extra_volume(w, "sparse", size), extra_volume(w, "bulk", 24 * MIB) as bulk:
+        w.complete("sparse", spread("write", size), [request("flush")])
+        w.cut(late)
+        w.complete("sparse", spread("write", size), [request("flush")])
+        with slowed(w, others, 400_000):
+            w.spawn(cluster.start)
+            wait_until(caught_up, f"{late} to begin catching up")
+            time.sleep(2)
+            require(caught_up() < 200, "it caught up too soon")
+        with frozen(w, late):
+            fill(w, bulk)
+            set_faults(w, others, barrier_delay_micros=10_000_000)
+            time.sleep(0.1)
+            w.send("sparse", spread("write", size))
+            time.sleep(0.5)
+        time.sleep(1)
+        w.cut_site()
+        set_faults(w, others)
+        cluster.start()
+        cluster.wait_healthy()
+        # Only a primary's blocks are read, so let the late copy lead.
+        w.cut(others[0])
+        w.expect_service(f"without {others[0]}")
+        w.do("sparse to be read", w.guests["sparse"].read_back)
+        cluster.start()
+        cluster.wait_healthy()
+        comes_true(lambda: all(drive["leading"] for drive in cluster.status()["drives"]), 40)
+
+
+@contextmanager
+def old_copies_catching_up(w, with_snapshot=False):
+    """Groups have one whole copy, and their two old ones are back. Yields the volume, survivor and old ones."""
+    w.cluster.must("balancer", "pause")
+    with cold_volume(w, 192 * MIB) as (guest, _, (survivor, *old)):
+        if with_snapshot:
+            snapshots.take(w, guest.machine, f"{guest.volume}@before")
+        restore = take_image(w, survivor)
+        with extra_volume(w, "bulk", 48 * MIB) as bulk:
+            # Copies take long to fill, as they do at real size, if drives are slow and guests use them.
+            set_faults(w, w.cluster.named("server"), delay_micros=200_000)
+            bulk.machine.load(queues=24)
+            w.cut(*old)
+            fills = [w.send("bulk", [request("write", at, MIB)], [request("flush")]) for at in range(0, 48 * MIB, MIB)]
+            wait_until(lambda: not any(thread.is_alive() for thread in fills), f"writes without {old}")
+            w.spawn(w.cluster.start)
+            wait_until(lambda: all(d["condition"] == "up" for d in w.cluster.status()["drives"]), f"{old} to start")
+            time.sleep(1)
+            w.reached["catch-ups beside one whole copy"] += says(w, "one whole copy")
+            yield guest, survivor, old, restore
+
+
+SLOW_REBUILDS = dict(light_load=True, drive_size="480M", set=["manager.urgent-grace=1s"])
+
+
+def cut_site_with_writes_on(w, guest, servers):
+    """The guest's last writes, which it has not flushed, reach only these servers' drives."""
+    everyone = w.cluster.named("server")
+    set_faults(w, [server for server in everyone if server not in servers], delay_micros=5_000_000)
+    time.sleep(0.1)
+    w.send(guest.volume, spread("write", 96 * MIB))
+    time.sleep(0.9)
+    w.cut_site()
+    set_faults(w, everyone)
+
+
+@story_alone(**SLOW_REBUILDS)
+def late_survivor(w):
+    """The old copies take a write that the witnesses miss. After a cut, the survivor starts last."""
+    with old_copies_catching_up(w, with_snapshot=w.chance()) as (guest, survivor, old, _):
+        cut_site_with_writes_on(w, guest, old + [survivor] * w.chance())
+        w.spawn(start_all_but, w, survivor)
+        time.sleep(10)
+        if w.chance():
+            w.cut("--servers")
+            w.spawn(start_all_but, w, survivor)
+            time.sleep(6)
+        w.cluster.start()
+
+
+@story_alone(**SLOW_REBUILDS, rebuild_grace="40s")
+def very_late_survivor(w):
+    """The same, but the survivor stays off until its copies have been rebuilt."""
+    with old_copies_catching_up(w) as (guest, survivor, old, _):
+        cut_site_with_writes_on(w, guest, old)
+        w.spawn(start_all_but, w, survivor)
+        time.sleep(40)
+        comes_true(lambda: not w.cluster.run("wait", "healthy", "--timeout", "5s").returncode, 30)
+        w.cluster.start()
+
+
+@story_alone(**SLOW_REBUILDS)
+def survivor_goes_back(w):
+    """The survivor returns from a cut as an old image. The other drives hold every saved write."""
+    with old_copies_catching_up(w) as (*_, restore):
+        w.cut("--servers")
+        set_faults(w, w.cluster.named("server"))
+        restore()
+        w.cluster.start()
+        w.expect_service("beside an old image of the survivor")
+
+
+@story
+def two_dead_drives(w):
+    """One copy is out, and a witness stands in for it. Then the drives of both counted copies die."""
+    with cold_volume(w, 24 * MIB) as (guest, _, (out, *dead)):
+        is_staggered = w.chance()
+        w.cut("--rack", w.cluster.layout[out]["rack"]) if is_staggered else w.cut(out)
+        fill(w, guest, 12 * MIB)
+        time.sleep(3)
+        require(not says(w, "no witness"), "some group has no witness")
+        w.cut("--servers") if is_staggered else w.cut(*dead)
+        for server in dead:
+            replace_with_blank_drives(w, server)
+        w.cluster.start()
+        obey_until_served(w, "trust-survivor")
+
+
+@story_alone(light_load=True, set=["manager.probation=10m"], ends_stalled=True)
+def two_dead_drives_and_a_limp(w):
+    """A drive that limped is on probation, and is sent every write. Then the two counted copies die."""
+    with cold_volume(w, 24 * MIB) as (guest, _, (limping, *dead)):
+        with slowed(w, [limping], 20_000), extra_volume(w, "busy", 24 * MIB, queues=8):
+            require(comes_true(lambda: w.cluster.status()["limps"], 60), "no probation")
+        time.sleep(6)
+        fill(w, guest, 12 * MIB)
+        time.sleep(2)
+        w.cut(*dead)
+        for server in dead:
+            replace_with_blank_drives(w, server)
+        w.cluster.start()
+        obey_until_served(w, "trust-survivor")
+
+
+@story_alone(light_load=True, rebuild_grace="5s")
+def rebuilt_from_damage(w):
+    """A group is rebuilt from a copy with a bad block. Then the two copies that have that block return."""
+    with cold_volume(w, 8 * MIB) as (_, writes, (damaged, *away)):
+        time.sleep(2)
+        damage(w, holders(w, writes[0])[damaged])
+        w.cut(*away)
+        time.sleep(20)
+        w.cluster.run("wait", "healthy", "--timeout", "30s")
+        w.cluster.start()
+        w.cluster.wait_healthy()
+        time.sleep(5)
+        w.cluster.run("scrub", "--wait")
+
+
+@story_alone(light_load=True)
+def paused_witness(w):
+    """A witness is replaced for pausing. Then a block that it took goes bad on both counted copies."""
+    w.cluster.must("balancer", "pause")
+    with cold_volume(w, 24 * MIB) as (guest, _, (out, *counted)):
+        w.cut(out)
+        time.sleep(2)
+        places = holders(w, fill(w, guest)[0])
+        witnesses = [server for server in places if server not in counted]
+        require(len(witnesses) == 1 and len(places) == 3, f"the block is on {list(places)}")
+        with frozen(w, *witnesses):
+            time.sleep(1)
+        time.sleep(10)
+        damage(w, places[counted[0]] + places[counted[1]])
+        w.cluster.start()
+        w.cluster.wait_healthy()
+
+
+@story_alone(racks=4)
+def witness_in_maintenance(w):
+    """With one rack dark, a server is serviced. Then the power goes, and one other server does not return."""
+    cluster, (dark, *lit) = w.cluster, shuffled(w, w.cluster.racks)
+    serviced, dead = (any_server(w, rack) for rack in lit[:2])
+    w.cut(*cluster.named("server", dark))
+    w.expect_service(f"without {dark}")
+    time.sleep(2)
+    w.spawn(cluster.run, "maintenance", "start", "--server", serviced, "--timeout", "5s")
+    time.sleep(6)
+    w.cut("--servers")
+    start_all_but(w, dead)
+    w.expect_service(f"after a cut, without {dead}")
+    cluster.start()
+    cluster.insist("maintenance", "end", "--server", serviced, done=["not in maintenance"])
+
+
+@story
+def damaged_copies(w):
+    """One block is bad on all copies but one, and is repaired. Another is bad on all, and fails until it is rewritten."""
+    with extra_volume(w, w.new_name("cold"), 4 * MIB) as guest:
+        fill(w, guest)  # An older version, which must not show through.
+        first, second, *_ = fill(w, guest)
+        time.sleep(2)
+        w.cut("--servers")
+        twice, always = (list(holders(w, write).values()) for write in (first, second))
+        require(len(twice) >= 3, f"the block is on {len(twice)} drives")
+        with w.during(w.record.ruined, guest.volume, second.offset // BLOCK):
+            damage(w, [place for places in shuffled(w, twice)[:2] + always for place in places])
+            w.cluster.start()
+            w.do("a damaged volume to be read", guest.read_back)
+            w.cluster.wait_healthy()
+            if not w.cluster.run("scrub", "--wait").returncode:
+                w.complain("commands", "a scrub succeeded although a block has no intact copy")
+            w.complete(guest.volume, [request("write", second.offset, BLOCK)], [request("flush")])
+
+
+@story_alone(light_load=True, servers=1, ends_stalled=True)
+def all_drives_go_back(w):
+    """Every drive forgets saved writes. The gateway knows better, so their readers must wait, or fail."""
+    cluster, servers = w.cluster, w.cluster.named("server")
+    images = {drive: f"{drive}.old" for server in servers for drive in cluster.drives(server)}
+    fill(w, w.guests["idle"])
+    with frozen(w, *servers):
+        for drive, image in images.items():
+            cluster.copy(drive, image)
+    fill(w, w.guests["idle"])
+    w.cut("--servers")
+    for drive, image in images.items():
+        cluster.copy(image, drive)
+    w.spawn(cluster.start)
+    w.probe("read")
+    w.spawn(lambda: (cluster.run("volume", "create", "other", "--size", "8M"), cluster.run("volume", "uri", "other")))
+    for _ in range(6):
+        time.sleep(4)
+        cluster.run("local", "stop", servers[-1])
+        time.sleep(1)
+        w.spawn(cluster.start)
+    time.sleep(4)
+
+
+@story_alone(light_load=True, servers=1, drive_size="400M", set=["manager.urgent-grace=1s"], ends_stalled=True)
+def draining_a_full_drive(w):
+    """It and another are off for a moment, so groups go on from one copy. It returns, and that copy dies."""
+    cluster, (drained, away, dead) = w.cluster, w.cluster.named("server")
+    cluster.must("balancer", "pause")
+    size = (int(cluster.status()["drives"][0]["capacity_bytes"] * 0.93) // MIB - 8) * MIB
+    guest = w.new_guest("large", Shape(size), queues=0)
+    fill(w, guest)
+    for rack in ("rack4", "rack5"):
+        cluster.must("local", "add", "--rack", rack, "--drive-size", "1G")
+    cluster.read_layout()
+    with w.during(w.record.full_drives), slowed(w, cluster.named("server"), 200_000):
+        guest.machine.load(queues=8)
+        w.spawn(cluster.run, "drain", "--server", drained)
+        require(comes_true(lambda: cluster.status()["groups"]["moving"], 20), "nothing moves")
+        w.cut(away)
+        time.sleep(5)
+        w.cut(drained)
+        require(comes_true(lambda: says(w, "one whole copy"), 20), "no group went on from one copy")
+        time.sleep(3)
+        w.spawn(cluster.start, drained)
+        time.sleep(12)
+        w.cut(dead)
+    with w.during(w.record.full_drives):
+        w.spawn(cluster.start, away)
+        w.do("a drained volume to be read", guest.read_back)
+        w.stop_guest("steady")
+        w.do("its last answers", guest.machine.pause)
+
+
+@story_alone(racks=3)
+def one_rack_left(w):
+    """The cluster was called healthy, so each copy must by itself hold every saved write."""
+    storm(w)
+    w.cluster.wait_healthy()
+    w.cut_site() if w.chance(0.7) else w.cut("--servers")
+    for rack in shuffled(w, w.cluster.racks)[1:]:
+        for server in w.cluster.named("server", rack):
+            replace_with_blank_drives(w, server)
+    w.cluster.start()
+    obey_until_served(w, "trust-survivor", or_confirm=True)
+
+
+@story
+def storm(w):
+    """Slow drives, cold blocks, and many kinds of fault in any order. No drive loses data."""
+    cluster, servers, serviced = w.cluster, w.cluster.named("server"), set()
+
+    def cut_two():
+        w.cut(*[any_server(w, rack) for rack in shuffled(w, cluster.racks)[:2]])
+        time.sleep(w.random.uniform(2, 5))
+
+    def cut_all():
+        w.cut_site() if w.chance() else w.cut("--servers")
+        start_all_but(w, *shuffled(w, servers)[: w.random.randint(0, 2)])
+
+    def change_sides():
+        pids = cluster.pids()
+        w.cut(*shuffled(w, servers)[: w.random.randint(1, 2)])
+        cluster.start(*[server for server in servers if not pids[server]])
+
+    def freeze():
+        with frozen(w, *shuffled(w, servers)[:2]):
+            w.dwell(2)
+
+    def service():
+        serviced.add(server := any_server(w))
+        orders = [["drain"], ["maintenance", "start", "--for", "8s", "--timeout", "3s"]]
+        commands.append(w.spawn(cluster.run, *w.random.choice(orders), "--server", server))
+
+    commands, steps = [], [cut_two, cut_all, cut_all, change_sides, change_sides, freeze, service, cluster.start]
+    steps += [lambda: w.cut(any_server(w)), lambda: cluster.start(any_server(w)), lambda: restart_gateway(w)]
+    with extra_volume(w, w.new_name("cold"), 32 * MIB, queues=1, slowness=5) as guest:
+        fill(w, guest)
+        with slowed(w, servers, w.random.choice([10_000, 40_000])):
+            for _ in range(12):
+                w.random.choice(steps)()
+                w.dwell(2.5)
+        cluster.start()
+        for command in commands:
+            w.wait_for(command, "a drain or maintenance to be ordered", 3 * PATIENCE)
+        for server in serviced:
+            cluster.insist("drain", "--server", server, "--cancel")
+            cluster.insist("maintenance", "end", "--server", server, done=["not in maintenance"])
+
+
+@story
+def checked_cut(w):
+    """`drive check` passes after any power cut. Two servers of one rack may then exchange a drive."""
+    cluster = w.cluster
+    w.cut("--servers") if w.chance() else cut_rack_by_rack(w)
+    for drive in [drive for server in cluster.named("server") for drive in cluster.drives(server)]:
+        if (result := cluster.run("drive", "check", drive)).returncode:
+            w.complain("commands", f"drive check {drive} failed: {result.stdout}{result.stderr}")
+    if w.chance():
+        neighbours = cluster.named("server", w.random.choice(cluster.racks))
+        one, other = (cluster.drives(server)[0] for server in neighbours[:2])
+        cluster.note(f"exchange {one} and {other}")
+        for source, target in [(one, f"{one}.moving"), (other, one), (f"{one}.moving", other)]:
+            os.rename(source, target)
+
+
+@story
+def called_back(w):
+    """One rack is in maintenance, and running, when another goes dark."""
+    serviced, dark = shuffled(w, w.cluster.racks)[:2]
+    w.cluster.must("maintenance", "start", "--rack", serviced, "--for", "10m")
+    w.dwell(2)
+    w.cut(*w.cluster.named("server", dark))
+    w.expect_service(f"with {serviced} in maintenance and {dark} dark")
+    w.cluster.start()
+    w.cluster.insist("maintenance", "end", "--rack", serviced)
+
+
+@story_alone(light_load=True, servers=1)
+def trim_on_full_drives(w):
+    """A volume that once had a snapshot is trimmed when the drives are full. That must make room."""
+    cluster, size = w.cluster, 150 * MIB
+    with extra_volume(w, "trimmed", size) as trimmed, extra_volume(w, "filler", size) as filler:
+        fill(w, trimmed)
+        cluster.must("snapshot", "create", "trimmed@once")
+        cluster.must("snapshot", "delete", "trimmed@once")
+        with w.during(w.record.full_drives):
+            fill(w, filler)
+            for within in range(0, 40 * BLOCK, BLOCK):
+                w.complete("filler", spread("write", size, within))
+            require(comes_true(lambda: any(d["full"] for d in cluster.status()["drives"]), 10), "no drive is full")
+            trims = [request("trim", offset, MIB) for offset in range(0, size, MIB)]
+            w.complete("trimmed", trims, [request("flush")])
+            if not all(trim.succeeded for trim in trims):
+                w.complain("service", "a trim was refused on a full drive")
+            wait_until(lambda: not any(drive["full"] for drive in cluster.status()["drives"]), "room")
+            time.sleep(3)
+        fill(w, filler)

@@ -1,0 +1,220 @@
+"""Stories about the order of a guest's requests, its flushes, and its snapshots and backups."""
+
+import time
+from contextlib import suppress
+from signal import SIGHUP, SIGTERM
+
+import snapshots
+from cluster import wait_until
+from faults import (
+    any_server,
+    extra_volume,
+    faulty,
+    fill,
+    frozen,
+    saving_nothing,
+    shuffled,
+    story,
+    story_alone,
+)
+from guest import Machine
+from ownership_stories import boot, boot_after, finish, new_machine, run
+from record import BLOCK
+from workload import DENSE, MIB, request, spread
+
+
+def spanning_writes(size):
+    """Each has one block in one group, and one in the next."""
+    return [request("write", end - BLOCK, 2 * BLOCK) for end in range(MIB, size, MIB)]
+
+
+@story
+def ring_order(w):
+    """Two writes to one block wait in a ring, and a later request is answered. Then the gateway is killed."""
+    machine = new_machine(w, w.random.choice(w.other_hosts), frontend="vhost")
+    w.do("a ring to start", machine.submit, [request("flush")], machine.ring())
+    for _ in range(3):
+        batch = [request("write", 0, BLOCK), request("write", 0, BLOCK), request("identify")]
+        with frozen(w, *w.cluster.named("server")):
+            sending = w.spawn(machine.submit, batch, machine.ring())
+            wait_until(lambda: batch[-1].succeeded, "the disk's serial number")
+            w.cluster.kill(machine.host.gateway)
+        w.cluster.start()
+        w.wait_for(sending, "a ring's requests after a restart")
+        run(w, machine, [request("read", 0, BLOCK)])
+    finish(w, machine)
+
+
+@story
+def half_written(w):
+    """A gateway dies with halves of writes done. A snapshot is taken before the guest has sent them again."""
+    cluster, server = w.cluster, any_server(w)
+    with extra_volume(w, w.new_name("v"), 32 * MIB) as guest:
+        machine = Machine(w, w.host, guest.volume, guest.shape).take_over_from(guest.machine)
+        with machine.queue() as queue:
+            w.do("a connection", queue.persist, lambda: None)
+            queue.may_redial.clear()
+        # Without managers no group fails over, so the frozen server's halves stay where they are.
+        with frozen(w, server, *cluster.named("manager")):
+            sending = w.spawn(machine.submit, spanning_writes(32 * MIB))
+            time.sleep(0.4)
+            cluster.kill("gateway1", server)
+        cluster.start()
+        snapshots.take(w, machine, name := f"{guest.volume}@half")
+        queue.may_redial.set()
+        w.wait_for(sending, "writes to be sent again")
+        machine.end()
+        snapshots.read(w, name, guest.shape)
+
+
+@story_alone(light_load=True, servers=1, drives=4, drive_size="64M")
+def half_refused(w):
+    """Halves of a vhost-user guest's writes wait for room, while a snapshot is taken."""
+    cluster = w.cluster
+    cluster.must("balancer", "pause")
+    w.stop_guest("steady")
+    cluster.must("volume", "delete", "steady")
+    w.new_volume("filler", "4G", w.host)
+    with extra_volume(w, "v", 24 * MIB) as guest, w.during(w.record.full_drives):
+        # Objects are dealt to a volume's groups in turn, so this fills the drives of one group only.
+        row = len(cluster.json("volume", "show", "filler")["groups"]) * MIB
+        with Machine(w, w.host, "filler") as filler, filler.queue() as queue:
+            for offset in range(0, 100 * row, row):
+                queue.submit([request("write", offset, MIB)])
+            for offset in range(100 * row, 106 * row, MIB):
+                queue.submit([request("write", offset + within, BLOCK) for within in range(0, MIB, BLOCK)])
+        sending = w.spawn(guest.machine.submit, spanning_writes(24 * MIB), guest.machine.ring())
+        sending.join(3)
+        w.reached["writes that wait for room"] += sending.is_alive()
+        taking = w.spawn(snapshots.take, w, guest.machine, "v@half")
+        time.sleep(5)
+        cluster.insist("volume", "delete", "filler", "--force")
+        w.wait_for(sending, "writes once there is room")
+        w.wait_for(taking, "a snapshot once there is room")
+        snapshots.read(w, "v@half", guest.shape)
+
+
+@story
+def renamed_baseline(w):
+    """A slow backup asks what has changed since a snapshot, while another snapshot gets that name."""
+    with extra_volume(w, w.new_name("v"), DENSE.size) as guest:
+        baseline, latest = f"{guest.volume}@last", f"{guest.volume}@nightly"
+        for name in (baseline, latest):
+            fill(w, guest)
+            snapshots.take(w, guest.machine, name)
+            snapshots.read(w, name, DENSE)
+        with snapshots.export(w, latest, DENSE) as reader, snapshots.open_bitmap(reader, baseline) as backup:
+            snapshots.read_bitmap(w, backup, reader, baseline)
+            w.cluster.must("snapshot", "delete", baseline)
+            w.cluster.must("snapshot", "create", baseline)
+            time.sleep(2)
+            with suppress(OSError):  # It may fail. If it is answered, then it is for the first snapshot.
+                snapshots.read_bitmap(w, backup, reader, baseline)
+
+
+@story
+def export_and_import(w):
+    """A snapshot goes to a file and comes back as a volume, while a server is cut."""
+    cluster, copy = w.cluster, w.new_name("v")
+    file = cluster.folder.parent / f"{copy}.{w.random.choice(['raw', 'qcow2'])}"
+    with extra_volume(w, w.new_name("v"), DENSE.size, queues=2) as guest:
+        time.sleep(1)
+        snapshots.take(w, guest.machine, name := f"{guest.volume}@exported")
+        snapshots.read(w, name, DENSE)
+        cutting = w.spawn(lambda: (w.dwell(0.3), w.cut(any_server(w))))
+        cluster.must("volume", "export", name, file)
+        cluster.must("volume", "import", file, copy)
+        cutting.join()
+    file.unlink()
+    cluster.insist("volume", "uri", copy)
+    finish(w, boot(w, w.host, copy, ["snapshot", name]))
+
+
+@story
+def deep_queues(w):
+    """Sixteen connections keep 128 writes and flushes in flight each, until the site loses power."""
+
+    def commit():
+        for _ in range(20):
+            writes = [request("write", w.random.randrange(0, size, BLOCK), BLOCK) for _ in range(64)]
+            machine.submit([r for write in writes for r in (write, request("flush"))])
+
+    size = 32 * MIB
+    with extra_volume(w, w.new_name("v"), size) as guest:
+        machine = guest.machine
+        for _ in range(16):
+            w.spawn(commit)
+        wait_until(lambda: sum(r.succeeded for r in machine.boot.requests) > 8000, "commits")
+        w.cut_site()
+        w.cluster.start()
+
+
+@story_alone(light_load=True, sync_method="barrier")
+def second_reader(w):
+    """What another process has read of a guest's unflushed writes must outlive the hypervisor."""
+    host = w.other_hosts[0]
+    writer = new_machine(w, host)
+    reader = Machine(w, host, writer.volume, program="tool").take_over_from(writer)
+    writes, reads = spread("write", DENSE.size), spread("read", DENSE.size)
+    with saving_nothing(w):
+        run(w, writer, writes)
+        w.spawn(reader.submit, reads).join(1)
+        w.cut_site()
+    w.cluster.start()
+    later = boot_after(w, writer, host)
+    for read in reads:
+        if read.succeeded and read.values != [later.boot.image[read.offset // BLOCK]]:
+            w.complain("stable", f"another process read {read.values}, which a power cut then undid")
+    finish(w, later)
+
+
+@story
+def gateway_signals(w):
+    """The gateway is asked to stop or to restart, at times while the servers are dark."""
+    for _ in range(3):
+        if w.chance(0.4):
+            w.cut("--servers")
+        w.cluster.signal(w.random.choice([SIGTERM, SIGHUP]), "gateway1")
+        time.sleep(3)
+        w.cluster.start()
+        w.dwell(1)
+
+
+@story_alone(light_load=True, servers=1)
+def fewer_lanes(w):
+    """While the servers are dark, the gateway starts, dies, and starts again with fewer lanes."""
+    for _ in range(10):
+        w.cut("--servers")
+        for lanes in (4, 1):
+            w.cut("gateway1")
+            w.cluster.set("gateway.lanes", lanes)
+            starting = w.cluster.spawn("local", "start", "gateway1")
+            time.sleep(1)
+            starting.kill()
+        w.cluster.start()
+        w.expect_service("with fewer lanes")
+
+
+@story
+def flush_after_a_freeze(w):
+    """Servers freeze in all racks but one. No flush that is sent afterwards may succeed, however soon."""
+    for _ in range(3):
+        w.complete("idle", *[batch for _ in range(20) for batch in (spread("write", MIB), [request("flush")])])
+        racks = shuffled(w, w.cluster.racks)[1:]
+        with frozen(w, *[server for rack in racks for server in w.cluster.named("server", rack)]):
+            time.sleep(0.02)
+            with w.during(w.record.strict_outages):
+                w.probe("flush").join(1)
+        w.cluster.wait_healthy()
+
+
+@story
+def flush_to_hung_drives(w):
+    """Every drive hangs, but the servers run on."""
+    w.complete("idle", [request("flush")])
+    with faulty(w, w.cluster.named("server"), hung=True):
+        time.sleep(0.2)
+        with w.during(w.record.outages):
+            for _ in range(20):
+                w.probe("flush").join(0.2)
+                time.sleep(0.1)

@@ -227,18 +227,22 @@ def paused_witness(w):
 @story_alone(racks=4)
 def witness_in_maintenance(w):
     """With one rack dark, a server is serviced. Then the power goes, and one other server does not return."""
-    cluster, (dark, *lit) = w.cluster, shuffled(w, w.cluster.racks)
-    serviced, dead = (any_server(w, rack) for rack in lit[:2])
-    w.cut(*cluster.named("server", dark))
-    w.expect_service(f"without {dark}")
-    time.sleep(2)
-    w.spawn(cluster.run, "maintenance", "start", "--server", serviced, "--timeout", "5s")
-    time.sleep(6)
-    w.cut("--servers")
-    start_all_but(w, dead)
-    w.expect_service(f"after a cut, without {dead}")
-    cluster.start()
-    cluster.insist("maintenance", "end", "--server", serviced, done=["not in maintenance"])
+    cluster = w.cluster
+    for _ in range(3):
+        dark, *lit = shuffled(w, cluster.racks)
+        serviced, dead = (any_server(w, rack) for rack in lit[:2])
+        w.cut(*cluster.named("server", dark))
+        w.expect_service(f"without {dark}")
+        time.sleep(2)
+        command = w.spawn(cluster.run, "maintenance", "start", "--server", serviced, "--timeout", "5s")
+        time.sleep(6)
+        w.cut("--servers")
+        start_all_but(w, dead)
+        w.expect_service(f"after a cut, without {dead}")
+        cluster.start()
+        command.join()
+        cluster.insist("maintenance", "end", "--server", serviced, done=["not in maintenance"])
+        cluster.wait_healthy()
 
 
 @story

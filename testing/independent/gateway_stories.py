@@ -208,10 +208,14 @@ def flush_after_a_freeze(w):
         w.cluster.wait_healthy()
 
 
-@story
+@story_alone(light_load=True)
 def flush_to_hung_drives(w):
-    """Every drive hangs, but the servers run on."""
-    w.complete("idle", [request("flush")])
+    """Every drive hangs, but the servers run on. No guest writes, so no request shows them that."""
+    w.stop_guest("steady")
+    w.cluster.must("volume", "delete", "steady")
+    for _ in range(100):
+        w.complete("idle", [request("flush")])
+        time.sleep(0.1)
     with faulty(w, w.cluster.named("server"), hung=True):
         time.sleep(0.2)
         with w.during(w.record.outages):

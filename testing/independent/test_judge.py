@@ -24,6 +24,10 @@ def history(*requests, **rest):
     return Record([Boot("v", ["blank"], 0, [ZEROS, ZEROS], list(requests))], **rest)
 
 
+def one_guest(request, **rest):
+    return Record([Boot("v", ["blank"], 0, [ZEROS, ZEROS], [request], **rest)])
+
+
 def after_crash(image, *requests):
     record = history(*requests)
     record.boots.append(Boot("v", ["crash", 0], 100, image))
@@ -162,6 +166,58 @@ class DoctoredHistories(unittest.TestCase):
     def test_a_volume_vanishes_or_returns(self):
         for listed in ([], ["v", "deleted"]):
             self.expect("catalog", lambda names: history(listings=[[1, ["v"], names]]), ["v"], listed)
+
+    def test_a_flush_in_a_strict_outage(self):
+        self.expect("5", lambda at: history(other("flush", at, 15), strict_outages=[[10, 20]]), 9.9, 10.1)
+
+    def test_only_a_ruined_block_may_fail_and_only_to_be_read(self):
+        def make(kind, *ruined):
+            return history(other(kind, 3, 4, error=errno.EIO), ruined=[list(ruined)])
+
+        for doctored in [("read", 2, 5, "v", 1), ("read", 2, 5, "w", 0), ("read", 1, 2, "v", 0)]:
+            self.expect("errors", lambda case: make(*case), ("read", 2, 5, "v", 0), doctored)
+        self.expect("errors", lambda kind: make(kind, 2, 5, "v", 0), "read", "write")
+
+    def test_only_a_deposed_guest_may_get_errors(self):
+        self.expect("errors", lambda at: one_guest(write(1, 3, 4, error=errno.EIO), deposed=at), 2, 5)
+
+    def test_a_barred_guest_is_served(self):
+        for request in (write(1, 3, 4), read(ZEROS, 3, 4)):
+            self.expect("ownership", lambda at: one_guest(request, deposed=1, barred=at), 5, 2)
+
+    def test_a_deposed_guest_is_told_that_a_discarded_write_is_saved(self):
+        def make(error):
+            record = after_crash([ZEROS, ZEROS], write(1, 1, 2), other("flush", 101, 102, error=error))
+            record.boots[0].deposed = 50
+            return record
+
+        self.expect("1", make, errno.EIO, 0)
+
+    def test_an_old_guest_goes_on_beside_a_new_one(self):
+        def make(request):
+            record = after_crash([ZEROS, ZEROS], request)
+            record.boots[1].requests.append(write(2, 103, 104))
+            return record
+
+        self.expect("ownership", make, write(1, 99, 102), write(1, 101, 102))
+        self.expect("ownership", make, read(ZEROS, 101, 102), read(ZEROS, 105, 106))
+
+    def test_a_bitmap_misses_a_block(self):
+        def make(dirty):
+            record = with_snapshot([[ZEROS, 1]], write(1, 5, 6, block=1))
+            record.snapshots["v@old"] = Snapshot(0, 1, 2, True, [[ZEROS, ZEROS]])
+            record.bitmaps.append([30, "v@s", "v@old", dirty])
+            return record
+
+        self.expect("bitmaps", make, [1], [0])
+
+    def test_a_snapshot_changes_as_it_is_deleted(self):
+        def make(value):
+            record = with_snapshot([[1, ZEROS]], write(1, 1, 2))
+            record.snapshots["v@s"].last_reads.append([0, value])
+            return record
+
+        self.expect("snapshots", make, 1, ZEROS)
 
 
 if __name__ == "__main__":

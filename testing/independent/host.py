@@ -13,9 +13,12 @@ from contextlib import suppress
 DIALER = """
 import socket
 parent = socket.socket(fileno=0)
-while path := parent.recv(4096):
-    with socket.socket(socket.AF_UNIX) as link:
-        socket.send_fds(parent, [b"."], [] if link.connect_ex(path) else [link.fileno()])
+try:
+    while path := parent.recv(4096):
+        with socket.socket(socket.AF_UNIX) as link:
+            socket.send_fds(parent, [b"."], [] if link.connect_ex(path) else [link.fileno()])
+except ConnectionError:
+    pass
 """
 
 

@@ -1,3 +1,22 @@
-"""Stories that fail because of a bug that is still open. They are played only when named, and by each.py."""
+"""Stories that fail because of a bug that is still open. They are played only when named, and by each.py.
 
-OPEN_BUGS = {}
+Take a story out of this list when its bug is fixed. The ids are those of docs/promises.md.
+"""
+
+OPEN_BUGS = {
+    "two-dead-drives": "an old copy and a witness cannot restore a group together (D8)",
+    "two-dead-drives-and-a-limp": "a copy on probation cannot restore its group (D8)",
+    "dead-connection": "a dead TCP client's write lands on saved data (B1)",
+    "double-migration": "a migration's source takes the volume back (O5)",
+    "forced-rollback": "a gateway without descriptors forgets that a guest is barred (O2)",
+    "half-written": "a snapshot holds half of a write (S1)",
+    "renamed-baseline": "a bitmap changes its baseline (S6)",
+    "ring-order": "a restart reorders a ring's writes (G5)",
+    "flush-after-a-freeze": "a flush succeeds for up to a second after its copies have gone (B5)",
+    "flush-to-hung-drives": "a flush with nothing to save succeeds while every drive hangs (B5, G10)",
+    "deposed-guest-is-told": "a guest whose volume is taken by force waits, and gets no error (O2)",
+    "fewer-lanes": "a gateway that restarts with fewer lanes in an outage may never be admitted (G11, L1)",
+    "etcd-pauses": "a pause of etcd stops groups that have one running copy (L4)",
+    "lopsided-racks": "two dead servers of six can stop all writes (L4)",
+    "moved-then-rebuild": "the map cannot be rebuilt after a group has left all its first drives (C3)",
+}

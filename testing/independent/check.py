@@ -135,9 +135,12 @@ def report(record, violations):
     print(f"boots: {len(record.boots)}, snapshots: {len(record.snapshots)}, read {readings} times")
     print(f"bitmaps: {len(record.bitmaps)}")
     print("violations:", dict(Counter(promise for _, promise, _ in violations)))
-    for when, promise, text in violations[:10]:
+    shown = Counter()
+    for when, promise, text in violations:
         story = [name for start, name in [[-NEVER, "the start"], *record.rounds] if start < when][-1]
-        print(f"  {when:.3f} in {story} [{promise}] {text}")
+        shown[story, promise] += 1
+        if shown[story, promise] <= 3:
+            print(f"  {when:.3f} in {story} [{promise}] {text}")
 
 
 def main():

@@ -31,7 +31,7 @@ from faults import (
     take_image,
 )
 from record import BLOCK
-from workload import MIB, Shape, request, spread
+from workload import MIB, Shape, cover, request, spread
 
 
 @contextmanager
@@ -100,7 +100,8 @@ def old_copies_catching_up(w, with_snapshot=False):
             set_faults(w, w.cluster.named("server"), delay_micros=200_000)
             bulk.machine.load(queues=24)
             w.cut(*old)
-            fills = [w.send("bulk", [request("write", at, MIB)], [request("flush")]) for at in range(0, 48 * MIB, MIB)]
+            *writes, _ = cover("write", 48 * MIB)
+            fills = [w.send("bulk", write, [request("flush")]) for write in writes]
             wait_until(lambda: not any(thread.is_alive() for thread in fills), f"writes without {old}")
             w.spawn(w.cluster.start)
             wait_until(lambda: all(d["condition"] == "up" for d in w.cluster.status()["drives"]), f"{old} to start")
@@ -280,7 +281,7 @@ def all_drives_go_back(w):
         cluster.copy(image, drive)
     w.spawn(cluster.start)
     w.probe("read")
-    w.spawn(lambda: (cluster.run("volume", "create", "other", "--size", "8M"), cluster.run("volume", "uri", "other")))
+    w.spawn(lambda: [cluster.run("volume", *words) for words in (["create", "v", "--size", "8M"], ["uri", "v"])])
     for _ in range(6):
         time.sleep(4)
         cluster.run("local", "stop", servers[-1])

@@ -18,6 +18,7 @@ from faults import (
     fill,
     frozen,
     holders,
+    lose_and_rebuild_map,
     obey_until_served,
     replace_with_blank_drives,
     require,
@@ -334,7 +335,7 @@ def one_rack_left(w):
 
 
 @story
-def storm(w):
+def storm(w, ending=lambda: None):
     """Slow drives, cold blocks, and many kinds of fault in any order. No drive loses data."""
     cluster, servers, serviced = w.cluster, w.cluster.named("server"), set()
 
@@ -368,12 +369,30 @@ def storm(w):
             for _ in range(12):
                 w.random.choice(steps)()
                 w.dwell(2.5)
+            ending()
         cluster.start()
         for command in commands:
             w.wait_for(command, "a drain or maintenance to be ordered", 3 * PATIENCE)
         for server in serviced:
             cluster.insist("drain", "--server", server, "--cancel")
             cluster.insist("maintenance", "end", "--server", server, done=["not in maintenance"])
+
+
+@story
+def storm_and_death(w):
+    """Whatever state a storm has left, no saved write is on one drive alone."""
+
+    def destroy():
+        w.cut(server := any_server(w))
+        replace_with_blank_drives(w, server)
+
+    storm(w, destroy)
+
+
+@story
+def storm_and_map(w):
+    """Whatever state a storm has left, the drives hold enough to rebuild the map."""
+    storm(w, lambda: lose_and_rebuild_map(w))
 
 
 @story

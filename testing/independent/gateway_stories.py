@@ -113,6 +113,22 @@ def renamed_baseline(w):
 
 
 @story
+def read_only_export(w):
+    """A snapshot's reader tries to change it, over NBD and over vhost-user-blk."""
+    with extra_volume(w, w.new_name("v"), DENSE.size) as guest:
+        fill(w, guest)
+        snapshots.take(w, guest.machine, name := f"{guest.volume}@s")
+        snapshots.read(w, name, DENSE)
+        with snapshots.export(w, name, DENSE) as reader, reader.queue() as queue:
+            for way in (queue, reader.ring()):
+                changes = [request(kind, 0, BLOCK) for kind in ("write", "trim", "zero")]
+                w.do("a snapshot to refuse changes", way.submit, changes)
+                if any(change.succeeded for change in changes):
+                    w.complain("snapshots", f"{name} accepted a change")
+        snapshots.read(w, name, DENSE)
+
+
+@story
 def export_and_import(w):
     """A snapshot goes to a file and comes back as a volume, while a server is cut."""
     cluster, copy = w.cluster, w.new_name("v")

@@ -100,7 +100,10 @@ def takeover(w):
             if w.chance(0.4):
                 w.cut(*w.random.choice([["--servers"], [any_server(w)]]))
                 cluster.start(*cluster.named("server"))
-            cluster.insist("volume", "attach", old.volume, "--force", "--gateway", there.gateway)
+            if in_two_steps := w.chance(0.3):
+                cluster.insist("volume", "detach", old.volume, "--force")
+            force = ["--force"] * (not in_two_steps)
+            cluster.insist("volume", "attach", old.volume, *force, "--gateway", there.gateway)
             new = boot_after(w, old, there, frontend=either_frontend(w))
             run(w, new, spread("write", DENSE.size))
             old.boot.barred = time.monotonic()

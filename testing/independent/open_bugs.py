@@ -9,9 +9,6 @@ OPEN_BUGS = {
     "dead-connection": "a dead TCP client's write lands on saved data (B1)",
     "double-migration": "a migration's source takes the volume back (O5)",
     "forced-rollback": "a gateway without descriptors forgets that a guest is barred (O2)",
-    "half-written": "a snapshot holds half of a write (S1)",
-    "renamed-baseline": "a bitmap changes its baseline (S6)",
-    "ring-order": "a restart reorders a ring's writes (G5)",
     "flush-after-a-freeze": "a flush succeeds for up to a second after its copies have gone (B5)",
     "flush-to-hung-drives": "a flush with nothing to save succeeds while every drive hangs (B5, G10)",
     "deposed-guest-is-told": "a guest whose volume is taken by force waits, and gets no error (O2)",
@@ -19,4 +16,6 @@ OPEN_BUGS = {
     "etcd-pauses": "a pause of etcd stops groups that have one running copy (L4)",
     "lopsided-racks": "two dead servers of six can stop all writes (L4)",
     "moved-then-rebuild": "the map cannot be rebuilt after a group has left all its first drives (C3)",
+    "stuck-clone": "a clone that cannot be made blocks a forced detach of its parent (C11)",
+    "trim-on-full-drives": "a trim is refused on a full drive, if the volume once had a snapshot (L8)",
 }

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::GroupRecord;
 
-/// Past terms matter only while changes follow one another with no write saved in between.
+/// Past terms matter only while changes follow one another with no write saved in between. Beyond
+/// these, only each drive's last is kept, to show that it may hold saved writes.
 const MOST_PAST_TERMS: usize = 6;
 
 /// A drive that every write waits for, but that need not hold anything from before the epoch.
@@ -42,6 +43,11 @@ impl GroupRecord {
 
     pub fn lists(&self, drive: DriveId) -> bool {
         self.member(drive).is_some() || self.standbys.contains(&drive)
+    }
+
+    /// Whether the drive may hold saved writes: it is a member, or a standby that writes have waited for.
+    pub fn may_hold_blocks(&self, drive: DriveId) -> bool {
+        self.member(drive).is_some() || self.terms().any(|term| term.drive == drive)
     }
 
     pub fn witnesses(&self) -> impl Iterator<Item = DriveId> + '_ {
@@ -123,8 +129,13 @@ impl GroupRecord {
             self.present_terms().any(|term| (term.drive, term.since) == (old.drive, old.since))
         };
         let ended = previous.present_terms().filter(|term| !goes_on(term));
-        let past = ended.chain(previous.past_terms.iter().copied()).take(MOST_PAST_TERMS);
-        self.past_terms = past.collect();
+        let mut past: Vec<Term> = Vec::new();
+        for term in ended.chain(previous.past_terms.iter().copied()) {
+            if past.len() < MOST_PAST_TERMS || past.iter().all(|later| later.drive != term.drive) {
+                past.push(term);
+            }
+        }
+        self.past_terms = past;
     }
 }
 
@@ -163,6 +174,16 @@ mod tests {
         let record = after(&record, &[A, B, C], &[]).unwrap();
         let past = [Term { drive: W, since: 2, until: 4 }, Term { drive: C, since: 1, until: 2 }];
         assert_eq!(record.past_terms, past);
+    }
+
+    #[test]
+    fn a_standby_is_known_to_have_been_a_witness_however_many_changes_follow() {
+        let mut record = after(&founded(), &[A, B], &[W]).unwrap();
+        for counted in [&[A, B, C][..], &[A, B]].repeat(20) {
+            record = after(&record, counted, &[]).unwrap();
+        }
+        assert!(record.may_hold_blocks(W) && !founded().may_hold_blocks(W));
+        assert_eq!(record.past_terms.len(), MOST_PAST_TERMS + 1);
     }
 
     /// It erases the group. Were it listed again, it would seem to have had no write in its term.

@@ -213,7 +213,7 @@ pub struct DriveReport {
     pub scrubbed_round: u64,
     /// What a map must contain, or else it is old or a fork.
     pub map_versions: KnownVersions,
-    /// Blocks that no other copy could restore, up to a bound.
+    /// Blocks of its counted copies that no drive which answers could restore, up to a bound.
     pub losses: Vec<Loss>,
     pub counters: DriveCounters,
 }
@@ -264,6 +264,10 @@ pub struct CopyReport {
     /// It keeps the lead for minutes, because a gateway has again and again failed to reach the
     /// group's first member.
     pub stands_in: bool,
+    /// The drives that may have a block which this copy lacks, and have yet to be asked for it.
+    pub needs: Vec<DriveId>,
+    /// It has damaged blocks, and cannot ask the other copies for them at present.
+    pub awaits_repair: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -48,7 +48,11 @@ pub fn scrub(args: Scrub, cluster: Option<&Path>) -> anyhow::Result<()> {
     }
     ensure!(
         status.lost_blocks.is_empty(),
-        "some blocks have no good copy; write them again, from a backup if you have one"
+        "some blocks cannot be read; `holdfast status` says whether a drive may still have them"
+    );
+    ensure!(
+        status.drives_awaiting_repair.is_empty(),
+        "some damaged blocks are not repaired yet; see `holdfast status`"
     );
     ensure!(
         status.damaged.volumes.is_empty(),

@@ -220,6 +220,8 @@ impl StandIn {
             route: route.freshness(),
             blocks: 0,
             stands_in: false,
+            needs: Vec::new(),
+            awaits_repair: false,
             state: match route.record.primary == drive {
                 _ if self.proposal(&route.record).is_some() => CopyState::Peering,
                 true => CopyState::Serving,

@@ -5,7 +5,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use holdfast_block::GroupId;
+use holdfast_block::{DriveId, GroupId};
 use holdfast_wire::control::DriveCounters;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,10 @@ pub struct Status {
     /// Deleted volumes whose space is still being given back.
     pub purging_volumes: usize,
     pub scrub_round: u64,
+    /// The blocks that no drive which answers has. They read as errors.
     pub lost_blocks: Vec<LostBlock>,
+    /// These have damaged blocks that they cannot ask the other copies for at present. Nothing is lost.
+    pub drives_awaiting_repair: Vec<DriveId>,
     pub drives: Vec<DriveStatus>,
     pub gateways: Vec<GatewayStatus>,
     pub managers: Vec<PeerStatus>,

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use holdfast_block::DriveId;
 
-use super::Step;
 use super::balance::{self, FULLEST};
 use super::rebuild::racks;
+use super::{Step, erasure};
 use crate::COPIES;
 use crate::api::{Error, ErrorKind, Place, PlaceKind};
 use crate::fleet::View;
@@ -43,7 +43,7 @@ pub fn undrain(view: View, place: &Place) -> Outcome {
 
 pub fn remove(view: View, place: &Place) -> Outcome {
     let (map, scope) = (view.map, find(view, place)?);
-    let copies = map.drives_in(&scope).flat_map(|drive| map.groups_relying_on(drive)).count();
+    let (copies, _) = erasure::copies_in(view, &scope);
     if copies > 0 {
         let why = format!("{place} still holds {copies} copies; drain it first");
         return Err(ErrorKind::Conflict.because(why));

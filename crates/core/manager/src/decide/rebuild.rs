@@ -12,10 +12,10 @@ use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Member, Relocation};
 use holdfast_wire::control::{Headroom, Stall};
 
-use super::limps;
 use super::outages::Outages;
 use super::placement::Placer;
 use super::standbys::{self, Candidates};
+use super::{erasure, limps};
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::{COPIES, Config};
@@ -67,8 +67,7 @@ pub fn review<'a>(
     let unwanted = surplus(view, config, group, &gone);
     if let Some(position) = unwanted.or_else(|| without_room(view, group, &kept, placer)) {
         // The newest member takes its place, and with it the turn to lead.
-        let Member { drive, was_counted, .. } = next.members.swap_remove(position);
-        assert!(!was_counted || next.counted().count() >= COPIES, "a needed copy would be erased");
+        let Member { drive, .. } = next.members.swap_remove(position);
         assert!(drive != group.primary, "the primary would be removed");
         next.moving.take_if(|moving| moving.involves(drive) || next.members.len() == COPIES);
         tracing::info!(group = %group.id, %drive, "removing a surplus member");
@@ -82,6 +81,7 @@ pub fn review<'a>(
         }
         standbys.replace_silent(config, &mut next, group);
     }
+    erasure::enforce(view, group, &mut next);
     next.members.iter_mut().for_each(|member| member.rack = view.map.rack_id(member.drive));
     next.trusted.take_if(|_| view.is_serving(group));
     let drives = next.members.iter().map(|member| member.drive);
@@ -119,7 +119,9 @@ fn add_member<'a>(
     }
     let evicted = match group.members.len() {
         ..MOST_MEMBERS => None,
-        _ => Some(gone.iter().rfind(|member| !group.awaits(member.drive))?),
+        _ => Some(gone.iter().rfind(|member| {
+            !group.awaits(member.drive) && erasure::may_unlist(view, group, member.drive)
+        })?),
     };
     let placer = placer.get_or_insert_with(|| Placer::new(view, |_| true));
     let heir = (gone.iter())
@@ -170,8 +172,8 @@ fn without_room<'a>(
         placer.best_with_room(&taken, group.id).is_some()
     };
     group.members.iter().position(|member| match (view.headroom(member.drive), group.moving) {
-        _ if member.was_counted => false,
         (Headroom::Enough, _) => false,
+        _ if member.was_counted || !erasure::may_unlist(view, group, member.drive) => false,
         (_, Some(moving)) => moving.to == member.drive,
         // A replacement drive would only be chosen again.
         (Headroom::Critical, None) if !is_heir(member.drive) => true,
@@ -198,6 +200,7 @@ fn surplus(view: View, config: &Config, group: &GroupRecord, gone: &[Member]) ->
         None => leaves_enough(spare),
     };
     let spares = group.members.iter().enumerate().filter(|(_, member)| is_spare(member));
+    let spares = spares.filter(|(_, member)| erasure::may_unlist(view, group, member.drive));
     let worst = spares.max_by_key(|(_, member)| {
         let drive = member.drive;
         (!view.is_up(drive), member.counted_since.is_none(), view.map.is_leaving(drive))

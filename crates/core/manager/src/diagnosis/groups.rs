@@ -11,7 +11,7 @@ use crate::COPIES;
 use crate::api::{DriveCondition, GroupCounts, Status};
 use crate::decide::loss::{self, Doubt};
 use crate::decide::placement::Placer;
-use crate::decide::{affected, rebuild};
+use crate::decide::{affected, erasure, rebuild};
 use crate::fleet::View;
 
 /// The worst first.
@@ -32,6 +32,7 @@ enum Verdict {
     CopyMissing,
     WaitingForRoom,
     CatchingUp,
+    KeepsOldCopy,
     OnProbation,
     Excused,
     Unsettled,
@@ -132,6 +133,8 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
         Verdict::WaitingForRoom
     } else if catching_up().next().is_some() {
         Verdict::CatchingUp
+    } else if group.drives().any(|drive| erasure::is_kept_for_lost_blocks(view, group, drive)) {
+        Verdict::KeepsOldCopy
     } else if group.on_probation.is_some() {
         Verdict::OnProbation
     } else if !group.excused.is_empty() {
@@ -218,6 +221,10 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::CatchingUp => status.warn(
             format!("A copy is catching up in {named}. Guests are served."),
             "Wait. If it makes no progress, check that its drive can be reached.",
+        ),
+        Verdict::KeepsOldCopy => status.warn(
+            format!("An old copy is kept in {named}, because it may have blocks that the others lack."),
+            format!("{} If it is gone for good, `holdfast remove` gives it up.", bring_back()),
         ),
         Verdict::OnProbation => status.warn(
             format!("A limping copy is left out of {named}. Guests are served."),

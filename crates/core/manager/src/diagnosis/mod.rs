@@ -8,6 +8,7 @@ mod control_plane;
 mod drives;
 mod groups;
 mod limps;
+mod losses;
 mod notices;
 mod old_maps;
 
@@ -15,14 +16,13 @@ use holdfast_map::GroupRecord;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
-use holdfast_block::BLOCK_BYTES;
 use holdfast_map::LaneId;
 use holdfast_wire::control;
 
 pub use self::control_plane::{etcd_is_crowded, why_not_current};
 pub use self::limps::describe as describe_limper;
 pub use self::old_maps::{held_back, no_write_quorum, refused, unconfirmed};
-use crate::api::{GatewayStatus, LostBlock, Problem, Severity, Status, VolumeState};
+use crate::api::{GatewayStatus, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
 use crate::decide::{affected, lookup, visits, volumes};
@@ -64,7 +64,7 @@ pub fn status(
     let settled = current && examine_growth(view, &need, &mut status);
     list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
-    examine_losses(view, &mut status);
+    losses::examine(view, &mut status);
     examine_accepted_losses(view, &mut status);
     status.healthy = settled && groups_well;
     examine_balance(view, &need, &mut status);
@@ -206,26 +206,6 @@ fn examine_accepted_losses(view: View, status: &mut Status) {
         );
     }
     status.damaged = damaged;
-}
-
-fn examine_losses(view: View, status: &mut Status) {
-    let losses = view.reports().flat_map(|(_, report)| &report.drives).flat_map(|bay| &bay.losses);
-    let mut by_volume = BTreeMap::<_, BTreeSet<_>>::new();
-    for loss in losses {
-        if let Some(volume) = view.map.volumes.get(&loss.volume) {
-            let offset = loss.block.saturating_mul(BLOCK_BYTES as u64);
-            by_volume.entry(&volume.spec.name).or_default().insert(offset);
-        }
-    }
-    for (volume, offsets) in by_volume {
-        let offsets: Vec<_> = offsets.into_iter().collect();
-        status.critical(
-            format!("Volume {volume} has no good copy of the 4K at {}.", some("offset", &offsets)),
-            "Reading there gives an error. Write there again, from a backup if you have one.",
-        );
-        let lost = |offset_bytes| LostBlock { volume: volume.clone(), offset_bytes };
-        status.lost_blocks.extend(offsets.into_iter().map(lost));
-    }
 }
 
 /// `group g1`, `groups g1, g2`, or `groups g1, ... and 94 more`.

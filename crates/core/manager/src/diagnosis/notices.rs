@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use holdfast_map::GroupRecord;
 
 use crate::api::{DrainStatus, MaintenanceStatus, Status};
+use crate::decide::erasure;
 use crate::fleet::View;
 
 /// `is_stuck` is whether no move is under way, and none could begin.
@@ -15,9 +16,13 @@ pub fn examine(view: View, is_stuck: bool, status: &mut Status) {
     let map = view.map;
     for scope in &map.notices.draining {
         let place = scope.place();
-        let copies_left =
-            map.drives_in(scope).flat_map(|drive| map.groups_relying_on(drive)).count();
-        if copies_left == 0 {
+        let (copies_left, kept) = erasure::copies_in(view, scope);
+        if copies_left == 0 && kept > 0 {
+            status.notes.push(format!(
+                "Every copy on {place} has been replaced, but it may have blocks that the others \
+                 lack. `holdfast remove` gives those up."
+            ));
+        } else if copies_left == 0 {
             status.notes.push(format!("Nothing is left on {place}. `holdfast remove` retires it."));
         } else if is_stuck && status.healthy {
             status.warn(

@@ -14,7 +14,7 @@ use crate::api::{DriveCondition, Duty};
 use crate::decide::balance::{self, Need};
 use crate::decide::founding::Founder;
 use crate::decide::standbys::Candidates;
-use crate::decide::{limps, notices, rebuild};
+use crate::decide::{erasure, limps, notices, rebuild};
 use crate::etcd::Priority;
 use crate::fleet::View;
 use crate::mirror::{Edit, Mirror, Record};
@@ -140,8 +140,12 @@ impl Manager {
         let (mut batch, mut candidates) = (Vec::new(), Candidates::new(view));
         for group in groups.by_ref().take(STANDBYS_AT_ONCE).filter(|it| view.is_serving(it)) {
             let standbys = candidates.standbys_for(&self.config, group);
-            if standbys != group.standbys {
-                let mut next = GroupRecord { config: group.config + 1, standbys, ..group.clone() };
+            if standbys == group.standbys {
+                continue;
+            }
+            let mut next = GroupRecord { config: group.config + 1, standbys, ..group.clone() };
+            erasure::enforce(view, group, &mut next);
+            if next.standbys != group.standbys {
                 next.forget_strangers();
                 batch.push(self.map.put(Record::Group(view.succeed(next))));
             }

@@ -34,6 +34,7 @@ pub struct Bay {
     pub takes_announcements: bool,
     pub state: DriveState,
     pub losses: Vec<Loss>,
+    pub awaits_repair: bool,
     pub full: bool,
     pub headroom: Headroom,
     pub blocks: u64,
@@ -54,6 +55,8 @@ pub struct Script {
     pub nobody_reports: bool,
     /// Standbys report their routes, and so are not sent them again and again.
     pub standbys_report: bool,
+    /// Every copy lacks a block, and has yet to ask these drives for it.
+    pub needs: Vec<DriveId>,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
 }
@@ -75,6 +78,7 @@ impl Bay {
             takes_announcements: true,
             state,
             losses: Vec::new(),
+            awaits_repair: false,
             full: false,
             headroom: Headroom::Enough,
             blocks: DRIVE_BLOCKS,
@@ -231,6 +235,8 @@ impl Server {
                     route: route.freshness(),
                     blocks: size(route, bay),
                     stands_in: script.primaries_stand_in,
+                    needs: script.needs.clone(),
+                    awaits_repair: bay.awaits_repair,
                     state: state(&route.record, bay.drive, working, script),
                 })
                 .collect(),

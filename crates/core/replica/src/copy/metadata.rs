@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use holdfast_block::{Epoch, GroupId, Version};
+use holdfast_map::GroupRecord;
 use holdfast_store::{Change, Store};
 use holdfast_wire::peer::{Delta, Lineage};
 use serde::de::DeserializeOwned;
@@ -18,6 +19,8 @@ const LINEAGE: u64 = 1;
 /// Never set.
 const NOTHING: u64 = 2;
 const DELTA: u64 = 3;
+/// The objects in which the copy may lack blocks.
+pub const DAMAGE: u64 = 4;
 /// Plus a number made from a config and a part of its route.
 pub const ROUTE: u64 = 1 << 48;
 /// Plus a volume's id.
@@ -47,6 +50,11 @@ impl HardState {
     /// As in `ReplicaInfo`. A prune leaves nothing that a delta could hold, so none may lie beyond it.
     pub fn base(&self) -> Version {
         self.shared.max(self.pruned_through)
+    }
+
+    /// Zero if an accepted loss has voided it.
+    pub fn settled_in(&self, record: &GroupRecord) -> Version {
+        if self.settled_under == record.history_from { self.settled } else { Version::ZERO }
     }
 
     pub fn as_change(&self) -> Change {

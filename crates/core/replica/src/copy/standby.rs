@@ -2,9 +2,11 @@
 //!
 //! Invariant: it erases them only once every drive that writes wait for has durably served. Until
 //! then a vote may reach back to its term, and an empty drive would seem to show that nothing was
-//! saved during it.
+//! saved during it. It also keeps them while they are the third copy of saved writes, unless its drive
+//! is short of room, and until it has been asked for every block that a counted copy lacks.
 
-use holdfast_map::Term;
+use holdfast_map::{COPIES, Term};
+use holdfast_wire::control::Headroom;
 
 use super::prepare_round::{Answer, PrepareRound, Question};
 use crate::context::Context;
@@ -23,17 +25,29 @@ impl Standby {
 
     /// Says whether it holds something that it may now erase.
     pub fn tick(&mut self, cx: &mut Context) -> bool {
-        if !cx.local.store.has_group(cx.group()) {
+        if !cx.local.store.has_group(cx.group()) || is_the_third_copy(cx) {
             self.poll = None;
             return false;
         }
-        if self.poll.as_ref().is_some_and(|poll| is_relieved(cx, poll)) {
+        if self.poll.as_ref().is_some_and(|poll| is_relieved(cx, poll) && !is_needed(cx, poll)) {
             return true;
         }
         self.poll.take_if(|poll| poll.is_stale(cx));
         self.poll.get_or_insert_with(|| PrepareRound::start(cx, Question::Poll { adrift: false }));
         false
     }
+}
+
+fn is_the_third_copy(cx: &Context) -> bool {
+    let record = &cx.route.record;
+    let has_room =
+        cx.local.has_room_to_witness(cx.now()) && cx.local.headroom() == Headroom::Enough;
+    record.counted().count() < COPIES && record.may_hold_blocks(cx.me()) && has_room
+}
+
+fn is_needed(cx: &Context, poll: &PrepareRound) -> bool {
+    let mut counted = cx.route.record.counted();
+    counted.any(|drive| poll.answer(drive).is_none_or(|it| it.info.needs.contains(&cx.me())))
 }
 
 /// A witness's own head may be only in its cache. What a counted copy calls settled is not.
@@ -48,11 +62,12 @@ fn is_relieved(cx: &Context, poll: &PrepareRound) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use holdfast_block::VolumeId;
-    use holdfast_wire::peer::Fence;
+    use holdfast_block::{DriveId, Epoch, VolumeId};
+    use holdfast_map::Proposal;
+    use holdfast_wire::peer::{Body, Fence, ReplicaInfo};
 
     use super::*;
-    use crate::context::fixture::{A, B, C, Fixture, record};
+    use crate::context::fixture::{A, B, C, Fixture, W, record};
     use crate::copy::saved_fences;
 
     /// It was a new member for a moment, and had pulled only the fences.
@@ -65,5 +80,32 @@ mod tests {
         saved_fences::set(&mut fixture.cx(), VolumeId(1), Some(Fence::default()), None).unwrap();
         standby.tick(&mut fixture.cx());
         assert!(standby.poll.is_some());
+    }
+
+    /// `W` was the witness in config 2, and has been relieved by `counted`. They say that they `need` it.
+    fn erases(counted: &[DriveId], needs: &[DriveId]) -> bool {
+        let witnessed = record(&[A, B], &[W]);
+        let (group, counted, witnesses) = (witnessed.id, counted.to_vec(), Vec::new());
+        let relief =
+            Proposal { group, config: 2, primary: A, counted, witnesses, close_vote: true };
+        let (mut it, mut standby) =
+            (Fixture::new(witnessed.after(&relief).unwrap()), Standby::default());
+        it.local.id = W;
+        saved_fences::set(&mut it.cx(), VolumeId(1), Some(Fence::default()), None).unwrap();
+        standby.tick(&mut it.cx());
+        for (drive, body) in it.sent() {
+            let Body::Poll { nonce, .. } = body else { continue };
+            let (activated, needs) = (Epoch { config: 3, round: 1 }, needs.to_vec());
+            let info = ReplicaInfo { activated, needs, ..ReplicaInfo::default() };
+            standby.handle_answer(nonce, Answer { drive, incarnation: None, info });
+        }
+        standby.tick(&mut it.cx())
+    }
+
+    #[test]
+    fn a_standby_keeps_saved_writes_until_three_copies_serve_and_none_needs_it() {
+        assert!(erases(&[A, B, C], &[]));
+        assert!(!erases(&[A, B], &[]));
+        assert!(!erases(&[A, B, C], &[W]));
     }
 }

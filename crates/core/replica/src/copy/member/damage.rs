@@ -1,11 +1,20 @@
 //! The blocks of this copy that are, or may be, damaged.
 //!
-//! Invariant: this is only a to-do list. The store is the judge of each block, and whatever is
-//! forgotten here is found again by the next read or scrub.
+//! Invariant: the store is the judge of each block, but no damage that has been noticed is forgotten.
+//! A span of objects that covers all of it is saved, and is searched again after a restart. So the
+//! copy can always say which drives it may still need, and those are not erased.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::{Block, BlockSet, ObjectKey, VolumeId};
+use holdfast_block::{
+    Block, BlockSet, Content, DriveId, LayerId, OBJECT_BLOCKS, ObjectKey, VolumeId,
+};
+use holdfast_map::GroupRecord;
+use holdfast_store::Change;
+use serde::{Deserialize, Serialize};
+
+use crate::context::{Context, before_volume};
+use crate::copy::metadata;
 
 const MAX_OBJECTS: usize = 4096;
 
@@ -13,17 +22,131 @@ const MAX_OBJECTS: usize = 4096;
 pub struct Damage {
     /// To be repaired.
     suspects: BTreeMap<ObjectKey, BlockSet>,
-    /// No counted copy had these when last asked.
+    /// No drive that answered had these when last asked.
     lost: BTreeMap<ObjectKey, BlockSet>,
+    /// It may hold more of those, for which there was no room in the list.
+    overflow: Option<Span>,
+    /// It may hold damage that is on neither list.
+    forgotten: Option<Span>,
+    /// The drives that did not answer when they were asked for some block that is lost.
+    unasked: BTreeSet<DriveId>,
+    /// The suspects include blocks that one of those has yet to be asked for.
+    is_asking_again: bool,
+    saved: Option<Span>,
     /// What a repair has just been sent. It is current only until the next write, so take it at once.
     pub fetched: Option<(ObjectKey, Vec<(u16, Block)>)>,
 }
 
+/// The objects that follow `after`, up to `last`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Span {
+    after: Option<ObjectKey>,
+    last: ObjectKey,
+}
+
+impl Span {
+    fn of(object: ObjectKey) -> Self {
+        let after = match (object.index.checked_sub(1), object.layer.0.checked_sub(1)) {
+            (_, Some(layer)) => Some(ObjectKey { layer: LayerId(layer), ..object }),
+            (Some(index), None) => Some(ObjectKey { index, layer: LayerId(u32::MAX), ..object }),
+            (None, None) => before_volume(object.volume),
+        };
+        Self { after, last: object }
+    }
+
+    fn around(spans: impl IntoIterator<Item = Option<Self>>) -> Option<Self> {
+        let join =
+            |a: Self, b: Self| Self { after: a.after.min(b.after), last: a.last.max(b.last) };
+        spans.into_iter().flatten().reduce(join)
+    }
+}
+
 impl Damage {
+    pub fn load(cx: &Context) -> Self {
+        let saved = metadata::load(&cx.local.store, cx.group(), metadata::DAMAGE);
+        Self { forgotten: saved, saved, ..Self::default() }
+    }
+
+    /// Must come before any record that would keep a later sync from meeting the damage again.
+    pub fn save(&mut self, cx: &mut Context) {
+        let ends = [&self.suspects, &self.lost].map(|it| [it.keys().next(), it.keys().next_back()]);
+        let listed = ends.into_iter().flatten().map(|end| end.copied().map(Span::of));
+        let span = Span::around(listed.chain([self.overflow, self.forgotten]));
+        if span != self.saved {
+            let value = span.as_ref().map(metadata::encode);
+            // Without room it is tried again. A store that has failed reports that by itself.
+            if cx.submit(Change::Metadata { name: metadata::DAMAGE, value }, None).is_ok() {
+                self.saved = span;
+            }
+        }
+    }
+
+    /// Where the search for forgotten damage must go on, if it must.
+    pub fn forgotten_after(&self) -> Option<Option<ObjectKey>> {
+        self.forgotten.map(|span| span.after)
+    }
+
+    /// That search has found `next` to be the first object that follows `after`.
+    pub fn recall(&mut self, after: Option<ObjectKey>, next: Option<ObjectKey>) {
+        if let Some(span) = self.forgotten.take_if(|span| span.after == after)
+            && let Some(object) = next.filter(|&object| object <= span.last)
+        {
+            self.insist(object, BlockSet::ALL);
+            self.forgotten = (object < span.last).then_some(Span { after: next, ..span });
+        }
+    }
+
+    /// The drives that may have a block which this copy lacks, and have yet to be asked for it.
+    pub fn needs(&self, record: &GroupRecord) -> Vec<DriveId> {
+        if self.is_asking_again || self.has_new_damage() {
+            record.drives().filter(|&drive| record.may_hold_blocks(drive)).collect()
+        } else {
+            self.unasked(record)
+        }
+    }
+
+    /// Whether there may be damage that no repair has been tried on.
+    pub fn has_new_damage(&self) -> bool {
+        let is_new = |(object, blocks): (_, &BlockSet)| {
+            !blocks.without(self.lost.get(object).copied().unwrap_or_default()).is_empty()
+        };
+        self.forgotten.is_some() || self.suspects.iter().any(is_new)
+    }
+
+    pub fn unasked(&self, record: &GroupRecord) -> Vec<DriveId> {
+        let unasked = self.unasked.iter().copied().filter(|_| self.has_lost_blocks());
+        unasked.filter(|&drive| record.may_hold_blocks(drive)).collect()
+    }
+
+    /// One of those answers now.
+    pub fn ask_again(&mut self) {
+        self.try_again();
+        self.forgotten = Span::around([self.forgotten, self.overflow.take()]);
+        (self.unasked, self.is_asking_again) = (BTreeSet::new(), self.has_suspects());
+    }
+
+    fn has_lost_blocks(&self) -> bool {
+        !self.lost.is_empty() || self.overflow.is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.has_suspects() && !self.has_lost_blocks() && self.forgotten.is_none()
+    }
+
     pub fn suspect(&mut self, object: ObjectKey, blocks: BlockSet) {
         if self.suspects.len() < MAX_OBJECTS {
             self.insist(object, blocks);
+        } else if !blocks.is_empty() {
+            self.forgotten = Span::around([self.forgotten, Some(Span::of(object))]);
         }
+    }
+
+    /// Must come before `blocks` are stored.
+    pub fn note_markers(&mut self, cx: &mut Context, object: ObjectKey, blocks: &[(u16, Block)]) {
+        let markers =
+            blocks.iter().filter(|(at, it)| it.content == Content::Lost && *at < OBJECT_BLOCKS);
+        self.suspect(object, markers.map(|&(index, _)| index).collect());
+        self.save(cx);
     }
 
     /// For damage met while answering another copy, which must not start them asking each other
@@ -56,7 +179,7 @@ impl Damage {
         self.suspects.contains_key(&object)
     }
 
-    /// The blocks that no counted copy had when last asked, as far as there is room to remember.
+    /// The blocks that no drive had when last asked, as far as there is room to remember.
     pub fn beyond_repair(&self, object: ObjectKey) -> BlockSet {
         if self.lost.len() >= MAX_OBJECTS {
             return BlockSet::ALL;
@@ -64,13 +187,26 @@ impl Damage {
         self.lost.get(&object).copied().unwrap_or_default()
     }
 
-    /// A repair has dealt with `tried`, and `lost` of them are beyond it.
-    pub fn conclude(&mut self, object: ObjectKey, tried: BlockSet, lost: BlockSet) {
+    /// A repair has dealt with `tried`, and `lost` of them are beyond it. The `unasked` did not answer.
+    pub fn conclude(
+        &mut self,
+        object: ObjectKey,
+        tried: BlockSet,
+        lost: BlockSet,
+        unasked: &[DriveId],
+    ) {
+        if !self.has_lost_blocks() {
+            self.unasked.clear();
+        }
         remove(&mut self.suspects, object, tried);
         remove(&mut self.lost, object, tried);
         if self.lost.len() < MAX_OBJECTS {
             add(&mut self.lost, object, lost);
+        } else if !lost.is_empty() {
+            self.overflow = Span::around([self.overflow, Some(Span::of(object))]);
         }
+        self.unasked.extend(unasked.iter().filter(|_| !lost.is_empty()));
+        self.is_asking_again &= self.has_suspects();
     }
 
     pub fn overwritten(&mut self, object: ObjectKey, blocks: BlockSet) {
@@ -81,10 +217,10 @@ impl Damage {
         self.lost.retain(|object, _| keep(object.volume));
     }
 
-    pub fn lost(&self, with_suspects: bool) -> impl Iterator<Item = (ObjectKey, u16)> {
-        let suspects = self.suspects.iter().take(if with_suspects { usize::MAX } else { 0 });
-        let sets = self.lost.iter().chain(suspects);
-        sets.flat_map(|(&object, blocks)| blocks.iter().map(move |index| (object, index)))
+    pub fn lost(&self) -> impl Iterator<Item = (ObjectKey, u16)> {
+        self.lost
+            .iter()
+            .flat_map(|(&object, blocks)| blocks.iter().map(move |index| (object, index)))
     }
 }
 

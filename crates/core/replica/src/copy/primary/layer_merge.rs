@@ -49,6 +49,8 @@ enum Step {
         was_repaired: bool,
     },
     Repairing,
+    /// For a standby that may have a lost block, and does not answer.
+    AwaitingDrive,
     Copying(VecDeque<(u16, Content)>),
     /// Once this operation is durable.
     Pruning {
@@ -112,6 +114,7 @@ impl LayerMerger {
                 Step::Repairing if !damage.is_repairing(self.pass.objects[0]) => {
                     self.read(cx, true)
                 }
+                Step::AwaitingDrive if damage.needs(&cx.route.record).is_empty() => Step::Next,
                 Step::Copying(blocks) if blocks.is_empty() => {
                     Step::Pruning { after: sequencer.last }
                 }
@@ -199,6 +202,11 @@ impl LayerMerger {
                 if !lost.is_empty() && !is_hopeless {
                     self.step = Step::Repairing;
                     return damage.insist(object, lost);
+                }
+                // Once the marker has moved, it has a version that no drive could prove a block by.
+                if !lost.is_empty() && !damage.needs(&cx.route.record).is_empty() {
+                    (self.step, self.slot) = (Step::AwaitingDrive, None);
+                    return;
                 }
                 // A member that is away may have the block. Its return ends the epoch, and this wait.
                 let record = &cx.route.record;

@@ -57,7 +57,7 @@ impl Rig {
 
     fn repair_fetches(&mut self, block: Block) {
         self.reads.handle_fetched(TOP, &[(0, block)]);
-        self.damage.conclude(TOP, BlockSet::ALL, BlockSet::EMPTY);
+        self.damage.conclude(TOP, BlockSet::ALL, BlockSet::EMPTY, &[]);
         self.with(|reads, cx, judges, damage| reads.advance(cx, judges, damage));
     }
 

@@ -1,0 +1,64 @@
+//! Blocks that are damaged.
+//!
+//! Invariant: nobody is told to overwrite a block while some drive may still have it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use holdfast_block::{BLOCK_BYTES, DriveId};
+
+use super::some;
+use crate::api::{LostBlock, Status};
+use crate::decide::erasure;
+use crate::fleet::View;
+
+pub fn examine(view: View, status: &mut Status) {
+    let bays = || view.reports().flat_map(|(_, report)| &report.drives);
+    let mut by_volume = BTreeMap::<_, (BTreeSet<_>, BTreeSet<_>)>::new();
+    for loss in bays().flat_map(|bay| &bay.losses) {
+        if let Some(volume) = view.map.volumes.get(&loss.volume) {
+            let (offsets, groups) = by_volume.entry(&volume.spec.name).or_default();
+            offsets.insert(loss.block.saturating_mul(BLOCK_BYTES as u64));
+            groups.insert(loss.group);
+        }
+    }
+    for (volume, (offsets, groups)) in by_volume {
+        let offsets: Vec<_> = offsets.into_iter().collect();
+        let at = some("offset", &offsets);
+        let groups = groups.iter().filter_map(|id| view.map.groups.get(id));
+        let missed: BTreeSet<_> = groups.flat_map(|group| erasure::missed(view, group)).collect();
+        if missed.is_empty() {
+            status.critical(
+                format!("Volume {volume} has no good copy of the 4K at {at}."),
+                "Reading there gives an error. Write there again, from a backup if you have one.",
+            );
+        } else {
+            status.critical(
+                format!("Volume {volume} cannot read the 4K at {at}, but a drive that is away may have it."),
+                format!(
+                    "Bring back {}, and leave that data alone. Only if that cannot be done, `holdfast \
+                     remove` gives a drive up.",
+                    name(view, missed)
+                ),
+            );
+        }
+        let lost = |offset_bytes| LostBlock { volume: volume.clone(), offset_bytes };
+        status.lost_blocks.extend(offsets.into_iter().map(lost));
+    }
+
+    let damaged = bays().filter(|bay| bay.copies.iter().any(|copy| copy.awaits_repair));
+    status.drives_awaiting_repair = damaged.filter_map(|bay| bay.drive).collect();
+    if !status.drives_awaiting_repair.is_empty() {
+        let drives = name(view, status.drives_awaiting_repair.iter().copied());
+        status.warn(
+            format!("Some blocks on {drives} are damaged, and not repaired yet."),
+            "Leave the data alone. They are repaired from the other copies once the drive's groups \
+             serve with it again, as after its maintenance.",
+        );
+    }
+}
+
+fn name(view: View, drives: impl IntoIterator<Item = DriveId>) -> String {
+    let records = drives.into_iter().filter_map(|id| Some((id, view.map.drives.get(&id)?)));
+    let names = records.map(|(id, drive)| format!("{id} ({}:{})", drive.server, drive.slot));
+    some("drive", &Vec::from_iter(names))
+}

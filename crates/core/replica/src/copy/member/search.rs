@@ -1,0 +1,61 @@
+//! Keeping up the search for damaged blocks, beyond what reads and scrubs happen to meet.
+//!
+//! Invariant: this only adds suspects. It finds those that the copy has forgotten, as at a restart, and
+//! renews the lost ones once a drive that could not be asked for them answers.
+
+use holdfast_block::{BlockSet, Epoch, ObjectKey, Time, Version};
+use holdfast_wire::peer::{Body, Query, SourceKind};
+
+use super::damage::Damage;
+use crate::context::{Context, Purpose};
+
+#[derive(Default)]
+pub struct Search {
+    /// A listing that the store has yet to answer, and the object after which it began.
+    listing: Option<(u64, Option<ObjectKey>)>,
+    list_at: Time,
+    /// The question that the drives which could not be asked were last sent.
+    call: Option<u64>,
+    call_at: Time,
+}
+
+impl Search {
+    pub fn advance(&mut self, cx: &mut Context, epoch: Epoch, damage: &Damage) {
+        let now = cx.now();
+        // One object at a time, and slowly beside guests, since each is read in full.
+        if let Some(after) = damage.forgotten_after().filter(|_| !damage.has_suspects())
+            && self.listing.is_none()
+            && now >= self.list_at
+        {
+            let (id, group) = (cx.shared.nonce(), cx.group());
+            cx.local.list(group, after, Version::ZERO, Purpose::OwnSide { id });
+            self.listing = Some((id, after));
+            self.list_at = if cx.local.pace.is_busy(now) { now + cx.timing().tick() } else { now };
+        }
+        if now >= self.call_at && !damage.has_suspects() {
+            for drive in damage.unasked(&cx.route.record) {
+                let id = *self.call.get_or_insert_with(|| cx.shared.nonce());
+                cx.send(drive, epoch, Body::Pull { id, source: SourceKind::Any, query: nothing() });
+                self.call_at = now + cx.timing().patience();
+            }
+        }
+    }
+
+    pub fn handle_listing(&mut self, id: u64, objects: &[ObjectKey], damage: &mut Damage) {
+        if let Some((_, after)) = self.listing.take_if(|(own, _)| *own == id) {
+            damage.recall(after, objects.first().copied());
+        }
+    }
+
+    pub fn handle_answer(&mut self, id: u64, damage: &mut Damage) {
+        if self.call.take_if(|own| *own == id).is_some() {
+            damage.ask_again();
+        }
+    }
+}
+
+/// A question that only shows whether a drive answers.
+fn nothing() -> Query {
+    let (object, blocks, held) = (ObjectKey::default(), BlockSet::EMPTY, Vec::new());
+    Query::Blocks { object, blocks, held, newer_than: None, most_blocks: 1 }
+}

@@ -1,0 +1,90 @@
+//! A drive that may hold the last good copy of a block stays in its group's record.
+
+use holdfast_block::{DriveId, GroupId};
+use holdfast_manager::api::{Place, PlaceKind, Request};
+use holdfast_map::Proposal;
+use holdfast_wire::control::Loss;
+
+use crate::server::Bay;
+use crate::world::{GRACE_S, World, assert_says, create};
+
+/// The first server has been rebuilt elsewhere, but the new copies lack a block that it may have.
+fn missing_a_block() -> (World, DriveId) {
+    let mut world = World::healthy(4, 8, 1);
+    let (volume, drive) = (world.volume(0, create("db", 1 << 30, 1)).id, world.servers[0].bays[0].drive);
+    let group = world.groups().into_iter().find(|it| it.member(drive).is_some()).unwrap().id;
+    world.servers[1].bays[0].losses.push(Loss { group, volume, block: 3 });
+    (world.servers[0].up, world.script.needs) = (false, vec![drive]);
+    let load = world.load(drive);
+    world.run(GRACE_S + 20);
+    assert!(world.groups().iter().all(|group| group.counted().count() == 3));
+    assert_eq!(world.load(drive), load);
+    (world, drive)
+}
+
+#[test]
+fn an_old_copy_is_kept_until_it_has_been_asked_for_a_lost_block() {
+    let (mut world, drive) = missing_a_block();
+    let status = world.status(0);
+    assert_says(&status, "An old copy is kept");
+    assert_says(&status, "a drive that is away may have it");
+    assert!(status.problems.iter().all(|problem| !problem.remedy.contains("backup")));
+    world.script.needs.clear();
+    world.run_until_healthy(10);
+    assert_eq!(world.load(drive), 0);
+}
+
+#[test]
+fn an_old_copy_is_given_up_by_its_removal_and_not_by_a_drain() {
+    let (mut world, drive) = missing_a_block();
+    let place = Place { kind: PlaceKind::Server, name: "server0".to_owned() };
+    world.call(0, Request::Drain { place: place.clone() }).unwrap();
+    world.run(20);
+    assert!(world.load(drive) > 0);
+    assert_eq!(world.status(0).drains[0].copies_left, 0);
+    world.call(0, Request::Remove { place }).unwrap();
+    world.run_until_healthy(10);
+    assert_eq!(world.load(drive), 0);
+}
+
+#[test]
+fn an_old_copy_is_given_up_once_its_drive_is_replaced() {
+    let (mut world, drive) = missing_a_block();
+    (world.servers[0].up, world.servers[0].bays[0]) = (true, Bay::blank(DriveId(99)));
+    world.run_until_healthy(10);
+    assert_eq!(world.load(drive), 0);
+}
+
+#[test]
+fn a_standby_that_was_a_witness_stays_listed_until_three_copies_serve() {
+    let mut world = World::healthy(3, 9, 1);
+    world.script.slow_catch_up = true;
+    let server_of = |world: &World, drive| world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap();
+    let first = |world: &World| world.groups().remove(0);
+    let (witness, absent) = (first(&world).standbys[0], first(&world).members[2].drive);
+    let server = server_of(&world, witness);
+    for witnesses in [vec![witness], Vec::new()] {
+        let (config, primary) = (first(&world).config, first(&world).primary);
+        let counted = first(&world).counted().filter(|&it| it != absent).collect();
+        world.propose(Proposal { group: GroupId(0), config, primary, counted, witnesses, close_vote: true });
+        world.run(2);
+    }
+    assert!(first(&world).may_hold_blocks(witness) && !first(&world).is_witness(witness));
+    let place = Place { kind: PlaceKind::Server, name: format!("server{server}") };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(60);
+    assert!(first(&world).lists(witness));
+    world.script.slow_catch_up = false;
+    world.run(120);
+    assert!(!first(&world).lists(witness));
+}
+
+#[test]
+fn damage_that_awaits_its_repair_is_not_called_a_loss() {
+    let mut world = World::healthy(3, 3, 1);
+    world.servers[2].bays[0].awaits_repair = true;
+    let status = world.status(0);
+    assert_says(&status, "not repaired yet");
+    assert_eq!(status.drives_awaiting_repair, [world.servers[2].bays[0].drive]);
+    assert_eq!(status.lost_blocks, []);
+}

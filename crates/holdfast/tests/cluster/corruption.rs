@@ -59,6 +59,11 @@ impl Scene {
         Ok(found.len())
     }
 
+    fn holds(&self, drive: usize, offset: usize) -> Result<bool> {
+        let image = std::fs::read(&self.cluster.drive_paths()?[drive])?;
+        Ok(image.chunks(BLOCK).any(|block| block == &self.data[offset..][..BLOCK]))
+    }
+
     /// Corrupts two copies of many blocks. Each drive keeps the last good copy of a third of them.
     fn corrupt_two_copies(&self) -> Result<()> {
         (0..3).try_for_each(|drive| {
@@ -160,6 +165,64 @@ fn with_no_good_copy_only_that_block_fails() -> Result<()> {
         Ok(cluster.status()?.lost_blocks.is_empty().then_some(()))
     })?;
     cluster.finish()
+}
+
+#[test]
+fn a_lost_block_is_named_after_a_restart_without_being_read() -> Result<()> {
+    let mut scene = Scene::new()?;
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    (0..3).try_for_each(|drive| scene.corrupt(drive, &[5 * MIB]))?;
+    assert_eq!(shell::attempt(&mut scene.cluster.command("scrub --wait"))?.code, Some(1));
+    scene.cluster.kill(&["server1", "server2", "server3"])?;
+    scene.cluster.start(&scene.cluster.out_of_action())?;
+    scene.cluster.wait_healthy()?;
+    let lost =
+        eventually("status to name the block", || Ok(scene.cluster.status()?.lost_blocks.pop()))?;
+    assert_eq!(lost.offset_bytes, 5 * MIB as u64);
+    scene.cluster.finish()
+}
+
+#[test]
+fn damage_on_a_drive_in_maintenance_is_not_called_a_loss() -> Result<()> {
+    let mut scene = Scene::new()?;
+    scene.cluster.run("maintenance start --server server3")?;
+    scene.corrupt(2, &[5 * MIB])?;
+    assert_eq!(shell::attempt(&mut scene.cluster.command("scrub --wait"))?.code, Some(1));
+    let status = scene.cluster.status()?;
+    assert!(status.lost_blocks.is_empty(), "{:?}", status.problems);
+    assert!(status.problems.iter().any(|it| it.what.contains("not repaired yet")));
+
+    scene.cluster.run("maintenance end --server server3")?;
+    scene.cluster.wait_healthy()?;
+    scene.cluster.run("scrub --wait")?;
+    expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
+/// The group is rebuilt from a damaged copy while the two good ones are away.
+#[test]
+fn old_copies_are_kept_until_they_have_been_asked_for_a_lost_block() -> Result<()> {
+    const LOST: usize = 5 * MIB;
+    let options = vec!["--rebuild-grace=2s".to_owned()];
+    let mut scene = Scene::on(Cluster::up(Spec { servers_per_rack: 2, options, ..files() })?)?;
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let mut holders = Vec::new();
+    for drive in 0..6 {
+        if holders.is_empty() && scene.corrupt_if_held(drive, &[LOST])? == 1
+            || scene.holds(drive, LOST)?
+        {
+            holders.push(format!("server{}", drive + 1));
+        }
+    }
+    scene.cluster.kill(&holders[1..])?;
+    eventually("the rebuild", || {
+        let problems = scene.cluster.status()?.problems;
+        Ok(problems.iter().any(|it| it.what.contains("An old copy is kept")).then_some(()))
+    })?;
+    scene.cluster.start(&holders[1..])?;
+    scene.cluster.wait_healthy()?;
+    expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
 }
 
 /// A rack is out, so each block is on two copies and a witness. Each of them rots in other blocks.

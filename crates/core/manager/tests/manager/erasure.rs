@@ -2,8 +2,8 @@
 
 use holdfast_block::{DriveId, GroupId};
 use holdfast_manager::api::{Place, PlaceKind, Request};
-use holdfast_map::Proposal;
-use holdfast_wire::control::Loss;
+use holdfast_map::{Endpoint, Proposal};
+use holdfast_wire::control::{Loss, ToManager};
 
 use crate::server::Bay;
 use crate::world::{GRACE_S, World, assert_says, create};
@@ -11,7 +11,8 @@ use crate::world::{GRACE_S, World, assert_says, create};
 /// The first server has been rebuilt elsewhere, but the new copies lack a block that it may have.
 fn missing_a_block() -> (World, DriveId) {
     let mut world = World::healthy(4, 8, 1);
-    let (volume, drive) = (world.volume(0, create("db", 1 << 30, 1)).id, world.servers[0].bays[0].drive);
+    let (volume, drive) =
+        (world.volume(0, create("db", 1 << 30, 1)).id, world.servers[0].bays[0].drive);
     let group = world.groups().into_iter().find(|it| it.member(drive).is_some()).unwrap().id;
     world.servers[1].bays[0].losses.push(Loss { group, volume, block: 3 });
     (world.servers[0].up, world.script.needs) = (false, vec![drive]);
@@ -59,14 +60,18 @@ fn an_old_copy_is_given_up_once_its_drive_is_replaced() {
 fn a_standby_that_was_a_witness_stays_listed_until_three_copies_serve() {
     let mut world = World::healthy(3, 9, 1);
     world.script.slow_catch_up = true;
-    let server_of = |world: &World, drive| world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap();
+    let server_of = |world: &World, drive| {
+        world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap()
+    };
     let first = |world: &World| world.groups().remove(0);
     let (witness, absent) = (first(&world).standbys[0], first(&world).members[2].drive);
     let server = server_of(&world, witness);
     for witnesses in [vec![witness], Vec::new()] {
         let (config, primary) = (first(&world).config, first(&world).primary);
         let counted = first(&world).counted().filter(|&it| it != absent).collect();
-        world.propose(Proposal { group: GroupId(0), config, primary, counted, witnesses, close_vote: true });
+        let proposal =
+            Proposal { group: GroupId(0), config, primary, counted, witnesses, close_vote: true };
+        world.tell(0, Endpoint::Shard(world.servers[0].id), ToManager::Propose(vec![proposal]));
         world.run(2);
     }
     assert!(first(&world).may_hold_blocks(witness) && !first(&world).is_witness(witness));

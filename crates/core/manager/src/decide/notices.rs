@@ -1,7 +1,7 @@
 //! Draining, removing and servicing drives, servers and racks.
 //!
 //! Invariant: a drain is refused unless what stays can hold three copies of everything, nothing is
-//! removed while a group names it, and only one rack at a time has anything in maintenance.
+//! removed while a group relies on it, and only one rack at a time has anything in maintenance.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -13,7 +13,7 @@ marker of loss. The marker then displaced the survivor's block, or the survivor 
 **The fix.** A copy that writes do not wait for is sent only what is saved. Every such copy now has the backlog that only a copy on
 probation had. An operation leaves it once it is durable on all the others. So does the order to begin, since the copy pulls whatever
 was numbered before that. An assertion guards the one place where operations are sent. What a marker may displace, and when a drive may be
-erased, is a second fix.
+erased, is [a second fix](bug-returning-copies-erased-despite-lost-block.md).
 
 **What would not do.** An undo log in each copy is a large change to the store. Keeping the old copy's last write can bring back a write
 that was cut off, after a guest has read the block beneath. Reserving the joiner's credits when a write is numbered, as before, would have
@@ -31,4 +31,5 @@ ones. It is timed from when an operation was saved, so that the wait does not co
 as lost; the joiner now waits for the write instead. And a recruit still pulls a lone voter's unsaved writes during peering, as a counted
 copy does, because it is about to be one.
 
-**The original scripts** need an old copy that is ahead of the witnesses, which can no longer arise.
+**The original scripts** need an old copy that is ahead of the witnesses, which can no longer arise. Both said "not reached" in 1 run of 1, after
+three minutes of tries each.

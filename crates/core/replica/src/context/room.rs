@@ -94,7 +94,7 @@ impl Reservations {
     }
 
     /// A standby gives up before its drive's own guests would be refused anything, and its writes are
-    /// erased as soon as the group serves without it.
+    /// then erased as soon as the group serves without it.
     pub fn has_room_to_witness(&self, space: Space) -> bool {
         self.room_for(space, reserve(space)) == Room::Plenty
             && space.used < space.capacity * CRITICAL_PERCENT / 100

@@ -8,6 +8,7 @@ mod copysets;
 mod erasure;
 mod etcd;
 mod founding;
+mod hostile;
 mod intents;
 mod limps;
 mod loss;

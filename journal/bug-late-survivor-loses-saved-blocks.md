@@ -29,7 +29,7 @@ ones. It is timed from when an operation was saved, so that the wait does not co
 
 **The review** found no flaw in the rule, and two ways round it. A source that had lost an *unsaved* write made the joiner mark that block
 as lost; the joiner now waits for the write instead. And a recruit still pulls a lone voter's unsaved writes during peering, as a counted
-copy does, because it is about to be one.
+copy does, because it is about to be one. If it then succeeds that voter, it keeps them.
 
 **The original scripts** need an old copy that is ahead of the witnesses, which can no longer arise. Both said "not reached" in 1 run of 1, after
 three minutes of tries each.

@@ -30,8 +30,11 @@ catch the planted bugs `marker-replaces-a-proven-block`, `repair-asks-only-the-a
 
 - A replaced witness keeps its blocks until the group has three copies again, unless its drive is 92% full.
 - A group with a lost block keeps its absent members, and is not healthy, until they return, an operator removes them or the block is rewritten. With six
-  members it then gets no further one.
+  members it gets no further one until an operator drains one of them.
 - A read of a lost block waits up to 1.4 s for each drive that is silent and not yet suspected.
 - The wire protocol and the copies' metadata changed.
+
+**The review** found one way in which the gate never opened. A group with six members, most of them dead, could neither evict one nor be given another, and
+`remove` waits for three copies. A drain now counts as the operator's word there.
 
 **The original scripts** each said kept in 1 run of 1.

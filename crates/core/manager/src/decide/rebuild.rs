@@ -20,9 +20,6 @@ use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::{COPIES, Config};
 
-/// Beyond this, a replacement that is gone in its turn makes way for the next.
-const MOST_MEMBERS: usize = 2 * COPIES;
-
 /// Whether it is regular, but for a new copy that a move is making.
 pub fn is_whole(view: View, group: &GroupRecord) -> bool {
     let Some(Relocation { to, .. }) = group.moving else {
@@ -118,7 +115,7 @@ fn add_member<'a>(
         return None;
     }
     let evicted = match group.members.len() {
-        ..MOST_MEMBERS => None,
+        ..erasure::MOST_MEMBERS => None,
         _ => Some(gone.iter().rfind(|member| {
             !group.awaits(member.drive) && erasure::may_unlist(view, group, member.drive)
         })?),

@@ -57,6 +57,25 @@ fn an_old_copy_is_given_up_once_its_drive_is_replaced() {
 }
 
 #[test]
+fn a_record_that_is_full_of_kept_copies_gives_up_one_that_is_drained() {
+    let mut world = World::healthy(5, 20, 1);
+    world.script.needs = world.servers.iter().flat_map(|server| server.working()).collect();
+    let first = |world: &World| world.groups().remove(0);
+    let mut dead = Vec::new();
+    for _ in 0..4 {
+        let drive = first(&world).counted().last().unwrap();
+        dead.push(world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap());
+        world.servers[*dead.last().unwrap()].up = false;
+        world.run(GRACE_S + 20);
+    }
+    assert_eq!((first(&world).members.len(), first(&world).counted().count()), (6, 2));
+    let place = Place { kind: PlaceKind::Server, name: format!("server{}", dead[0]) };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(20);
+    assert_eq!(first(&world).counted().count(), 3);
+}
+
+#[test]
 fn a_standby_that_was_a_witness_stays_listed_until_three_copies_serve() {
     let mut world = World::healthy(3, 9, 1);
     world.script.slow_catch_up = true;

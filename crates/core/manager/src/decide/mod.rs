@@ -10,6 +10,7 @@ pub mod clones;
 pub mod copysets;
 pub mod erasure;
 pub mod founding;
+pub mod late_calls;
 pub mod layers;
 pub mod limps;
 pub mod lookup;

@@ -10,6 +10,7 @@ mod etcd;
 mod founding;
 mod hostile;
 mod intents;
+mod late_calls;
 mod limps;
 mod loss;
 mod map;

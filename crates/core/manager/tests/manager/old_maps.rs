@@ -10,8 +10,9 @@ use holdfast_wire::control::{DriveState, GatewayInfo, ToManager};
 
 use crate::etcd::Etcd;
 use crate::intents::{assert_waits, snapshot};
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::server::Bay;
-use crate::volumes::lane;
+use crate::volumes::{attach, lane, start};
 use crate::world::{ManagerNode, World, assert_says, create};
 
 const UNCONFIRMED: &str = "until the drives have confirmed";
@@ -418,4 +419,59 @@ fn a_late_transaction_does_not_make_an_old_map_current() {
     restart_managers(&mut world);
     world.run(3);
     assert_says(&world.status(0), REBUILD);
+}
+
+/// Each side of the fork reaches half of the drives, and either half is a write quorum.
+#[test]
+#[should_panic(expected = "a command that succeeded was undone")]
+fn known_bug_both_sides_of_a_live_fork_change_one_volume() {
+    let mut world = World::healthy(6, 6, 1);
+    world.volume(0, create("db", 1 << 30, 1));
+    world.run(2);
+    (world.managers[2].fork, world.script.nobody_reports) = (Some(world.etcd.clone()), true);
+    set_up(&mut world, |server| server < 3);
+    let is_grown =
+        world.call(0, Request::Resize { name: "db".into(), size_bytes: 2 << 30 }).is_ok();
+    set_up(&mut world, |server| server >= 3);
+    let is_taken = world.call(2, snapshot("first")).is_ok();
+
+    lose_etcd_and_managers(&mut world);
+    set_up(&mut world, |_| true);
+    world.script.nobody_reports = false;
+    rebuild(&mut world, 0, APPLY);
+    let found = world.volume(0, Request::Show { name: "db".into() });
+    assert!(
+        (!is_grown || found.size_bytes == 2 << 30) && (!is_taken || found.snapshots == 1),
+        "a command that succeeded was undone"
+    );
+}
+
+/// Drives note an intent, but hear of its end only within a second. So nothing shows that this one
+/// was reported as done, and may no longer be cancelled.
+#[test]
+#[should_panic(expected = "a command that succeeded was undone")]
+fn known_bug_a_forced_detach_cancels_a_finished_change_in_a_copy_from_its_middle() {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "a", 1);
+    let groups = world.volume(0, create("db", 1 << 30, 1)).groups;
+    world.volume(0, attach("a", false));
+    world.run(2);
+    world.script.nobody_reports = true;
+    let call = world.ask(0, snapshot("first"));
+    while !world.etcd.entries.keys().any(|key| key.contains("volume-intents")) {
+        world.tick();
+    }
+    let old = world.etcd.clone();
+    world.answer(call).unwrap();
+
+    (world.etcd, world.script.nobody_reports) = (old, false);
+    world.catalogs.deaf_groups.extend(groups);
+    restart_managers(&mut world);
+    world.run(2);
+    let is_detached = world.call(0, Request::Detach { name: "db".into(), force: true }).is_ok();
+    world.catalogs.deaf_groups.clear();
+    world.run(2);
+    let is_undone =
+        is_detached && world.volume(0, Request::Show { name: "db".into() }).snapshots == 0;
+    assert!(!is_undone, "a command that succeeded was undone");
 }

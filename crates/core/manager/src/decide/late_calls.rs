@@ -37,9 +37,8 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         }
         Request::Resize { name, .. } | Request::Flatten { name } => of_volume(map, name, &[]),
         Request::Limit { name, .. } => of_volume(map, name, &[Limits]),
-        Request::Attach { name, .. } | Request::Dismiss { name } => {
-            of_volume(map, name, &[Attachment, VisitBegun])
-        }
+        Request::Attach { name, .. } => of_volume(map, name, &[Attachment, Generation]),
+        Request::Dismiss { name } => of_volume(map, name, &[Attachment, VisitBegun]),
         Request::Invite { name, .. } => of_volume(map, name, &[Attachment, VisitEnded]),
         Request::Detach { name, force: true } => of_volume(map, name, &[Attachment]),
         Request::Detach { name, force: false } => of_volume(map, name, &[Attachment, Release]),

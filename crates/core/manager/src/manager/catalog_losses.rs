@@ -48,7 +48,11 @@ impl Manager {
             });
             loss.unsaved.retain(|subject, key| map.has(*key) || map.intents.contains_key(subject));
             self.saves.to_refresh.extend(loss.unsaved.values());
-            if loss.unsaved.is_empty() {
+            // etcd lacks the record of an unclaimed volume, which a copy that is away may have.
+            let is_any_away =
+                map.groups[&group].members.iter().any(|it| it.counted_since.is_none());
+            let is_irreplaceable = is_any_away && !map.unclaimed.is_empty();
+            if loss.unsaved.is_empty() && !is_irreplaceable {
                 let replaced = loss.blocks.intersection(&blocks).map(|&block| (group, block));
                 self.orders.entry(shard).or_default().replaced_blocks.extend(replaced);
             }

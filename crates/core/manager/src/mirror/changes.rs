@@ -33,6 +33,8 @@ pub enum Aspect {
     Created,
     /// It was attached or detached. A handover goes on with the same attachment.
     Attachment,
+    /// It got a new generation, as in a handover.
+    Generation,
     /// Its gateway was asked to let go, or refused to.
     Release,
     VisitBegun,
@@ -125,6 +127,7 @@ fn aspects_changed(old: Option<&VolumeRecord>, new: &VolumeRecord) -> Vec<Aspect
     let is_deleted = |top| new.history.snapshot_at(top).is_none();
     let mut aspects = vec![
         (Aspect::Attachment, attachment(old) != attachment(new)),
+        (Aspect::Generation, old.generation != new.generation),
         (Aspect::Release, is_releasing(old) != is_releasing(new)),
         (Aspect::VisitBegun, !after.is_subset(&before)),
         (Aspect::VisitEnded, !before.is_subset(&after)),

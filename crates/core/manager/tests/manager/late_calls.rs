@@ -25,7 +25,7 @@ fn world() -> World {
     world
 }
 
-fn revision(world: &mut World) -> Revision {
+pub fn revision(world: &mut World) -> Revision {
     let Ok(Response::Revision(it)) = world.call(0, Request::ShowRevision) else { panic!() };
     it.revision
 }

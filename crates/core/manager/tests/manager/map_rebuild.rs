@@ -223,6 +223,25 @@ fn a_volume_that_was_left_out_survives_its_neighbours_deletes_and_a_later_rebuil
     [true, false].into_iter().for_each(leave_out_a_volume);
 }
 
+#[test]
+fn a_lost_catalog_block_is_kept_while_an_absent_copy_may_have_an_unclaimed_volumes_record() {
+    let mut world = World::healthy(3, 3, 1);
+    let volume = world.volume(0, create("db", SIZE, 1));
+    lose_etcd_and_managers(&mut world);
+    // A fence exposes its only record as old, so it is left out.
+    let claimed =
+        Fence { holder: Holder::Gateway(Claim { generation: 1, start: 1 }), ..Fence::default() };
+    world.catalogs.fences.entry(volume.groups[0]).or_default().insert(volume.id, claimed);
+    world.servers[2].up = false;
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.run(3);
+    let GroupRecord { id: group, primary, .. } = world.groups()[0];
+    let server = primary.0 as usize / 256;
+    world.servers[server].bays[0].losses.push(Loss { group, volume: VolumeId::CATALOG, block: 0 });
+    world.run(5);
+    assert_eq!(world.servers[server].bays[0].losses.len(), 1);
+}
+
 /// Either an old record of it is found, or none, with most drives absent.
 fn leave_out_a_volume(has_old_record: bool) {
     let mut world = World::healthy(3, 3, 1);

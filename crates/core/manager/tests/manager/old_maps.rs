@@ -3,7 +3,7 @@
 use holdfast_block::DriveId;
 use holdfast_manager::api::{ErrorKind, Request, SnapshotName};
 use holdfast_manager::etcd::{self, Change, Swap};
-use holdfast_map::Endpoint;
+use holdfast_map::{Endpoint, KnownVersions};
 use holdfast_wire::Node;
 use holdfast_wire::catalog::Saved;
 use holdfast_wire::control::{DriveState, GatewayInfo, ToManager};
@@ -269,6 +269,13 @@ fn a_fork_does_not_take_the_other_sides_entry_for_its_own() {
     let call = world.ask(2, resize(3 << 30));
     (0..5).for_each(|_| world.tick());
     let before = world.managers[2].fork.as_ref().unwrap().version();
+    // As if the drives that had not yet heard the first side were a write quorum too.
+    let known = KnownVersions { newest: Some(before), ..KnownVersions::default() };
+    for server in 0..3 {
+        let (from, drive) = (world.servers[server].id, world.servers[server].bays[0].drive);
+        world.tell(2, Endpoint::Shard(from), ToManager::Announced(vec![(drive, known)]));
+    }
+    world.tick();
 
     let map_version = Some(world.etcd.version());
     let entries = world.catalogs.entries.iter();

@@ -2,6 +2,7 @@ use holdfast_manager::api::{ErrorKind, Request, VolumeInfo};
 use holdfast_map::{Endpoint, GatewayId, Handover, Move, Reason};
 use holdfast_wire::control::{LaneReport, Parents, ToManager, VolumeReport, VolumeState};
 
+use crate::late_calls::revision;
 use crate::volumes::{attach, grants, lane, refusal, start};
 use crate::world::{World, create};
 
@@ -51,6 +52,18 @@ fn make_now(world: &mut World, gateway: &str, step: Move) -> VolumeInfo {
 
 fn ask_for(gateway: &str) -> Move {
     Move::Ask(Handover { to: GatewayId::named(gateway), reason: Reason::Arrival, asker: None })
+}
+
+/// Its repeat found nothing to change, so only the handover shows that it is late.
+#[test]
+fn a_late_forced_attach_does_not_undo_a_handover() {
+    let mut world = visited();
+    let seen = revision(&mut world);
+    world.call_as_of(0, attach("a", true), seen).unwrap();
+    make_now(&mut world, "b", ask_for("b"));
+    make_now(&mut world, "a", Move::Yield);
+    assert_eq!(make_now(&mut world, "b", Move::Take).gateway.unwrap(), "b");
+    assert_eq!(world.call_as_of(1, attach("a", true), seen).unwrap_err().kind, ErrorKind::Outdated);
 }
 
 #[test]

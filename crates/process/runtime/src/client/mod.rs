@@ -57,6 +57,8 @@ pub struct Client {
     /// This machine's gateway. A hypervisor's credential names it, and otherwise the cluster file may.
     gateway: Option<String>,
     chosen: Arc<Mutex<Option<SocketAddr>>>,
+    /// The revision that its changes name, if that is not to be the latest.
+    seen: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -113,6 +115,7 @@ impl Client {
             encryption: cluster.encryption,
             gateway: hypervisor.map(|it| it.name().to_owned()).or(cluster.gateway.clone()),
             chosen: Arc::default(),
+            seen: None,
         }
     }
 
@@ -260,8 +263,17 @@ impl Client {
 
     /// Fails if what the call depends on changes before it has taken effect.
     fn change<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
-        let MapRevision { revision } = self.call(&Call::get("revision"))?;
-        self.call(&Call { seen: Some(revision), ..call.clone() })
+        let seen = self.seen.map_or_else(|| self.revision(), Ok)?;
+        self.call(&Call { seen: Some(seen), ..call.clone() })
+    }
+
+    fn revision(&self) -> Result<u64, Error> {
+        self.call(&Call::get("revision")).map(|MapRevision { revision }| revision)
+    }
+
+    /// For a command that looks before it changes anything. Its change names what it has looked at.
+    fn as_of_now(&self) -> Result<Self, Error> {
+        Ok(Self { seen: Some(self.revision()?), ..self.clone() })
     }
 
     /// For a change that takes nothing from anyone. If it is overtaken, it is simply asked for anew.

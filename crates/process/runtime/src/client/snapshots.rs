@@ -91,12 +91,19 @@ impl Client {
         force: bool,
         timeout: Duration,
     ) -> Result<VolumeInfo, Error> {
-        self.show_snapshot(to)?;
+        let (looking, id) = (self.as_of_now()?, self.show_snapshot(to)?.id);
         let before = self.show(&to.volume)?;
         let gateway = before.gateway.clone().filter(|_| !force);
-        self.take_from_guests(before, force, timeout)?;
-        let rolled =
-            self.change(&Call::post(path(to, "/rollback"), &Rollback { token: Some(entropy()) }));
+        looking.take_from_guests(before, force, timeout)?;
+        let detached = self.as_of_now()?;
+        if self.show_snapshot(to)?.id != id {
+            let why = format!(
+                "{to} has been deleted and taken again meanwhile, so nothing was rolled back"
+            );
+            return Err(ErrorKind::Outdated.because(why));
+        }
+        let rolled = detached
+            .change(&Call::post(path(to, "/rollback"), &Rollback { token: Some(entropy()) }));
         if gateway.is_none() {
             return rolled;
         }

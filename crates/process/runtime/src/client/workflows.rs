@@ -110,12 +110,12 @@ impl Client {
 
     /// A volume that is attached but not in use is detached first.
     pub fn delete(&self, name: &str, how: Deletion, timeout: Duration) -> Result<(), Error> {
-        let volume = self.show(name)?;
+        let (looking, volume) = (self.as_of_now()?, self.show(name)?);
         let id = volume.id;
         if volume.snapshots > 0 {
             self.check_snapshots_may_go(name, how.with_snapshots)?;
         }
-        self.take_from_guests(volume, how.force, timeout)?;
+        looking.take_from_guests(volume, how.force, timeout)?;
         self.ask_delete(name, id)
     }
 

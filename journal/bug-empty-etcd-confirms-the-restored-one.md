@@ -12,4 +12,4 @@ state of it, and nothing took the confirmation back.
 
 **Tests.** `old_maps::the_confirmation_of_an_empty_etcd_does_not_cover_a_map_that_replaces_it`, and the planted bug `empty-map-confirms-the-next`. The review found nothing here.
 
-**The script** was kept in RUNS.
+**The script** was kept in 3 runs of 3.

@@ -13,4 +13,5 @@ anything is written, if the number is absurd all the same. It costs nothing.
 **Tests.** `map_rebuild::a_gateways_bare_word_does_not_number_the_rebuilt_map` tries the patch's three numbers. The planted bug is
 `gateway-numbers-the-rebuilt-map`. The review found nothing here.
 
-**The script** writes wire protocol 12 by hand, so as it stands it cannot connect, and shows nothing. HYPER
+**The script** writes wire protocol 12 by hand, so as it stands it cannot connect, and shows nothing. With its messages brought up to protocol 13 it was kept in 1 run of 1,
+and broken with the planted bug switched on, which shows that its lie was heard. The patch's four tests pass.

@@ -25,4 +25,4 @@ processes. The planted bugs are `late-call-obeyed`, `restart-forgets-what-overto
 
 **What is left.** `map confirm` and `map rebuild` name no revision, since there is no current map to have one. Such a request would have to stay on its way to one running manager until etcd had been lost again.
 
-**The script** was kept in RUNS. Its later stalls still fall within the conversation, and its last ones beyond it.
+**The script** was kept in 3 runs of 3. Its later stalls still fall within the conversation, and its last ones beyond it.

@@ -19,4 +19,4 @@ such a volume and one of the group's members is not counted.
 **Tests.** `a_lost_block_and_the_rest_of_its_entries_are_kept_until_they_are_given_up` in the replica, and the two `map_rebuild::a_lost_catalog_block_...` in the manager. The
 planted bugs are `lost-catalog-block-reused`, `rest-of-a-lost-entry-reused`, `catalog-block-given-up-unsaved` and `unclaimed-record-given-up`.
 
-**The script** was kept in RUNS.
+**The script** was kept in 3 runs of 3.

@@ -25,4 +25,4 @@ ask for that drive. The formats of the wire and of the drives' metadata rose.
 **What is left,** from reading. While several batches of groups are new at once, only the first and last counts are checked, and a map from between them weighs drives
 in a third way. One electorate, by identity, would replace all of this.
 
-**The script** was kept in RUNS.
+**The script** was kept in 3 runs of 3.

@@ -15,4 +15,7 @@ would then be refused with every drive present.
 **The cost.** A rebuild reads a second catalog of such groups.
 
 **Tests.** `map_rebuild::the_catalog_of_a_witness_is_read_beside_a_voter_that_is_behind_it` and `a_witness_does_not_second_a_voter_that_it_cannot_bring_up_to_date`. The planted
-bugs are `rebuild-overlooks-the-witness` and `witness-seconds-any-image`. The review checked that the reading ends, whichever catalog is the longer. WITNESS
+bugs are `rebuild-overlooks-the-witness` and `witness-seconds-any-image`. The review checked that the reading ends, whichever catalog is the longer. The patch's test passes.
+
+**The fix caused a bug.** A standby that is a witness has no hard state, so its drive took it for an erased copy and called its catalog damaged. The rebuild was then refused for ever, in 7 of 2,339
+fresh `lostmap` seeds. Such a copy is now known by its route (`drive/description.rs`), and `a_witnesss_catalog_is_not_taken_for_that_of_an_erased_copy` tests that.

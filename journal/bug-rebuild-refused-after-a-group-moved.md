@@ -12,4 +12,4 @@ digest does as well as a random id, since only blank drives can found groups in 
 
 **Tests.** `map_rebuild::a_group_that_has_moved_is_not_taken_for_two`, and the planted bug `moved-group-taken-for-a-rival`. The review found nothing here.
 
-**The script** was kept in RUNS2.
+**The script** was kept in 2 runs of 2.

@@ -24,7 +24,7 @@ has confirmed an old map all the same, the rebuild keeps each group's newest ent
 **The cost.** Each change waits for one more round trip and one barrier, and for a write quorum: with a read quorum dark, no volume can be
 changed. Drives write one journal record for each round. At first every drive was asked, at most every 90 ms at 3,600 drives. Above 1,024
 drives a quarter of the servers are now asked first. The test that creates 40,000 volumes one by one on 3,600 drives took 67 s before,
-and 202 s with every drive asked, on a busy machine. TIMING The wire protocol's version rose.
+and 202 s with every drive asked, on a busy machine. With a quarter asked it takes 180 s. The wire protocol's version rose.
 
 **Tests.** `old_maps::a_change_is_neither_saved_nor_done_while_a_read_quorum_is_dark`, `no_read_quorum_confirms_a_map_without_a_change_that_was_done`,
 `map_rebuild::an_entry_that_fits_the_fences_is_preferred_to_a_higher_one_that_does_not`, and in the replica
@@ -39,5 +39,7 @@ reached the rule that it tests. The fuzzers' cluster now waits for its gateway's
 - Two write quorums need not meet. So the two sides of a live fork can still both change one volume, if each reaches its own.
 - What is noted is the intent, and not its end. In a copy of etcd from between the two, a forced detach can cancel a change that was reported as done.
 - Drives still count by their copies, and moves change that unnoted. This is from reading. One electorate, by identity, would end it.
+- A confirmation counts reports whenever they were written. In 1 of 2,339 fresh `lostmap` seeds, old reports that were replayed to a restarted manager confirmed an old map. A real
+  connection does not outlive its manager, so only the simulator can do that.
 
-**The scripts** were each kept in RUNS.
+**The scripts** were each kept in 3 runs of 3.

@@ -13,4 +13,4 @@ saved as they are, and the clone as deleted.
 
 **The review** lost etcd and the managers at 80 combinations of moments around the cancelling. Every rebuild succeeded and kept the parent. The clone, which nobody was told had been made, can come back.
 
-**The script** was kept in RUNS2.
+**The script** was kept in 2 runs of 2.

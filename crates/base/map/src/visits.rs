@@ -22,6 +22,9 @@ pub struct Visits {
     /// The owner has TCP clients, or had when it stopped. They run on other machines, so unlike its
     /// own guests they outlive the notes that it keeps in its host's memory.
     pub has_remote_clients: bool,
+    /// A guest that opened the volume at this `serial` has written to it. So any that opened it
+    /// earlier, and has yet to be given it, is out of date.
+    pub newest_writer: u64,
 }
 
 /// A gateway that offers the volume to its guests, and serves them through the owner.
@@ -86,6 +89,8 @@ pub enum Move {
     /// Refuses the pending handover or detach.
     Keep,
     RemoteClients(bool),
+    /// Raises [`Visits::newest_writer`]. A visitor that has asked must think again.
+    NewWriter(u64),
 }
 
 impl Visits {

@@ -4,6 +4,7 @@
 //! sees the effect. Managers keep nothing that matters outside etcd.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{
@@ -79,6 +80,7 @@ pub enum FromManager {
     LaneStarted {
         nonce: u64,
         start: u64,
+        tenure: Tenure,
         /// Of a map that holds this start. Older `Grants` may predate what the last process knew.
         revision: u64,
     },
@@ -92,6 +94,8 @@ pub enum FromManager {
         /// For the version of the map that they come from.
         receipt: MapReceipt,
         versions: VersionVector,
+        /// [`Tenure::since`] in that map. The grants are not meant for a lane of an earlier one.
+        tenure: u64,
         grants: Vec<Grant>,
         /// Each with the granted volume that needs it.
         permits: Vec<(VolumeId, Signed)>,
@@ -309,13 +313,35 @@ pub struct Loss {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayInfo {
     pub name: String,
-    /// Stands for the memory in which it retains writes. It outlasts a restart of the process, and
+    /// Stands for the place in which it retains writes. It outlasts a restart of the process, and
     /// changes when the machine boots.
     pub host: u64,
+    pub incarnation: Incarnation,
     /// A volume is served by the lane that [`VolumeId::lane_among`] gives.
     pub lanes: u16,
     /// Where guests connect, with `{name}` for the volume's name.
     pub uri_template: String,
+}
+
+/// Tells a gateway's process from the others that have had its name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// No guest outlives its machine's boot.
+    pub boot: u64,
+    /// Drawn at random for each new shared memory, and lost with it.
+    pub memory: u64,
+    /// How long after the boot the process started.
+    pub uptime: Duration,
+}
+
+/// A run of a gateway's processes that have all had the same shared memory. What that memory holds
+/// from any other is void, because the volumes may have been written through another since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    /// The start that began it.
+    pub since: u64,
+    /// A guest that started before this uptime may have used a shared memory that is gone.
+    pub unknown_before: Duration,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_map::{Endpoint, MapReceipt, ShardId, Signed, Site};
+use holdfast_wire::control::Tenure;
 use holdfast_wire::stream::{Request, StreamId, ToPrimary};
 use holdfast_wire::{Message, Outgoing};
 
@@ -32,6 +33,8 @@ pub struct Context {
     pub parent_reads: VecDeque<ParentRead>,
     /// For the newest map that this lane has obeyed, or that its retained writes were made under.
     pub receipt: Option<MapReceipt>,
+    /// Known before any volume is granted.
+    pub tenure: Tenure,
     pub last_number: u64,
     /// Something has changed that a manager may be waiting to hear.
     pub has_news: bool,

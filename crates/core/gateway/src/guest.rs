@@ -135,6 +135,8 @@ pub enum Error {
     Barred,
     #[error("a guest on another host has the volume; stop this one")]
     Superseded,
+    #[error("the gateway cannot tell or record who the client is; see its log, and connect again")]
+    Unidentified,
 }
 
 /// A change in what guests can do.
@@ -152,6 +154,9 @@ pub enum Event {
         volume: VolumeId,
         names: Vec<String>,
     },
+    /// A client over TCP has been disconnected, since what it sends may be older than what another
+    /// has done. If it is alive it will connect again.
+    Dismissed(ClientId),
     /// Its clients' requests have all been answered, and any more will fail.
     Detached {
         volume: VolumeId,

@@ -28,6 +28,10 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     retain_dir: Option<PathBuf>,
 
+    /// For `holdfast local`, whose power cuts do not really reboot the machine.
+    #[arg(long, hide = true, default_value_t = 0)]
+    simulated_boot: u64,
+
     /// The most threads that the volumes are spread over. A light load uses one.
     /// [default: one for every 8 cores, at most 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
@@ -63,6 +67,7 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
     let config = GatewayConfig {
         retain_dir: args.retain_dir.unwrap_or_else(default_retain_dir),
         lanes: args.lanes.unwrap_or((cores / CORES_PER_LANE).clamp(1, MAX_DEFAULT_LANES) as u16),
+        simulated_boot: args.simulated_boot,
         poll: args.poll,
         socket_dir: args.socket_dir,
         nbd_listen: args.nbd_listen,

@@ -147,6 +147,15 @@ impl LocalCluster {
     fn retain_dir(&self, gateway: &Member) -> PathBuf {
         format!("/dev/shm/holdfast-{}-{}", self.file.id, gateway.name()).into()
     }
+
+    /// It grows by a byte whenever the gateway's machine is taken to have rebooted.
+    fn boots_file(&self, gateway: &Member) -> PathBuf {
+        self.config(gateway).with_extension("boots")
+    }
+
+    fn boots(&self, gateway: &Member) -> u64 {
+        self.boots_file(gateway).metadata().map_or(0, |file| file.len())
+    }
 }
 
 fn create(dir: &Path, shape: Shape) -> Result<()> {

@@ -114,6 +114,9 @@ impl LocalCluster {
                 set!("name", member.name());
                 set!("socket-dir", self.dir.join(member.name()));
                 set!("retain-dir", self.retain_dir(member));
+                if self.boots(member) > 0 {
+                    set!("simulated-boot", self.boots(member));
+                }
             }
             Role::Etcd => unreachable!("etcd takes flags of its own"),
         }

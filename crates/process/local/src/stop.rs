@@ -50,11 +50,16 @@ impl LocalCluster {
         self.halt(&rest)?;
         fs::write(self.dir.join(DOWN_MARK), "")?;
 
-        let folders = gateways.iter().map(|gateway| self.retain_dir(gateway));
         let (kept, unneeded): (Vec<_>, _) =
-            folders.partition(|folder| !discard && holds_more_than_locks(folder));
-        unneeded.into_iter().try_for_each(remove_if_present)?;
-        Ok(kept)
+            gateways.into_iter().partition(|it| !discard && is_needed(&self.retain_dir(it)));
+        unneeded.into_iter().try_for_each(|gateway| self.reboot(gateway))?;
+        Ok(kept.into_iter().map(|gateway| self.retain_dir(gateway)).collect())
+    }
+
+    /// Takes away a stopped gateway's shared memory, and tells its successor that no guest is left.
+    fn reboot(&self, gateway: &Member) -> io::Result<()> {
+        fs::write(self.boots_file(gateway), "\n".repeat(self.boots(gateway) as usize + 1))?;
+        remove_if_present(self.retain_dir(gateway))
     }
 
     /// A victim that is already stopped still loses its drives' caches, or its host's memory.
@@ -80,7 +85,7 @@ impl LocalCluster {
         let _lock = self.lock()?;
         self.halt(&members)?;
         for gateway in members.iter().filter(|member| member.role == Role::Gateway) {
-            remove_if_present(self.retain_dir(gateway))?;
+            self.reboot(gateway)?;
         }
         let drives = members.iter().flat_map(|member| self.drives(member));
         let cut = |(index, drive): (u64, PathBuf)| {
@@ -120,10 +125,13 @@ impl LocalCluster {
     }
 }
 
-fn holds_more_than_locks(path: &Path) -> bool {
+/// Whether it holds more than a gateway always leaves behind.
+fn is_needed(path: &Path) -> bool {
     match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().any(|entry| holds_more_than_locks(&entry.path())),
-        Err(_) => path.exists() && !path.as_os_str().as_encoded_bytes().ends_with(b"lock"),
+        Ok(entries) => entries.flatten().any(|entry| is_needed(&entry.path())),
+        Err(_) => {
+            path.exists() && !path.extension().is_some_and(|it| it == "lock" || it == "identity")
+        }
     }
 }
 

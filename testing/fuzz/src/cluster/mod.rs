@@ -48,7 +48,13 @@ pub fn lane_of(gateway: &str) -> LaneId {
 }
 
 pub fn gateway_info(name: &str) -> GatewayInfo {
-    GatewayInfo { name: name.into(), host: 1, lanes: 1, uri_template: "{name}".into() }
+    GatewayInfo {
+        name: name.into(),
+        host: 1,
+        incarnation: Default::default(),
+        lanes: 1,
+        uri_template: "{name}".into(),
+    }
 }
 
 impl Cluster {

@@ -167,7 +167,13 @@ impl World {
             }
             Endpoint::Lane(id) => {
                 let (name, uri_template) = (process.name.clone(), "{name}".to_owned());
-                let gateway = GatewayInfo { name, host: 1, lanes: 1, uri_template };
+                let gateway = GatewayInfo {
+                    name,
+                    host: 1,
+                    incarnation: Default::default(),
+                    lanes: 1,
+                    uri_template,
+                };
                 let (timing, limits) = Default::default();
                 let config = holdfast_gateway::Config {
                     id,

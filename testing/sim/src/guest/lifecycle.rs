@@ -8,10 +8,19 @@ use std::collections::{BTreeMap, VecDeque};
 use holdfast_checker::{Request, Scope};
 use holdfast_gateway::GuestId;
 
-use super::{Guest, Part};
+use super::{Disk, Guest, Part};
 use crate::Profile;
 use crate::trace::trace;
 use crate::world::{Core, Event, MachineId, Pid, World};
+
+impl Guest {
+    /// It will send again whatever is unanswered.
+    pub(super) fn lose_connections(&mut self, disk: &mut Disk) {
+        self.connections.drain(..).for_each(|(_, it)| disk.history.connection_lost(it));
+        let unanswered = std::mem::take(&mut self.unanswered).into_values();
+        unanswered.rev().for_each(|sent| self.resends.push_front((sent.op, sent.request)));
+    }
+}
 
 impl World<'_> {
     pub fn guests(&self) -> impl Iterator<Item = &Guest> {
@@ -86,13 +95,7 @@ impl World<'_> {
         let served = self.disks.iter_mut().filter(|disk| disk.host == host);
         served.for_each(|disk| disk.has_gateway_stopped = true);
         let guests = &mut self.processes[pid].guests;
-        for guest in guests.iter_mut() {
-            for (_, connection) in guest.connections.drain(..) {
-                self.disks[guest.disk].history.connection_lost(connection);
-            }
-            let unanswered = std::mem::take(&mut guest.unanswered).into_values();
-            unanswered.rev().for_each(|sent| guest.resends.push_front((sent.op, sent.request)));
-        }
+        guests.iter_mut().for_each(|guest| guest.lose_connections(&mut self.disks[guest.disk]));
         let memory = &mut self.machines[self.processes[pid].machine].memory;
         let guests = &mut self.processes[pid].guests;
         for guest in guests.extract_if(.., |guest| guest.deposed || guest.is_forced_out) {

@@ -6,11 +6,15 @@
 mod simulated;
 
 use std::io;
+use std::time::Duration;
 
 use holdfast_block::VolumeId;
 
 use crate::GuestId;
 pub use simulated::SimulatedHost;
+
+/// No volume can have this name.
+pub const EVERY_VOLUME: &str = "@";
 
 pub trait Host: Send {
     /// The volumes that have a region, on any lane.
@@ -21,25 +25,32 @@ pub trait Host: Send {
 
     fn remove(&mut self, volume: VolumeId);
 
-    /// Remembers, for as long as `guest` runs, that it has lost writes to the volume of this name.
+    /// Remembers, for as long as `guest` runs, that it must not use the volume of this name, which
+    /// may be [`EVERY_VOLUME`].
     fn bar(&mut self, guest: GuestId, name: &str) -> io::Result<()>;
 
+    /// True when in doubt.
     fn is_barred(&self, guest: GuestId, name: &str) -> bool;
 
     /// Of every lane, sorted.
     fn residents(&self) -> Vec<Resident>;
 
-    fn add_resident(&mut self, resident: Resident) -> io::Result<()>;
+    /// Puts `new` in the place of `old`, in one step. That needs no room if there is an `old`.
+    fn put_resident(&mut self, old: Option<Resident>, new: Resident) -> io::Result<()>;
 
     fn remove_resident(&mut self, resident: Resident);
 
     /// True when in doubt.
     fn is_running(&self, guest: GuestId) -> bool;
 
-    fn program(&self, guest: GuestId) -> Program;
+    /// How long after the machine's boot, or any earlier time when in doubt.
+    fn started_at(&self, guest: GuestId) -> Duration;
+
+    /// It fails if the gateway cannot look just now, as when it has no descriptor to spare.
+    fn program(&self, guest: GuestId) -> io::Result<Program>;
 
     /// Whether the guest's command line names a socket of this volume.
-    fn was_started_with(&self, guest: GuestId, name: &str) -> bool;
+    fn was_started_with(&self, guest: GuestId, name: &str) -> io::Result<bool>;
 }
 
 /// What a guest's process is.
@@ -73,12 +84,31 @@ impl Program {
 pub struct Resident {
     pub volume: VolumeId,
     pub guest: GuestId,
-    /// In which it has had the volume, if it has.
-    pub term: Option<u64>,
-    /// It has closed the disk of its own accord.
-    pub has_hung_up: bool,
     /// A hash of the volume's name, which is all that the guest knows it by.
     pub name_hash: u64,
+    /// Stands for what had that name: one volume, or one snapshot however often it is exported.
+    pub disk: u64,
+    /// The gateway's tenure, when the guest opened the volume.
+    pub tenure: u64,
+    /// The serial of the volume's visits then.
+    pub joined: u64,
+    /// One in which it had the volume open. Until it has a term, this is the last.
+    pub generation: u64,
+    /// In which it has had the volume, if it has.
+    pub term: Option<u64>,
+    pub has_written: bool,
+    pub hold: Hold,
+}
+
+/// Whether a guest may still remember what is on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hold {
+    Open,
+    /// It lost its connection when a gateway stopped, is not known to reconnect, and had not done so
+    /// when a detach was asked for.
+    Lapsed,
+    /// It has closed the disk of its own accord, or a bar has taken this note's place.
+    Closed,
 }
 
 /// Bytes in memory. The process can be killed between any two calls, or part way through `write`.

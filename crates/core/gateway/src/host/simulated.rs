@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use holdfast_block::VolumeId;
 
@@ -23,6 +24,8 @@ struct Machine {
     ended: BTreeSet<GuestId>,
     programs: BTreeMap<GuestId, Program>,
     hot_plugged: BTreeSet<GuestId>,
+    started_at: BTreeMap<GuestId, Duration>,
+    is_blind: bool,
     full: bool,
     stores_left: Option<u64>,
     /// The contents as they were at the kill. The doomed process goes on with the originals.
@@ -86,6 +89,22 @@ impl SimulatedHost {
         self.machine().hot_plugged.insert(guest);
     }
 
+    /// A guest otherwise started with its machine.
+    pub fn set_started_at(&self, guest: GuestId, uptime: Duration) {
+        self.machine().started_at.insert(guest, uptime);
+    }
+
+    /// Meanwhile no guest's command line can be read.
+    pub fn set_blind(&self, is_blind: bool) {
+        self.machine().is_blind = is_blind;
+    }
+
+    /// As when the shared memory is emptied. The guests run on.
+    pub fn lose_memory(&self) {
+        let mut machine = self.machine();
+        (machine.regions, machine.barred, machine.residents) = Default::default();
+    }
+
     pub fn used_bytes(&self) -> usize {
         self.machine().regions.values().map(Vec::len).sum()
     }
@@ -122,10 +141,11 @@ impl Host for SimulatedHost {
         self.machine().residents.iter().copied().collect()
     }
 
-    fn add_resident(&mut self, resident: Resident) -> io::Result<()> {
+    fn put_resident(&mut self, old: Option<Resident>, new: Resident) -> io::Result<()> {
         let mut machine = self.machine();
         machine.step();
-        machine.residents.insert(resident);
+        old.inspect(|old| _ = machine.residents.remove(old));
+        machine.residents.insert(new);
         Ok(())
     }
 
@@ -139,12 +159,18 @@ impl Host for SimulatedHost {
         !self.machine().ended.contains(&guest)
     }
 
-    fn program(&self, guest: GuestId) -> Program {
-        self.machine().programs.get(&guest).copied().unwrap_or(Program::IncomingQemu)
+    fn started_at(&self, guest: GuestId) -> Duration {
+        self.machine().started_at.get(&guest).copied().unwrap_or_default()
     }
 
-    fn was_started_with(&self, guest: GuestId, _: &str) -> bool {
-        !self.machine().hot_plugged.contains(&guest)
+    fn program(&self, guest: GuestId) -> io::Result<Program> {
+        let machine = self.machine();
+        let program = machine.programs.get(&guest).copied().unwrap_or(Program::IncomingQemu);
+        if machine.is_blind { Err(io::ErrorKind::OutOfMemory.into()) } else { Ok(program) }
+    }
+
+    fn was_started_with(&self, guest: GuestId, _: &str) -> io::Result<bool> {
+        Ok(!self.machine().hot_plugged.contains(&guest))
     }
 }
 

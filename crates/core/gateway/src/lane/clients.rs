@@ -1,24 +1,29 @@
 //! A lane's clients: whose requests may go to a volume, whose must wait, and whose fail.
 //!
 //! Invariant: only a guest of the current term reaches a volume's streams. Once a guest on another
-//! host has written, no guest of an earlier term reads or writes again.
+//! host has written, no guest of an earlier term reads or writes again, and nor does one that
+//! opened the volume before the writer did and has yet to be given it.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use holdfast_block::{Time, VolumeId};
 use holdfast_map::{Asker, Grant, Reason, Terms};
 
 use super::Lane;
 use crate::context::Rare;
-use crate::migration::{Residents, Visit, Waiting};
+use crate::migration::{Visit, Waiting};
 use crate::volume::{Caller, ClientCall, Volume};
-use crate::{ClientId, Error, GuestId, Origin, Program, Request};
+use crate::{ClientId, Error, Event, GuestId, Origin, Program, Request};
 
 #[derive(Clone, Copy)]
 pub struct Client {
     pub volume: VolumeId,
     origin: Origin,
     barred: bool,
+    /// The serial of the volume's visits when its guest opened the volume.
+    joined: u64,
+    has_written: bool,
     pub state: ClientState,
 }
 
@@ -62,22 +67,17 @@ impl Lane {
         if self.volumes.get(&volume).is_some_and(|it| grant.releasing && !self.is_in_use(it)) {
             return Err(Error::Releasing);
         }
-        let (barred, state) = match origin {
-            Origin::Remote => (false, ClientState::New(Reason::Stranger)),
-            Origin::Local(guest) if self.was_evicted(grant, guest) => {
-                tracing::error!(volume = grant.volume.name, ?guest, "{}", Error::Barred);
-                (true, ClientState::Refused)
-            }
-            Origin::Local(guest) => {
-                let barred = self.cx.host.is_barred(guest, &grant.volume.name);
-                let term = self.residents.term_of(volume, guest);
-                let state = self.first_state(grant, guest, term);
-                let note = Residents::note(&self.cx, grant, guest, term);
-                self.residents.replace(&mut self.cx, note);
-                (barred, state)
-            }
-        };
-        let earlier = self.clients.insert(id, Client { volume, origin, barred, state });
+        let (grant, state) = (grant.clone(), ClientState::New(Reason::Stranger));
+        let joined = grant.visits.serial;
+        let mut client =
+            Client { volume, origin, barred: false, joined, has_written: false, state };
+        if let Origin::Local(guest) = origin {
+            self.identify(&mut client, &grant, guest).map_err(|error| {
+                tracing::error!(volume = grant.volume.name, %error, "{}", Error::Unidentified);
+                Error::Unidentified
+            })?;
+        }
+        let earlier = self.clients.insert(id, client);
         assert!(earlier.is_none(), "{id:?} is already in use");
         self.count_clients(volume, 1);
         self.review(id);
@@ -87,55 +87,71 @@ impl Lane {
         Ok(())
     }
 
-    /// All of a guest's connections to one attachment are judged alike.
-    fn was_evicted(&self, grant: &Grant, guest: GuestId) -> bool {
-        let mut clients = self.clients_of(grant.volume.id).into_iter().map(|id| self.clients[&id]);
-        match clients.find(|it| it.origin == Origin::Local(guest)) {
-            Some(sibling) => sibling.barred,
-            None => Residents::was_evicted(&self.cx, grant, guest),
-        }
-    }
-
-    /// `term` is the one in which the guest last had the volume.
-    fn first_state(&self, grant: &Grant, guest: GuestId, term: Option<u64>) -> ClientState {
-        ClientState::New(match (term, self.cx.host.program(guest)) {
-            (Some(term), _) if term >= grant.visits.terms.first => {
-                return ClientState::Resident(term);
+    /// Fills in what is known of a guest on this host.
+    fn identify(&mut self, client: &mut Client, grant: &Grant, guest: GuestId) -> io::Result<()> {
+        let program = self.cx.host.program(guest)?;
+        // A QEMU keeps `-incoming` for as long as it runs, but only the disks that it was started
+        // with are arriving with it. Any other has been plugged in since.
+        let is_arriving = program == Program::IncomingQemu
+            && self.cx.host.was_started_with(guest, &grant.volume.name)?;
+        let Some(note) = self.residents.admit(&mut self.cx, grant, (guest, program))? else {
+            tracing::error!(volume = grant.volume.name, ?guest, "{}", Error::Barred);
+            (client.barred, client.state) = (true, ClientState::Refused);
+            return Ok(());
+        };
+        client.joined = note.joined;
+        client.state = match (note.term, program) {
+            (Some(term), _) if term >= grant.visits.terms.first => ClientState::Resident(term),
+            (_, Program::QemuTool | Program::Other) => ClientState::New(Reason::Stranger),
+            (None, _) if is_arriving || program == Program::Unseen => {
+                ClientState::New(Reason::Arrival)
             }
-            (_, Program::QemuTool) | (None, Program::Other) => Reason::Stranger,
             // One that has had an earlier attachment is not arriving.
-            (Some(_), _) | (_, Program::BootedQemu) => Reason::Vacancy,
-            (_, Program::IncomingQemu) if self.brings_along(guest, grant) => Reason::Arrival,
-            (_, Program::IncomingQemu) => Reason::Vacancy,
-            (_, Program::Unseen) => Reason::Arrival,
-        })
-    }
-
-    /// A QEMU keeps `-incoming` for as long as it runs, but only the disks that it was started with
-    /// are arriving with it. Any other has been plugged in since.
-    fn brings_along(&self, guest: GuestId, grant: &Grant) -> bool {
-        self.cx.host.was_started_with(guest, &grant.volume.name)
+            _ => ClientState::New(Reason::Vacancy),
+        };
+        // A virtual machine remembers what it reads, so that must not change either.
+        if program.is_qemu() {
+            self.dismiss_remote_clients(client.volume);
+        }
+        Ok(())
     }
 
     /// Its writes still take effect in order, unless they were parked; their completions are dropped.
     pub fn disconnect(&mut self, id: ClientId) {
-        let Some(Client { volume, origin, state, barred }) = self.clients.remove(&id) else {
-            return;
-        };
+        self.remove_client(id).inspect(|&volume| self.unpark(volume));
+    }
+
+    /// The caller must unpark the volume, which drops the client's parked requests.
+    fn remove_client(&mut self, id: ClientId) -> Option<VolumeId> {
+        let Client { volume, origin, state, barred, .. } = self.clients.remove(&id)?;
         match origin {
             Origin::Remote => self.count_remote_clients(volume),
-            Origin::Local(guest) if self.is_connected(volume, guest) => {}
-            Origin::Local(guest) => {
-                let has_hung_up =
-                    state != ClientState::Ended && !(barred && state == ClientState::Refused);
-                self.residents.disconnect(&mut self.cx, (volume, guest), has_hung_up);
-            }
+            // One that has lost its disk does not get it back by connecting again.
+            Origin::Local(_) if barred || state == ClientState::Ended => {}
+            Origin::Local(_) if self.connections(volume, origin) > 0 => {}
+            Origin::Local(guest) => self.residents.hang_up(&mut self.cx, (volume, guest)),
         }
         if state != ClientState::Ended {
             self.count_clients(volume, -1);
         }
         self.open_writes.forget_answers_to(volume, id);
-        self.unpark(volume);
+        Some(volume)
+    }
+
+    /// The network can deliver a dead client's requests at any later time.
+    fn dismiss(&mut self, id: ClientId) {
+        self.events.push_back(Event::Dismissed(id));
+        self.remove_client(id);
+    }
+
+    fn dismiss_remote_clients(&mut self, id: VolumeId) {
+        let has_any = |it: &Volume| it.remote_clients > Some(0) && !it.spec().is_export();
+        if self.volumes.get(&id).is_some_and(has_any) {
+            let mut remote = self.clients_of(id);
+            remote.retain(|it| self.clients[it].origin == Origin::Remote);
+            remote.into_iter().for_each(|it| self.dismiss(it));
+            self.unpark(id);
+        }
     }
 
     fn count_clients(&mut self, id: VolumeId, change: i32) {
@@ -168,7 +184,11 @@ impl Lane {
 
     pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
         self.cx.now = now;
-        let Some(client) = self.clients.get(&id) else { return };
+        let Some(&client) = self.clients.get(&id) else { return };
+        let is_served = matches!(client.state, ClientState::Resident(_));
+        if request.is_write() && is_served && client.origin != Origin::Remote {
+            self.dismiss_remote_clients(client.volume);
+        }
         let stamp = self.cx.meter.arrive(now, client.volume, &request);
         self.route(Waiting {
             caller: ClientCall { client: id, tag, stamp, receipt: None },
@@ -207,11 +227,25 @@ impl Lane {
             return self.parked.push(client.volume, Waiting { caller, request });
         }
         caller.receipt = self.open_writes.begin(client.volume, caller.client, &request);
+        if request.is_write() && !client.has_written {
+            self.note_first_write(caller.client);
+        }
         let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
         self.demand.note(self.cx.now, &request, volume.requests_under_way(), &mut volume.depth);
         self.with_volume(client.volume, |volume, cx| {
             volume.submit(cx, Caller::Client(caller), client.origin, request);
         });
+    }
+
+    fn note_first_write(&mut self, id: ClientId) {
+        let client = self.clients.get_mut(&id).expect("its request is starting");
+        let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
+        client.has_written = true;
+        volume.newest_writer = volume.newest_writer.max(client.joined);
+        self.cx.has_news |= !volume.grant.visits.visitors.is_empty();
+        if let Origin::Local(guest) = client.origin {
+            self.residents.amend(&mut self.cx, (client.volume, guest), |it| it.has_written = true);
+        }
     }
 
     fn route_visiting(&mut self, client: Client, waiting: Waiting) {
@@ -249,22 +283,25 @@ impl Lane {
 
     /// Brings a client's state up to date with its volume's grant.
     fn review(&mut self, id: ClientId) {
-        let Client { volume, origin, state, .. } = self.clients[&id];
-        let Some(grant @ Grant { visits, visiting, volume: spec, .. }) = self.grant_of(volume)
+        let Client { volume, origin, state, joined, .. } = self.clients[&id];
+        let Some(Grant { visits, visiting, generation, volume: spec, .. }) = self.grant_of(volume)
         else {
             return;
         };
         let refused = visits.visitor(self.cx.config.id.gateway).and_then(|it| it.refused);
+        let is_new = matches!(state, ClientState::New(_));
+        let is_overtaken = is_new && joined < visits.newest_writer;
+        if is_overtaken && origin == Origin::Remote {
+            return self.dismiss(id);
+        }
+        let is_out_of_date = is_overtaken && state == ClientState::New(Reason::Arrival);
         // One that connects during a handover has seen nothing, and need not share this term's fate.
-        let is_new = matches!(state, ClientState::New(_)) && visits.handover.is_none();
-        let state = if visiting.is_none() && is_new {
-            let term = visits.terms.current;
-            if let Origin::Local(guest) = origin {
-                let note = Residents::note(&self.cx, grant, guest, Some(term));
-                self.residents.replace(&mut self.cx, note);
-            }
-            ClientState::Resident(term)
-        } else if refused == Some(self.asker(id)) && state != ClientState::Refused {
+        let has_the_volume = visiting.is_none() && visits.handover.is_none();
+        let state = if is_new && has_the_volume && !is_out_of_date {
+            ClientState::Resident(visits.terms.current)
+        } else if is_out_of_date
+            || (refused == Some(self.asker(id)) && state != ClientState::Refused)
+        {
             tracing::error!(
                 volume = spec.name,
                 "a guest here wants the volume, but one on another host is using it or has written \
@@ -274,6 +311,18 @@ impl Lane {
         } else {
             state
         };
+        if let Origin::Local(guest) = origin
+            && is_new
+        {
+            let generation = *generation;
+            self.residents.amend(&mut self.cx, (volume, guest), |note| match state {
+                ClientState::Resident(term) => {
+                    (note.generation, note.term) = (generation, Some(term))
+                }
+                ClientState::New(_) => note.generation = generation,
+                ClientState::Refused | ClientState::Ended => {}
+            });
+        }
         self.clients.get_mut(&id).expect("just seen").state = state;
     }
 
@@ -282,6 +331,7 @@ impl Lane {
         self.clients.iter().filter(|(_, client)| is_own(client)).map(|(&id, _)| id).collect()
     }
 
+    /// The caller must unpark the volume.
     pub(super) fn review_clients(&mut self, volume: VolumeId) {
         self.clients_of(volume).into_iter().for_each(|id| self.review(id));
     }

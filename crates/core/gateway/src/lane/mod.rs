@@ -63,6 +63,7 @@ impl Lane {
             parent_reads: VecDeque::new(),
             for_visitors: VecDeque::new(),
             receipt: None,
+            tenure: Default::default(),
             last_number: 0,
             has_news: false,
             lateness: Default::default(),

@@ -12,7 +12,7 @@ use super::clients::ClientState;
 use crate::context::Rare;
 use crate::migration::Visit;
 use crate::volume::Volume;
-use crate::{Origin, Resident};
+use crate::{Origin, Program, Resident};
 
 impl Lane {
     pub(super) fn handle_relay(&mut self, via: ShardId, Relay { peer, id, body, .. }: Relay) {
@@ -44,7 +44,7 @@ impl Lane {
         // A guest that ends before it reconnects leaves a note until the next sweep, and a
         // refusal is for good.
         let is_there = |guest| self.is_connected(id, guest) || self.cx.host.is_running(guest);
-        let mut guests = (self.residents.of(id))
+        let mut guests = (self.residents.of(&self.cx, &volume.grant))
             .filter(|it| it.term.is_none_or(|it| it == term) && is_there(it.guest))
             .peekable();
         let mut has_guest = || {
@@ -52,17 +52,23 @@ impl Lane {
                 || volume.expects_remote_client()
                 || self.has_client(id, |it| it == ClientState::Resident(term))
         };
+        // Visitors' guests must learn of it, and so must the next owner's.
+        let new_writer = (volume.newest_writer > visits.newest_writer)
+            .then_some(Move::NewWriter(volume.newest_writer));
         let Some(handover) = visits.handover else {
             if let Some(step) = self.usage_move(volume) {
                 return Some(step);
             }
             // The visitor must ask, since a host that has died still seems to be present.
-            let is_news = !visits.is_vacant && visits.visitors.iter().any(|it| it.is_present);
-            return (is_news && volume.had_guest && !has_guest()).then_some(Move::Vacant);
+            let is_vacant = !visits.is_vacant && volume.had_guest;
+            let step = || new_writer.or((is_vacant && !has_guest()).then_some(Move::Vacant));
+            return visits.visitors.iter().any(|it| it.is_present).then(step).flatten();
         };
         let is_wanted = match handover.reason {
             Reason::Arrival => false,
-            Reason::Stranger => guests.any(|it| self.cx.host.program(it.guest).is_qemu()),
+            Reason::Stranger => {
+                guests.any(|it| self.cx.host.program(it.guest).map_or(true, Program::is_qemu))
+            }
             Reason::Return => !volume.is_unwritten,
             Reason::Vacancy => has_guest() || (handover.asker.is_none() && !volume.had_guest),
         };
@@ -70,7 +76,7 @@ impl Lane {
             return Some(Move::Keep);
         }
         assert!(!volume.is_at_rest || volume.used_bytes() == 0, "it would yield with work in hand");
-        (volume.is_at_rest && !visits.is_yielded).then_some(Move::Yield)
+        new_writer.or((volume.is_at_rest && !visits.is_yielded).then_some(Move::Yield))
     }
 
     pub(super) fn visitors_move(&self, visit: &Visit) -> Option<Move> {
@@ -92,11 +98,16 @@ impl Lane {
             return step.filter(|_| pending.to == me.gateway);
         }
         // After the gateway's restart, QEMU reconnects an idle disk only when the guest next uses it.
-        let is_expected = |it: Resident| it.term.is_none() && !self.is_connected(id, it.guest);
-        let is_present = self.has_client(id, ClientState::reads_through_owner)
-            || self.residents.of(id).any(is_expected);
+        let is_expected = |it: Resident| {
+            it.term.is_none()
+                && it.joined >= visits.newest_writer
+                && !self.is_connected(id, it.guest)
+        };
+        let residents = || self.residents.of(&self.cx, &visit.grant);
+        let is_present =
+            self.has_client(id, ClientState::reads_through_owner) || residents().any(is_expected);
         let is_idle = visit.clients == 0
-            && self.residents.of(id).next().is_none()
+            && residents().next().is_none()
             && self.cx.now - visit.used_at >= self.cx.config.timing.visit;
         match wish {
             Some(wish) => Some(Move::Ask(wish)),

@@ -15,10 +15,7 @@ use crate::{GuestId, Origin};
 impl Lane {
     /// The guests that had this attachment open when the last process stopped, and will be back.
     fn expected_guests(&self, grant: &Grant) -> impl Iterator<Item = GuestId> {
-        let first = grant.visits.terms.first;
-        (self.residents.expected(grant.volume.id))
-            .filter(move |it| it.term.is_none_or(|term| term >= first))
-            .map(|it| it.guest)
+        self.residents.expected(&self.cx, grant).map(|it| it.guest)
     }
 
     /// During a detach this can become true only by a change to the visits, which voids the lane's

@@ -1,104 +1,190 @@
-//! The guests that have a volume open on this host, and in which term each has had it.
+//! The guests that have a volume open on this host, and what each of them has seen of it.
 //!
 //! Invariant: the host knows of all these too, so a guest that was connected when the gateway died
-//! is not taken for a new one, or for gone.
+//! is not taken for a new one, or for gone. A guest asks for its disk by name, and is given it only
+//! if that is still the disk that it had, and has not been out of this gateway's hands since.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use holdfast_block::VolumeId;
 use holdfast_map::Grant;
 
 use crate::context::Context;
-use crate::{GuestId, Program, Resident};
+use crate::{EVERY_VOLUME, GuestId, Hold, Program, Resident};
 
 pub struct Residents(BTreeMap<(VolumeId, GuestId), Note>);
 
 #[derive(Clone, Copy)]
 struct Note {
     resident: Resident,
-    /// It was connected to an earlier process, and will connect to this one when it needs to.
-    is_expected: bool,
+    presence: Presence,
 }
 
-fn name_hash(cx: &Context, grant: &Grant) -> u64 {
-    cx.config.key.of_bytes(grant.volume.name.as_bytes()).0
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Presence {
+    /// It has connected to this process, and the note says whether it has hung up since.
+    Seen,
+    /// It was connected to an earlier process, and will connect to this one when it needs to.
+    Expected,
+    /// Likewise, but it is not known to reconnect.
+    Unexpected,
+}
+
+/// The note for a guest that opens the volume now, for the first time.
+fn first_note(cx: &Context, grant: &Grant, guest: GuestId) -> Resident {
+    let hash = |bytes: &[u8]| cx.config.key.of_bytes(bytes).0;
+    let snapshot = grant.backing.sources.first().filter(|_| grant.volume.is_export());
+    let snapshot = snapshot.map(|it| postcard::to_extend(&(it.volume, &it.layers), Vec::new()));
+    Resident {
+        volume: grant.volume.id,
+        guest,
+        name_hash: hash(grant.volume.name.as_bytes()),
+        disk: snapshot.map_or(grant.volume.id.0, |it| hash(&it.expect("it is plain data"))),
+        tenure: cx.tenure.since,
+        joined: grant.visits.serial,
+        generation: grant.generation,
+        term: None,
+        has_written: false,
+        hold: Hold::Open,
+    }
+}
+
+/// Whether the volume has been neither attached anew nor served through another shared memory since
+/// the note was made. If it has, it may have been rolled back, or written by anybody.
+fn is_current(cx: &Context, grant: &Grant, note: &Resident) -> bool {
+    // The operator may force a volume onto its visitor, when the owner's host is dead.
+    let was_forced_here = note.term.is_none()
+        && grant.visiting.is_none()
+        && grant.generation == note.generation.saturating_add(1);
+    note.tenure == cx.tenure.since
+        && (note.generation >= grant.visits.terms.first || was_forced_here)
 }
 
 impl Residents {
     pub fn recall(cx: &mut Context) -> Self {
-        let mut notes = BTreeMap::new();
-        let mut all = cx.host.residents();
-        all.retain(|it| cx.config.serves(it.volume));
-        all.sort_by_key(|it| (it.term, !it.has_hung_up));
-        for resident in all {
-            let program = cx.host.program(resident.guest);
-            let may_return = program.reconnects() || program == Program::Unseen;
-            let note = Note { resident, is_expected: may_return && !resident.has_hung_up };
-            // A kill has come between the two steps of `replace`.
-            if let Some(older) = notes.insert((resident.volume, resident.guest), note) {
-                cx.host.remove_resident(older.resident);
-            }
-        }
-        Self(notes)
-    }
-
-    pub fn term_of(&self, volume: VolumeId, guest: GuestId) -> Option<u64> {
-        self.0.get(&(volume, guest))?.resident.term
+        let own = cx.host.residents().into_iter().filter(|it| cx.config.serves(it.volume));
+        let notes = own.map(|resident| {
+            let program = cx.host.program(resident.guest).unwrap_or(Program::Unseen);
+            let presence =
+                if program == Program::Other { Presence::Unexpected } else { Presence::Expected };
+            ((resident.volume, resident.guest), Note { resident, presence })
+        });
+        Self(notes.collect())
     }
 
     fn notes(&self, volume: VolumeId) -> impl Iterator<Item = &Note> {
         self.0.range((volume, GuestId(0))..=(volume, GuestId(u64::MAX))).map(|(_, note)| note)
     }
 
-    /// Those that are connected, or were when the gateway died.
-    pub fn of(&self, volume: VolumeId) -> impl Iterator<Item = Resident> {
-        self.notes(volume).map(|note| note.resident).filter(|it| !it.has_hung_up)
+    fn open(&self, cx: &Context, grant: &Grant) -> impl Iterator<Item = &Note> {
+        let is_open = |it: &Resident| it.hold == Hold::Open && is_current(cx, grant, it);
+        self.notes(grant.volume.id).filter(move |note| is_open(&note.resident))
     }
 
-    pub fn expected(&self, volume: VolumeId) -> impl Iterator<Item = Resident> {
-        self.notes(volume).filter(|note| note.is_expected).map(|note| note.resident)
+    /// Those that are connected to this attachment, or were when the gateway died.
+    pub fn of(&self, cx: &Context, grant: &Grant) -> impl Iterator<Item = Resident> {
+        self.open(cx, grant).map(|note| note.resident)
     }
 
-    /// Whether the guest still has a disk of this name open whose attachment was ended by force.
-    /// The volume may since have been rolled back, written elsewhere, or deleted and made anew. The
-    /// host is asked, because a volume that was made anew may belong to another lane.
-    pub fn was_evicted(cx: &Context, grant: &Grant, guest: GuestId) -> bool {
-        let (name_hash, first) = (name_hash(cx, grant), grant.visits.terms.first);
-        let is_open =
-            |it: &Resident| (it.guest, it.name_hash) == (guest, name_hash) && !it.has_hung_up;
-        let has_ended =
-            |it: Resident| it.term.is_some_and(|term| it.volume != grant.volume.id || term < first);
-        cx.host.program(guest).reconnects()
-            && cx.host.residents().into_iter().filter(is_open).any(has_ended)
+    pub fn expected(&self, cx: &Context, grant: &Grant) -> impl Iterator<Item = Resident> {
+        self.open(cx, grant).filter(|it| it.presence == Presence::Expected).map(|it| it.resident)
     }
 
-    /// The note for a guest that is connected.
-    pub fn note(cx: &Context, grant: &Grant, guest: GuestId, term: Option<u64>) -> Resident {
-        let name_hash = name_hash(cx, grant);
-        Resident { volume: grant.volume.id, guest, term, has_hung_up: false, name_hash }
+    pub fn newest_writer(&self, cx: &Context, grant: &Grant) -> u64 {
+        let all = self.notes(grant.volume.id).map(|note| note.resident);
+        let writers = all.filter(|it| it.has_written && is_current(cx, grant, it));
+        writers.map(|it| it.joined).max().unwrap_or(0)
     }
 
-    /// The old note goes only once the new one is there, and of two the later term is believed, or
-    /// else the one that is still connected.
-    pub fn replace(&mut self, cx: &mut Context, resident: Resident) {
-        let Resident { volume, guest, .. } = resident;
-        let old = self.0.insert((volume, guest), Note { resident, is_expected: false });
-        if old.is_some_and(|old| old.resident == resident) {
-            return;
+    /// Notes a guest that is connecting. Returns `None` if it must be given nothing but errors.
+    pub fn admit(
+        &mut self,
+        cx: &mut Context,
+        grant: &Grant,
+        (guest, program): (GuestId, Program),
+    ) -> io::Result<Option<Resident>> {
+        let first = first_note(cx, grant, guest);
+        if self.bar_if_due(cx, grant, first) {
+            return Ok(None);
         }
-        if let Err(error) = cx.host.add_resident(resident) {
-            tracing::warn!(%volume, %error, "a restarted gateway will take this guest for new");
-        }
-        old.inspect(|old| cx.host.remove_resident(old.resident));
+        // Guests that cannot be seen share one id, so the next need not be the one that hung up.
+        let is_same_guest = |it: &Resident| it.hold != Hold::Closed || program != Program::Unseen;
+        let old = self.0.get(&(first.volume, guest)).map(|note| note.resident);
+        let resident = match old.filter(is_same_guest) {
+            Some(old) if is_current(cx, grant, &old) => Resident { hold: Hold::Open, ..old },
+            old => Resident { term: old.and_then(|old| old.term), ..first },
+        };
+        self.put(cx, resident).map(|()| Some(resident))
     }
 
-    /// The guest's last connection has ended: by its own wish, or else with the attachment.
-    pub fn disconnect(&mut self, cx: &mut Context, key: (VolumeId, GuestId), has_hung_up: bool) {
-        match self.0.get(&key) {
-            Some(&Note { resident, .. }) if cx.host.program(resident.guest).reconnects() => {
-                self.replace(cx, Resident { has_hung_up, ..resident });
+    /// Returns whether the guest is barred. Its notes then give way to the bar, which an operator
+    /// can lift. The host is asked for them, because a name may pass to a volume of another lane.
+    fn bar_if_due(&mut self, cx: &mut Context, grant: &Grant, first: Resident) -> bool {
+        let (guest, name) = (first.guest, grant.volume.name.as_str());
+        let mut notes = cx.host.residents();
+        notes.retain(|it| it.guest == guest);
+        let is_unknown = cx.host.started_at(guest) < cx.tenure.unknown_before
+            && notes.iter().all(|it| it.tenure != first.tenure);
+        notes.retain(|it| it.name_hash == first.name_hash);
+        let has_lost_its_disk = |it: &Resident| match it.hold {
+            Hold::Closed => false,
+            _ if it.disk != first.disk => true,
+            Hold::Lapsed => false,
+            Hold::Open => !grant.volume.is_export() && !is_current(cx, grant, it),
+        };
+        if !is_unknown && !notes.iter().any(has_lost_its_disk) {
+            return cx.host.is_barred(guest, name) || cx.host.is_barred(guest, EVERY_VOLUME);
+        }
+        let closed = Resident { hold: Hold::Closed, ..first };
+        if cx.host.bar(guest, if is_unknown { EVERY_VOLUME } else { name }).is_ok()
+            && self.put(cx, closed).is_ok()
+        {
+            for old in notes.into_iter().filter(|it| it.volume != first.volume) {
+                self.0.remove(&(old.volume, guest));
+                cx.host.remove_resident(old);
             }
-            _ => self.remove(cx, key),
+        }
+        true
+    }
+
+    fn put(&mut self, cx: &mut Context, resident: Resident) -> io::Result<()> {
+        let key = (resident.volume, resident.guest);
+        let old = self.0.get(&key).map(|note| note.resident);
+        if old != Some(resident) {
+            cx.host.put_resident(old, resident)?;
+        }
+        self.0.insert(key, Note { resident, presence: Presence::Seen });
+        Ok(())
+    }
+
+    pub fn amend(
+        &mut self,
+        cx: &mut Context,
+        key: (VolumeId, GuestId),
+        change: impl FnOnce(&mut Resident),
+    ) {
+        let Some(&Note { mut resident, .. }) = self.0.get(&key) else { return };
+        change(&mut resident);
+        if let Err(error) = self.put(cx, resident) {
+            tracing::error!(?resident, %error, "cannot keep the note of a guest up to date");
+        }
+    }
+
+    /// The guest has closed its last connection. Unless it is known to carry on with the same disk,
+    /// its next connection is a new job.
+    pub fn hang_up(&mut self, cx: &mut Context, key: (VolumeId, GuestId)) {
+        match cx.host.program(key.1) {
+            Ok(Program::Other) => self.remove(cx, key),
+            _ => self.amend(cx, key, |it| it.hold = Hold::Closed),
+        }
+    }
+
+    /// A detach does not wait for guests that are not expected, and so must not count against them.
+    pub fn let_lapse(&mut self, cx: &mut Context, grant: &Grant) {
+        let absent = self.open(cx, grant).filter(|note| note.presence == Presence::Unexpected);
+        for Resident { volume, guest, .. } in absent.map(|it| it.resident).collect::<Vec<_>>() {
+            self.amend(cx, (volume, guest), |it| it.hold = Hold::Lapsed);
         }
     }
 

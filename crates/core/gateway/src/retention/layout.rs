@@ -12,7 +12,7 @@ use crate::Region;
 
 /// The last byte is the format's version.
 pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\0") | (FORMAT as u64) << 56;
-pub const FORMAT: u8 = 3;
+pub const FORMAT: u8 = 4;
 pub const CHUNK_SLOTS: usize = 15;
 pub const CHUNK_BYTES: usize = (CHUNK_SLOTS + 1) * BLOCK_BYTES;
 /// The label comes before the first chunk's descriptors. Other chunks leave that space unused.
@@ -26,6 +26,8 @@ const WORD_BYTES: usize = 8;
 pub struct Label {
     pub volume: U64,
     pub generation: U64,
+    /// Of the gateway.
+    pub tenure: U64,
     /// Padded with zeros.
     pub name: [u8; 256],
 }

@@ -182,8 +182,9 @@ impl Retention {
         region.resize(length)?;
         let mut name = [0; 256];
         name.iter_mut().zip(self.name.bytes()).for_each(|(to, from)| *to = from);
-        let label =
-            Label { volume: self.volume.0.into(), generation: self.generation.into(), name };
+        let [volume, generation, tenure] =
+            [self.volume.0, self.generation, cx.tenure.since].map(Into::into);
+        let label = Label { volume, generation, tenure, name };
         layout::store(&mut **region, &cx.config.key, 0, MAGIC, &label);
         Ok(())
     }

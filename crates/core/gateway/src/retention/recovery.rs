@@ -80,12 +80,12 @@ impl Remains {
         outcome
     }
 
-    /// The attachment that the writes belong to, if the label could be read.
-    pub fn generation(&self) -> Option<u64> {
-        self.label.as_ref().map(|label| label.generation.get())
+    /// The generation and the tenure that the writes belong to, if the label could be read.
+    pub fn owner(&self) -> Option<(u64, u64)> {
+        self.label.as_ref().map(|label| (label.generation.get(), label.tenure.get()))
     }
 
-    /// Throws the writes away, because their attachment has ended.
+    /// Throws the writes away, because their attachment or their tenure has ended.
     pub fn discard(self, cx: &mut Context, volume: VolumeId) {
         let guests: BTreeSet<_> = self.writes.iter().map(|write| write.guest).collect();
         let name = self.label.as_ref().map(Label::name).unwrap_or_default();

@@ -75,7 +75,12 @@ fn a_stale_list_of_grants_discards_nothing() {
     rig.groups[0].cut_power();
     rig.kill();
     rig.revision += 2;
-    rig.hear_manager(FromManager::LaneStarted { nonce: 1, start: 2, revision: rig.revision });
+    rig.hear_manager(FromManager::LaneStarted {
+        nonce: 1,
+        start: 2,
+        tenure: rig.tenure,
+        revision: rig.revision,
+    });
     rig.push_grants(rig.revision - 3, None);
     // Newer than all that the last process saw, but perhaps made for its number of lanes.
     rig.push_grants(rig.revision - 1, None);
@@ -92,7 +97,12 @@ fn a_map_that_lacks_what_the_lane_has_seen_discards_nothing() {
         rig.groups[0].cut_power();
         if restarts {
             rig.kill();
-            rig.hear_manager(FromManager::LaneStarted { nonce: 1, start: 2, revision: 1 });
+            rig.hear_manager(FromManager::LaneStarted {
+                nonce: 1,
+                start: 2,
+                tenure: rig.tenure,
+                revision: 1,
+            });
         }
         let other = holdfast_map::WriterId(2);
         rig.push_grants_at(holdfast_map::MapVersion { revision: 1000, writer: other }, None);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use holdfast_block::{BLOCK_BYTES, ChecksumKey, GroupId, LayerId, Time, VolumeId};
 use holdfast_gateway::*;
 use holdfast_map::*;
-use holdfast_wire::control::{FromManager, GatewayInfo, ToManager, VolumeState};
+use holdfast_wire::control::{FromManager, GatewayInfo, Tenure, ToManager, VolumeState};
 use holdfast_wire::relay::Relay;
 use holdfast_wire::stream::{self, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
@@ -30,6 +30,7 @@ pub struct Rig {
     pub groups: [Primary; 2],
     pub grant: Option<Grant>,
     pub revision: u64,
+    pub tenure: Tenure,
     pub managers_up: bool,
     /// Messages other than pings that the lane has sent to shards.
     pub messages: u64,
@@ -56,6 +57,7 @@ fn start_lane(now: Time, host: &SimulatedHost, limits: Limits, entropy: u64) -> 
         gateway: GatewayInfo {
             name: "here".into(),
             host: 1,
+            incarnation: Default::default(),
             lanes: 1,
             uri_template: String::new(),
         },
@@ -120,6 +122,7 @@ impl Rig {
                 visits: Default::default(),
             }),
             revision: 10,
+            tenure: Tenure::default(),
             managers_up: true,
             messages: 0,
             reports: 0,
@@ -185,6 +188,7 @@ impl Rig {
         self.hear_manager(FromManager::Grants {
             receipt: PermitKey::new([7; 32]).receipt(version),
             versions: VersionVector { horizon: 0, latest: vec![version] },
+            tenure: self.tenure.since,
             grants: Vec::from_iter(grant),
             permits,
             routes,
@@ -303,8 +307,8 @@ impl Rig {
                 }
             }
             Message::ToManager(ToManager::StartLane { nonce, .. }) if self.managers_up => {
-                let (start, revision) = (self.starts + 1, self.revision);
-                self.hear_manager(FromManager::LaneStarted { nonce, start, revision });
+                let (start, tenure, revision) = (self.starts + 1, self.tenure, self.revision);
+                self.hear_manager(FromManager::LaneStarted { nonce, start, tenure, revision });
             }
             Message::ToManager(ToManager::LaneReport(report))
                 if self.managers_up && report.revision < self.revision =>

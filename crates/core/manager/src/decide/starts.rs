@@ -1,15 +1,21 @@
 //! Counts the starts of drives and of gateways' lanes.
 //!
 //! Invariant: a count never falls, and is in etcd before anyone is told it. A lane's is also announced
-//! first, so no map that lacks it can be confirmed, and give it out again.
+//! first, so no map that lacks it can be confirmed, and give it out again. A gateway's
+//! tenure ends whenever it starts with another shared memory, even one that it has had before.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use holdfast_map::{LaneId, ShardId};
-use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo};
+use holdfast_wire::control::{Enrolment, FromManager, GatewayInfo, Incarnation, Tenure};
 
 use super::Step;
-use crate::mirror::{DriveRecord, Edit, GatewayRecord, LaneStart, Mirror, Record, Saving};
+use crate::mirror::{
+    DriveRecord, Edit, GatewayRecord, LaneStart, Mirror, Record, Saving, TenureRecord,
+};
+
+const BOOTS_REMEMBERED: usize = 16;
 
 pub fn enrol(map: &Mirror, shard: ShardId, enrolment: &Enrolment) -> Step<FromManager> {
     let known = map.drives.get(&enrolment.drive);
@@ -45,20 +51,45 @@ fn readdress_neighbours(
 pub fn start_lane(map: &Mirror, lane: LaneId, nonce: u64, info: &GatewayInfo) -> Step<FromManager> {
     let known = map.gateways.get(&lane.gateway);
     let mut starts = known.map_or(BTreeMap::new(), |gateway| gateway.starts.clone());
-    if let Some(given) = starts.get(&lane.index).filter(|given| given.nonce == nonce) {
+    let tenure = known.map(GatewayRecord::tenure).unwrap_or_default();
+    let is_given = |given: &&LaneStart| given.nonce == nonce && given.start >= tenure.since;
+    if let Some(given) = starts.get(&lane.index).filter(is_given) {
         return Step::Done(FromManager::LaneStarted {
             nonce,
             start: given.start,
+            tenure,
             revision: map.version().map_or(map.revision, |version| version.revision),
         });
     }
     let start = starts.values().map(|given| given.start).max().unwrap_or(0) + 1;
     starts.insert(lane.index, LaneStart { nonce, start });
-    let edit = map.put(Record::Gateway(GatewayRecord { info: info.clone(), starts }));
+    let tenures = tenures_after(known, info, start);
     // A rebuilt map counts starts from above any that can have been given.
-    Step::Edit(if known.is_some_and(|it| it.info == *info) {
-        edit.saved(Saving::Never)
-    } else {
-        edit
-    })
+    let is_only_a_start = known.is_some_and(|it| {
+        let incarnation = info.incarnation;
+        it.tenures == tenures && GatewayInfo { incarnation, ..it.info.clone() } == *info
+    });
+    let edit = map.put(Record::Gateway(GatewayRecord { info: info.clone(), starts, tenures }));
+    Step::Edit(if is_only_a_start { edit.saved(Saving::Never) } else { edit })
+}
+
+fn tenures_after(
+    known: Option<&GatewayRecord>,
+    info: &GatewayInfo,
+    start: u64,
+) -> Vec<TenureRecord> {
+    let Incarnation { boot, memory, uptime } = info.incarnation;
+    let mut tenures = known.map_or(Vec::new(), |it| it.tenures.clone());
+    let is_unchanged = known.is_some_and(|it| it.info.host == info.host)
+        && tenures.last().is_some_and(|it| (it.boot, it.memory) == (boot, memory));
+    if is_unchanged {
+        return tenures;
+    }
+    let unknown_before = match tenures.extract_if(.., |it| it.boot == boot).last() {
+        Some(earlier) if earlier.memory == memory => earlier.tenure.unknown_before,
+        Some(_) => uptime,
+        None => Duration::ZERO,
+    };
+    tenures.push(TenureRecord { boot, memory, tenure: Tenure { since: start, unknown_before } });
+    tenures.split_off(tenures.len().saturating_sub(BOOTS_REMEMBERED))
 }

@@ -43,6 +43,7 @@ pub fn ended(old: &Visits) -> Visits {
         false => Visits {
             terms: old.terms,
             has_remote_clients: old.has_remote_clients,
+            newest_writer: old.newest_writer,
             ..afresh(old, 0)
         },
     }
@@ -124,6 +125,9 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
         (Move::Leave, None) => drop(visitors.remove(place(by)?)),
         (Move::Vacant, None) if by == owner => *is_vacant = true,
         (Move::RemoteClients(any), None) if by == owner => *has_remote_clients = any,
+        (Move::NewWriter(joined), _) if by == owner && joined < *serial => {
+            volume.visits.newest_writer = volume.visits.newest_writer.max(joined);
+        }
         (Move::Keep, None) if by == owner && releasing => {
             volume.attachment = Some(Attachment { gateway: owner, releasing: false });
         }

@@ -1,7 +1,8 @@
 //! Tells a hypervisor that has rebooted from a second machine that has the same name.
 //!
 //! Invariant: a lane on a new host gets no start while the old host is still reporting. Its start
-//! would fence the old host out, and every guest there would lose its disks.
+//! would fence the old host out, and every guest there would lose its disks. Nor does a process get
+//! one after its successor has.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -44,8 +45,11 @@ impl Newcomers {
         (lane, nonce): (LaneId, u64),
         info: &GatewayInfo,
     ) -> Option<Admission> {
-        if map.gateways.get(&lane.gateway).is_none_or(|known| known.info.host == info.host) {
-            return Some(Admission::Granted);
+        let Some(known) = map.gateways.get(&lane.gateway) else { return Some(Admission::Granted) };
+        if known.info.host == info.host {
+            // A request can outlive its process, and must not undo the next one's start.
+            let is_latest = info.incarnation.uptime >= known.info.incarnation.uptime;
+            return is_latest.then_some(Admission::Granted);
         }
         let first = self.waiting.entry(lane).or_insert((nonce, now));
         if first.0 != nonce {

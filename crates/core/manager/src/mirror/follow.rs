@@ -283,8 +283,10 @@ impl Mirror {
     }
 
     fn insert_gateway(&mut self, gateway: GatewayRecord) {
-        let (id, lanes) = (gateway.id(), gateway.info.lanes);
-        if self.gateways.insert(id, gateway).is_none_or(|old| old.info.lanes != lanes) {
+        let (id, lanes, tenure) = (gateway.id(), gateway.info.lanes, gateway.tenure());
+        let old = self.gateways.insert(id, gateway).map(|old| (old.info.lanes, old.tenure()));
+        if old != Some((lanes, tenure)) {
+            let lanes = lanes.max(old.map_or(0, |(lanes, _)| lanes));
             (0..lanes).for_each(|index| self.touch(Some(LaneId { gateway: id, index })));
         }
     }

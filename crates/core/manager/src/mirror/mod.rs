@@ -34,7 +34,7 @@ pub use limps::{Evidence, Limp, Limper};
 pub use notices::{Notices, Scope, Window};
 pub use records::{
     Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
-    UNFINISHED, VolumeRecord,
+    TenureRecord, UNFINISHED, VolumeRecord,
 };
 pub use soundness::find_unsound;
 pub use versions::{LastChanges, successor_of};

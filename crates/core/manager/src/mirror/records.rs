@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_map::{GatewayId, GroupRecord, LaneId, ShardId, Visits, VolumeSpec, WriterId};
 use holdfast_wire::catalog::Subject;
-use holdfast_wire::control::{Enrolment, GatewayInfo};
+use holdfast_wire::control::{Enrolment, GatewayInfo, Tenure};
 use holdfast_wire::notice::Serial;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use twox_hash::XxHash3_64;
 use super::{History, Intent, Notices, SnapshotId};
 
 const PREFIX: &str = "holdfast/";
-pub const FORMAT: u8 = 7;
+pub const FORMAT: u8 = 8;
 /// In the place of the format, it marks a map that is being rebuilt.
 pub const UNFINISHED: u8 = 0;
 
@@ -103,6 +103,15 @@ pub struct GatewayRecord {
     pub info: GatewayInfo,
     /// Each lane's latest start, by its index.
     pub starts: BTreeMap<u16, LaneStart>,
+    /// The last in each of the few boots that have had one lately. The present one is at the end.
+    pub tenures: Vec<TenureRecord>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenureRecord {
+    pub boot: u64,
+    pub memory: u64,
+    pub tenure: Tenure,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,6 +182,10 @@ impl PurgeRecord {
 impl GatewayRecord {
     pub fn id(&self) -> GatewayId {
         GatewayId::named(&self.info.name)
+    }
+
+    pub fn tenure(&self) -> Tenure {
+        self.tenures.last().map(|it| it.tenure).unwrap_or_default()
     }
 
     pub fn lane_of(&self, volume: VolumeId) -> LaneId {

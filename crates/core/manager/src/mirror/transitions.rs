@@ -69,6 +69,9 @@ fn check_group(old: &GroupRecord, new: &GroupRecord) {
 }
 
 fn check_gateway(old: &GatewayRecord, new: &GatewayRecord) {
+    let memory = |it: &GatewayRecord| (it.info.host, it.info.incarnation.memory);
+    let has_begun = new.tenure().since != old.tenure().since;
+    assert!(has_begun || memory(new) == memory(old), "one tenure would have two shared memories");
     for (lane, old) in &old.starts {
         let new = new.starts.get(lane);
         assert!(new.is_some_and(|new| new.start >= old.start), "a lane's count of starts fell");

@@ -26,7 +26,13 @@ fn take_announcements(world: &mut World, takes_them: impl Fn(usize) -> bool) {
 
 /// Asks once, and gives the answer if there is one within a tenth of a second.
 fn try_to_start(world: &mut World, nonce: u64) -> Option<u64> {
-    let gateway = GatewayInfo { name: "a".into(), host: 1, lanes: 1, uri_template: String::new() };
+    let gateway = GatewayInfo {
+        name: "a".into(),
+        host: 1,
+        incarnation: Default::default(),
+        lanes: 1,
+        uri_template: String::new(),
+    };
     let request = ToManager::StartLane { nonce, gateway, receipt: None };
     world.tell(0, Endpoint::Lane(lane("a")), request);
     (0..10).for_each(|_| world.tick());

@@ -166,7 +166,13 @@ fn an_empty_etcd_starts_no_gateway_that_asks_before_the_servers_report() {
     world.managers.fill_with(|| ManagerNode::new(world.now));
     world.servers.iter_mut().for_each(|server| server.up = false);
     world.run(1);
-    let gateway = GatewayInfo { name: "a".into(), host: 1, lanes: 1, uri_template: String::new() };
+    let gateway = GatewayInfo {
+        name: "a".into(),
+        host: 1,
+        incarnation: Default::default(),
+        lanes: 1,
+        uri_template: String::new(),
+    };
     world.tell(
         0,
         Endpoint::Lane(lane("a")),

@@ -46,8 +46,13 @@ pub fn set_up(world: &mut World, is_up: impl Fn(usize) -> bool) {
 fn assert_all_refuse(world: &mut World, words: &str) {
     let revision = world.etcd.revision();
     for manager in 0..3 {
-        let gateway =
-            GatewayInfo { name: "a".into(), host: 1, lanes: 1, uri_template: String::new() };
+        let gateway = GatewayInfo {
+            name: "a".into(),
+            host: 1,
+            incarnation: Default::default(),
+            lanes: 1,
+            uri_template: String::new(),
+        };
         let start = ToManager::StartLane { nonce: 1, gateway, receipt: None };
         world.tell(manager, Endpoint::Lane(lane("a")), start);
         for request in [create("new", 1 << 30, 2), Request::List { after: None }] {

@@ -15,8 +15,13 @@ pub fn lane(gateway: &str) -> LaneId {
 }
 
 pub fn start(world: &mut World, manager: usize, name: &str, nonce: u64) -> u64 {
-    let gateway =
-        GatewayInfo { name: name.into(), host: 1, lanes: 1, uri_template: "nbd:///{name}".into() };
+    let gateway = GatewayInfo {
+        name: name.into(),
+        host: 1,
+        incarnation: Default::default(),
+        lanes: 1,
+        uri_template: "nbd:///{name}".into(),
+    };
     world.tell(
         manager,
         Endpoint::Lane(lane(name)),

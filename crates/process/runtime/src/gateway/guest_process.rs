@@ -1,45 +1,68 @@
 //! Telling one guest from another, by the process at the far end of its socket.
 //!
 //! Invariant: a process has the same id for as long as it runs. Two processes share one only when
-//! the gateway cannot see them, which can bar an innocent guest but never admit a barred one.
+//! the gateway cannot see them, which can bar an innocent guest but never admit a barred one. A
+//! failure to look is never taken for an answer.
 
-use std::fs;
 use std::os::fd::AsFd;
+use std::time::Duration;
+use std::{fs, io};
 
 use holdfast_gateway::{GuestId, Program};
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 
 use super::directory::Frontend;
 
 /// Linux allows no more.
 const PID_BITS: u32 = 22;
+/// The unit of the times in `/proc`.
+const TICK: Duration = Duration::from_millis(10);
 
-pub fn at_far_end(socket: impl AsFd) -> GuestId {
+pub fn at_far_end(socket: impl AsFd) -> io::Result<GuestId> {
     // A peer outside our pid namespace is reported as process 0, which rustix cannot represent.
-    let pid = getsockopt(&socket, PeerCredentials).map_or(0, |peer| peer.pid());
-    with_pid(pid.unsigned_abs().into())
+    with_pid(getsockopt(&socket, PeerCredentials)?.pid().unsigned_abs().into())
 }
 
 pub fn pid(guest: GuestId) -> u64 {
     guest.0 % (1 << PID_BITS)
 }
 
+/// Rounded down. It is zero for a process that cannot be seen.
+pub fn started_at(guest: GuestId) -> Duration {
+    Duration::from_millis(TICK.as_millis() as u64 * (guest.0 >> PID_BITS))
+}
+
+/// On the same clock as [`started_at`].
+pub fn uptime() -> Duration {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+    now.try_into().expect("it is not negative")
+}
+
 pub fn may_be_running(guest: GuestId) -> bool {
-    with_pid(pid(guest)) == guest
+    match with_pid(pid(guest)) {
+        Ok(found) if !started_at(found).is_zero() => found == guest,
+        _ => Pid::from_raw(pid(guest) as i32).map(test_kill_process) != Some(Err(Errno::SRCH)),
+    }
 }
 
-fn command_line(guest: GuestId) -> String {
-    let line = fs::read(format!("/proc/{}/cmdline", pid(guest))).unwrap_or_default();
-    String::from_utf8_lossy(&line).into_owned()
+/// It is empty if the process has ended, or is hidden from the gateway.
+fn read_proc(pid: u64, file: &str) -> io::Result<String> {
+    let is_unseen = |it| matches!(it, Errno::NOENT | Errno::SRCH | Errno::ACCESS | Errno::PERM);
+    match fs::read(format!("/proc/{pid}/{file}")) {
+        Err(error) if Errno::from_io_error(&error).is_some_and(is_unseen) => Ok(String::new()),
+        bytes => Ok(String::from_utf8_lossy(&bytes?).into_owned()),
+    }
 }
 
-pub fn program(guest: GuestId) -> Program {
-    program_started_by(&command_line(guest))
+pub fn program(guest: GuestId) -> io::Result<Program> {
+    Ok(program_started_by(&read_proc(pid(guest), "cmdline")?))
 }
 
-pub fn was_started_with(guest: GuestId, volume: &str) -> bool {
-    names_socket(&command_line(guest), volume)
+pub fn was_started_with(guest: GuestId, volume: &str) -> io::Result<bool> {
+    Ok(names_socket(&read_proc(pid(guest), "cmdline")?, volume))
 }
 
 /// The path may stand in a URI, a list of options or JSON, and may be relative.
@@ -71,12 +94,11 @@ fn program_started_by(command_line: &str) -> Program {
 }
 
 /// The time of its start tells a process from a later one with the same number.
-fn with_pid(pid: u64) -> GuestId {
-    let stat = fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
-    let stat = String::from_utf8_lossy(&stat);
+fn with_pid(pid: u64) -> io::Result<GuestId> {
+    let stat = read_proc(pid, "stat")?;
     // The second field is the command's name, which may hold anything. The start is the 22nd.
     let start = stat.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(19)?.parse().ok());
-    GuestId(start.unwrap_or(0_u64) << PID_BITS | pid)
+    Ok(GuestId(start.unwrap_or(0_u64) << PID_BITS | pid))
 }
 
 #[cfg(test)]
@@ -112,7 +134,8 @@ mod tests {
 
     #[test]
     fn a_guest_is_its_process_and_not_merely_its_number() {
-        let guest = at_far_end(UnixStream::pair().unwrap().0);
+        let guest = at_far_end(UnixStream::pair().unwrap().0).unwrap();
+        assert!(started_at(guest) <= uptime());
         assert_eq!(pid(guest), u64::from(std::process::id()));
         assert!(may_be_running(guest));
         assert!(!may_be_running(GuestId(guest.0 + (1 << PID_BITS))));

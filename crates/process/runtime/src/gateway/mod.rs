@@ -28,7 +28,7 @@ use std::{io, thread};
 use holdfast_gateway::{Lane, Limits, Timing};
 use holdfast_map::{Endpoint, GatewayId, LaneId};
 use holdfast_trust::{Keyring, Role};
-use holdfast_wire::control::GatewayInfo;
+use holdfast_wire::control::{GatewayInfo, Incarnation};
 use mio::Waker;
 
 use self::directory::Directory;
@@ -53,6 +53,8 @@ pub struct GatewayConfig {
     pub socket_dir: PathBuf,
     /// For writes that are acknowledged and not yet durable. It should be on a tmpfs.
     pub retain_dir: PathBuf,
+    /// For a pretended machine: how often it has lost power, and all its guests with it.
+    pub simulated_boot: u64,
     /// Where to offer the volumes over TCP as well, write-through.
     pub nbd_listen: Option<SocketAddr>,
     pub nbd_access: NbdAccess,
@@ -120,9 +122,11 @@ impl Gateway {
 
         let gateway = GatewayId::named(&config.name);
         let uri_template = directory.uri_template();
+        let boot = host.incarnation.boot.wrapping_add(config.simulated_boot);
         let info = GatewayInfo {
             name: config.name,
-            host: host.identity,
+            host: host.place,
+            incarnation: Incarnation { boot, ..host.incarnation },
             lanes: config.lanes,
             uri_template,
         };

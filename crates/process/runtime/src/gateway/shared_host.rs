@@ -4,32 +4,79 @@
 //! believed. After a reboot, a directory that was wrongly put on a disk could hold any mixture of
 //! old and new pages.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use holdfast_block::{ClusterId, VolumeId};
-use holdfast_gateway::{GuestId, Host, Program, Region, Resident};
+use holdfast_gateway::{EVERY_VOLUME, GuestId, Hold, Host, Program, Region, Resident};
 use holdfast_map::GatewayId;
+use holdfast_wire::control::Incarnation;
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use rustix::io::Errno;
 
 use super::mapped_region::MappedRegion;
 use super::{GatewayError, guest_process, lock, make_own_dir};
+use crate::entropy;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const HOLDS: [(Hold, &str); 3] =
+    [(Hold::Open, "open"), (Hold::Lapsed, "lapsed"), (Hold::Closed, "closed")];
 
-/// The files are `VOLUME.retained` and, empty, `GUEST.NAME.barred` and
-/// `GUEST.VOLUME.TERM.HAS_HUNG_UP.NAME_HASH.resident`.
+/// The files are `VOLUME.retained` and, empty, `MEMORY.identity`, `GUEST.NAME.barred` and
+/// `GUEST.(the rest of its note).resident`.
 #[derive(Clone)]
 pub struct SharedHost {
-    /// Only a process that finds the same files has the same.
-    pub identity: u64,
+    /// Only a process that looks for its files in the same place has the same.
+    pub place: u64,
+    pub incarnation: Incarnation,
     dir: PathBuf,
     max_region_bytes: usize,
     /// As they were when the process started.
     regions: Arc<[VolumeId]>,
+    /// A copy of what the directory has, since reading that could fail.
+    residents: Arc<Mutex<BTreeSet<Resident>>>,
     _lock: Arc<File>,
+}
+
+/// Makes an empty file. It needs no descriptor, of which there may be none to spare.
+fn touch(path: &Path) -> io::Result<()> {
+    match mknodat(CWD, path, FileType::RegularFile, Mode::RUSR | Mode::WUSR, 0) {
+        Ok(()) | Err(Errno::EXIST) => Ok(()),
+        Err(_) => File::create(path).map(drop),
+    }
+}
+
+fn resident_file(resident: Resident) -> String {
+    let Resident { volume, guest, name_hash, disk, tenure, joined, generation, .. } = resident;
+    let term = resident.term.map_or("new".to_owned(), |term| term.to_string());
+    let (_, hold) = HOLDS.iter().find(|it| it.0 == resident.hold).expect("each has a name");
+    let (guest, volume, has_written) = (guest.0, volume.0, resident.has_written);
+    format!(
+        "{guest}.{volume}.{name_hash}.{disk}.{tenure}.{joined}.{generation}.{term}.{has_written}.\
+         {hold}.resident"
+    )
+}
+
+fn resident_in(file: &str) -> Option<Resident> {
+    let mut parts = file.strip_suffix(".resident")?.split('.');
+    let mut number = || parts.next()?.parse().ok();
+    Some(Resident {
+        guest: GuestId(number()?),
+        volume: VolumeId(number()?),
+        name_hash: number()?,
+        disk: number()?,
+        tenure: number()?,
+        joined: number()?,
+        generation: number()?,
+        term: number(),
+        has_written: parts.next()?.parse().ok()?,
+        hold: parts.next().and_then(|name| HOLDS.iter().find(|it| it.1 == name))?.0,
+    })
 }
 
 fn file_names(dir: &Path) -> io::Result<Vec<String>> {
@@ -57,17 +104,34 @@ impl SharedHost {
         let ids = names.iter().filter_map(|name| name.strip_suffix(".retained")?.parse().ok());
         let device = dir.metadata().map_err(GatewayError::at(&dir))?.dev();
         let path = dir.canonicalize().map_err(GatewayError::at(&dir))?;
-        let identity = GatewayId::named(&format!("{device}:{}", path.display())).0;
-        let host =
-            Self { identity, dir, max_region_bytes, regions: ids.map(VolumeId).collect(), _lock };
+        let memory = names.iter().find_map(|name| name.strip_suffix(".identity")?.parse().ok());
+        let host = Self {
+            place: GatewayId::named(&format!("{device}:{}", path.display())).0,
+            incarnation: Incarnation {
+                boot: GatewayId::named(boot.trim()).0,
+                memory: memory.unwrap_or_else(entropy),
+                uptime: guest_process::uptime(),
+            },
+            dir,
+            max_region_bytes,
+            regions: ids.map(VolumeId).collect(),
+            residents: Arc::new(Mutex::new(
+                names.iter().filter_map(|it| resident_in(it)).collect(),
+            )),
+            _lock,
+        };
+        touch(&host.identity_path()).map_err(GatewayError::at(&host.dir))?;
         host.forget_dead_guests();
         Ok(host)
     }
 
-    /// Leaves nothing behind unless it is still needed.
+    /// Leaves nothing behind unless it is still needed, as the directory's identity always is.
     pub fn close(self) {
         self.forget_dead_guests();
-        let _ = fs::remove_dir(&self.dir);
+    }
+
+    fn identity_path(&self) -> PathBuf {
+        self.dir.join(format!("{}.identity", self.incarnation.memory))
     }
 
     fn region_path(&self, volume: VolumeId) -> PathBuf {
@@ -78,10 +142,8 @@ impl SharedHost {
         self.dir.join(format!("{}.{name}.barred", guest.0))
     }
 
-    fn resident_path(&self, resident: Resident) -> PathBuf {
-        let Resident { volume, guest, term, has_hung_up, name_hash } = resident;
-        let term = term.map_or("new".to_owned(), |term| term.to_string());
-        self.dir.join(format!("{}.{}.{term}.{has_hung_up}.{name_hash}.resident", guest.0, volume.0))
+    fn notes(&self) -> MutexGuard<'_, BTreeSet<Resident>> {
+        self.residents.lock().expect("a panic ends the process")
     }
 
     fn forget_dead_guests(&self) {
@@ -89,6 +151,7 @@ impl SharedHost {
             let stem = name.strip_suffix(".barred").or(name.strip_suffix(".resident"));
             let guest = stem.and_then(|stem| stem.split('.').next()?.parse().ok());
             if guest.is_some_and(|guest| !guest_process::may_be_running(GuestId(guest))) {
+                resident_in(&name).inspect(|resident| _ = self.notes().remove(resident));
                 let _ = fs::remove_file(self.dir.join(name));
             }
         }
@@ -120,53 +183,55 @@ impl Host for SharedHost {
         self.forget_dead_guests();
         if guest_process::may_be_running(guest) {
             let (path, pid) = (self.bar_path(guest, name), guest_process::pid(guest));
-            File::create(&path)?;
+            touch(&path)?;
+            let name = if name == EVERY_VOLUME { "every volume" } else { name };
             tracing::error!("process {pid} is barred from {name} while {} exists", path.display());
         }
         Ok(())
     }
 
     fn is_barred(&self, guest: GuestId, name: &str) -> bool {
-        self.bar_path(guest, name).exists()
+        self.bar_path(guest, name).try_exists().unwrap_or(true)
     }
 
     fn residents(&self) -> Vec<Resident> {
-        let parse = |name: String| {
-            let mut parts = name.strip_suffix(".resident")?.split('.');
-            let guest = GuestId(parts.next()?.parse().ok()?);
-            let volume = VolumeId(parts.next()?.parse().ok()?);
-            let (term, has_hung_up) = (parts.next()?.parse().ok(), parts.next()?.parse().ok()?);
-            Some(Resident {
-                volume,
-                guest,
-                term,
-                has_hung_up,
-                name_hash: parts.next()?.parse().ok()?,
-            })
-        };
-        let names = file_names(&self.dir).unwrap_or_default();
-        let mut all: Vec<_> = names.into_iter().filter_map(parse).collect();
-        all.sort();
-        all
+        self.notes().iter().copied().collect()
     }
 
-    fn add_resident(&mut self, resident: Resident) -> io::Result<()> {
-        File::create(self.resident_path(resident)).map(drop)
+    fn put_resident(&mut self, old: Option<Resident>, new: Resident) -> io::Result<()> {
+        let path = self.dir.join(resident_file(new));
+        let stored = match old.map(|old| fs::rename(self.dir.join(resident_file(old)), &path)) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::NotFound => touch(&path),
+            stored => stored.unwrap_or_else(|| touch(&path)),
+        };
+        // If the directory has been removed, the next process will trust none of these guests.
+        if self.identity_path().try_exists().unwrap_or(true) {
+            stored?;
+        }
+        let mut notes = self.notes();
+        old.inspect(|old| _ = notes.remove(old));
+        notes.insert(new);
+        Ok(())
     }
 
     fn remove_resident(&mut self, resident: Resident) {
-        let _ = fs::remove_file(self.resident_path(resident));
+        self.notes().remove(&resident);
+        let _ = fs::remove_file(self.dir.join(resident_file(resident)));
     }
 
     fn is_running(&self, guest: GuestId) -> bool {
         guest_process::may_be_running(guest)
     }
 
-    fn program(&self, guest: GuestId) -> Program {
+    fn started_at(&self, guest: GuestId) -> Duration {
+        guest_process::started_at(guest)
+    }
+
+    fn program(&self, guest: GuestId) -> io::Result<Program> {
         guest_process::program(guest)
     }
 
-    fn was_started_with(&self, guest: GuestId, name: &str) -> bool {
+    fn was_started_with(&self, guest: GuestId, name: &str) -> io::Result<bool> {
         guest_process::was_started_with(guest, name)
     }
 }
@@ -182,16 +247,29 @@ mod tests {
     #[test]
     fn regions_and_bars_outlive_the_process_but_not_the_boot() {
         let root = tempfile::tempdir().unwrap();
-        let guest = guest_process::at_far_end(UnixStream::pair().unwrap().0);
+        let guest = guest_process::at_far_end(UnixStream::pair().unwrap().0).unwrap();
         let mut host = SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap();
         let mut region = host.open(VolumeId(3)).unwrap();
         region.resize(8192).unwrap();
         region.write(4096, b"kept");
         region.commit(8, 0x0102);
         host.bar(guest, "db.1").unwrap();
-        let resident =
-            Resident { volume: VolumeId(3), guest, term: Some(9), has_hung_up: true, name_hash: 4 };
-        host.add_resident(resident).unwrap();
+        let new = Resident {
+            volume: VolumeId(3),
+            guest,
+            name_hash: 4,
+            disk: 5,
+            tenure: 6,
+            joined: 7,
+            generation: 8,
+            term: None,
+            has_written: false,
+            hold: Hold::Open,
+        };
+        assert_eq!(resident_in(&resident_file(new)), Some(new));
+        let resident = Resident { term: Some(9), has_written: true, hold: Hold::Closed, ..new };
+        host.put_resident(None, new).unwrap();
+        host.put_resident(Some(new), resident).unwrap();
         drop((region, host));
 
         let mut host = SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap();
@@ -204,6 +282,21 @@ mod tests {
         fs::rename(&host.dir, root.path().join(format!("{CLUSTER}-an-earlier-boot"))).unwrap();
         drop(host);
         assert_eq!(SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap().regions(), []);
+    }
+
+    #[test]
+    fn an_emptied_directory_is_another_memory() {
+        let root = tempfile::tempdir().unwrap();
+        let start_and_stop = || {
+            let host = SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap();
+            let found = (host.incarnation.memory, host.dir.clone());
+            host.close();
+            found
+        };
+        let (memory, dir) = start_and_stop();
+        assert_eq!(start_and_stop().0, memory);
+        fs::remove_dir_all(dir).unwrap();
+        assert_ne!(start_and_stop().0, memory);
     }
 
     #[test]

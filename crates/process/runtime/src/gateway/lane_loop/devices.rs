@@ -15,6 +15,7 @@ use mio::net::UnixStream;
 use mio::{Registry, Token};
 use rustc_hash::FxHashMap;
 
+use super::admission::export_of;
 use super::{LaneLoop, client};
 use crate::gateway::guest_process;
 use crate::now;
@@ -209,11 +210,12 @@ impl LaneLoop {
                 "turning a vhost-user client away: it has {MAX_DEVICES} already"
             );
         }
-        let origin = Origin::Local(guest_process::at_far_end(&socket));
+        let guest = guest_process::at_far_end(&socket);
         let (closer, registry) = (exported.closer.clone(), self.devices.registry.clone());
         let tokens = [token, Token(token.0 | KICK)];
-        let admitted = Device::new(socket, disk, closer, registry, tokens)
-            .and_then(|device| Ok(self.join(token, volume, origin).map(|()| device)?));
+        let admitted = Device::new(socket, disk, closer, registry, tokens).and_then(|device| {
+            Ok(self.join(token, volume, Origin::Local(guest?)).map(|()| device)?)
+        });
         match admitted {
             Ok(device) => {
                 let attention = Attention::AwaitsKick;
@@ -301,7 +303,7 @@ impl LaneLoop {
             if let Some(served) =
                 self.devices.all.get(&token).filter(|_| !matches!(error, Error::Closed))
             {
-                let volume = &self.volumes[&served.volume].export.name;
+                let volume = &export_of(&self.volumes, &self.ended, (token, served.volume)).name;
                 tracing::warn!(volume, "closing a vhost-user connection: {error}");
             }
             self.close(token);

@@ -21,7 +21,7 @@ fn config_path(cluster: &Cluster) -> PathBuf {
     cluster.dir().join("config/gateway1.toml")
 }
 
-fn retain_dir(cluster: &Cluster) -> Result<PathBuf> {
+pub fn retain_dir(cluster: &Cluster) -> Result<PathBuf> {
     let config: toml::Table = fs::read_to_string(config_path(cluster))?.parse()?;
     Ok(config["retain-dir"].as_str().expect("it is a path").into())
 }
@@ -104,9 +104,9 @@ fn over_tcp_a_request_waits_until_the_last_answer_for_its_block_has_arrived() ->
     let mut cluster = Cluster::up(spec())?;
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
     let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
-    save(&mut connect(&cluster.volume("disk", "--size 64M")?)?, &noise(0, MIB))?;
-    let uri = format!("nbd://{address}/disk").parse()?;
-    let (mut first, mut second) = (connect(&uri)?, connect(&uri)?);
+    let mut second = connect(&cluster.volume("disk", "--size 64M")?)?;
+    save(&mut second, &noise(0, MIB))?;
+    let mut first = connect(&format!("nbd://{address}/disk").parse()?)?;
     let write = |seed| Command::Write { offset: 0, data: noise(seed, BLOCK).into(), fua: true };
     rustix::net::sockopt::set_socket_recv_buffer_size(&first, BLOCK)?;
     first.submit(0, Command::Read { offset: 0, length: 256 << 10 });
@@ -128,6 +128,25 @@ fn over_tcp_a_request_waits_until_the_last_answer_for_its_block_has_arrived() ->
     cluster.finish()
 }
 
+/// To the gateway, a write that the network has held back is just one that is sent late.
+#[test]
+fn over_tcp_an_earlier_client_cannot_write_over_its_successor() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
+    let (local, data) = (cluster.volume("disk", "--size 64M")?, noise(1, BLOCK));
+    let remote = format!("nbd://{address}/disk").parse()?;
+    for uri in [&remote, &local] {
+        let mut earlier = connect(&remote)?;
+        earlier.flush()?;
+        let mut successor = connect(uri)?;
+        save(&mut successor, &data)?;
+        assert!(earlier.write(0, noise(2, BLOCK)).is_err());
+        expect_at(&mut successor, 0, &data)?;
+    }
+    cluster.finish()
+}
+
 #[test]
 fn full_shared_memory_only_slows_writes() -> Result<()> {
     if !is_root() {
@@ -138,7 +157,9 @@ fn full_shared_memory_only_slows_writes() -> Result<()> {
     let scarce = cluster.dir().join("scarce");
     shell::script(r#"mkdir "$1"; mount -t tmpfs -o size=100k none "$1""#, [&scarce])?;
     let unmount = Cleanup::new(r#"umount --lazy "$1""#, [&scarce])?;
-    let gateway = replace_gateway(&mut cluster, &format!("--retain-dir {}", scarce.display()))?;
+    // Without a reboot, this process could be a guest whose writes were in the old memory.
+    let options = format!("--simulated-boot 1 --retain-dir {}", scarce.display());
+    let gateway = replace_gateway(&mut cluster, &options)?;
     let mut disk = eventually("the gateway", || connect(&uri).map(Some))?;
     write_in_one_burst(&mut disk, &data)?;
     cluster.cut_servers(1)?;
@@ -180,6 +201,9 @@ fn a_volume_grows_and_is_detached_under_its_client() -> Result<()> {
     eventually("the end", || Ok(Client::connect(&uri).err()))?;
     assert!(disk.flush().is_err());
     cluster.run("volume uri disk")?;
-    expect_at(&mut connect(&uri)?, MIB, &data)?;
+    assert!(connect(&uri)?.flush().is_err(), "it goes on with a disk that was taken from it");
+    let copy = cluster.dir().join("copy");
+    shell::script(r#"nbdcopy "$1" "$2""#, [uri.to_string(), copy.display().to_string()])?;
+    assert!(fs::read(copy)?[MIB..][..BLOCK] == data);
     cluster.finish()
 }

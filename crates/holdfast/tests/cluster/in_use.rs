@@ -3,14 +3,18 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use holdfast_campaign::{Cluster, eventually, shell};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::{Value, json};
 
+use crate::gateway::retain_dir;
 use crate::support::{self, MIB, refused, spec, spec_with};
 
 const GATEWAY: [&str; 1] = ["gateway1"];
+const RECONNECT_DELAY: Duration = Duration::from_secs(60);
 
 /// It is driven through its machine protocol, and killed when this is dropped.
 struct Qemu {
@@ -23,7 +27,8 @@ fn drive(cluster: &Cluster, gateway: &str) -> Result<String> {
     let uri = cluster.run(&format!("volume uri db --gateway {gateway}"))?;
     let (_, socket) = uri.trim().split_once("socket=").expect("it is a Unix socket");
     Ok(format!(
-        "if=none,id=d,driver=nbd,server.type=unix,server.path={socket},export=db,reconnect-delay=60"
+        "if=none,id=d,driver=nbd,server.type=unix,server.path={socket},export=db,reconnect-delay={}",
+        RECONNECT_DELAY.as_secs()
     ))
 }
 
@@ -124,6 +129,51 @@ fn after_a_forced_rollback_a_guest_gets_errors_and_never_old_data() -> Result<()
 }
 
 #[test]
+fn a_guest_gets_errors_at_once_when_its_disk_is_taken_by_force() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--gateways 2"))?;
+    let mut guest = guest_with_snapshot(&cluster)?;
+    cluster.run("volume attach db --force --gateway gateway2")?;
+    let socket = cluster.dir().join("gateway1/db.sock");
+    eventually("the news to arrive", || Ok((!socket.exists()).then_some(())))?;
+    let began = Instant::now();
+    ensure!(!guest.can("read")?, "the guest read a disk that another host has");
+    ensure!(began.elapsed() < RECONNECT_DELAY / 2, "the guest waited for its gateway to return");
+    cluster.finish()
+}
+
+#[test]
+fn a_guest_gets_errors_once_its_gateways_memory_has_been_lost() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let mut guest = guest_with_snapshot(&cluster)?;
+    cluster.kill(&GATEWAY)?;
+    std::fs::remove_dir_all(retain_dir(&cluster)?)?;
+    cluster.start(&GATEWAY)?;
+    let mut restarted = Qemu::start(&["-drive", &drive(&cluster, "gateway1")?])?;
+    ensure!(!guest.can("read")?, "the guest was not told that it may have lost writes");
+    ensure!(restarted.can("read -P 7")?);
+    cluster.finish()
+}
+
+#[test]
+fn a_gateway_without_descriptors_forgets_no_guest() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let mut guest = guest_with_snapshot(&cluster)?;
+    cluster.kill(&GATEWAY)?;
+    cluster.run("snapshot rollback db@old --force")?;
+    cluster.start(&GATEWAY)?;
+    cluster.run("volume uri db")?;
+    let gateway = cluster.process("gateway1")?.pid.and_then(Pid::from_raw);
+    let gateway = Some(gateway.context("it is not running")?);
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    let usual = prlimit(gateway, Resource::Nofile, Rlimit { current: Some(0), maximum })?;
+    // It looks for guests that have ended once in each second.
+    std::thread::sleep(Duration::from_secs(3));
+    prlimit(gateway, Resource::Nofile, usual)?;
+    ensure!(!guest.can("read")?, "the guest read a disk that had gone back in time");
+    cluster.finish()
+}
+
+#[test]
 fn a_guest_that_once_migrated_takes_no_other_guests_disk() -> Result<()> {
     let cluster = Cluster::up(spec_with("--gateways 2"))?;
     let mut guest = guest_with_snapshot(&cluster)?;
@@ -157,8 +207,14 @@ fn a_second_gateway_of_the_same_name_starts_only_when_the_first_has_gone() -> Re
     ensure!(guest.can("read -P 7")?, "the guest lost its disk");
 
     cluster.kill(&GATEWAY)?;
-    let _rebooted = shell::Running::start(&mut cluster.command(&start))?;
+    let rebooted = shell::Running::start(&mut cluster.command(&start))?;
     let socket = cluster.dir().join("twin/db.sock");
     eventually("the volume to be served", || Ok(socket.exists().then_some(())))?;
+
+    drop(rebooted);
+    cluster.start(&GATEWAY)?;
+    let mut restarted = Qemu::start(&["-drive", &drive(&cluster, "gateway1")?])?;
+    ensure!(!guest.can("read")?, "the guest goes on with a disk that another machine has had");
+    ensure!(restarted.can("read -P 7")?);
     cluster.finish()
 }

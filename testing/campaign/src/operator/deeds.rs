@@ -182,6 +182,10 @@ impl Estate {
         let own = self.snapshots.iter().filter(|it| it.volume == self.volumes[index].name);
         let Some(snapshot) = own.choose(dice).cloned() else { return Ok(false) };
         let Volume { name, parent, .. } = self.end_life(index)?;
+        // A gateway that died just as the guest left has not seen it go, and after a forced detach
+        // would bar its process, which is this one.
+        self.tools.insist(&format!("volume detach {name}"), None)?;
+        self.tools.uri(&name)?;
         self.tools.insist(&format!("snapshot rollback {} --force", snapshot.path()), None)?;
         self.begin_life(name, &snapshot, parent, dice).map(|()| true)
     }

@@ -97,18 +97,8 @@ pub struct Resident {
     /// In which it has had the volume, if it has.
     pub term: Option<u64>,
     pub has_written: bool,
-    pub hold: Hold,
-}
-
-/// Whether a guest may still remember what is on its disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Hold {
-    Open,
-    /// It lost its connection when a gateway stopped, is not known to reconnect, and had not done so
-    /// when a detach was asked for.
-    Lapsed,
     /// It has closed the disk of its own accord, or a bar has taken this note's place.
-    Closed,
+    pub has_hung_up: bool,
 }
 
 /// Bytes in memory. The process can be killed between any two calls, or part way through `write`.

@@ -11,7 +11,7 @@ use holdfast_block::VolumeId;
 use holdfast_map::Grant;
 
 use crate::context::Context;
-use crate::{EVERY_VOLUME, GuestId, Hold, Program, Resident};
+use crate::{EVERY_VOLUME, GuestId, Program, Resident};
 
 pub struct Residents(BTreeMap<(VolumeId, GuestId), Note>);
 
@@ -46,7 +46,7 @@ fn first_note(cx: &Context, grant: &Grant, guest: GuestId) -> Resident {
         generation: grant.generation,
         term: None,
         has_written: false,
-        hold: Hold::Open,
+        has_hung_up: false,
     }
 }
 
@@ -78,7 +78,7 @@ impl Residents {
     }
 
     fn open(&self, cx: &Context, grant: &Grant) -> impl Iterator<Item = &Note> {
-        let is_open = |it: &Resident| it.hold == Hold::Open && is_current(cx, grant, it);
+        let is_open = |it: &Resident| !it.has_hung_up && is_current(cx, grant, it);
         self.notes(grant.volume.id).filter(move |note| is_open(&note.resident))
     }
 
@@ -109,10 +109,10 @@ impl Residents {
             return Ok(None);
         }
         // Guests that cannot be seen share one id, so the next need not be the one that hung up.
-        let is_same_guest = |it: &Resident| it.hold != Hold::Closed || program != Program::Unseen;
+        let is_same_guest = |it: &Resident| !it.has_hung_up || program != Program::Unseen;
         let old = self.0.get(&(first.volume, guest)).map(|note| note.resident);
         let resident = match old.filter(is_same_guest) {
-            Some(old) if is_current(cx, grant, &old) => Resident { hold: Hold::Open, ..old },
+            Some(old) if is_current(cx, grant, &old) => Resident { has_hung_up: false, ..old },
             old => Resident { term: old.and_then(|old| old.term), ..first },
         };
         self.put(cx, resident).map(|()| Some(resident))
@@ -127,16 +127,14 @@ impl Residents {
         let is_unknown = cx.host.started_at(guest) < cx.tenure.unknown_before
             && notes.iter().all(|it| it.tenure != first.tenure);
         notes.retain(|it| it.name_hash == first.name_hash);
-        let has_lost_its_disk = |it: &Resident| match it.hold {
-            Hold::Closed => false,
-            _ if it.disk != first.disk => true,
-            Hold::Lapsed => false,
-            Hold::Open => !grant.volume.is_export() && !is_current(cx, grant, it),
+        let is_same_disk = |it: &Resident| {
+            it.disk == first.disk && (grant.volume.is_export() || is_current(cx, grant, it))
         };
+        let has_lost_its_disk = |it: &Resident| !it.has_hung_up && !is_same_disk(it);
         if !is_unknown && !notes.iter().any(has_lost_its_disk) {
             return cx.host.is_barred(guest, name) || cx.host.is_barred(guest, EVERY_VOLUME);
         }
-        let closed = Resident { hold: Hold::Closed, ..first };
+        let closed = Resident { has_hung_up: true, ..first };
         if cx.host.bar(guest, if is_unknown { EVERY_VOLUME } else { name }).is_ok()
             && self.put(cx, closed).is_ok()
         {
@@ -176,15 +174,15 @@ impl Residents {
     pub fn hang_up(&mut self, cx: &mut Context, key: (VolumeId, GuestId)) {
         match cx.host.program(key.1) {
             Ok(Program::Other) => self.remove(cx, key),
-            _ => self.amend(cx, key, |it| it.hold = Hold::Closed),
+            _ => self.amend(cx, key, |it| it.has_hung_up = true),
         }
     }
 
-    /// A detach does not wait for guests that are not expected, and so must not count against them.
-    pub fn let_lapse(&mut self, cx: &mut Context, grant: &Grant) {
+    /// A detach that is not forced does not wait for these, and so must not count against them.
+    pub fn forget_unexpected(&mut self, cx: &mut Context, grant: &Grant) {
         let absent = self.open(cx, grant).filter(|note| note.presence == Presence::Unexpected);
         for Resident { volume, guest, .. } in absent.map(|it| it.resident).collect::<Vec<_>>() {
-            self.amend(cx, (volume, guest), |it| it.hold = Hold::Lapsed);
+            self.remove(cx, (volume, guest));
         }
     }
 

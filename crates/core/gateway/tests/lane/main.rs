@@ -3,6 +3,7 @@
 mod attachment;
 mod failover;
 mod flushing;
+mod identity;
 mod layers;
 mod moving;
 mod ordering;

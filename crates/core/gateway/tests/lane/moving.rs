@@ -7,28 +7,28 @@ use holdfast_wire::{Message, Node, stream};
 
 use crate::rig::*;
 
-const HERE: GatewayId = GatewayId(1);
-const THERE: GatewayId = GatewayId(2);
+pub const HERE: GatewayId = GatewayId(1);
+pub const THERE: GatewayId = GatewayId(2);
 
-fn step(rig: &Rig) -> Option<Move> {
+pub fn step(rig: &Rig) -> Option<Move> {
     rig.lane.report().volumes[0].step
 }
 
-fn change_visits(rig: &mut Rig, change: impl FnOnce(&mut Grant)) {
+pub fn change_visits(rig: &mut Rig, change: impl FnOnce(&mut Grant)) {
     rig.change_grant(|grant| {
         grant.visits.serial += 1;
         change(grant);
     });
 }
 
-fn ask_for_volume(rig: &mut Rig, reason: Reason) {
+pub fn ask_for_volume(rig: &mut Rig, reason: Reason) {
     change_visits(rig, |grant| {
         grant.visits.visitors = vec![Visitor { gateway: THERE, is_present: false, refused: None }];
         grant.visits.handover = Some(Handover { to: THERE, reason, asker: Some(Asker(9)) });
     });
 }
 
-fn hand_over(rig: &mut Rig, to: GatewayId) {
+pub fn hand_over(rig: &mut Rig, to: GatewayId) {
     change_visits(rig, |grant| {
         let (from, terms) = (if to == HERE { THERE } else { HERE }, &mut grant.visits.terms);
         grant.generation += 1;

@@ -20,6 +20,7 @@ mod server;
 mod snapshots;
 mod standbys;
 mod status;
+mod tenures;
 mod visits;
 mod volumes;
 mod world;

@@ -54,6 +54,19 @@ fn ask_for(gateway: &str) -> Move {
 }
 
 #[test]
+fn news_of_a_writer_voids_a_request_and_outlasts_the_visit() {
+    let mut world = visited();
+    make_now(&mut world, "b", ask_for("b"));
+    let joined = serial(&mut world);
+    make_now(&mut world, "b", Move::NewWriter(joined));
+    make_now(&mut world, "a", Move::NewWriter(joined + 1));
+    assert_eq!(serial(&mut world), joined);
+    assert!(!make_now(&mut world, "a", Move::NewWriter(joined)).visitors[0].awaits_handover);
+    world.volume(0, Request::Dismiss { name: "db".into() });
+    assert_eq!(grants(&mut world, "a")[0].visits.newest_writer, joined);
+}
+
+#[test]
 fn a_late_yield_does_not_answer_a_later_request() {
     let mut world = visited();
     make_now(&mut world, "b", ask_for("b"));

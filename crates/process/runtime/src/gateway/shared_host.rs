@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use holdfast_block::{ClusterId, VolumeId};
-use holdfast_gateway::{EVERY_VOLUME, GuestId, Hold, Host, Program, Region, Resident};
+use holdfast_gateway::{EVERY_VOLUME, GuestId, Host, Program, Region, Resident};
 use holdfast_map::GatewayId;
 use holdfast_wire::control::Incarnation;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
@@ -24,8 +24,6 @@ use super::{GatewayError, guest_process, lock, make_own_dir};
 use crate::entropy;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-const HOLDS: [(Hold, &str); 3] =
-    [(Hold::Open, "open"), (Hold::Lapsed, "lapsed"), (Hold::Closed, "closed")];
 
 /// The files are `VOLUME.retained` and, empty, `MEMORY.identity`, `GUEST.NAME.barred` and
 /// `GUEST.(the rest of its note).resident`.
@@ -54,11 +52,11 @@ fn touch(path: &Path) -> io::Result<()> {
 fn resident_file(resident: Resident) -> String {
     let Resident { volume, guest, name_hash, disk, tenure, joined, generation, .. } = resident;
     let term = resident.term.map_or("new".to_owned(), |term| term.to_string());
-    let (_, hold) = HOLDS.iter().find(|it| it.0 == resident.hold).expect("each has a name");
-    let (guest, volume, has_written) = (guest.0, volume.0, resident.has_written);
+    let Resident { has_written, has_hung_up, .. } = resident;
+    let (guest, volume) = (guest.0, volume.0);
     format!(
         "{guest}.{volume}.{name_hash}.{disk}.{tenure}.{joined}.{generation}.{term}.{has_written}.\
-         {hold}.resident"
+         {has_hung_up}.resident"
     )
 }
 
@@ -75,7 +73,7 @@ fn resident_in(file: &str) -> Option<Resident> {
         generation: number()?,
         term: number(),
         has_written: parts.next()?.parse().ok()?,
-        hold: parts.next().and_then(|name| HOLDS.iter().find(|it| it.1 == name))?.0,
+        has_hung_up: parts.next()?.parse().ok()?,
     })
 }
 
@@ -264,10 +262,10 @@ mod tests {
             generation: 8,
             term: None,
             has_written: false,
-            hold: Hold::Open,
+            has_hung_up: false,
         };
         assert_eq!(resident_in(&resident_file(new)), Some(new));
-        let resident = Resident { term: Some(9), has_written: true, hold: Hold::Closed, ..new };
+        let resident = Resident { term: Some(9), has_written: true, has_hung_up: true, ..new };
         host.put_resident(None, new).unwrap();
         host.put_resident(Some(new), resident).unwrap();
         drop((region, host));

@@ -1,0 +1,227 @@
+//! Something else has taken the name of a gateway, a volume or a guest.
+
+use std::time::Duration;
+
+use holdfast_block::VolumeId;
+use holdfast_gateway::*;
+use holdfast_map::{Move, Reason, Terms};
+use holdfast_wire::control::Tenure;
+
+use crate::moving::{HERE, THERE, ask_for_volume, change_visits, hand_over, step};
+use crate::rig::*;
+
+const BARRED: Option<Result<Answer, Error>> = Some(Err(Error::Barred));
+const SUPERSEDED: Option<Result<Answer, Error>> = Some(Err(Error::Superseded));
+const PROGRAMS: [Program; 4] =
+    [Program::BootedQemu, Program::QemuTool, Program::Other, Program::Unseen];
+const SECOND: ClientId = ClientId(2);
+const NEWCOMER: GuestId = GuestId(78);
+
+/// What a new connection to the granted volume is told. It then hangs up.
+fn ask_anew(rig: &mut Rig, guest: GuestId, request: Request) -> Option<Result<Answer, Error>> {
+    let (client, volume) = (ClientId(9), rig.grant.as_ref().unwrap().volume.id);
+    rig.settle();
+    rig.lane.connect(client, volume, Origin::Local(guest)).unwrap();
+    let tag = rig.submit_as(client, request);
+    let answer = rig.answer(tag);
+    rig.lane.disconnect(client);
+    answer
+}
+
+fn attach_anew(rig: &mut Rig, volume: VolumeId) {
+    change_visits(rig, |grant| {
+        (grant.volume.id, grant.releasing, grant.visiting) = (volume, false, None);
+        let first = grant.generation + 2;
+        grant.generation = first;
+        grant.visits.terms = Terms { first, current: first, previous: None };
+    });
+}
+
+fn dismissed(rig: &mut Rig) -> Vec<ClientId> {
+    let events = std::iter::from_fn(|| rig.lane.poll_event());
+    events.filter_map(|it| if let Event::Dismissed(id) = it { Some(id) } else { None }).collect()
+}
+
+#[test]
+fn writes_that_were_retained_before_a_twin_are_not_sent_after_it() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.groups[0].cut_power();
+    rig.kill();
+    rig.tenure.since += 2;
+    assert_eq!(ask_anew(&mut rig, NEWCOMER, read(0)), filled(0));
+    assert_eq!(ask_anew(&mut rig, GUEST, Request::Flush), BARRED);
+}
+
+#[test]
+fn an_idle_guest_does_not_go_on_after_a_twin() {
+    for program in PROGRAMS {
+        let mut rig = Rig::new();
+        rig.host.set_program(GUEST, program);
+        rig.kill();
+        rig.tenure.since += 2;
+        for _ in 0..2 {
+            assert_eq!(ask_anew(&mut rig, GUEST, read(0)), BARRED, "{program:?}");
+        }
+    }
+}
+
+#[test]
+fn a_running_lane_that_hears_of_a_twin_serves_and_says_nothing_more() {
+    let mut rig = Rig::new();
+    rig.tenure.since += 1;
+    rig.change_grant(|_| {});
+    assert_eq!(rig.ask(read(0)), Some(Err(Error::Revoked)));
+    let reports = rig.reports;
+    attach_anew(&mut rig, VOLUME);
+    rig.pass(3000);
+    assert_eq!((rig.lane.volume(VOLUME), rig.reports), (None, reports));
+}
+
+#[test]
+fn a_guest_that_may_have_used_a_lost_memory_gets_errors() {
+    for program in PROGRAMS {
+        let (mut rig, uptime) = (Rig::new(), Duration::from_secs(60));
+        rig.host.set_program(GUEST, program);
+        assert_eq!(rig.ask(write(0, 1)), DONE);
+        rig.groups[0].cut_power();
+        rig.host.lose_memory();
+        rig.tenure = Tenure { since: 2, unknown_before: uptime };
+        rig.host.set_started_at(NEWCOMER, uptime);
+        for volume in [VOLUME, VolumeId(6)] {
+            rig.grant.as_mut().unwrap().volume.id = volume;
+            rig.kill();
+            assert_eq!(ask_anew(&mut rig, GUEST, Request::Flush), BARRED, "{program:?}");
+            assert_eq!(ask_anew(&mut rig, NEWCOMER, read(0)), filled(0));
+        }
+    }
+}
+
+/// None has an unflushed write. So only its note can tell, whichever lane the next volume falls to.
+#[test]
+fn no_program_goes_on_with_a_disk_that_was_taken_by_force() {
+    for program in PROGRAMS {
+        for (is_down, next) in [false, true].into_iter().flat_map(|it| [(it, 5), (it, 6)]) {
+            let mut rig = Rig::new();
+            rig.host.set_program(GUEST, program);
+            if is_down {
+                rig.kill();
+            }
+            attach_anew(&mut rig, VolumeId(next));
+            rig.lane.disconnect(CLIENT);
+            rig.pass(3000);
+            for _ in 0..2 {
+                assert_eq!(ask_anew(&mut rig, GUEST, read(0)), BARRED, "{program:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_program_that_a_detach_did_not_wait_for_may_open_a_later_attachment() {
+    let mut rig = Rig::new();
+    rig.host.set_program(GUEST, Program::Other);
+    rig.kill();
+    change_visits(&mut rig, |grant| grant.releasing = true);
+    attach_anew(&mut rig, VOLUME);
+    assert_eq!(ask_anew(&mut rig, GUEST, read(0)), filled(0));
+}
+
+#[test]
+fn a_guest_that_cannot_be_looked_at_is_turned_away_and_not_forgotten() {
+    let mut rig = Rig::new();
+    rig.host.set_blind(true);
+    rig.kill();
+    attach_anew(&mut rig, VOLUME);
+    assert_eq!(rig.lane.connect(CLIENT, VOLUME, Origin::Local(GUEST)), Err(Error::Unidentified));
+    rig.host.set_blind(false);
+    assert_eq!(ask_anew(&mut rig, GUEST, read(0)), BARRED);
+}
+
+/// A visitor whose guest, [`NEWCOMER`], has migrated here and has yet to write.
+fn with_arrival(origin: Origin) -> Rig {
+    let mut rig = Rig::new();
+    rig.lane.disconnect(CLIENT);
+    ask_for_volume(&mut rig, Reason::Arrival);
+    hand_over(&mut rig, THERE);
+    rig.lane.connect(CLIENT, VOLUME, origin).unwrap();
+    rig
+}
+
+fn hear_of_a_later_writer(rig: &mut Rig) {
+    change_visits(rig, |grant| grant.visits.newest_writer = grant.visits.serial);
+}
+
+#[test]
+fn a_guest_that_has_only_read_is_refused_once_a_later_one_has_written() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    let tag = rig.begin(write(0, 1));
+    // Its own source.
+    change_visits(&mut rig, |grant| grant.visits.newest_writer = 1);
+    assert!(matches!(step(&rig), Some(Move::Ask(_))));
+    hear_of_a_later_writer(&mut rig);
+    assert_eq!((rig.answer(tag), rig.ask(read(0))), (SUPERSEDED, SUPERSEDED));
+    rig.kill();
+    assert_eq!(ask_anew(&mut rig, NEWCOMER, write(0, 1)), SUPERSEDED);
+    hand_over(&mut rig, HERE);
+    assert_eq!(ask_anew(&mut rig, NEWCOMER, write(0, 1)), SUPERSEDED);
+}
+
+#[test]
+fn an_owner_has_its_newest_writer_recorded_before_it_yields() {
+    for restarts in [false, true] {
+        let mut rig = with_arrival(Origin::Local(NEWCOMER));
+        let joined = rig.grant.as_ref().unwrap().visits.serial;
+        hand_over(&mut rig, HERE);
+        rig.save();
+        assert_eq!(rig.ask(write(0, 1)), DONE);
+        rig.save();
+        if restarts {
+            rig.kill();
+        }
+        ask_for_volume(&mut rig, Reason::Arrival);
+        assert_eq!(step(&rig), Some(Move::NewWriter(joined)));
+        change_visits(&mut rig, |grant| grant.visits.newest_writer = joined);
+        assert_eq!(step(&rig), Some(Move::Yield));
+    }
+}
+
+#[test]
+fn a_guest_that_has_only_read_does_not_go_on_after_a_rollback() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    rig.kill();
+    attach_anew(&mut rig, VOLUME);
+    assert_eq!(ask_anew(&mut rig, NEWCOMER, read(0)), BARRED);
+}
+
+#[test]
+fn a_superseded_guest_gains_nothing_by_a_second_connection() {
+    let mut rig = Rig::new();
+    ask_for_volume(&mut rig, Reason::Arrival);
+    hand_over(&mut rig, THERE);
+    change_visits(&mut rig, |grant| {
+        (grant.generation, grant.visiting) = (3, None);
+        grant.visits.terms = Terms { first: 3, current: 3, previous: None };
+    });
+    assert_eq!(ask_anew(&mut rig, GUEST, read(0)), BARRED);
+}
+
+#[test]
+fn a_tcp_client_is_dismissed_when_a_local_guest_writes() {
+    let mut rig = Rig::new();
+    rig.lane.connect(SECOND, VOLUME, Origin::Remote).unwrap();
+    assert_eq!((rig.ask(read(0)), dismissed(&mut rig)), (filled(0), vec![]));
+    assert_eq!((rig.ask(write(0, 1)), dismissed(&mut rig)), (DONE, vec![SECOND]));
+    rig.submit_as(SECOND, write(0, 2));
+    rig.settle();
+    rig.save();
+    assert_eq!(rig.ask(read(0)), filled(1));
+}
+
+#[test]
+fn a_tcp_client_is_dismissed_when_a_later_one_writes_through_another_gateway() {
+    let mut rig = with_arrival(Origin::Remote);
+    rig.begin(write(0, 1));
+    hear_of_a_later_writer(&mut rig);
+    assert_eq!((dismissed(&mut rig), step(&rig)), (vec![CLIENT], None));
+}

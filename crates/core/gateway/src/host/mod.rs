@@ -86,8 +86,8 @@ pub struct Resident {
     pub guest: GuestId,
     /// A hash of the volume's name, which is all that the guest knows it by.
     pub name_hash: u64,
-    /// Stands for what had that name: one volume, or one snapshot however often it is exported.
-    pub disk: u64,
+    /// Stands for an export's snapshot, which has a new `volume` each time that it is exported.
+    pub snapshot: u64,
     /// The gateway's tenure, when the guest opened the volume.
     pub tenure: u64,
     /// The serial of the volume's visits then.

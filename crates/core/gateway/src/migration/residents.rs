@@ -40,7 +40,7 @@ fn first_note(cx: &Context, grant: &Grant, guest: GuestId) -> Resident {
         volume: grant.volume.id,
         guest,
         name_hash: hash(grant.volume.name.as_bytes()),
-        disk: snapshot.map_or(grant.volume.id.0, |it| hash(&it.expect("it is plain data"))),
+        snapshot: snapshot.map_or(0, |it| hash(&it.expect("it is plain data"))),
         tenure: cx.tenure.since,
         joined: grant.visits.serial,
         generation: grant.generation,
@@ -128,7 +128,11 @@ impl Residents {
             && notes.iter().all(|it| it.tenure != first.tenure);
         notes.retain(|it| it.name_hash == first.name_hash);
         let is_same_disk = |it: &Resident| {
-            it.disk == first.disk && (grant.volume.is_export() || is_current(cx, grant, it))
+            if grant.volume.is_export() {
+                it.volume == first.volume || it.snapshot == first.snapshot
+            } else {
+                it.volume == first.volume && is_current(cx, grant, it)
+            }
         };
         let has_lost_its_disk = |it: &Resident| !it.has_hung_up && !is_same_disk(it);
         if !is_unknown && !notes.iter().any(has_lost_its_disk) {

@@ -46,13 +46,16 @@ fn a_clean_flush_sends_nothing_and_needs_no_manager() {
 #[test]
 fn fua_remote_and_write_through_writes_wait_until_durable() {
     let mut rig = Rig::new();
-    rig.lane.connect(ClientId(2), VOLUME, Origin::Remote).unwrap();
     let fua = rig.begin(Request::Write { offset: 0, data: vec![1; 4096].into(), fua: true });
-    let remote = rig.submit_as(ClientId(2), write(1, 2));
     assert_eq!(rig.ask(write(2, 3)), DONE);
-    let remote_read = rig.submit_as(ClientId(2), read(2));
     rig.change_grant(|grant| grant.volume.cache = CacheMode::WriteThrough);
     let through = rig.begin(write(3, 4));
+    rig.change_grant(|grant| grant.volume.cache = CacheMode::WriteBack);
+    // It comes last, because a local write would dismiss it.
+    rig.lane.connect(ClientId(2), VOLUME, Origin::Remote).unwrap();
+    let remote = rig.submit_as(ClientId(2), write(1, 2));
+    let remote_read = rig.submit_as(ClientId(2), read(2));
+    rig.settle();
     rig.groups[0].report();
     let tags = [fua, remote, through, remote_read];
     assert_eq!(tags.map(|tag| rig.answer(tag)), [None, None, None, None]);

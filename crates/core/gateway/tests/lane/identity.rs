@@ -10,7 +10,6 @@ use holdfast_wire::control::Tenure;
 use crate::moving::{HERE, THERE, ask_for_volume, change_visits, hand_over, step};
 use crate::rig::*;
 
-const BARRED: Option<Result<Answer, Error>> = Some(Err(Error::Barred));
 const SUPERSEDED: Option<Result<Answer, Error>> = Some(Err(Error::Superseded));
 const PROGRAMS: [Program; 4] =
     [Program::BootedQemu, Program::QemuTool, Program::Other, Program::Unseen];

@@ -89,6 +89,7 @@ pub fn filled(byte: u8) -> Option<Result<Answer, Error>> {
 }
 
 pub const DONE: Option<Result<Answer, Error>> = Some(Ok(Answer::Done));
+pub const BARRED: Option<Result<Answer, Error>> = Some(Err(Error::Barred));
 
 impl Rig {
     pub fn new() -> Self {

@@ -50,12 +50,12 @@ fn touch(path: &Path) -> io::Result<()> {
 }
 
 fn resident_file(resident: Resident) -> String {
-    let Resident { volume, guest, name_hash, disk, tenure, joined, generation, .. } = resident;
+    let Resident { volume, guest, name_hash, snapshot, tenure, joined, generation, .. } = resident;
     let term = resident.term.map_or("new".to_owned(), |term| term.to_string());
     let Resident { has_written, has_hung_up, .. } = resident;
     let (guest, volume) = (guest.0, volume.0);
     format!(
-        "{guest}.{volume}.{name_hash}.{disk}.{tenure}.{joined}.{generation}.{term}.{has_written}.\
+        "{guest}.{volume}.{name_hash}.{snapshot}.{tenure}.{joined}.{generation}.{term}.{has_written}.\
          {has_hung_up}.resident"
     )
 }
@@ -67,7 +67,7 @@ fn resident_in(file: &str) -> Option<Resident> {
         guest: GuestId(number()?),
         volume: VolumeId(number()?),
         name_hash: number()?,
-        disk: number()?,
+        snapshot: number()?,
         tenure: number()?,
         joined: number()?,
         generation: number()?,
@@ -256,7 +256,7 @@ mod tests {
             volume: VolumeId(3),
             guest,
             name_hash: 4,
-            disk: 5,
+            snapshot: 5,
             tenure: 6,
             joined: 7,
             generation: 8,

@@ -13,6 +13,7 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, ValueEnum};
+use holdfast_runtime::Log;
 use tracing_subscriber::EnvFilter;
 
 /// A clustered block store that serves replicated virtual disks.
@@ -48,13 +49,9 @@ impl Cli {
 }
 
 pub fn main() -> ExitCode {
-    match run() {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("holdfast: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    let outcome = run().inspect_err(|error| Log::line(format_args!("holdfast: {error:#}")));
+    Log::drain();
+    if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn run() -> anyhow::Result<()> {
@@ -66,7 +63,7 @@ fn run() -> anyhow::Result<()> {
 /// Sends logs to stderr.
 pub fn start_logging(format: LogFormat) {
     let filter = EnvFilter::try_from_env("HOLDFAST_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Log);
     match format {
         LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => logs.json().flatten_event(true).init(),

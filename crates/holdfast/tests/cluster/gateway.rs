@@ -1,8 +1,12 @@
 //! The gateway as a process: starting, stopping, TCP, scarce memory, and clients that hang up.
 
 use std::fs;
+use std::io::Write;
 use std::net::TcpListener;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::thread::{sleep, spawn};
 use std::time::Duration;
 
@@ -69,7 +73,7 @@ fn it_stops_cleanly_and_an_early_guest_waits_for_its_successor() -> Result<()> {
     cluster.freeze(&managers)?;
     let _successor = Running::start(&mut cluster.command(&twin))?;
     let client::Address::Unix(socket) = uri.address.clone() else { unreachable!() };
-    eventually("the socket", || Ok(std::os::unix::net::UnixStream::connect(&socket).ok()))?;
+    eventually("the socket", || Ok(UnixStream::connect(&socket).ok()))?;
     let guest = spawn(move || expect_at(&mut connect(&uri)?, 0, &data));
     sleep(Duration::from_millis(500));
     assert!(!guest.is_finished());
@@ -143,6 +147,25 @@ fn over_tcp_an_earlier_client_cannot_write_over_its_successor() -> Result<()> {
         save(&mut successor, &data)?;
         assert!(earlier.write(0, noise(2, BLOCK)).is_err());
         expect_at(&mut successor, 0, &data)?;
+    }
+    cluster.finish()
+}
+
+#[test]
+fn a_log_that_is_blocked_closed_or_full_holds_up_no_guest() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    cluster.kill(&GATEWAY)?;
+    let (_unread, mut blocked) = UnixStream::pair()?;
+    blocked.set_nonblocking(true)?;
+    while blocked.write(&[0; BLOCK]).is_ok() {}
+    blocked.set_nonblocking(false)?;
+    let full = fs::File::options().write(true).open("/dev/full")?;
+    let logs: [Stdio; 3] = [OwnedFd::from(blocked).into(), std::io::pipe()?.1.into(), full.into()];
+    let start = format!("gateway --config {}", config_path(&cluster).display());
+    for (number, log) in logs.into_iter().enumerate() {
+        let _gateway = Running::start(cluster.command(&start).stderr(log))?;
+        let uri = cluster.volume(&format!("disk{number}"), "--size 1M")?;
+        save(&mut connect(&uri)?, &noise(1, BLOCK))?;
     }
     cluster.finish()
 }

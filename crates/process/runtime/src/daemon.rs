@@ -3,12 +3,15 @@
 //! Invariant: a process that has panicked in any thread is gone, so that its peers see a death
 //! and not a half-working machine.
 
-use std::{io, panic, process};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::{io, panic, process, thread};
 
 use nix::sys::signal::{SigSet, Signal};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+
+use crate::Log;
 
 /// The operator's request to stop, once it comes.
 pub struct Termination(Signals);
@@ -40,11 +43,17 @@ impl Termination {
     }
 }
 
-/// Makes panics abort, allows as many connections as the system does, and catches SIGTERM.
+/// Gives the log a thread, makes panics abort, allows as many connections as the system does, and
+/// catches SIGTERM.
 pub fn become_daemon() -> io::Result<Termination> {
-    let report = panic::take_hook();
-    panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    Log::detach()?;
+    panic::set_hook(Box::new(|panic| {
+        let (thread, trace) = (thread::current(), Backtrace::capture());
+        Log::line(format_args!("thread '{}' {panic}", thread.name().unwrap_or("<unnamed>")));
+        if trace.status() == BacktraceStatus::Captured {
+            Log::line(trace);
+        }
+        Log::drain();
         process::abort();
     }));
     let maximum = getrlimit(Resource::Nofile).maximum;

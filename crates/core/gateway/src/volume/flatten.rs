@@ -53,6 +53,11 @@ impl Copying {
 }
 
 impl Volume {
+    /// A read of the parents is no request, but its answer can begin one.
+    pub(super) fn is_copying(&self) -> bool {
+        self.flattening.as_ref().is_some_and(|it| it.under_way > 0)
+    }
+
     pub(super) fn resume_flattening(&mut self, cx: &mut Context) {
         let parent = self.grant.backing.sources.first().filter(|_| self.grant.backing.flatten);
         match (&mut self.flattening, parent) {

@@ -34,6 +34,7 @@ pub fn exec(program: &Path, listeners: &[OwnedFd]) -> io::Error {
     if let Err(error) = SigSet::from(Signal::SIGHUP).thread_block() {
         return error.into();
     }
+    crate::Log::drain();
     command.exec()
 }
 

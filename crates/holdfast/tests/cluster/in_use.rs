@@ -141,6 +141,24 @@ fn a_guest_gets_errors_at_once_when_its_disk_is_taken_by_force() -> Result<()> {
     cluster.finish()
 }
 
+/// QEMU takes a missing socket for a gateway that is restarting.
+#[test]
+#[should_panic(expected = "nothing can give the guest its error")]
+fn known_bug_a_guest_waits_if_its_disk_is_taken_while_its_gateway_is_down() {
+    let has_socket = || {
+        let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+        let _guest = guest_with_snapshot(&cluster)?;
+        cluster.kill(&GATEWAY)?;
+        cluster.run("volume attach db --force --gateway gateway2")?;
+        cluster.start(&GATEWAY)?;
+        // This is answered only once every lane has its volumes.
+        support::connect(&cluster.volume("other", "--size 1M")?)?;
+        let has_socket = cluster.dir().join("gateway1/db.sock").exists();
+        cluster.finish().map(|()| has_socket)
+    };
+    assert!(has_socket().unwrap(), "nothing can give the guest its error");
+}
+
 #[test]
 fn a_guest_gets_errors_once_its_gateways_memory_has_been_lost() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;

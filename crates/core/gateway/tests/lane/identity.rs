@@ -224,3 +224,28 @@ fn a_tcp_client_is_dismissed_when_a_later_one_writes_through_another_gateway() {
     hear_of_a_later_writer(&mut rig);
     assert_eq!((dismissed(&mut rig), step(&rig)), (vec![CLIENT], None));
 }
+
+/// NBD gives a client no way to say that it has been here before.
+#[test]
+#[should_panic(expected = "goes on with another disk")]
+fn known_bug_a_tcp_client_that_reconnects_after_a_rollback_is_taken_for_a_new_one() {
+    let mut rig = Rig::new();
+    rig.lane.connect(SECOND, VOLUME, Origin::Remote).unwrap();
+    rig.kill();
+    attach_anew(&mut rig, VOLUME);
+    rig.lane.connect(SECOND, VOLUME, Origin::Remote).unwrap();
+    let tag = rig.submit_as(SECOND, read(0));
+    assert!(matches!(rig.answer(tag), Some(Err(_))), "it goes on with another disk");
+}
+
+/// A tool comes and goes after the gateway's restart, before the idle guest has reconnected.
+#[test]
+#[should_panic(expected = "goes on with another disk")]
+fn known_bug_one_unseen_process_hangs_up_for_another() {
+    let mut rig = Rig::new();
+    rig.host.set_program(GUEST, Program::Unseen);
+    rig.kill();
+    assert_eq!(ask_anew(&mut rig, GUEST, read(0)), filled(0));
+    attach_anew(&mut rig, VOLUME);
+    assert!(ask_anew(&mut rig, GUEST, read(0)) == BARRED, "it goes on with another disk");
+}

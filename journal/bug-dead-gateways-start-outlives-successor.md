@@ -11,7 +11,11 @@ That matters more now, since such a request could also have begun a new [tenure]
 
 **What we decided against.** Dropping a request when its connection ends misses one that is still in a frozen manager's socket.
 
-**Tests.** `tenures::a_dead_process_is_not_started_after_its_successor` catches `dead-process-started`.
+**What the review found.** A late request from an earlier *boot* could count its old wait as the present host's silence, and displace that host.
+The wait now starts again with each tenure.
+
+**Tests.** `tenures::a_dead_process_is_not_started_after_its_successor` catches `dead-process-started`, and
+`a_late_request_from_an_earlier_boot_displaces_nobody` catches `old-wait-displaces-a-new-host`.
 
 **The cost.** A hypervisor that is itself a virtual machine, and is put back to a snapshot of its memory, cannot restart its gateway until its
 uptime has caught up, or it reboots.

@@ -15,7 +15,9 @@ visitor would then have been handed the volume for its late write. So it is clos
 **What we decided against.** Closing it for any local client would let `qemu-img info` break a guest of the kernel's NBD client, which
 does not reconnect.
 
-**Tests.** `gateway::over_tcp_an_earlier_client_cannot_write_over_its_successor` catches `tcp-client-outlives-its-successor`. The two tests
+**What the review found.** A local write that had first waited for a handover closed nothing. The rule is now applied where a write starts.
+
+**Tests.** `gateway::over_tcp_an_earlier_client_cannot_write_over_its_successor` catches `tcp-client-outlives-its-successor`. The tests
 named `a_tcp_client_is_dismissed` in `identity.rs` cover the other ways, and one catches `tcp-client-outlives-a-local-write`. Two older
 tests used a TCP client beside another writer. One now takes its second client from the local socket, and the other connects after the local writes.
 

@@ -16,6 +16,10 @@ handover takes place.
 **What we decided against.** Recording the order at each handover misses that last case. It also refuses a source whose destination died
 before it wrote anything.
 
+**What the simulator found.** In 10 seeds of 1,845, its operator started a destination while the source was still booting after a power cut, and the
+destination was refused. No gateway can tell that from a guest that has migrated, has only read, and is then replaced by a fresh boot that writes.
+One of the two must lose, and we chose the one that costs no data. The simulated operator now waits until the source has opened its disk.
+
 **Tests.** `identity::a_guest_that_has_only_read_is_refused_once_a_later_one_has_written` catches `stale-source-arrives`, and
 `an_owner_has_its_newest_writer_recorded_before_it_yields` catches `newest-writer-not-recorded`. The manager's part is
 `visits::news_of_a_writer_voids_a_request_and_outlasts_the_visit`.

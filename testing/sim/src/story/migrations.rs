@@ -4,7 +4,7 @@
 //! lost. A guest may get an error only if another really was started beside it.
 
 use holdfast_checker::Request;
-use holdfast_gateway::{GuestId, Program};
+use holdfast_gateway::{GuestId, Host, Program};
 use holdfast_manager::api::{self, Attach, VolumeInfo};
 
 use super::snapshots::Deed;
@@ -76,7 +76,7 @@ impl World<'_> {
         let endings = if self.disks[disk].remote { &ENDINGS[..2] } else { &ENDINGS };
         let ending = self.dice.weighted(endings);
         self.invite(disk, to)?;
-        let source = self.guests().find(|it| it.disk == disk).expect("it has a guest").id;
+        let source = self.await_source(disk, from)?;
         let destination = self.add_guest(disk, to, Part::Incoming);
         let migration = Migration { disk, from, to, source, destination };
         trace!(self, "operator", "MIGRATES {source:?} to {destination:?}");
@@ -108,6 +108,23 @@ impl World<'_> {
         }
         self.stop_guests(|it| it.id == source);
         Ok(if ending == Ending::Forced { "forced" } else { "finished" })
+    }
+
+    /// A guest that boots after its destination has started looks just like one that replaces a guest
+    /// that has migrated there, and the destination is then refused. So the operator waits for the boot.
+    fn await_source(&mut self, disk: usize, host: MachineId) -> Result<GuestId, Failure> {
+        let source = |world: &Self| {
+            let id = world.guests().find(|it| it.disk == disk).expect("it has a guest").id;
+            let has_booted =
+                || world.machines[host].memory.residents().iter().any(|it| it.guest == id);
+            (world.disks[disk].remote || has_booted()).then_some(id)
+        };
+        self.insist("a guest does not open its disk", |world| {
+            if source(world).is_none() {
+                world.run_until(millis(200), |world| source(world).is_some())?;
+            }
+            Ok(source(world))
+        })
     }
 
     /// As `holdfast volume uri` does on that host.

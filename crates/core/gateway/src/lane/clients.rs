@@ -145,8 +145,9 @@ impl Lane {
     }
 
     fn dismiss_remote_clients(&mut self, id: VolumeId) {
-        let has_any = |it: &Volume| it.remote_clients > Some(0) && !it.spec().is_export();
-        if self.volumes.get(&id).is_some_and(has_any) {
+        // A visit does not count them.
+        let may_have_any = |it: &Volume| it.remote_clients > Some(0) && !it.spec().is_export();
+        if self.volumes.get(&id).is_none_or(may_have_any) {
             let mut remote = self.clients_of(id);
             remote.retain(|it| self.clients[it].origin == Origin::Remote);
             remote.into_iter().for_each(|it| self.dismiss(it));
@@ -184,11 +185,7 @@ impl Lane {
 
     pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
         self.cx.now = now;
-        let Some(&client) = self.clients.get(&id) else { return };
-        let is_served = matches!(client.state, ClientState::Resident(_));
-        if request.is_write() && is_served && client.origin != Origin::Remote {
-            self.dismiss_remote_clients(client.volume);
-        }
+        let Some(client) = self.clients.get(&id) else { return };
         let stamp = self.cx.meter.arrive(now, client.volume, &request);
         self.route(Waiting {
             caller: ClientCall { client: id, tag, stamp, receipt: None },
@@ -222,6 +219,9 @@ impl Lane {
 
     /// Hands a request to its volume, unless it must follow an earlier one.
     fn start(&mut self, client: Client, Waiting { mut caller, request }: Waiting) {
+        if request.is_write() && client.origin != Origin::Remote {
+            self.dismiss_remote_clients(client.volume);
+        }
         if self.must_follow(client.volume, &request) {
             self.cx.rare.count(Rare::RequestFollowed);
             return self.parked.push(client.volume, Waiting { caller, request });

@@ -218,6 +218,16 @@ fn a_tcp_client_is_dismissed_when_a_local_guest_writes() {
 }
 
 #[test]
+fn a_tcp_client_is_dismissed_when_a_local_write_has_waited_for_a_handover() {
+    let mut rig = with_arrival(Origin::Remote);
+    rig.host.set_program(NEWCOMER, Program::Other);
+    rig.lane.connect(SECOND, VOLUME, Origin::Local(NEWCOMER)).unwrap();
+    rig.submit_as(SECOND, write(0, 1));
+    hand_over(&mut rig, HERE);
+    assert_eq!(dismissed(&mut rig), [CLIENT]);
+}
+
+#[test]
 fn a_tcp_client_is_dismissed_when_a_later_one_writes_through_another_gateway() {
     let mut rig = with_arrival(Origin::Remote);
     rig.begin(write(0, 1));

@@ -28,8 +28,8 @@ pub enum Admission {
 pub struct Newcomers {
     /// It is kept when a connection ends, since a twin's connection displaces the old host's.
     reported_at: BTreeMap<GatewayId, Time>,
-    /// The nonce of each lane that is waiting, and when it first asked.
-    waiting: BTreeMap<LaneId, (u64, Time)>,
+    /// The nonce of each lane that is waiting, the tenure that it would end, and when it first asked.
+    waiting: BTreeMap<LaneId, ((u64, u64), Time)>,
 }
 
 impl Newcomers {
@@ -51,9 +51,11 @@ impl Newcomers {
             let is_latest = info.incarnation.uptime >= known.info.incarnation.uptime;
             return is_latest.then_some(Admission::Granted);
         }
-        let first = self.waiting.entry(lane).or_insert((nonce, now));
-        if first.0 != nonce {
-            *first = (nonce, now);
+        // One host's silence says nothing of a host that has been admitted since.
+        let contest = (nonce, known.tenure().since);
+        let first = self.waiting.entry(lane).or_insert((contest, now));
+        if first.0 != contest {
+            *first = (contest, now);
         }
         let (asked_at, reported_at) = (first.1, self.reported_at.get(&lane.gateway));
         if reported_at.is_some_and(|&at| at > asked_at + PROOF_AFTER) {

@@ -8,8 +8,8 @@ use holdfast_wire::control::{FromManager, GatewayInfo, Incarnation, Tenure, ToMa
 use crate::volumes::lane;
 use crate::world::World;
 
-/// Asks until a twin would have been admitted. Each `uptime` is another process.
-fn start(world: &mut World, boot: u64, memory: u64, uptime: u64) -> Option<Tenure> {
+/// Each `uptime` is another process.
+fn ask(world: &mut World, manager: usize, [boot, memory, uptime]: [u64; 3]) -> Option<Tenure> {
     let incarnation = Incarnation { boot, memory, uptime: Duration::from_secs(uptime) };
     let gateway = GatewayInfo {
         name: "a".into(),
@@ -19,16 +19,18 @@ fn start(world: &mut World, boot: u64, memory: u64, uptime: u64) -> Option<Tenur
         uri_template: "".into(),
     };
     world.to_lanes.clear();
-    (0..8).find_map(|_| {
-        let request =
-            ToManager::StartLane { nonce: uptime, gateway: gateway.clone(), receipt: None };
-        world.tell(0, Endpoint::Lane(lane("a")), request);
-        world.run(1);
-        world.to_lanes.iter().find_map(|(_, message)| match message {
-            FromManager::LaneStarted { tenure, .. } => Some(*tenure),
-            _ => None,
-        })
+    let request = ToManager::StartLane { nonce: uptime, gateway, receipt: None };
+    world.tell(manager, Endpoint::Lane(lane("a")), request);
+    world.run(1);
+    world.to_lanes.iter().find_map(|(_, message)| match message {
+        FromManager::LaneStarted { tenure, .. } => Some(*tenure),
+        _ => None,
     })
+}
+
+/// Asks until a twin would have been admitted.
+fn start(world: &mut World, boot: u64, memory: u64, uptime: u64) -> Option<Tenure> {
+    (0..8).find_map(|_| ask(world, 0, [boot, memory, uptime]))
 }
 
 fn tenure(since: u64, unknown_before: u64) -> Option<Tenure> {
@@ -54,4 +56,13 @@ fn a_dead_process_is_not_started_after_its_successor() {
     let world = &mut World::healthy(3, 3, 1);
     assert_eq!(start(world, 1, 1, 20), tenure(1, 0));
     assert_eq!(start(world, 1, 1, 10), None);
+}
+
+#[test]
+fn a_late_request_from_an_earlier_boot_displaces_nobody() {
+    let world = &mut World::healthy(3, 3, 1);
+    assert_eq!(start(world, 1, 1, 10), tenure(1, 0));
+    assert_eq!(ask(world, 1, [2, 2, 11]), None);
+    assert_eq!(start(world, 3, 3, 12), tenure(2, 0));
+    assert_eq!(ask(world, 1, [2, 2, 11]), None);
 }

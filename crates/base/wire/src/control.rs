@@ -161,13 +161,15 @@ pub struct Purge {
     pub gap: Gap,
 }
 
-/// Brings a group up to date with a volume's layers. docs/operating/snapshots.md explains them.
+/// Brings a group up to date with a volume's layers and permits. docs/operating/snapshots.md explains
+/// the layers.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LayerTask {
     pub volume: VolumeId,
-    /// Rises whenever a snapshot is deleted.
+    /// Rises whenever a snapshot is deleted, or an export or a flattening ends.
     pub shape: u64,
-    /// Lower layers take no more writes, and may be read by anyone.
+    pub ended: EndedPermits,
+    /// Lower layers take no more writes, and may be read without a stream.
     pub sealed_below: LayerId,
     /// Of sealed layers only. A group works on one at a time, and ignores others meanwhile.
     pub merge: Option<LayerMerge>,
@@ -175,9 +177,18 @@ pub struct LayerTask {
 
 impl LayerTask {
     /// A higher one supersedes a lower.
-    pub fn urgency(&self) -> (u64, LayerId) {
-        (self.shape, self.sealed_below)
+    pub fn urgency(&self) -> (u64, LayerId, EndedPermits) {
+        (self.shape, self.sealed_below, self.ended)
     }
+}
+
+/// Which of a volume's permits no longer hold. Both numbers only rise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EndedPermits {
+    /// Those of the attachments up to this one.
+    pub generation: u64,
+    /// Those from a lower shape that let a clone read the volume, or let it be flattened.
+    pub least_shape: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -319,8 +330,25 @@ pub struct GatewayInfo {
     pub incarnation: Incarnation,
     /// A volume is served by the lane that [`VolumeId::lane_among`] gives.
     pub lanes: u16,
-    /// Where guests connect, with `{name}` for the volume's name.
-    pub uri_template: String,
+    /// Where its volumes' sockets are. A gateway does not give whole URIs, because commands on other
+    /// hosts print them: a hostile one could name another tenant's disk, or add options for QEMU.
+    pub socket_dir: String,
+}
+
+impl GatewayInfo {
+    /// A socket address holds 107 bytes: this, a slash, a name of 48 and `.sock`.
+    const LONGEST_DIR: usize = 53;
+
+    /// Short enough, and with nothing that a URI, a shell or QEMU's options would have to escape.
+    pub fn suits_a_uri(dir: &[u8]) -> bool {
+        let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._-".contains(byte);
+        dir.len() <= Self::LONGEST_DIR && dir.iter().all(is_plain)
+    }
+
+    /// Where guests connect to the volume or export of this name.
+    pub fn uri(&self, name: &str) -> String {
+        format!("nbd+unix:///{name}?socket={}/{name}.sock", self.socket_dir)
+    }
 }
 
 /// Tells a gateway's process from the others that have had its name.

@@ -53,7 +53,7 @@ pub fn gateway_info(name: &str) -> GatewayInfo {
         host: 1,
         incarnation: Default::default(),
         lanes: 1,
-        uri_template: "{name}".into(),
+        socket_dir: "/run".into(),
     }
 }
 

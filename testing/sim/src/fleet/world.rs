@@ -166,13 +166,13 @@ impl World {
                 Core::Shard(Box::new(shard))
             }
             Endpoint::Lane(id) => {
-                let (name, uri_template) = (process.name.clone(), "{name}".to_owned());
+                let (name, socket_dir) = (process.name.clone(), "/run".to_owned());
                 let gateway = GatewayInfo {
                     name,
                     host: 1,
                     incarnation: Default::default(),
                     lanes: 1,
-                    uri_template,
+                    socket_dir,
                 };
                 let (timing, limits) = Default::default();
                 let config = holdfast_gateway::Config {

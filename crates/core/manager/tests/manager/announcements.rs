@@ -31,7 +31,7 @@ fn try_to_start(world: &mut World, nonce: u64) -> Option<u64> {
         host: 1,
         incarnation: Default::default(),
         lanes: 1,
-        uri_template: String::new(),
+        socket_dir: String::new(),
     };
     let request = ToManager::StartLane { nonce, gateway, receipt: None };
     world.tell(0, Endpoint::Lane(lane("a")), request);

@@ -171,7 +171,7 @@ fn an_empty_etcd_starts_no_gateway_that_asks_before_the_servers_report() {
         host: 1,
         incarnation: Default::default(),
         lanes: 1,
-        uri_template: String::new(),
+        socket_dir: String::new(),
     };
     world.tell(
         0,

@@ -51,7 +51,7 @@ fn assert_all_refuse(world: &mut World, words: &str) {
             host: 1,
             incarnation: Default::default(),
             lanes: 1,
-            uri_template: String::new(),
+            socket_dir: String::new(),
         };
         let start = ToManager::StartLane { nonce: 1, gateway, receipt: None };
         world.tell(manager, Endpoint::Lane(lane("a")), start);

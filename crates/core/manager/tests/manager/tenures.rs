@@ -11,13 +11,8 @@ use crate::world::World;
 /// Each `uptime` is another process.
 fn ask(world: &mut World, manager: usize, [boot, memory, uptime]: [u64; 3]) -> Option<Tenure> {
     let incarnation = Incarnation { boot, memory, uptime: Duration::from_secs(uptime) };
-    let gateway = GatewayInfo {
-        name: "a".into(),
-        host: boot,
-        incarnation,
-        lanes: 1,
-        uri_template: "".into(),
-    };
+    let gateway =
+        GatewayInfo { name: "a".into(), host: boot, incarnation, lanes: 1, socket_dir: "".into() };
     world.to_lanes.clear();
     let request = ToManager::StartLane { nonce: uptime, gateway, receipt: None };
     world.tell(manager, Endpoint::Lane(lane("a")), request);

@@ -20,7 +20,7 @@ pub fn start(world: &mut World, manager: usize, name: &str, nonce: u64) -> u64 {
         host: 1,
         incarnation: Default::default(),
         lanes: 1,
-        uri_template: "nbd:///{name}".into(),
+        socket_dir: "/run".into(),
     };
     world.tell(
         manager,

@@ -114,21 +114,21 @@ impl Gateway {
     pub fn start(cluster: &ClusterFile, config: GatewayConfig) -> Result<Self, GatewayError> {
         let keyring = cluster.keyring(Role::Hypervisor, &config.name)?;
         let limits = Limits::default();
-        let host = SharedHost::open(&config.retain_dir, cluster.id, limits.retained_bytes)?;
+        let host = SharedHost::open(&config.retain_dir, cluster.id, limits.region_bytes())?;
         let directory = Directory::open(&config.socket_dir, config.lanes)?;
         let listen =
             |address| listen(address).map_err(|source| GatewayError::Listen { address, source });
         let tcp = config.nbd_listen.map(listen).transpose()?;
 
         let gateway = GatewayId::named(&config.name);
-        let uri_template = directory.uri_template();
+        let socket_dir = directory.socket_dir();
         let boot = host.incarnation.boot.wrapping_add(config.simulated_boot);
         let info = GatewayInfo {
             name: config.name,
             host: host.place,
             incarnation: Incarnation { boot, ..host.incarnation },
             lanes: config.lanes,
-            uri_template,
+            socket_dir,
         };
         let (mut doors, mut lanes) = (Vec::new(), Vec::new());
         for id in (0..config.lanes).map(|index| LaneId { gateway, index }) {
@@ -163,7 +163,7 @@ impl Gateway {
             loops.push(LaneLoop::new(lane, reactor, shared.clone(), door, board, running.clone())?);
         }
         workers::start(loops, poll)?;
-        tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri_template);
+        tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri("NAME"));
         Ok(Self { shared, host, lanes: stopped, _remote, _metrics: metrics })
     }
 

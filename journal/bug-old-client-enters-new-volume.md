@@ -13,8 +13,9 @@ another volume, or the attachment was ended by force, the process is barred. A s
 later export of it, but not with another snapshot of that name. Besides, no lane admits anybody until all have started. That covers a client
 which hung up with writes still retained, and it has no test of its own.
 
-Looking for other ways in found two more, which are mended too. A guest that had migrated and had only read went on after a rollback. And a
-superseded guest got the volume by opening a second connection after a forced attach.
+Looking for other ways in found three more, which are mended too. A guest that had migrated and had only read went on after a rollback. A
+superseded guest got the volume by opening a second connection after a forced attach. And a client that hung up at its first error, before the
+managers' news had come, counted as having left of its own accord.
 
 **What failed.** At first the note also outlasted a detach that was not forced, and barred the process from later volumes of that name.
 But a program that ends its job while the gateway is down looks exactly the same, and a tool that reuses a name would get errors although nobody had

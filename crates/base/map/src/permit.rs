@@ -79,6 +79,8 @@ pub struct Scope {
     /// It is flattening a clone, and so may write in layer 0 although that is sealed. As with
     /// [`Right::Parent`], that holds until permits from this shape of the volume are ended.
     pub underlay_shape: Option<u64>,
+    /// The first start of the gateway's tenure. An earlier one may be a twin that is still running.
+    pub tenure: u64,
 }
 
 impl Scope {

@@ -68,7 +68,7 @@ pub fn vet(map: &Mirror, lane: LaneId, message: ToManager) -> Result<FromLane, &
 }
 
 fn vet_gateway(lane: LaneId, info: GatewayInfo) -> Result<Vetted<GatewayInfo>, &'static str> {
-    let GatewayInfo { name, host: _, lanes, socket_dir } = &info;
+    let GatewayInfo { name, host: _, incarnation: _, lanes, socket_dir } = &info;
     // Anyone can find a second text with the same id, so the transport compares it with the
     // certificate's too.
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);

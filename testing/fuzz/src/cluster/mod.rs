@@ -57,6 +57,19 @@ pub fn gateway_info(name: &str) -> GatewayInfo {
     }
 }
 
+pub fn start_lane(now: Time, key: &ChecksumKey, gateway: GatewayInfo, entropy: u64) -> Lane {
+    let config = holdfast_gateway::Config {
+        id: lane_of(&gateway.name),
+        gateway,
+        key: key.clone(),
+        managers: vec![ManagerId(0)],
+        timing: Default::default(),
+        limits: Default::default(),
+        entropy,
+    };
+    Lane::new(now, config, Box::new(SimulatedHost::default()))
+}
+
 impl Cluster {
     pub fn new(etcd: Etcd) -> Self {
         let (now, key, permits) = (Time(0), ChecksumKey::new([7; 32]), PermitKey::new([8; 32]));
@@ -82,15 +95,6 @@ impl Cluster {
             let config = SimConfig { latency: Latency::INSTANT, ..SimConfig::default() };
             (id, shard, SimDrive::new(DRIVE_BLOCKS, config))
         };
-        let lane = holdfast_gateway::Config {
-            id: lane_of(HONEST),
-            gateway: gateway_info(HONEST),
-            key: key.clone(),
-            managers: vec![ManagerId(0)],
-            timing: Default::default(),
-            limits: Default::default(),
-            entropy: 1,
-        };
         let manager = holdfast_manager::Config {
             settle: Duration::ZERO,
             groups_per_drive: 2,
@@ -99,7 +103,7 @@ impl Cluster {
         Self {
             shards: (1..=3).map(shard).collect(),
             manager: Manager::new(now, manager, permits.clone(), 1),
-            lane: Lane::new(now, lane, Box::new(SimulatedHost::default())),
+            lane: start_lane(now, &key, gateway_info(HONEST), 1),
             outside: VecDeque::new(),
             tamper: Box::new(|_, outgoing| Some(outgoing)),
             in_transit: VecDeque::new(),

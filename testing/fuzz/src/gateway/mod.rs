@@ -10,6 +10,8 @@ mod attacks;
 mod every_field;
 #[cfg(test)]
 mod old_permits;
+#[cfg(test)]
+mod twins;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;

@@ -124,10 +124,12 @@ impl Lane {
     /// The caller must unpark the volume, which drops the client's parked requests.
     fn remove_client(&mut self, id: ClientId) -> Option<VolumeId> {
         let Client { volume, origin, state, barred, .. } = self.clients.remove(&id)?;
+        // A group's fence can come before the managers' news.
+        let has_failed = self.volumes.get(&volume).is_some_and(Volume::has_failed);
         match origin {
             Origin::Remote => self.count_remote_clients(volume),
             // One that has lost its disk does not get it back by connecting again.
-            Origin::Local(_) if barred || state == ClientState::Ended => {}
+            Origin::Local(_) if barred || has_failed || state == ClientState::Ended => {}
             Origin::Local(_) if self.connections(volume, origin) > 0 => {}
             Origin::Local(guest) => self.residents.hang_up(&mut self.cx, (volume, guest)),
         }

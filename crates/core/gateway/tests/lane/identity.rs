@@ -117,6 +117,17 @@ fn no_program_goes_on_with_a_disk_that_was_taken_by_force() {
 }
 
 #[test]
+fn a_program_that_hangs_up_on_being_fenced_has_still_lost_its_disk() {
+    let mut rig = Rig::new();
+    rig.host.set_program(GUEST, Program::Other);
+    rig.groups[0].fence.generation += 1;
+    assert_eq!(rig.ask(read(0)), Some(Err(Error::Revoked)));
+    rig.lane.disconnect(CLIENT);
+    attach_anew(&mut rig, VolumeId(6));
+    assert_eq!(ask_anew(&mut rig, GUEST, read(0)), BARRED);
+}
+
+#[test]
 fn a_program_that_a_detach_did_not_wait_for_may_open_a_later_attachment() {
     let mut rig = Rig::new();
     rig.host.set_program(GUEST, Program::Other);

@@ -30,7 +30,8 @@ impl Mirror {
                 // A copying that began before the grant stopped asking for it may still finish.
                 let underlay_shape = volume.history.flattening.then_some(volume.history.shape);
                 let layers = spec.below.clone().with(spec.layer);
-                let scope = Scope { size_bytes: spec.size_bytes, layers, underlay_shape };
+                let tenure = self.gateways.get(&gateway).map_or(0, |it| it.tenure().since);
+                let scope = Scope { size_bytes: spec.size_bytes, layers, underlay_shape, tenure };
                 let visitors = grant.visits.visitors.iter().map(|it| it.gateway);
                 (Right::Attachment { generation: grant.generation, scope }, visitors.collect())
             }

@@ -12,7 +12,13 @@ use crate::volumes::{attach, lane, start};
 use crate::world::{World, create};
 
 fn info(name: &str) -> GatewayInfo {
-    GatewayInfo { name: name.into(), host: 1, lanes: 1, socket_dir: "/run".into() }
+    GatewayInfo {
+        name: name.into(),
+        host: 1,
+        incarnation: Default::default(),
+        lanes: 1,
+        socket_dir: "/run".into(),
+    }
 }
 
 /// Whether a lane that sends this is given its start.

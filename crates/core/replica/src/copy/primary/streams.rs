@@ -170,6 +170,8 @@ impl Stream {
             // end of a generation does not wait for that, and hides who held the volume before.
             Holder::Gateway(fenced)
                 if (fenced.is_end()
+                    || (fenced.generation == claim.generation
+                        && fenced.start < self.scope.tenure)
                     || fenced.generation
                         < claim.generation.saturating_sub(self.handed_over.into()))
                     && cx.now() - sequencer.started < LEASE_WAIT =>

@@ -100,7 +100,13 @@ fn report(bytes: usize) -> Message {
 }
 
 fn start(name: &str) -> Message {
-    let gateway = GatewayInfo { name: name.into(), host: 1, lanes: 1, socket_dir: "/run".into() };
+    let gateway = GatewayInfo {
+        name: name.into(),
+        host: 1,
+        incarnation: Default::default(),
+        lanes: 1,
+        socket_dir: "/run".into(),
+    };
     Message::ToManager(ToManager::StartLane { nonce: 1, gateway, receipt: None })
 }
 

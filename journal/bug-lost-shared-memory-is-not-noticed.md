@@ -26,7 +26,8 @@ than the tenure is barred from every volume. The map remembers the last memory o
 `in_use::a_guest_gets_errors_once_its_gateways_memory_has_been_lost` uses a real QEMU.
 
 **The cost.** All of a host's guests must be restarted after its shared memory is lost or `--retain-dir` is changed, even those that lost
-nothing. A stopped gateway leaves one empty file behind. A power cut by `holdfast local` is no real reboot, so it now tells the gateway to
-count it as one.
+nothing. A stopped gateway leaves one empty file behind. `holdfast local` cannot really reboot a machine. So its power cut spares that file, and after
+`local down` it tells the gateway to count a reboot. (Counting one at each power cut failed three tests. As after any real reboot, the gateway could then
+not start until enough groups served to save its record, and those tests keep them all stalled.)
 
 **The original script.** RUNS2

@@ -18,7 +18,11 @@ before it wrote anything.
 
 **What the simulator found.** In 10 seeds of 1,845, its operator started a destination while the source was still booting after a power cut, and the
 destination was refused. No gateway can tell that from a guest that has migrated, has only read, and is then replaced by a fresh boot that writes.
-One of the two must lose, and we chose the one that costs no data. The simulated operator now waits until the source has opened its disk.
+One of the two must lose, and we chose the one that costs no data.
+
+So the fix has a bug of its own, which `known_bug_a_destination_that_starts_before_its_source_is_refused` shows. And we changed a fault test's
+workload to step round it: seed 6 of `migrations_under_faults` failed in this way, and the simulated operator now waits until the source has opened
+its disk. The reviewer agreed that the two stories cannot be told apart and that the old bug was worse, but found the changed test less strict for it.
 
 **Tests.** `identity::a_guest_that_has_only_read_is_refused_once_a_later_one_has_written` catches `stale-source-arrives`, and
 `an_owner_has_its_newest_writer_recorded_before_it_yields` catches `newest-writer-not-recorded`. The manager's part is

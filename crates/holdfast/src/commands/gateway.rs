@@ -28,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     retain_dir: Option<PathBuf>,
 
-    /// For `holdfast local`, whose power cuts do not really reboot the machine.
+    /// For `holdfast local down`, which removes the shared memory as a reboot would.
     #[arg(long, hide = true, default_value_t = 0)]
     simulated_boot: u64,
 

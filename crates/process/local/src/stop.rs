@@ -85,7 +85,7 @@ impl LocalCluster {
         let _lock = self.lock()?;
         self.halt(&members)?;
         for gateway in members.iter().filter(|member| member.role == Role::Gateway) {
-            self.reboot(gateway)?;
+            empty(&self.retain_dir(gateway))?;
         }
         let drives = members.iter().flat_map(|member| self.drives(member));
         let cut = |(index, drive): (u64, PathBuf)| {
@@ -132,6 +132,15 @@ fn is_needed(path: &Path) -> bool {
         Err(_) => {
             path.exists() && !path.extension().is_some_and(|it| it == "lock" || it == "identity")
         }
+    }
+}
+
+/// The identity stays, or the gateway would take this for a loss of its memory under running guests.
+fn empty(path: &Path) -> io::Result<()> {
+    match fs::read_dir(path) {
+        Ok(mut entries) => entries.try_for_each(|entry| empty(&entry?.path())),
+        Err(_) if is_needed(path) => fs::remove_file(path),
+        Err(_) => Ok(()),
     }
 }
 

@@ -270,3 +270,12 @@ fn known_bug_one_unseen_process_hangs_up_for_another() {
     attach_anew(&mut rig, VOLUME);
     assert!(ask_anew(&mut rig, GUEST, read(0)) == BARRED, "it goes on with another disk");
 }
+
+/// The destination has not run yet, and so is not out of date. But it looks like one that has.
+#[test]
+#[should_panic(expected = "a rightful guest gets errors")]
+fn known_bug_a_destination_that_starts_before_its_source_is_refused() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    hear_of_a_later_writer(&mut rig);
+    assert!(rig.ask(write(0, 1)) != SUPERSEDED, "a rightful guest gets errors");
+}

@@ -53,7 +53,7 @@ pub struct GatewayConfig {
     pub socket_dir: PathBuf,
     /// For writes that are acknowledged and not yet durable. It should be on a tmpfs.
     pub retain_dir: PathBuf,
-    /// For a pretended machine: how often it has lost power, and all its guests with it.
+    /// For a pretended machine: how often it has been rebooted, which no guest survives.
     pub simulated_boot: u64,
     /// Where to offer the volumes over TCP as well, write-through.
     pub nbd_listen: Option<SocketAddr>,

@@ -143,6 +143,10 @@ impl StandIn {
                         });
                         self.send(from, Message::ToManager(ToManager::Announced(taken.collect())));
                     }
+                    if !orders.must_note.is_empty() {
+                        let noted = orders.must_note.iter().map(|&it| (it, self.map_versions));
+                        self.send(from, Message::ToManager(ToManager::Announced(noted.collect())));
+                    }
                     if !orders.entries.is_empty() {
                         let saved = orders.entries.iter().map(|(group, it)| it.saved_in(*group));
                         self.send(from, Message::ToManager(ToManager::Saved(saved.collect())));
@@ -220,6 +224,8 @@ impl StandIn {
             route: route.freshness(),
             blocks: 0,
             stands_in: false,
+            needs: Vec::new(),
+            awaits_repair: false,
             state: match route.record.primary == drive {
                 _ if self.proposal(&route.record).is_some() => CopyState::Peering,
                 true => CopyState::Serving,

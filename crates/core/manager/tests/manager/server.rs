@@ -32,8 +32,10 @@ pub struct Bay {
     pub known_starts: Option<u64>,
     pub map_versions: KnownVersions,
     pub takes_announcements: bool,
+    pub notes_versions: bool,
     pub state: DriveState,
     pub losses: Vec<Loss>,
+    pub awaits_repair: bool,
     pub full: bool,
     pub headroom: Headroom,
     pub blocks: u64,
@@ -54,6 +56,8 @@ pub struct Script {
     pub nobody_reports: bool,
     /// Standbys report their routes, and so are not sent them again and again.
     pub standbys_report: bool,
+    /// Every copy lacks a block, and has yet to ask these drives for it.
+    pub needs: Vec<DriveId>,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
 }
@@ -73,8 +77,10 @@ impl Bay {
             known_starts: None,
             map_versions: KnownVersions::default(),
             takes_announcements: true,
+            notes_versions: true,
             state,
             losses: Vec::new(),
+            awaits_repair: false,
             full: false,
             headroom: Headroom::Enough,
             blocks: DRIVE_BLOCKS,
@@ -151,6 +157,12 @@ impl Server {
                     bay.map_versions.announcement = bay.map_versions.announcement.max(revision);
                     announced.push((drive, bay.map_versions));
                 }
+                for bay in &mut self.bays {
+                    bay.losses.retain(|it| !orders.replaced_blocks.contains(&(it.group, it.block)));
+                }
+                let notes = |it: &&Bay| orders.must_note.contains(&it.drive) && it.notes_versions;
+                announced
+                    .extend(self.bays.iter().filter(notes).map(|it| (it.drive, it.map_versions)));
                 orders.routes
             }
             FromManager::Inquiry(_) => return None,
@@ -231,6 +243,8 @@ impl Server {
                     route: route.freshness(),
                     blocks: size(route, bay),
                     stands_in: script.primaries_stand_in,
+                    needs: script.needs.clone(),
+                    awaits_repair: bay.awaits_repair,
                     state: state(&route.record, bay.drive, working, script),
                 })
                 .collect(),

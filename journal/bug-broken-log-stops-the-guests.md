@@ -15,4 +15,4 @@ counted. A process that is ending, even by a panic, waits at most a second for i
 **The cost.** One more thread. A process that is killed can lose its very last lines. If the log is blocked, a process that has panicked lives for up to
 a second.
 
-**The original script.** RUNS10
+**The original script.** It said kept in 1 run of 1.

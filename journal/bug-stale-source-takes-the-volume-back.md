@@ -31,4 +31,4 @@ its disk. The reviewer agreed that the two stories cannot be told apart and that
 **The cost.** One more change in etcd for each migration, usually when the destination connects and so outside the pause. A destination that is
 started before its source looks just like a stale source, and is refused. So is one whose volume a later tool writes to.
 
-**The original script.** RUNS5
+**The original script.** It said kept in 1 run of 1.

@@ -4,14 +4,25 @@
 use holdfast_model::Verdict;
 use holdfast_model::witnesses::{Bounds, Rule, Step, Witnesses};
 
-const ONE_DROP: Bounds =
-    Bounds { standbys: 1, writes: 2, peerings: 2, swaps: 1, lone_survivor: false, old_images: 1 };
+const ONE_DROP: Bounds = Bounds {
+    standbys: 1,
+    writes: 2,
+    peerings: 2,
+    swaps: 1,
+    lone_survivor: false,
+    background_deltas: false,
+    old_images: 1,
+};
 const TWO_SWAPS: Bounds = Bounds { standbys: 2, writes: 1, swaps: 2, ..ONE_DROP };
 const THREE_SWAPS: Bounds = Bounds { swaps: 3, ..TWO_SWAPS };
 const TWO_IMAGES: Bounds = Bounds { old_images: 2, ..ONE_DROP };
 const LONE_SURVIVOR: Bounds = Bounds { lone_survivor: true, ..ONE_DROP };
 const LONE_AND_BACK: Bounds = Bounds { standbys: 0, writes: 1, swaps: 2, ..LONE_SURVIVOR };
 const SUCCESSION: Bounds = Bounds { writes: 1, swaps: 2, ..LONE_SURVIVOR };
+const TWO_LOST: Bounds = Bounds { background_deltas: true, ..ONE_DROP };
+const TWO_LOST_IN_TWO_EPOCHS: Bounds = Bounds { writes: 3, old_images: 0, ..TWO_LOST };
+const TWO_LOST_AFTER_SWAPS: Bounds = Bounds { background_deltas: true, ..TWO_SWAPS };
+const TWO_LOST_IN_TURN: Bounds = Bounds { background_deltas: true, ..LONE_SURVIVOR };
 
 fn check(bounds: Bounds, without: Option<Rule>) -> Verdict<Step> {
     let verdict = Witnesses { bounds, without }.check(2);
@@ -38,6 +49,10 @@ holds! {
     holds_for_a_lone_survivor: LONE_SURVIVOR, reaching "a write is saved with one whole copy";
     holds_while_members_come_and_go: LONE_AND_BACK, reaching "a write is saved with one whole copy";
     holds_when_a_survivor_is_lost: SUCCESSION, reaching "an old copy succeeds a survivor that saved a write";
+    holds_when_two_copies_are_lost: TWO_LOST, reaching "an old copy and a standby restore a saved write";
+    holds_when_they_are_lost_in_a_later_epoch: TWO_LOST_IN_TWO_EPOCHS, reaching "an old copy and a standby restore a saved write";
+    holds_when_they_are_lost_after_a_second_swap: TWO_LOST_AFTER_SWAPS, reaching "an old copy and a standby restore a saved write";
+    holds_when_they_are_lost_in_turn: TWO_LOST_IN_TURN, reaching "an old copy and a standby restore a saved write";
 }
 
 macro_rules! fails {
@@ -68,4 +83,9 @@ fails! {
     fails_if_one_idle_drive_is_believed: TwoMustShowThatNothingWasSaved within LONE_SURVIVOR;
     fails_if_any_old_copy_succeeds: SuccessorHoldsTheBase within LONE_SURVIVOR;
     fails_if_a_successor_keeps_its_tail: SuccessorDropsItsTail within LONE_SURVIVOR;
+    fails_if_a_successor_forgets_what_it_seconds: SuccessorKeepsWhatItSeconds within TWO_LOST_IN_TURN;
+    fails_if_a_standby_is_sealed_as_whole: StandbyIsNeverWhole within TWO_LOST;
+    fails_if_a_delta_takes_the_head_back: DeltaLeavesTheHead within TWO_LOST;
+    fails_if_a_delta_is_sealed_early: DeltaAwaitsWhatItSkipped within TWO_LOST_IN_TWO_EPOCHS;
+    fails_if_a_delta_outlives_its_epoch: DeltaEndsWithItsEpoch within TWO_LOST_IN_TWO_EPOCHS;
 }

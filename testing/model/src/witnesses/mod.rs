@@ -53,6 +53,16 @@ pub enum Rule {
     SuccessorHoldsTheBase,
     /// It gives up the blocks of its own last writes, which the survivor never had.
     SuccessorDropsItsTail,
+    /// But it keeps those of the delta's own epoch, if it is itself the second that has them.
+    SuccessorKeepsWhatItSeconds,
+    /// A standby that has taken a delta is no whole copy, and records nothing that says so.
+    StandbyIsNeverWhole,
+    /// A delta that is taken in the background leaves the head where the epoch's writes have put it.
+    DeltaLeavesTheHead,
+    /// It is recorded only once the writes that it skipped, as still to arrive, have arrived.
+    DeltaAwaitsWhatItSkipped,
+    /// A delta is void once its drive has a write of a later epoch, until it is taken again.
+    DeltaEndsWithItsEpoch,
 }
 
 /// How many of each event one run may contain.
@@ -64,6 +74,8 @@ pub struct Bounds {
     pub swaps: u8,
     /// Whether the record may count one copy alone, with a member as its witness.
     pub lone_survivor: bool,
+    /// Whether every other witness takes a delta too, and an operator may trust a drive.
+    pub background_deltas: bool,
     /// Drives that may go back to an earlier image of themselves. Nothing exposes the first; the
     /// count of starts exposes the second.
     pub old_images: u8,

@@ -9,20 +9,27 @@ use crate::state::Set;
 type Named = (&'static str, fn(&Witnesses, &State) -> bool);
 
 const EVERYONE: Set = Set((1 << DRIVES) - 1);
+const WITHOUT_TWO_COPIES: Set = Set(EVERYONE.0 & !0b11);
 
-pub const ALWAYS: [Named; 4] = [
+pub const ALWAYS: [Named; 5] = [
     ("saved means saved, whoever answers", saved_means_saved),
     ("a power cut needs no operator", |model, state| {
         state.old_images > 0 || model.choose(state, EVERYONE).is_some()
     }),
     ("nor does one drive that fails to return from it", one_lost_drive_needs_no_operator),
     ("nor does a lone survivor that fails to return", a_lost_survivor_needs_no_operator),
+    ("two lost copies lose no group", two_lost_copies_lose_no_group),
 ];
 
-pub const SOMETIMES: [Named; 4] = [
+pub const SOMETIMES: [Named; 5] = [
+    ("an old copy and a standby restore a saved write", |model, state| {
+        state.saved.head > state.shared_by_three
+            && state.drives[MEMBERS].delta.is_some()
+            && !model.successions(state, WITHOUT_TWO_COPIES, Some(MEMBERS)).is_empty()
+    }),
     ("an old copy succeeds a survivor that saved a write", |model, state| {
         state.saved.head > state.base
-            && model.sets().any(|answering| !model.successions(state, answering).is_empty())
+            && model.sets().any(|answering| !model.successions(state, answering, None).is_empty())
     }),
     ("the witness is a known old image", |_, state| {
         state.etcd.awaits(MEMBERS) && state.drives[MEMBERS].outdated
@@ -56,10 +63,28 @@ fn saved_means_saved(model: &Witnesses, state: &State) -> bool {
         }
         is_sound(chosen)
     };
-    model.sets().all(|answering| match &model.successions(state, answering)[..] {
-        [] => model.choose(state, answering).is_none_or(is_sound),
-        successions => successions.iter().copied().all(is_sound_but_for_tails),
+    let is_trustworthy = |&it: &usize| model.bounds.background_deltas && state.restored != Some(it);
+    let mut trusted = (0..DRIVES).filter(is_trustworthy).map(Some).chain([None]);
+    trusted.all(|trusted| {
+        model.sets().all(|answering| match &model.successions(state, answering, trusted)[..] {
+            [] => model.choose(state, answering).is_none_or(is_sound),
+            successions => successions.iter().copied().all(is_sound_but_for_tails),
+        })
     })
+}
+
+/// The group dropped its third copy for a witness, and has not changed since. The one exception is
+/// the moment between that witness's first write of an epoch and its delta.
+fn two_lost_copies_lose_no_group(model: &Witnesses, state: &State) -> bool {
+    let (record, witness) = (&state.etcd, &state.drives[MEMBERS]);
+    let is_one_out = record.config == 2 && record.counts(1) && record.awaits(MEMBERS);
+    let owes_delta = witness.contents.head.0 > witness.delta.map_or((0, 0), |delta| delta.epoch);
+    let restores = |it| !model.successions(state, WITHOUT_TWO_COPIES, Some(it)).is_empty();
+    !model.bounds.background_deltas
+        || !is_one_out
+        || owes_delta
+        || state.old_images > 0
+        || (0..DRIVES).any(restores)
 }
 
 /// The group went on from one whole copy and two witnesses, and has not changed since.

@@ -69,6 +69,8 @@ pub struct Drive {
     pub contents: Contents,
     pub outdated: bool,
     pub delta: Option<Delta>,
+    /// It holds every write up to this one, whatever has become of its head since.
+    pub settled: Version,
 }
 
 /// At the start of `epoch`, the drive held every block that was newer than `base`.
@@ -110,9 +112,13 @@ pub struct State {
     pub saved: Contents,
     /// The last write that was saved on two whole copies.
     pub base: Version,
+    /// The last that was saved on three.
+    pub shared_by_three: Version,
     /// An image that has been taken of a drive, and has yet to be put back.
     pub image: Option<(usize, Drive)>,
     pub old_images: u8,
+    /// The drive that it was put back on, which no operator would trust.
+    pub restored: Option<usize>,
     pub writes: u8,
     pub peerings: u8,
 }
@@ -131,7 +137,9 @@ impl State {
             running: Some(Running { epoch, record, start, log: Vec::new() }),
             saved: start,
             base: start.head,
+            shared_by_three: start.head,
             image: None,
+            restored: None,
             old_images: 0,
             writes: 0,
             peerings: 0,

@@ -20,6 +20,10 @@ pub enum Step {
     TakeDelta {
         drive: usize,
     },
+    /// Any other witness does so while the group serves, from the base that three copies shared.
+    TakeDeltaInBackground {
+        drive: usize,
+    },
     Write {
         block: usize,
     },
@@ -64,6 +68,9 @@ impl Witnesses {
         for drive in 0..MEMBERS + self.bounds.standbys {
             steps.extend([Step::Activate { drive }, Step::Flush { drive }]);
             steps.extend([Step::Erase { drive }, Step::TakeImage { drive }]);
+            if self.bounds.background_deltas {
+                steps.push(Step::TakeDeltaInBackground { drive });
+            }
             if self.bounds.lone_survivor && drive < MEMBERS {
                 steps.push(Step::TakeDelta { drive });
                 steps.extend((0..BLOCKS).map(|block| Step::Pull { drive, block }));
@@ -88,6 +95,7 @@ impl Witnesses {
                     Drive { activated: epoch, contents: start, ..Drive::default() };
             }
             Step::TakeDelta { drive } => self.take_delta(state, drive)?,
+            Step::TakeDeltaInBackground { drive } => self.take_delta_in_background(state, drive)?,
             Step::Write { block } => {
                 let running =
                     state.running.as_mut().filter(|_| state.writes < self.bounds.writes)?;
@@ -127,6 +135,7 @@ impl Witnesses {
                 let (drive, image) = state.image.take()?;
                 state.drives[drive] = image;
                 state.old_images += 1;
+                state.restored = self.bounds.background_deltas.then_some(drive);
                 state.running = None;
                 self.restore_a_second_image(state, drive);
             }
@@ -140,12 +149,40 @@ impl Witnesses {
         require(record.has_one_whole_copy() && record.awaits(drive) && !record.counts(drive))?;
         require(own.delta.is_none_or(|delta| delta.epoch < epoch))?;
         let is_whole = self.holds_through(own, base);
+        if self.bounds.background_deltas && self.holds_through(own, state.shared_by_three) {
+            own.settled = state.shared_by_three;
+        }
         for (own, theirs) in own.contents.blocks.iter_mut().zip(start.blocks) {
             if theirs.max(*own) > base && self.obeys(Rule::DeltaHoldsTheTail) {
                 *own = theirs;
             }
         }
         (own.contents.head, own.delta) = (start.head, Some(Delta { base, is_whole, epoch }));
+        Some(())
+    }
+
+    /// The source has every write that has been numbered, and the witness may have only the first.
+    fn take_delta_in_background(&self, state: &mut State, drive: usize) -> Option<()> {
+        let Running { epoch, ref record, start, ref log } = *state.running.as_ref()?;
+        let (own, base) = (&mut state.drives[drive], state.shared_by_three);
+        require(record.awaits(drive) && !record.counts(drive) && own.contents.head.0 == epoch)?;
+        require(drive >= MEMBERS || !record.has_one_whole_copy())?;
+        require(own.delta.is_none_or(|delta| delta.epoch < epoch))?;
+        let (mut source, head) = (start, own.contents.head);
+        (1..).zip(log).for_each(|(sequence, &block)| source.apply((epoch, sequence), block));
+        require(source.head == head || !self.obeys(Rule::DeltaAwaitsWhatItSkipped))?;
+        for (own, theirs) in own.contents.blocks.iter_mut().zip(source.blocks) {
+            if theirs.max(*own) > base && theirs <= head {
+                *own = theirs;
+            }
+        }
+        own.delta = Some(Delta { base, is_whole: false, epoch });
+        if !self.obeys(Rule::DeltaLeavesTheHead) {
+            own.contents.head = start.head;
+        }
+        if !self.obeys(Rule::StandbyIsNeverWhole) {
+            own.settled = head;
+        }
         Some(())
     }
 
@@ -180,6 +217,9 @@ impl Witnesses {
             // Only a lone survivor's witnesses look at it.
             if self.bounds.lone_survivor && !running.record.has_one_whole_copy() {
                 state.base = state.saved.head;
+            }
+            if self.bounds.background_deltas && running.record.counted().count() == MEMBERS {
+                state.shared_by_three = state.saved.head;
             }
         }
         Some(())

@@ -13,24 +13,25 @@ impl Witnesses {
             |&drive: &usize| (state.drives[drive].activated, state.drives[drive].contents.head);
         let voters: Vec<_> = state.voters().filter(|&drive| answering.has(drive)).collect();
         let Some(&best) = voters.iter().max_by_key(|drive| rank(drive)) else {
-            let successions = self.successions(state, answering).into_iter();
+            let successions = self.successions(state, answering, None).into_iter();
             return successions.min_by_key(|it| it.blocks.contains(&LOST));
         };
         match voters.len() {
-            1 => self.seconded(state, answering, best, &state.drives[best]),
+            1 => self.second(state, answering, best, &state.drives[best]).map(|(it, _)| it),
             _ => Some(state.drives[best].contents),
         }
     }
 
     /// Walks back through the configs. The lone voter may be an old image, and then all the other
     /// drives are honest, so any of them that has saved nothing shows that nobody has.
-    pub(super) fn seconded(
+    /// Also gives the second, if the voter needs one.
+    pub(super) fn second(
         &self,
         state: &State,
         answering: Set,
         voter: usize,
         own: &Drive,
-    ) -> Option<Contents> {
+    ) -> Option<(Contents, Option<usize>)> {
         let mut nothing_saved_since = state.etcd.config + 1;
         while own.activated.0 < nothing_saved_since {
             let reaches = |term: &&Term| {
@@ -49,11 +50,12 @@ impl Witnesses {
                     || !self.obeys(Rule::EmptyWitnessSecondsNobody)
             };
             if let Some(second) = terms.clone().find(is_second) {
-                return self.rolled_forward(own, &state.drives[second.drive]);
+                let contents = self.rolled_forward(own, &state.drives[second.drive])?;
+                return Some((contents, Some(second.drive)));
             }
             nothing_saved_since = terms.map(|term| term.since).min()?;
         }
-        Some(own.contents)
+        Some((own.contents, None))
     }
 
     fn rolled_forward(&self, own: &Drive, second: &Drive) -> Option<Contents> {

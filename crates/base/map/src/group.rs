@@ -45,13 +45,16 @@ pub struct GroupRecord {
     /// Drives that managers have named in advance, so that one can become a witness in the very
     /// change that drops a copy. Until then they keep the route and nothing else.
     pub standbys: Vec<DriveId>,
-    /// Standbys or uncounted members. There are none while three copies are counted.
+    /// Standbys or uncounted members. A group that serves with three counted copies has none.
     pub witnesses: Vec<Witness>,
     /// The latest first.
     pub past_terms: Vec<Term>,
     /// An operator has sworn that this drive was not restored from an image, so its vote is enough
     /// alone. Managers clear this once the group serves.
     pub trusted: Option<DriveId>,
+    /// Every counted copy has failed, or has stayed away past the grace period. An old copy and a
+    /// witness may then go on without them. Managers clear this once the group serves.
+    pub copies_written_off: bool,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
 }
@@ -132,6 +135,7 @@ impl GroupRecord {
             witnesses: Vec::new(),
             past_terms: Vec::new(),
             trusted: None,
+            copies_written_off: false,
             lost: None,
         }
     }

@@ -130,8 +130,8 @@ fn trust(client: &Client, groups: &[GroupId]) -> anyhow::Result<()> {
 
 fn explain_trust(groups: &[GroupId]) {
     eprintln!(
-        "One counted copy is left of {}.\nEvery saved write waited for that copy, so nothing is \
-         lost, unless its drive was restored from an image.",
+        "One counted copy is left of {}, or an old copy and a witness.\nWhat is left has every \
+         saved write, so nothing is lost, unless a drive was restored from an image.",
         some("group", groups)
     );
 }

@@ -25,7 +25,8 @@ const GROUPS_AT_ONCE: usize = 32;
 pub enum Doubt {
     /// This drive is still there and may have the proof, although the group cannot use it now.
     Awaits(DriveId),
-    /// This copy has every saved write, unless its drive was restored from an image.
+    /// This copy has every saved write, or this witness has together with an old copy, unless a drive
+    /// was restored from an image.
     Survivor(DriveId),
     /// No copy that answers has them all.
     Lost,
@@ -33,6 +34,8 @@ pub enum Doubt {
 
 /// `None` if the group serves, or will without an operator's decision.
 pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
+    let members = || group.members.iter().map(|member| member.drive);
+    let keeps_watch = |drive| group.awaits(drive) || !group.witnesses.is_empty();
     let (survivor, unheard) = match view.stall(group.id) {
         // An open vote is given to old and empty copies too.
         Some(Stall::TooFewVotes { voters, missing, .. }) => match voters[..] {
@@ -42,7 +45,7 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
         Some(&Stall::NewestIsDamaged { intact }) => (Some(intact), &[][..]),
         Some(Stall::BehindGateway) => (None, &[][..]),
         // Such a member keeps watch, and will say so if it finds no way to go on.
-        _ if group.members.iter().any(|it| group.awaits(it.drive) && view.is_up(it.drive)) => {
+        _ if members().any(|drive| keeps_watch(drive) && view.is_up(drive)) => {
             return None;
         }
         _ => (None, &[][..]),
@@ -53,10 +56,12 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
         DriveCondition::Failed => restart_may_cure(view, drive),
         DriveCondition::Silent | DriveCondition::Replaced => false,
     };
-    // A witness can prove a survivor, or repair it, but is no use without one.
-    let witnesses = group.witnesses().filter(|_| survivor.is_some());
-    // Together with a lone survivor's witness, any member may be able to take its place.
-    let members = group.members.iter().map(|it| it.drive).filter(|_| group.has_one_whole_copy());
+    // Together with a witness, any member may be able to take the counted copies' place.
+    let is_there = |drive| view.is_up(drive) || may_return(&drive);
+    let may_join = survivor.is_none() && members().any(is_there) && group.witnesses().any(is_there);
+    // A witness can also prove a survivor, or repair it, but is no use alone.
+    let witnesses = group.witnesses().filter(|_| survivor.is_some() || may_join);
+    let members = members().filter(|_| group.has_one_whole_copy() || may_join);
     let awaited =
         group.counted().chain(witnesses).chain(members).find(may_return).map(Doubt::Awaits);
     Some(awaited.or(survivor.map(Doubt::Survivor)).unwrap_or(Doubt::Lost))

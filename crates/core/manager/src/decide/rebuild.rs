@@ -83,6 +83,8 @@ pub fn review<'a>(
     }
     next.members.iter_mut().for_each(|member| member.rack = view.map.rack_id(member.drive));
     next.trusted.take_if(|_| view.is_serving(group));
+    next.copies_written_off = !view.is_serving(group)
+        && (group.copies_written_off || has_lost_its_copies(view, config, group));
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
     next.on_probation = limps::on_probation(view.map, &next);
@@ -104,6 +106,23 @@ fn lone_survivor(view: View, group: &GroupRecord) -> Option<DriveId> {
         }
         _ => None,
     }
+}
+
+/// Whether an old copy and a witness could go on, and no counted copy is worth waiting for any more.
+/// The group must miss them too, because this manager may be the one that is cut off.
+fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool {
+    let Some(Stall::TooFewVotes { voters, outdated, missing }) = view.stall(group.id) else {
+        return false;
+    };
+    let is_gone = |drive| match (view.condition(drive), view.map.duty(drive)) {
+        (DriveCondition::Failed | DriveCondition::Replaced, _) => true,
+        (DriveCondition::Up, _) | (_, Duty::Maintenance) => false,
+        _ => view.absent_for(drive) >= config.rebuild_grace,
+    };
+    voters.iter().any(|&latest| !group.counts(latest))
+        && group
+            .counted()
+            .all(|it| outdated.contains(&it) || (missing.contains(&it) && is_gone(it)))
 }
 
 fn add_member<'a>(

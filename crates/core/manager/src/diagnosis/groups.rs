@@ -21,6 +21,7 @@ enum Verdict {
     TooFewVotes,
     Unheard,
     NewestIsDamaged,
+    OldCopyAndWitness,
     LoneSurvivor,
     AwaitsDrive,
     MapWentBackwards,
@@ -65,7 +66,7 @@ pub fn examine(view: View, is_map_old: bool, placer: &mut Placer, status: &mut S
         if verdict <= Verdict::LoneSurvivor {
             status.stalled_groups.push(group.id);
         }
-        if matches!(verdict, Verdict::NewestIsDamaged | Verdict::LoneSurvivor) {
+        if (Verdict::NewestIsDamaged..=Verdict::LoneSurvivor).contains(&verdict) {
             status.groups_with_survivor.push(group.id);
         }
     }
@@ -103,6 +104,7 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
             (Some(Doubt::Lost), Some(Stall::TooFewVotes { .. })) => Verdict::TooFewVotes,
             (Some(Doubt::Lost), _) => Verdict::Unheard,
             (Some(_), Some(Stall::NewestIsDamaged { .. })) => Verdict::NewestIsDamaged,
+            (Some(Doubt::Survivor(it)), _) if !group.counts(it) => Verdict::OldCopyAndWitness,
             (Some(Doubt::Survivor(_)), _) => Verdict::LoneSurvivor,
             (None, Some(Stall::MapWentBackwards)) => Verdict::MapWentBackwards,
             (None, Some(Stall::NoSecondCopy { .. })) => Verdict::NoSecondCopy,
@@ -165,6 +167,17 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             stalled("the last writes before a restart are damaged on every copy that has them"),
             "`holdfast trust-survivor` goes on with the intact copy. Those writes were never saved, \
              so nothing is lost, unless that copy's drive was restored from an image.",
+        ),
+        Verdict::OldCopyAndWitness => status.critical(
+            stalled(
+                "no counted copy answers, but an old copy and a witness have every saved write \
+                 between them",
+            ),
+            format!(
+                "{} If they are dead, run `holdfast trust-survivor --all`, which joins the two. \
+                 Nothing is lost, unless a surviving drive was restored from an image.",
+                bring_back()
+            ),
         ),
         Verdict::LoneSurvivor => status.critical(
             stalled("one counted copy is left, and alone it cannot prove that it is up to date"),

@@ -40,6 +40,7 @@ impl Mirror {
         let [x, y, z] = [a, b, c].map(|member| member.rack);
         group.members.iter().all(|member| member.rack == self.rack_id(member.drive))
             && group.trusted.is_none()
+            && !group.copies_written_off
             && group.counted().count() == COPIES
             && group.excused.is_empty()
             && x != y

@@ -31,6 +31,7 @@ rare_paths! {
     RepairedFromWitness "block repaired from a witness",
     RecruitMadeWitness "recruit made a witness",
     DeltaTaken "delta taken from a lone survivor",
+    DeltaTakenInBackground "delta taken in the background",
     SuccessorProposed "successor proposed",
     SurvivorSucceeded "lost survivor succeeded",
     TailGivenUp "successor's own last write given up",

@@ -100,6 +100,12 @@ impl Reservations {
             && space.used < space.capacity * CRITICAL_PERCENT / 100
     }
 
+    /// A lone survivor's delta may use the first half of the reserve, short of what one resend needs.
+    pub fn has_room_for_a_delta(&self, space: Space) -> bool {
+        self.room(space) != Room::Full
+            || self.spare(space) >= (reserve(space) / 2).max(ROOM_FOR_A_WRITE)
+    }
+
     /// Each group may add a few more after it has been told of the last room.
     pub fn room_for_fences(&self, metadata_free: u64) -> FenceRoom {
         let on_their_way = (self.groups * FenceRoom::AT_ONCE) as u64;

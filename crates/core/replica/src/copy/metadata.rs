@@ -24,7 +24,7 @@ pub const ROUTE: u64 = 1 << 48;
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
@@ -37,6 +37,8 @@ pub struct HardState {
     pub pruned_through: Version,
     /// What was settled when the group last served with two whole copies.
     pub shared: Version,
+    /// The same, with three counted copies. So the copy that was dropped next holds all up to it.
+    pub shared_by_three: Version,
 }
 
 impl HardState {

@@ -1,7 +1,7 @@
-//! Which member can take the place of a lone survivor that is gone.
+//! Which member can take the place of counted copies that are all gone.
 //!
-//! The survivor's witness holds a delta: every block that is newer than some base. A copy that the
-//! survivor left behind holds everything up to that base. The two together are a whole copy.
+//! Their witness holds a delta: every block that is newer than some base. A copy that they
+//! left behind holds everything up to that base. The two together are a whole copy.
 //!
 //! Invariant: a successor, once it has been rolled forward, holds every write that was ever reported
 //! durable, even if any one drive is an old image that nothing has exposed.
@@ -18,16 +18,17 @@ type Answers<'a> = [(DriveId, &'a ReplicaInfo)];
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Succession {
     pub successor: DriveId,
-    /// The member that has the last saved writes. Unless it is the successor itself, it has a delta.
+    /// The drive that has the last saved writes. Unless it is the successor itself, it has a delta.
     pub latest: DriveId,
-    /// A drive that has further writes of that member's last epoch.
+    /// A drive that has further writes of that one's last epoch. It may be the successor.
     pub second: Option<DriveId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Search {
     Found(Succession),
-    /// There would be a successor, if this member were known not to be an old image.
+    /// There would be a successor, if an operator trusted this drive. It may be an old image, or the
+    /// counted copies may yet return.
     Unproven(DriveId),
     Nobody,
 }
@@ -37,21 +38,27 @@ pub fn find(record: &GroupRecord, answers: &Answers) -> Search {
     if record.open_vote {
         return Search::Nobody;
     }
-    let members = answers.iter().filter(|(drive, _)| record.member(*drive).is_some());
-    let mut candidates: Vec<_> = members.map(|&(drive, said)| (drive, as_voter(said))).collect();
-    candidates.retain(|(drive, own)| is_up_to_date(record, answers, *drive, own));
+    let may_be_latest = answers
+        .iter()
+        .filter(|(drive, said)| record.member(*drive).is_some() || said.delta.is_some());
+    let mut candidates: Vec<_> = may_be_latest.map(|&(it, said)| (it, as_voter(said))).collect();
+    candidates.retain(|(drive, own)| is_up_to_date(record, answers, *drive, own, 1));
     candidates.sort_by_key(|(_, own)| (own.activated, own.head));
     let mut search = Search::Nobody;
     for (latest, own) in candidates {
         let Some(successor) = old_copy_for(record, answers, latest, &own) else { continue };
-        search = match proof(record, answers, latest, &own) {
-            Some(Seconded::AsItIs) => Search::Found(Succession { successor, latest, second: None }),
-            Some(Seconded::AfterRollingForward(second)) => {
-                Search::Found(Succession { successor, latest, second: Some(second) })
+        let second = match proof(record, answers, latest, &own) {
+            Some(Seconded::AsItIs) => None,
+            Some(Seconded::AfterRollingForward(second)) => Some(second),
+            None if matches!(search, Search::Found(_)) => continue,
+            None => {
+                search = Search::Unproven(latest);
+                continue;
             }
-            None if matches!(search, Search::Found(_)) => search,
-            None => Search::Unproven(latest),
         };
+        assert!(record.member(successor).is_some(), "only a member can be counted");
+        let second = furthest(record, answers, &own, second, successor);
+        search = Search::Found(Succession { successor, latest, second });
     }
     search
 }
@@ -82,23 +89,30 @@ fn is_up_to_date(
     answers: &Answers,
     drive: DriveId,
     own: &ReplicaInfo,
+    idle_drives: usize,
 ) -> bool {
     let mut configs = own.activated.config..=record.config;
     !own.outdated
         && own.activated.config >= record.history_from
-        && configs.all(|config| has_all_of(record, answers, drive, config))
+        && configs.all(|config| has_all_of(record, answers, drive, config, idle_drives))
         && answers.iter().all(|(_, said)| !exposes(said, own))
 }
 
-/// Whether the config waited for the drive, or else saved nothing. It takes two drives to show that,
-/// since one of them could be an old image.
-fn has_all_of(record: &GroupRecord, answers: &Answers, drive: DriveId, config: u32) -> bool {
+/// Whether the config waited for the drive, or else this many idle drives show that it saved nothing.
+fn has_all_of(
+    record: &GroupRecord,
+    answers: &Answers,
+    drive: DriveId,
+    config: u32,
+    idle_drives: usize,
+) -> bool {
     let awaited = || record.terms().filter(|term| (term.since..term.until).contains(&config));
     let is_idle = |&&(other, said): &&(DriveId, &ReplicaInfo)| {
         let last_active = as_voter(said).activated.max(said.head.epoch);
         awaited().any(|term| term.drive == other) && !said.outdated && last_active.config < config
     };
-    awaited().any(|term| term.drive == drive) || answers.iter().filter(is_idle).count() >= 2
+    awaited().any(|term| term.drive == drive)
+        || answers.iter().filter(is_idle).count() >= idle_drives
 }
 
 fn proof(
@@ -107,21 +121,51 @@ fn proof(
     drive: DriveId,
     own: &ReplicaInfo,
 ) -> Option<Seconded> {
+    if record.trusted == Some(drive) {
+        return Some(Seconded::AsItIs);
+    }
+    // Racks get their power back one by one. Counted copies that return lose nothing, while a
+    // successor gives up the blocks beneath its own cut-off writes.
+    let is_too_soon = own.delta.is_some_and(|it| !it.is_of_survivor) && !record.copies_written_off;
+    // One idle drive could be an old image.
+    if is_too_soon || !is_up_to_date(record, answers, drive, own, 2) {
+        return None;
+    }
     match own.unbroken {
         true => Some(Seconded::AsItIs),
         false => second::find(record, answers, (drive, own)),
     }
 }
 
+/// The second, or the successor if it was a witness of the same epoch and has more of it. The delta
+/// would otherwise take those writes from it.
+fn furthest(
+    record: &GroupRecord,
+    answers: &Answers,
+    own: &ReplicaInfo,
+    second: Option<DriveId>,
+    successor: DriveId,
+) -> Option<DriveId> {
+    let has_followed = record.terms_in(own.activated.config).any(|term| term.drive == successor);
+    let is_ahead = |&&(drive, said): &&(DriveId, &ReplicaInfo)| {
+        let has_more = said.head.epoch == own.activated && said.head > own.head;
+        Some(drive) == second || (drive == successor && has_followed && has_more)
+    };
+    let best =
+        answers.iter().filter(is_ahead).max_by_key(|(it, said)| (said.head, *it == successor));
+    best.map(|&(drive, _)| drive)
+}
+
 /// The member that has what `latest` lacks. It is best if it has no write that was cut off, or else
-/// as few as possible, because the blocks that those replaced were only on the survivor.
+/// as few as possible, because the blocks that those replaced were only on the counted copies.
 fn old_copy_for(
     record: &GroupRecord,
     answers: &Answers,
     latest: DriveId,
     own: &ReplicaInfo,
 ) -> Option<DriveId> {
-    let Some(delta) = own.delta.filter(|delta| !holds_through(record, own, delta.base)) else {
+    let is_whole = |base| record.member(latest).is_some() && holds_through(record, own, base);
+    let Some(delta) = own.delta.filter(|delta| !is_whole(delta.base)) else {
         return Some(latest);
     };
     let is_fit = |&&(drive, said): &&(DriveId, &ReplicaInfo)| {

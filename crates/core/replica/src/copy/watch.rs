@@ -1,4 +1,5 @@
-//! The watch that a counted follower, or a member that is a witness, keeps over its primary.
+//! The watch that a counted follower keeps over its primary. While the group has a witness, the
+//! uncounted members keep one too, since they may have to succeed the counted copies.
 //!
 //! Invariant: it proposes to drop the primary only after a poll has shown that the primary does not
 //! answer and that the copies which do are enough. So an isolated copy deposes nobody.
@@ -82,7 +83,10 @@ impl Watch {
     pub fn handle_answer(&mut self, cx: &mut Context, nonce: u64, answer: Answer) {
         let Some(poll) = self.poll.as_mut().filter(|poll| poll.asked(nonce)) else { return };
         if answer.drive == cx.route.record.primary {
-            let (calm_until, answered) = (cx.now() + cx.timing().heartbeat, cx.now());
+            // A copy in maintenance hears nothing else from its primary for hours.
+            let is_awaited = cx.route.record.awaits(cx.me());
+            let calm = if is_awaited { cx.timing().heartbeat } else { cx.timing().idle_check() };
+            let (calm_until, answered) = (cx.now() + calm, cx.now());
             *self = Self { calm_until, answered, ..Self::default() };
         } else {
             poll.record(answer);
@@ -106,6 +110,8 @@ impl Watch {
 
     fn start_poll(&mut self, cx: &mut Context, adrift: bool) {
         if self.poll.is_none() {
+            // The primary would start afresh with a copy that says so, and it may have left this one out.
+            let adrift = adrift && cx.route.record.awaits(cx.me());
             self.poll = Some(PrepareRound::start(cx, Question::Poll { adrift }));
         }
     }

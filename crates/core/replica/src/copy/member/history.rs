@@ -85,10 +85,17 @@ impl History {
         Ok(())
     }
 
+    /// Records that the copy holds every write up to `settled`, ahead of whatever moves its head.
+    pub fn keep_proof_of(&mut self, cx: &mut Context, settled: Version) -> Result<(), Refusal> {
+        self.settle(cx, settled);
+        self.save(cx)
+    }
+
     pub fn settle(&mut self, cx: &Context, settled: Version) {
         let under = cx.route.record.history_from;
         if under > self.hard_state.settled_under {
             self.hard_state.shared = Version::ZERO;
+            self.hard_state.shared_by_three = Version::ZERO;
         }
         if (under, settled) > (self.hard_state.settled_under, self.hard_state.settled) {
             (self.hard_state.settled_under, self.hard_state.settled) = (under, settled);

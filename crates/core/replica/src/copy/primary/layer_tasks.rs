@@ -66,8 +66,8 @@ impl LayerTasks {
 }
 
 /// A merge removes objects without a trace, so an old copy could not learn of it from a delta.
-fn may_merge(cx: &Context) -> bool {
-    !cx.route.record.has_one_whole_copy()
+pub fn may_merge(cx: &Context) -> bool {
+    cx.route.record.witnesses.is_empty()
 }
 
 fn report_done(cx: &mut Context, layer_task: LayerTask) {

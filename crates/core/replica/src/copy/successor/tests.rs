@@ -38,7 +38,8 @@ fn witness(sequence: u64) -> ReplicaInfo {
 
 fn with_delta(sequence: u64) -> ReplicaInfo {
     let base = BEFORE.at(5);
-    let delta = Some(Delta { base, is_whole: false, epoch: ALONE, settled: base });
+    let delta =
+        Some(Delta { base, is_whole: false, is_of_survivor: true, epoch: ALONE, settled: base });
     ReplicaInfo { delta, ..witness(sequence) }
 }
 
@@ -106,7 +107,7 @@ fn a_member_that_has_caught_up_succeeds_by_itself() {
 #[test]
 fn an_old_copy_goes_on_as_it_is_only_if_two_drives_show_that_nothing_was_saved_since() {
     let mut answers = vec![(B, old_copy(6)), (C, old_copy(5)), (N, ReplicaInfo::default())];
-    assert_eq!(search(&answers), Search::Nobody);
+    assert_eq!(search(&answers), Search::Unproven(B));
     answers.push((W, ReplicaInfo::default()));
     assert_eq!(search(&answers), found(B, B, None));
 }

@@ -27,9 +27,13 @@ impl<'a> World<'a> {
             ("delta-is-an-old-image", Self::delta_is_an_old_image),
             ("old-copy-is-an-old-image", Self::old_copy_is_an_old_image),
         ];
+        self.write_everything();
+        self.hatch(plots[self.scenario.seed as usize % plots.len()])
+    }
+
+    pub(super) fn write_everything(&mut self) {
         let writes: Vec<_> = self.disks[0].workload.regions().map(saved_write).collect();
         self.dictate(0, &writes);
-        self.hatch(plots[self.scenario.seed as usize % plots.len()])
     }
 
     /// Cuts two copies' power, and waits until the record counts the third alone. The new member gets
@@ -44,7 +48,7 @@ impl<'a> World<'a> {
     }
 
     /// A few writes, all of them saved.
-    fn write_a_little(&mut self) -> Result<(), Failure> {
+    pub(super) fn write_a_little(&mut self) -> Result<(), Failure> {
         let regions: Vec<_> = self.disks[0].workload.regions().collect();
         let writes: Vec<_> = (0..4).map(|_| saved_write(self.dice.pick(&regions))).collect();
         self.dictate(0, &writes);
@@ -146,7 +150,7 @@ impl<'a> World<'a> {
         self.settle_archive()
     }
 
-    fn run_events(&mut self, events: u64) -> Result<(), Failure> {
+    pub(super) fn run_events(&mut self, events: u64) -> Result<(), Failure> {
         let end = self.events + events;
         self.run_until(millis(10_000), |world| world.events >= end).map(drop)
     }

@@ -8,6 +8,7 @@
 use holdfast_drive::Drive;
 use holdfast_drive::sim::Image;
 use holdfast_manager::api::{Request, TrustSurvivors};
+use holdfast_wire::control::CopyState;
 
 use super::snapshots::Deed;
 use super::witnesses::{Cast, Plot};
@@ -43,7 +44,6 @@ impl<'a> World<'a> {
             self.cut_for(a, millis(1));
             self.work()?;
         }
-        self.await_delta()?;
         Ok(witness)
     }
 
@@ -53,10 +53,19 @@ impl<'a> World<'a> {
         self.rush(events)
     }
 
-    /// Writes do not wait for a delta, so one that is large may still be on its way.
+    /// Writes do not wait for a delta, which each epoch takes afresh. A standby is catching up until it has one.
     fn await_delta(&mut self) -> Result<(), Failure> {
-        self.run_for(self.silence())?;
-        self.write_a_little()
+        self.insist("a witness takes no delta", |world| {
+            let record = world.first_group();
+            let standby = record.witnesses().find(|&it| record.member(it).is_none());
+            let reports = world.drive_reports();
+            let drive = reports.iter().find(|(_, it)| it.drive.is_some() && it.drive == standby);
+            let has_it = drive.into_iter().flat_map(|(_, it)| &it.copies).any(|copy| {
+                (copy.group, copy.route.0) == (record.id, record.config)
+                    && copy.state == CopyState::Following
+            });
+            Ok(has_it.then_some(()))
+        })
     }
 
     /// Says whether status offered to trust what is left of the group.
@@ -99,6 +108,7 @@ impl<'a> World<'a> {
 
     /// The rest of the site goes dark, hypervisors included, and `returning` comes back with it.
     fn lose_with_the_site(&mut self, lost: [usize; 2], returning: &[usize]) -> Result<(), Failure> {
+        self.await_delta()?;
         let config = self.first_group().config;
         self.cut_site(&lost);
         returning.iter().for_each(|&id| self.restore_power(id));
@@ -139,7 +149,6 @@ impl<'a> World<'a> {
         self.insist("no witness is named", |it| Ok(it.first_group().witnesses().next()))?;
         self.read_everything();
         self.await_answers()?;
-        self.await_delta()?;
         self.lose_with_the_site([a, b], &[c])
     }
 
@@ -158,7 +167,6 @@ impl<'a> World<'a> {
             self.perform(Deed::DeleteSnapshot)?;
         }
         self.run_for(self.silence() * 10)?;
-        self.await_delta()?;
         self.lose_with_the_site([a, b], &[c])?;
         self.settle_archive()
     }
@@ -169,7 +177,8 @@ impl<'a> World<'a> {
         self.network.fetches_left = Some(0);
         self.restore_power(c);
         self.run_until(millis(20_000), |world| world.drive_in(c).is_some())?;
-        (0..3).try_for_each(|_| self.await_delta())?;
+        self.run_for(self.silence() * 2)?;
+        (0..3).try_for_each(|_| self.write_a_little())?;
         self.lose_with_the_site([a, b], &[])
     }
 
@@ -184,7 +193,6 @@ impl<'a> World<'a> {
         })?;
         self.restore_power(first);
         self.work()?;
-        self.await_delta()?;
         self.lose_with_the_site([a, b], &[c])
     }
 
@@ -201,6 +209,7 @@ impl<'a> World<'a> {
         self.await_delta()?;
         self.nemesis.guests_rest = false;
         self.leave_behind(standby)?;
+        self.await_delta()?;
         let config = self.first_group().config;
         self.cut_site(&[a]);
         self.restore_without([a, b], config)
@@ -210,6 +219,7 @@ impl<'a> World<'a> {
     fn two_replaced(&mut self, cast @ [a, b, c]: Cast) -> Result<(), Failure> {
         self.drop_under_load(cast)?;
         self.rush_a_while()?;
+        self.await_delta()?;
         for slot in [a, b] {
             // Not through `list_as_harmed`, which would excuse the group.
             self.excuses.note_harmed(slot);
@@ -223,6 +233,7 @@ impl<'a> World<'a> {
     /// Power returns rack by rack. The witness has not restarted, and yet nobody goes on without the two.
     fn two_return_late(&mut self, cast @ [a, b, c]: Cast) -> Result<(), Failure> {
         self.drop_under_load(cast)?;
+        self.await_delta()?;
         let primary = self.first_group().primary;
         [a, b].into_iter().for_each(|id| self.cut_power(id));
         self.restore_power(c);

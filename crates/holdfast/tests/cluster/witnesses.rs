@@ -1,7 +1,7 @@
 //! A group that is short of copies keeps serving, and the usual disaster needs no operator.
 
 use anyhow::Result;
-use holdfast_campaign::{Cluster, Role, Spec, eventually};
+use holdfast_campaign::{Cluster, Role, Spec, eventually, shell};
 use holdfast_nbd::client::Client;
 
 use crate::support::{MIB, connect, expect_at, noise, one_drive_each, save, spec_with};
@@ -29,6 +29,39 @@ fn a_staggered_cut_and_a_dead_server_need_no_operator() -> Result<()> {
 
     cluster.cut_everything(2)?;
     cluster.start(&cluster.names(|it| it.name != dead)?)?;
+    let mut disk = eventually("the gateway", || connect(&uri).map(Some))?;
+    expect_at(&mut disk, 0, &data)?;
+    save(&mut disk, &noise(3, 16 * MIB))?;
+    cluster.finish()
+}
+
+/// The same, but two drives of two other racks are destroyed. Some groups counted only those.
+#[test]
+fn an_old_copy_and_a_witness_make_up_for_two_dead_drives() -> Result<()> {
+    let mut cluster = Cluster::up(two_servers_in_each_rack())?;
+    let uri = cluster.volume("disk", "--size 32M")?;
+    let mut disk = connect(&uri)?;
+    let mut data = noise(1, 32 * MIB);
+    save(&mut disk, &data)?;
+    let dead = [servers_in(&cluster, 2)?.remove(0), servers_in(&cluster, 3)?.remove(0)];
+    cluster.cut_power(&servers_in(&cluster, 1)?, 1)?;
+    data[..16 * MIB].copy_from_slice(&noise(2, 16 * MIB));
+    save(&mut disk, &data[..16 * MIB])?;
+    // A witness takes its delta in the background, and nothing shows when an idle group's has.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+
+    cluster.cut_everything(2)?;
+    for server in &dead {
+        cluster.wipe_drive(&cluster.process(server)?.drives.remove(0))?;
+    }
+    cluster.start(&cluster.names(|_| true)?)?;
+    eventually("status to advise joining them", || {
+        Ok(format!("{:?}", cluster.status()?).contains("an old copy and a witness").then_some(()))
+    })?;
+    eventually("the cluster to heal", || {
+        shell::attempt(&mut cluster.command("trust-survivor --all --yes"))?;
+        Ok(cluster.status()?.healthy.then_some(()))
+    })?;
     let mut disk = eventually("the gateway", || connect(&uri).map(Some))?;
     expect_at(&mut disk, 0, &data)?;
     save(&mut disk, &noise(3, 16 * MIB))?;

@@ -263,10 +263,9 @@ impl<'a> World<'a> {
         self.read_without(&[b])
     }
 
-    /// The witness has moved a layer's blocks down and removed it. The image still has older blocks
-    /// in that layer, which would hide the ones that it took from the witness.
+    /// The dropped copy is the second, and has moved a layer's blocks down and removed it. The image
+    /// still has older blocks in that layer, which would hide the ones that it took from that copy.
     fn old_image_in_a_merge(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
-        self.lose_copy(c)?;
         self.perform(Deed::Snapshot)?;
         self.work()?;
         self.take_snapshot(a);
@@ -276,6 +275,8 @@ impl<'a> World<'a> {
         self.run_until(millis(10_000), |world| world.objects_pruned() >= pruned)?;
         let events = self.dice.scale(4, 60);
         self.rush(events)?;
+        self.cut_power(c);
+        self.run_until(self.silence() * 40, |world| !world.first_group().witnesses.is_empty())?;
         self.restore_image(a, &[b]);
         self.restore_power(c);
         self.read_without(&[b])?;

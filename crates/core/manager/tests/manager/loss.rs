@@ -213,3 +213,67 @@ fn a_lone_survivor_is_not_given_up_while_its_witness_reports_no_stall() {
     let refusal = world.call(0, Request::AcceptLoss(accept(&[group.id]))).unwrap_err();
     assert!(refusal.message.contains("no loss to accept"), "{refusal:?}");
 }
+
+/// The first group drops its third copy for a witness. Then the other two fall silent, and that copy
+/// returns. Gives the servers of the two.
+fn leave_an_old_copy_and_a_witness(world: &mut World) -> [usize; 2] {
+    let group = world.groups().remove(0);
+    let (counted, witness): (Vec<_>, _) = (group.counted().take(2).collect(), group.standbys[0]);
+    let server_of = |drive| world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap();
+    let servers = [counted[0], counted[1]].map(server_of);
+    let (voters, outdated) = (vec![witness], vec![group.members[2].drive]);
+    let stall = Stall::TooFewVotes { voters, outdated, missing: counted.clone() };
+    (world.script.slow_catch_up, world.script.uncounted_say) =
+        (true, Some(CopyState::Stalled(stall)));
+    let (group, config, primary, witnesses) = (group.id, group.config, counted[0], vec![witness]);
+    let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: true };
+    let shard = world.servers[servers[0]].id;
+    world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![proposal]));
+    world.run(5);
+    assert!(world.groups()[0].is_witness(witness));
+    assert!(world.status(0).stalled_groups.is_empty(), "a copy that is cut off speaks for nobody");
+    servers.into_iter().for_each(|it| world.servers[it].up = false);
+    world.run(GRACE_S / 2);
+    servers
+}
+
+#[test]
+fn an_old_copy_and_a_witness_are_trusted_and_no_loss_is_advised() {
+    let mut world = World::healthy(4, 8, 1);
+    leave_an_old_copy_and_a_witness(&mut world);
+    let status = world.status(0);
+    let problem = status.problems.iter().find(|it| it.what.contains("an old copy and a witness"));
+    let problem = format!("{:?}", problem.unwrap());
+    assert!(problem.contains("trust-survivor") && !problem.contains("accept-loss"), "{problem}");
+    assert!(status.groups_with_survivor.contains(&GroupId(0)));
+    let refusal = world.call(0, Request::AcceptLoss(accept(&[GroupId(0)]))).unwrap_err();
+    assert!(refusal.message.contains("trust-survivor"), "{refusal}");
+    world.call(0, trust(&[GroupId(0)])).unwrap();
+    let group = &world.groups()[0];
+    assert_eq!((group.trusted, group.lost), (group.witnesses().next(), None));
+}
+
+#[test]
+fn silent_copies_are_written_off_after_the_grace_and_no_sooner() {
+    let mut world = World::healthy(4, 8, 1);
+    let servers = leave_an_old_copy_and_a_witness(&mut world);
+    assert!(!world.groups()[0].copies_written_off);
+    world.run(GRACE_S);
+    assert!(world.groups()[0].copies_written_off);
+    servers.into_iter().for_each(|it| world.servers[it].up = true);
+    world.run(10);
+    assert!(!world.groups()[0].copies_written_off, "the group serves again");
+}
+
+#[test]
+fn copies_are_written_off_at_once_when_both_have_failed() {
+    let mut world = World::healthy(4, 8, 1);
+    for (server, is_last) in
+        leave_an_old_copy_and_a_witness(&mut world).into_iter().zip([false, true])
+    {
+        let server = &mut world.servers[server];
+        (server.up, server.bays[0].state) = (true, DriveState::Failed("it is dead".into()));
+        world.run(3);
+        assert_eq!(world.groups()[0].copies_written_off, is_last);
+    }
+}

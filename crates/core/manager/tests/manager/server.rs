@@ -50,6 +50,8 @@ pub struct Script {
     pub primaries_stand_in: bool,
     /// Primaries say this instead of `Serving`.
     pub primaries_say: Option<CopyState>,
+    /// Uncounted members of a group that has a witness say this instead of `CatchingUp`.
+    pub uncounted_say: Option<CopyState>,
     /// Servers only save catalog entries.
     pub nobody_reports: bool,
     /// Standbys report their routes, and so are not sent them again and again.
@@ -289,7 +291,8 @@ fn state(
     if group.member(own).is_none() {
         CopyState::StandingBy
     } else if !group.counts(own) {
-        CopyState::CatchingUp
+        let said = script.uncounted_say.clone().filter(|_| !group.witnesses.is_empty());
+        said.unwrap_or(CopyState::CatchingUp)
     } else if let Some(state) = script.primaries_say.clone().filter(|_| own == group.primary) {
         state
     } else if group.awaited().count() - missing.len() < 2 {

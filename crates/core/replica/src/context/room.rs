@@ -196,6 +196,14 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_delta_may_use_half_of_the_reserve() {
+        let (reservations, reserve) = (Reservations::default(), reserve(with_writable(0)));
+        assert_eq!(reservations.room(with_writable(reserve - 1)), Room::Full);
+        assert!(reservations.has_room_for_a_delta(with_writable(reserve / 2)));
+        assert!(!reservations.has_room_for_a_delta(with_writable(reserve / 2 - 1)));
+    }
+
     /// Guests are promised 85% of a drive, and rebuilds may take it to 90%.
     #[test]
     fn a_standby_has_room_until_its_drive_is_nearly_full() {

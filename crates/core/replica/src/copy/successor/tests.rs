@@ -111,3 +111,81 @@ fn an_old_copy_goes_on_as_it_is_only_if_two_drives_show_that_nothing_was_saved_s
     answers.push((W, ReplicaInfo::default()));
     assert_eq!(search(&answers), found(B, B, None));
 }
+
+/// `C` was dropped for the standby `W`, and `A` and `B` are silent.
+fn without_c() -> GroupRecord {
+    let (group, members) = (GroupId(0), [A, B, C].map(|drive| (drive, RackId(drive.0))));
+    let record = GroupRecord { standbys: vec![W], ..GroupRecord::found(group, &members) };
+    let (counted, witnesses) = (vec![A, B], vec![W]);
+    let drop = Proposal { group, config: 1, primary: A, counted, witnesses, close_vote: true };
+    record.after(&drop).unwrap()
+}
+
+fn trusting(drive: DriveId) -> GroupRecord {
+    GroupRecord { trusted: Some(drive), ..without_c() }
+}
+
+fn standby(sequence: u64) -> ReplicaInfo {
+    let delta = with_delta(sequence).delta.map(|it| Delta { is_of_survivor: false, ..it });
+    ReplicaInfo { delta, ..witness(sequence) }
+}
+
+#[test]
+fn an_old_copy_and_a_standby_go_on_only_once_the_copies_are_written_off() {
+    let (old, running) = (old_copy(5), ReplicaInfo { unbroken: true, ..standby(3) });
+    assert_eq!(find(&without_c(), &[(C, &old), (W, &running)]), Search::Unproven(W));
+    let written_off = GroupRecord { copies_written_off: true, ..without_c() };
+    assert_eq!(find(&written_off, &[(C, &old), (W, &running)]), found(C, W, None));
+}
+
+#[test]
+fn a_standby_that_has_restarted_needs_an_operator() {
+    let answers = [(C, &old_copy(5)), (W, &standby(3))];
+    let written_off = GroupRecord { copies_written_off: true, ..without_c() };
+    assert_eq!(find(&written_off, &answers), Search::Unproven(W));
+    assert_eq!(find(&trusting(W), &answers), found(C, W, None));
+}
+
+/// The record changed, and the power went before the witness had its first operation.
+#[test]
+fn an_old_copy_beside_one_idle_witness_needs_an_operator() {
+    let answers = [(C, &old_copy(5)), (W, &ReplicaInfo::default())];
+    let written_off = GroupRecord { copies_written_off: true, ..without_c() };
+    assert_eq!(find(&written_off, &answers), Search::Unproven(C));
+    assert_eq!(find(&trusting(C), &answers), found(C, C, None));
+}
+
+/// It lacks what the next epoch began with, which a guest may have read.
+#[test]
+fn a_standbys_delta_is_void_in_a_later_epoch_even_if_it_is_trusted() {
+    let head = Epoch { round: 2, ..ALONE }.at(1);
+    let moved_on = ReplicaInfo { head, ..standby(3) };
+    assert_eq!(find(&trusting(W), &[(C, &old_copy(5)), (W, &moved_on)]), Search::Nobody);
+}
+
+/// Nothing had been written when the copy was dropped, so the standby has everything.
+#[test]
+fn a_standby_is_never_the_successor() {
+    let delta = standby(3).delta.map(|it| Delta { base: Version::ZERO, ..it });
+    let answers = [(C, &ReplicaInfo::default()), (W, &ReplicaInfo { delta, ..standby(3) })];
+    assert_eq!(find(&trusting(W), &answers), found(C, W, None));
+}
+
+/// `C` is a witness too, but lacks the later base of its own delta.
+#[test]
+fn a_successor_that_is_ahead_of_the_standby_is_its_second() {
+    let mut record = trusting(W);
+    record.witnesses.push(holdfast_map::Witness { drive: C, since: ALONE.config });
+    let delta = with_delta(4).delta.map(|it| Delta { base: BEFORE.at(7), ..it });
+    let ahead = ReplicaInfo { activated: BEFORE, settled: BEFORE.at(5), delta, ..witness(4) };
+    assert_eq!(find(&record, &[(C, &ahead), (W, &standby(3))]), found(C, W, Some(C)));
+}
+
+/// Writes do not wait for a delta. The two drives have every saved write, but cannot tell which
+/// unsaved ones the epoch began with.
+#[test]
+#[should_panic(expected = "nothing joins them")]
+fn known_bug_both_copies_are_lost_before_the_witness_has_its_delta() {
+    let search = find(&trusting(W), &[(C, &old_copy(5)), (W, &witness(3))]);
+    assert!(search != Search::Nobody, "nothing joins them");
+}

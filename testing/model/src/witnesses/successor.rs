@@ -2,7 +2,7 @@
 //!
 //! Invariant: this only looks, and only at the record and at the drives that answer.
 
-use super::state::{Contents, DRIVES, Drive, LOST, MEMBERS, State};
+use super::state::{Contents, DRIVES, Delta, Drive, LOST, MEMBERS, State};
 use super::{Rule, Witnesses};
 use crate::state::{Set, Version};
 
@@ -37,7 +37,7 @@ impl Witnesses {
             for old in speaking().filter(is_fit) {
                 let forgets = second == Some(old) && !self.obeys(Rule::SuccessorKeepsWhatItSeconds);
                 let newest = if forgets { state.drives[latest].contents } else { newest };
-                found.push(self.joined(state.drives[old].contents, newest, delta.base));
+                found.push(self.joined(state.drives[old].contents, newest, delta));
             }
         }
         found
@@ -80,9 +80,11 @@ impl Witnesses {
         }
     }
 
-    fn joined(&self, old: Contents, newest: Contents, base: Version) -> Contents {
+    fn joined(&self, old: Contents, newest: Contents, delta: Delta) -> Contents {
+        let (base, reached) = (delta.base, newest.head.max((delta.epoch, 0)));
         let block = |index: usize| match (old.blocks[index], newest.blocks[index]) {
             (_, theirs) if theirs > base => theirs,
+            (own, _) if own > reached => own,
             (own, _) if own > base && self.obeys(Rule::SuccessorDropsItsTail) => LOST,
             (own, _) => own,
         };

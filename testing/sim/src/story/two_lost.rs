@@ -43,6 +43,8 @@ impl<'a> World<'a> {
             self.cut_hypervisors();
             self.cut_for(a, millis(1));
             self.work()?;
+            // The first member takes the lead back, which ends the epoch again.
+            self.run_for(self.silence() * 4)?;
         }
         Ok(witness)
     }
@@ -234,12 +236,12 @@ impl<'a> World<'a> {
     fn two_return_late(&mut self, cast @ [a, b, c]: Cast) -> Result<(), Failure> {
         self.drop_under_load(cast)?;
         self.await_delta()?;
-        let primary = self.first_group().primary;
+        let counted: Vec<_> = self.first_group().counted().collect();
         [a, b].into_iter().for_each(|id| self.cut_power(id));
         self.restore_power(c);
         let wait = self.silence() * 20 + millis(15_000);
         self.run_for(wait)?;
-        let has_gone_on = self.first_group().primary != primary;
+        let has_gone_on = !self.first_group().counted().eq(counted);
         if has_gone_on != (self.scenario.timers.rebuild_grace < wait) {
             return Err(self.explain("an old copy does not wait for the grace", String::new()));
         }

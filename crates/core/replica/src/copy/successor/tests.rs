@@ -189,3 +189,12 @@ fn known_bug_both_copies_are_lost_before_the_witness_has_its_delta() {
     let search = find(&trusting(W), &[(C, &old_copy(5)), (W, &witness(3))]);
     assert!(search != Search::Nobody, "nothing joins them");
 }
+
+#[test]
+fn a_survivor_that_is_an_old_image_is_succeeded_as_if_it_were_gone() {
+    use crate::copy::votes::{Verdict, judge};
+    let (image, old, latest, second) = (old_copy(2), old_copy(5), with_delta(3), witness(3));
+    let succession = Verdict::Succeed(Succession { successor: B, latest: N, second: None });
+    assert_eq!(judge(&record(), &[(B, &old), (N, &latest), (W, &second)]), succession);
+    assert_eq!(judge(&record(), &[(A, &image), (B, &old), (N, &latest), (W, &second)]), succession);
+}

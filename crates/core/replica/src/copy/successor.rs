@@ -11,7 +11,7 @@ use holdfast_map::GroupRecord;
 use holdfast_wire::peer::ReplicaInfo;
 
 use super::second::{self, Seconded};
-use super::votes::exposes;
+use super::votes::{exposes, votes};
 
 type Answers<'a> = [(DriveId, &'a ReplicaInfo)];
 
@@ -107,12 +107,13 @@ fn has_all_of(
     idle_drives: usize,
 ) -> bool {
     let awaited = || record.terms().filter(|term| (term.since..term.until).contains(&config));
+    // A voter that answers is a known old image, or nobody would be looking for a successor.
+    let answers = answers.iter().filter(|&&(other, said)| !votes(record, other, said));
     let is_idle = |&&(other, said): &&(DriveId, &ReplicaInfo)| {
         let last_active = as_voter(said).activated.max(said.head.epoch);
         awaited().any(|term| term.drive == other) && !said.outdated && last_active.config < config
     };
-    awaited().any(|term| term.drive == drive)
-        || answers.iter().filter(is_idle).count() >= idle_drives
+    awaited().any(|term| term.drive == drive) || answers.filter(is_idle).count() >= idle_drives
 }
 
 fn proof(

@@ -198,3 +198,10 @@ fn a_survivor_that_is_an_old_image_is_succeeded_as_if_it_were_gone() {
     assert_eq!(judge(&record(), &[(B, &old), (N, &latest), (W, &second)]), succession);
     assert_eq!(judge(&record(), &[(A, &image), (B, &old), (N, &latest), (W, &second)]), succession);
 }
+
+/// It seems to show that nothing was saved since the copy was dropped.
+#[test]
+fn a_known_old_image_is_no_idle_drive() {
+    let old = ReplicaInfo { settled: BEFORE.at(5), ..old_copy(5) };
+    assert_eq!(find(&without_c(), &[(A, &old_copy(2)), (C, &old)]), Search::Nobody);
+}

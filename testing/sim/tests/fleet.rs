@@ -37,6 +37,14 @@ fn a_fleet_is_quiet_when_idle_and_keeps_its_promises_through_cuts() {
     assert!(stretch("a rack's cut").etcd_transactions > 0);
 }
 
+/// With over a hundred drives, the staggered cut takes two.
+#[test]
+fn a_group_that_loses_both_counted_copies_in_a_staggered_cut_is_restored() {
+    let fleet = Fleet { drives: 7, gateways: 5, volumes: 200, ..small_fleet() };
+    let cut = fleet.simulate(&mut |_| {}).unwrap().staggered_cut;
+    assert!(cut.groups_restored_from_a_witness > 0 && cut.groups_lost == 0, "{cut:?}");
+}
+
 /// With so few servers many groups have two copies that limp, and can leave out only one. So commits do
 /// not get all their speed back.
 #[test]

@@ -1,19 +1,21 @@
 //! A site's power cut as it really happens: rack after rack, and some drives never come back.
 //!
 //! Invariant: a group may wait for an operator afterwards only if it has lost two of its drives.
-//! Every volume that has no part in such a group is served, and reads back all that it saved.
+//! Every volume that has no part in such a group is served, and reads back all that it saved. Once
+//! the operator has trusted what is left, so is every volume but for groups that lost three.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
+use holdfast_manager::api::{Request, TrustSurvivors};
 use holdfast_map::{COPIES, GroupRecord};
 use holdfast_replica::Bay;
 
 use super::guests::{Guest, Mood};
 use super::world::{MANAGERS, Process};
 use super::{RESTART_BUDGET, Story};
-use crate::world::{Core, Pid};
+use crate::world::{Core, Input, Pid};
 
 const DARK: Duration = Duration::from_millis(2500);
 const DRIVES_FOR_EACH_LOST: usize = 100;
@@ -35,6 +37,10 @@ pub struct StaggeredCut {
     pub groups_that_lost_two_drives: usize,
     pub groups_waiting: usize,
     pub volumes_waiting: usize,
+    /// Those of the waiting groups that had lost every counted copy, and were restored all the same.
+    pub groups_restored_from_a_witness: usize,
+    /// Those for which only an accepted loss is left.
+    pub groups_lost: usize,
     /// From the power's return until every other guest has had a flush answered.
     pub restart_s: f64,
 }
@@ -76,7 +82,42 @@ impl Story<'_> {
         outcome.groups_waiting = waiting.len();
         let waits = |groups: &&Vec<GroupId>| groups.iter().any(|group| waiting.contains(group));
         outcome.volumes_waiting = self.groups_of.values().filter(waits).count();
+
+        let beyond_help: BTreeSet<_> =
+            records.iter().filter(|it| drives_lost(it, &lost) >= 3).map(|it| it.id).collect();
+        self.stretch("trusting what is left", |story| {
+            let trusted = story.trust_survivors()?;
+            let served = story.until_served_again(trusted, &beyond_help);
+            served
+                .map_err(|error| error + &story.describe_waiting(&beyond_help, &records, &lost))?;
+            Ok(())
+        })?;
+        let still_waiting = self.status().stalled_groups;
+        let is_restored = |it: &&GroupRecord| {
+            it.counted().all(|drive| lost.contains(&drive)) && !still_waiting.contains(&it.id)
+        };
+        outcome.groups_restored_from_a_witness = records.iter().filter(is_restored).count();
+        outcome.groups_lost = still_waiting.len();
         Ok(outcome)
+    }
+
+    /// Returns when it began. It is repeated, since a group may not yet have said why it waits.
+    fn trust_survivors(&mut self) -> Result<Time, String> {
+        let began = self.world.now;
+        self.set_mood(Mood::Working);
+        self.until("no group waits to be trusted", |story| {
+            let status = story.status();
+            let groups = status.groups_with_survivor;
+            let is_done =
+                groups.is_empty() && status.groups.not_serving == status.stalled_groups.len();
+            let call =
+                Input::Call(story.world.now.0, Request::TrustSurvivors(TrustSurvivors { groups }));
+            story.world.give(MANAGERS - 1, call);
+            story.world.run_for(Duration::from_secs(2));
+            story.world.responses.clear();
+            is_done
+        })?;
+        Ok(began)
     }
 
     /// Returns how long it took until each guest that has no part in `may_wait` had a flush answered.
@@ -91,13 +132,13 @@ impl Story<'_> {
             story.guests().all(|guest| excused.contains_key(&guest.volume) || is_done(guest))
         };
         let end = returned + RESTART_BUDGET;
-        self.until_by(end, "guests whose groups lost at most one drive are served", |story| {
+        self.until_by(end, "guests whose groups need not wait are served", |story| {
             all_are(story, &|guest| guest.flushed > returned)
         })?;
         let restart = self.world.now - returned;
         self.set_mood(Mood::ReadingBack);
         self.until("those guests have read all back", |it| all_are(it, &Guest::has_read_all_back))?;
-        self.until("only groups that lost two drives wait", |story| {
+        self.until("only groups that lost too many drives wait", |story| {
             story.world.run_for(Duration::from_millis(900));
             let status = story.status();
             status.groups.not_serving <= may_wait.len()
@@ -145,7 +186,7 @@ impl Story<'_> {
         self.world.processes.iter().enumerate().filter_map(drive_of).collect()
     }
 
-    /// One is always a drive that a degraded group counts, which in a small fleet chance may not give.
+    /// The first two are always those that some degraded group counts, which chance may not give.
     fn draw_lost_drives(
         &mut self,
         mut drives: Vec<(Pid, DriveId)>,
@@ -153,9 +194,16 @@ impl Story<'_> {
     ) -> (BTreeSet<Pid>, BTreeSet<DriveId>) {
         let count = drives.len().div_ceil(DRIVES_FOR_EACH_LOST);
         let degraded = records.iter().filter(|it| it.counted().count() < it.members.len());
-        let needed = self.world.dice.pick(&Vec::from_iter(degraded.flat_map(GroupRecord::counted)));
-        let mut lost: Vec<_> = drives.extract_if(.., |&mut (_, drive)| drive == needed).collect();
-        lost.extend((1..count).map(|_| drives.swap_remove(self.world.dice.below(drives.len()))));
+        let counted =
+            degraded.flat_map(|record| record.counted().map(move |drive| (drive, record)));
+        let (first, record) = self.world.dice.pick(&Vec::from_iter(counted));
+        let second = record.counted().find(|&drive| drive != first && count > 1);
+        let is_needed =
+            |&mut (_, drive): &mut (Pid, DriveId)| drive == first || Some(drive) == second;
+        let mut lost: Vec<_> = drives.extract_if(.., is_needed).collect();
+        lost.extend(
+            (lost.len()..count).map(|_| drives.swap_remove(self.world.dice.below(drives.len()))),
+        );
         lost.into_iter().unzip()
     }
 

@@ -119,7 +119,9 @@ fn print_staggered_cut(cut: StaggeredCut) {
          There were {} sets of three drives whose loss would have lost data. \
          Then {} drives never returned, which left {} groups with one counted copy. {} groups lost \
          two drives, and {} wait for an operator, with {} volumes. \
-         All other guests were served {:.1} s after the power returned.",
+         All other guests were served {:.1} s after the power returned. \
+         Once the operator had trusted what was left, {} groups had been restored from an old copy \
+         and a witness, and {} were lost.",
         cut.groups_degraded,
         cut.groups_rebuilding_from_one_copy,
         cut.fatal_triples,
@@ -128,7 +130,9 @@ fn print_staggered_cut(cut: StaggeredCut) {
         cut.groups_that_lost_two_drives,
         cut.groups_waiting,
         cut.volumes_waiting,
-        cut.restart_s
+        cut.restart_s,
+        cut.groups_restored_from_a_witness,
+        cut.groups_lost
     );
 }
 

@@ -1,0 +1,60 @@
+# Two dead drives lost a group, although running drives held every saved write
+
+The same fix ends `two-dead-drives-while-a-copy-is-off` and `two-dead-drives-while-a-copy-is-on-probation`.
+
+## How it showed
+
+One copy was out, and a witness took the group's writes in its place. Then both counted copies were destroyed. The old copy had everything
+from before it left, and the witness everything since: a scan found all 12,288 saved blocks on running drives. Yet status offered only
+`accept-loss`, which turns the whole group into errors. In a staggered power cut nearly every group is in that state when the site goes dark.
+
+## The cause
+
+Only the new member of a lone survivor took a delta, only a member could be the drive with the last writes, and no uncounted member kept watch.
+So nobody even looked for a successor. A second hole had been written down as a limit: a lone survivor's witness on a full drive took no delta,
+and did not take one when room came back.
+
+## The fix
+
+[protocol.md](../docs/design/protocol.md#when-both-counted-copies-are-lost) has the rules. Every witness takes a delta in the background, from a
+second base that stands still while fewer than three copies count. The search for a successor accepts a standby's delta, but only after an operator has
+trusted it, or a manager has written both copies off. A lone survivor's delta may use half of the reserve, and is taken as soon as room returns.
+
+The rules went into `testing/model/src/witnesses` first. Four new sets of bounds hold, and each of five new rules has a search that fails without it.
+
+| A careless version | Would | Its planted bug |
+|---|---|---|
+| Seals a standby as whole | Serve zeros once it is made a member | `standby-is-sealed-as-whole` |
+| Sets the head when it records the delta | Second an old image | `delta-takes-the-head-back` |
+| Records the delta before a skipped write has come, or believes it in a later epoch | Give the successor stale blocks | `delta-is-sealed-early`, `delta-outlives-its-epoch` |
+| Lets the standby be its own old copy | Propose to count a drive that is no member | `standby-succeeds-itself` |
+| Goes on as soon as the copies are silent | Give up blocks in every staggered return of power | `old-copy-waits-for-nobody`, `copies-are-written-off-early` |
+
+Each has a scripted test, in `copy/member/delta/tests.rs`, `copy/successor/tests.rs` or the manager's `loss.rs`. The whole story is
+`an_old_copy_and_a_witness_make_up_for_two_dead_drives` on real processes, and the simulator's `twolost` profile, in which no lost block and no accepted loss
+is excused. `standby-takes-no-delta` undoes the fix.
+
+## What we had not foreseen
+
+- The old copy can itself be the second. If the copies are lost in turn, it was the last one's witness beside the standby, and may be ahead of it. Taking
+  the delta would have undone its last writes, which are saved ones if the standby is an old image. It now keeps them.
+- That copy's own delta is from a later base, and hid that it holds the earlier one. It now records that first.
+- A recruit pulls a lone voter's unsaved writes. As a successor it would have marked those blocks lost, although no epoch had gone on without them.
+- For as long as a rack's changes take, the record names a witness that has had no operation. An operator may now trust the old copy beside it. Our first
+  version would have let a copy that is known to be an old image pass for that idle witness.
+
+## What it costs
+
+- Layer merges wait while a group has a witness, so deleted snapshots keep their space through an outage or a maintenance.
+- Each epoch with a witness costs that drive a listing and a flush, and a row for each fence. Nobody waits for them.
+- A witness that replaces another fetches all that was written since the copy left, four objects at a time and outside the turns of rebuilds. After an accepted
+  loss with fewer than three survivors, that is the whole group. Neither has been timed at real size.
+- A copy in maintenance polls its group every 3.6 s.
+- The wire protocol, the map's records and the copies' metadata all changed.
+
+## What is left
+
+Writes do not wait for the delta, so both copies can be lost before it is recorded
+(`known_bug_both_copies_are_lost_before_the_witness_has_its_delta`). The simulator met that in 4 of its first 200 seeds, where a plot ended the epoch just before its
+cut, and the plots now wait for the delta. Closing it means either a slower failover, or making new guests and snapshots wait for the delta, so that nobody
+can have seen what it lacks. The second looks sound, and has not been modelled. A replaced witness would also have to be joined with its successor.

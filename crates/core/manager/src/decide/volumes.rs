@@ -217,7 +217,7 @@ pub fn detach<'a>(view: View<'a>, name: &str, force: bool, began: &mut Option<u6
     })
 }
 
-fn detached(volume: &VolumeRecord) -> VolumeRecord {
+pub fn detached(volume: &VolumeRecord) -> VolumeRecord {
     VolumeRecord { attachment: None, visits: visits::ended(&volume.visits), ..volume.clone() }
 }
 
@@ -272,7 +272,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         groups: spec.groups.clone(),
         generation: volume.generation,
         gateway: gateway.map(|info| info.name.clone()),
-        uri: gateway.map(|info| info.uri_template.replace("{name}", &spec.name)),
+        uri: gateway.map(|info| info.uri(&spec.name)),
         state,
         clients: (visitors.iter().map(|it| it.clients))
             .fold(report.map_or(0, |it| it.clients), u32::saturating_add),

@@ -43,12 +43,25 @@ is excused. `standby-takes-no-delta` undoes the fix.
 - For as long as a rack's changes take, the record names a witness that has had no operation. An operator may now trust the old copy beside it. Our first
   version would have let a copy that is known to be an old image pass for that idle witness.
 
+## What the review found
+
+- A wrong answer, by reading. An epoch served before its witness had an operation, so a new guest whose claim was among the unsaved writes could read them.
+  Had both copies died then, the witness would have seemed idle, and the block would have gone back. Such a claim now waits for the first operation
+  (`tail-is-shown-beside-idle-witness`).
+- The base could rise after the old copy had recorded its proof, because one counted copy had saved a later value than the other. Peering now gives all the latest.
+- A large delta could fill a drive until it stopped being a witness for all its groups. It now pauses. That has no test of its own.
+- Two drives that fail while open are written off at once, although a restart might cure them. We kept that: their return repairs whatever the successor marked.
+
+Two older tests needed a merge beside a witness. The cluster test of a copy that missed a merge now runs on three drives, and in the simulator's
+`old-image-in-a-merge` the dropped copy is the second.
+
 ## What it costs
 
 - Layer merges wait while a group has a witness, so deleted snapshots keep their space through an outage or a maintenance.
 - Each epoch with a witness costs that drive a listing and a flush, and a row for each fence. Nobody waits for them.
 - A witness that replaces another fetches all that was written since the copy left, four objects at a time and outside the turns of rebuilds. After an accepted
   loss with fewer than three survivors, that is the whole group. Neither has been timed at real size.
+- Beside a witness, a volume whose claim or seal is newer than the base waits for one flush at the start of each epoch.
 - A copy in maintenance polls its group every 3.6 s.
 - The wire protocol, the map's records and the copies' metadata all changed.
 

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use holdfast_campaign::{Cluster, Role, eventually, shell};
+use holdfast_campaign::{Cluster, Role, Spec, eventually, shell};
 use holdfast_nbd::client::{Answer, Client, Options};
 use holdfast_nbd::{Command, DIRTY_BITMAP, Extent};
 use serde_json::Value;
@@ -16,7 +16,11 @@ const SIZE: usize = 16 * MIB;
 
 /// A volume `db`, full of noise.
 fn filled() -> Result<(Cluster, Client, Vec<u8>)> {
-    let cluster = Cluster::up(spec())?;
+    filled_on(spec())
+}
+
+fn filled_on(spec: Spec) -> Result<(Cluster, Client, Vec<u8>)> {
+    let cluster = Cluster::up(spec)?;
     let mut disk = connect(&cluster.volume("db", "--size 16M")?)?;
     let data = noise(0, SIZE);
     save(&mut disk, &data)?;
@@ -70,7 +74,8 @@ fn snapshots_keep_their_data_through_writes_deletes_and_power_cuts() -> Result<(
 
 #[test]
 fn a_copy_that_missed_a_merge_does_not_bring_old_layers_back() -> Result<()> {
-    let (mut cluster, mut disk, _) = filled()?;
+    // With a fourth drive there would be a witness, and the merge would wait for the copy.
+    let (mut cluster, mut disk, _) = filled_on(one_drive_each())?;
     for n in 1..3 {
         cluster.run(&format!("snapshot create db@s{n}"))?;
         save(&mut disk, &noise(n, SIZE))?;

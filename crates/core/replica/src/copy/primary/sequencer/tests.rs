@@ -380,3 +380,23 @@ fn only_the_last_copy_is_late_and_only_if_it_doubles_the_wait() {
         assert_eq!((it.operations, (it.in_drive.late, it.on_the_way.late)), (3, late));
     }
 }
+
+/// The new guest's claim came with a dead guest's last writes, and the old copy has neither. If it read
+/// those now, and both copies died, an idle witness would let the old copy go on without them.
+#[test]
+fn beside_a_witness_an_unsaved_claim_opens_nothing_before_the_first_operation_is_saved() {
+    use crate::copy::primary::fences::Fences;
+    use crate::copy::saved_fences;
+    let (mut rig, volume) = (Rig::new(&[A, B]), VolumeId(1));
+    let version = Epoch { config: 1, round: 1 }.at(9);
+    let fence = holdfast_wire::peer::Fence { version, ..Default::default() };
+    saved_fences::set(&mut rig.it.cx(), volume, Some(fence), None).unwrap();
+    assert!(Fences::at_start(&rig.it.cx()).is_durable(&rig.sequencer, volume));
+
+    rig.it.route.record = record(&[A, B], &[crate::context::fixture::W]);
+    let fences = Fences::at_start(&rig.it.cx());
+    rig.append();
+    assert!(!fences.is_durable(&rig.sequencer, volume));
+    rig.save();
+    assert!(fences.is_durable(&rig.sequencer, volume));
+}

@@ -34,6 +34,9 @@ Each has a scripted test, in `copy/member/delta/tests.rs`, `copy/successor/tests
 `an_old_copy_and_a_witness_make_up_for_two_dead_drives` on real processes, and the simulator's `twolost` profile, in which no lost block and no accepted loss
 is excused. `standby-takes-no-delta` undoes the fix.
 
+Each of the three original scripts now says kept in 3 runs of 3. The profile passed 2,271 fresh seeds. A simulated fleet of 45 servers restored both groups
+that lost their two counted copies, and lost none. The fleet of 300 has not been run again.
+
 ## What we had not foreseen
 
 - The old copy can itself be the second. If the copies are lost in turn, it was the last one's witness beside the standby, and may be ahead of it. Taking

@@ -5,14 +5,14 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use holdfast_block::BLOCK_BYTES;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 
-use crate::{Buffer, alignment};
+use crate::Buffer;
 
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 const LOCK_RETRY: Duration = Duration::from_millis(2);
@@ -33,6 +33,12 @@ pub enum AccessError {
         path.display()
     )]
     Misaligned { path: PathBuf },
+    #[error(
+        "drive {} lies on physical sectors of {bytes} bytes, so a power cut could damage saved \
+         blocks beside those being written; use a device whose sectors are no larger than 4 KiB",
+        path.display()
+    )]
+    LargeSectors { path: PathBuf, bytes: i64 },
     #[error("{} already exists; remove it or choose another path", path.display())]
     Exists { path: PathBuf },
     #[error("cannot {action} {}: {error}", path.display())]
@@ -63,9 +69,6 @@ pub(crate) fn lock(path: &Path) -> Result<Locked, AccessError> {
     let is_device = kind.is_block_device();
     if !is_device && !kind.is_file() {
         return Err(AccessError::NotADrive { path: path.into() });
-    }
-    if is_device && !alignment::is_aligned(metadata.rdev()) {
-        return Err(AccessError::Misaligned { path: path.into() });
     }
     let started = Instant::now();
     let mut file = loop {

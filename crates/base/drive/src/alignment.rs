@@ -1,34 +1,43 @@
-//! Whether a device's 4 KiB blocks line up with the physical sectors beneath them.
+//! Whether each 4 KiB block of a drive has the physical sectors beneath it to itself.
 //!
-//! If they do not, each physical sector holds parts of two blocks. A power cut that ruins the
-//! sector being written then takes a neighbour with it, which may be a block that was saved.
+//! If the sectors are larger, or are shifted, one of them holds parts of several blocks. A power cut
+//! that ruins the sector being written then takes a neighbour with it, which may be a saved block.
 //!
-//! Invariant: a device is refused only on the kernel's word. Where sysfs is missing, it is taken.
+//! Invariant: a drive is refused only on the kernel's word. Where sysfs is missing, it is taken.
 
+use std::fs::File;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 
 use holdfast_block::BLOCK_BYTES;
 
-use crate::sysfs;
+use crate::{AccessError, sysfs};
 
 /// The unit of a partition's `start`, whatever the device's sectors are.
 const SYSFS_SECTOR_BYTES: i64 = 512;
 
-pub(crate) fn is_aligned(device: u64) -> bool {
-    is_aligned_at(&sysfs::of_device(device))
+/// A file is judged by the device that its file system is on.
+pub(crate) fn check(path: &Path, drive: &File) -> Result<(), AccessError> {
+    let metadata = drive.metadata().map_err(AccessError::during("examine", path))?;
+    let is_device = metadata.file_type().is_block_device();
+    check_at(path, &sysfs::of_device(if is_device { metadata.rdev() } else { metadata.dev() }))
 }
 
-fn is_aligned_at(device: &Path) -> bool {
+fn check_at(path: &Path, device: &Path) -> Result<(), AccessError> {
     let number = |text: Option<String>| text?.parse::<i64>().ok();
     let read = |name| number(sysfs::setting(device, name));
     let physical = number(sysfs::queue_setting(device, "physical_block_size"));
     let block = BLOCK_BYTES as i64;
-    match physical.filter(|physical| *physical >= block) {
+    let is_aligned = match physical.filter(|physical| *physical >= block) {
+        Some(bytes) if bytes > block => {
+            return Err(AccessError::LargeSectors { path: path.into(), bytes });
+        }
         // The offset is -1 for a stack of devices that disagree with each other.
         Some(physical) => read("alignment_offset").unwrap_or(0) % physical == 0,
         // Many drives with 4 KiB sectors say that they have small ones.
         None => read("start").unwrap_or(0) * SYSFS_SECTOR_BYTES % block == 0,
-    }
+    };
+    if is_aligned { Ok(()) } else { Err(AccessError::Misaligned { path: path.into() }) }
 }
 
 #[cfg(test)]
@@ -48,7 +57,7 @@ mod tests {
         if let Some(start) = start {
             fs::write(device.join("start"), format!("{start}\n")).unwrap();
         }
-        is_aligned_at(&device)
+        check_at(&device, &device).is_ok()
     }
 
     #[test]
@@ -61,5 +70,12 @@ mod tests {
         // Off a RAID's stripe, which is slow but safe; and off a larger sector, which is not.
         assert!(judge(4096, Some(8), 61440) && !judge(16384, Some(8), 12288));
         assert!(!judge(4096, None, -1));
+    }
+
+    #[test]
+    fn sectors_that_hold_several_blocks_are_refused() {
+        for physical in [8192, 16384, 65536] {
+            assert!(!judge(physical, None, 0) && !judge(physical, Some(2048), 0));
+        }
     }
 }

@@ -394,6 +394,24 @@ fn a_partition_that_straddles_physical_sectors_or_a_disk_that_is_in_use_is_refus
 }
 
 #[test]
+fn a_file_is_refused_if_its_file_system_straddles_physical_sectors() {
+    let run = |program, arguments: &[&Path]| {
+        loop_device::run(std::process::Command::new(program).args(arguments));
+    };
+    let (directory, path) = drive_file(Kind::File);
+    let Some(disk) = LoopDevice::attach(&path) else { return };
+    let (partition, mount) = (disk.add_partition(1, 63), directory.path().join("mount"));
+    std::fs::create_dir(&mount).unwrap();
+    run("mkfs.ext4", &[&partition]);
+    run("mount", &[&partition, &mount]);
+    let file = mount.join("drive");
+    let outcome = holdfast_drive::create(&file, 1 << 16, Kind::File)
+        .and_then(|()| open(&file, Kind::Threads).map(drop));
+    run("umount", &["--lazy".as_ref(), &mount]);
+    assert!(matches!(outcome, Err(AccessError::Misaligned { .. })), "{outcome:?}");
+}
+
+#[test]
 fn a_file_refuses_discards_and_keeps_its_blocks() {
     each_engine(|_, drive| {
         let now = &mut Time(0);

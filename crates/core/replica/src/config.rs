@@ -8,7 +8,7 @@ use holdfast_block::{ChecksumKey, ClusterId};
 use holdfast_map::{ManagerId, PermitKey, ShardId};
 use holdfast_store::{Recovery, Tuning};
 
-use crate::Recover;
+use crate::{Claims, Recover};
 
 /// How long a primary serves reads on the strength of one round of acknowledgements.
 pub const LEASE: Duration = Duration::from_millis(1000);
@@ -31,6 +31,8 @@ pub struct Config {
     pub tuning: fn(u64) -> Tuning,
     /// Says where the work of a recovery is done, such as [`recover_in_place`](crate::recover_in_place).
     pub recover: fn(Recovery) -> Box<dyn Recover>,
+    /// The same for all the shards of a server.
+    pub claims: Claims,
     /// Fresh randomness for each start.
     pub entropy: u64,
 }

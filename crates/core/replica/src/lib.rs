@@ -13,8 +13,9 @@ mod copy;
 mod drive;
 mod shard;
 
+pub use catalog::FORMAT as CATALOG_FORMAT;
 pub use config::{Config, Timing};
-pub use copy::metadata::activated;
+pub use copy::metadata::{FORMAT as METADATA_FORMAT, activated};
 pub use copy::saved_routes::count as route_rows;
-pub use drive::{Activity, Recover, recover_in_place};
+pub use drive::{Activity, Claims, Recover, recover_in_place};
 pub use shard::{Bay, Shard};

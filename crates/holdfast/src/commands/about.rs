@@ -30,8 +30,10 @@ pub fn openapi() -> Result<()> {
 }
 
 pub fn formats() -> Result<()> {
-    let formats: [(_, u64); 4] = [
+    let formats: [(_, u64); 6] = [
         ("drive", holdfast_store::FORMAT_VERSION.into()),
+        ("copy-metadata", holdfast_replica::METADATA_FORMAT.into()),
+        ("catalog", holdfast_replica::CATALOG_FORMAT.into()),
         ("wire", holdfast_wire::PROTOCOL_VERSION.into()),
         ("map", holdfast_manager::MAP_FORMAT.into()),
         ("retained-writes", holdfast_gateway::RETENTION_FORMAT.into()),

@@ -13,6 +13,7 @@ mod failover;
 mod flushes;
 mod gateway;
 mod guests;
+mod hung_drive;
 mod images;
 mod in_use;
 mod limps;

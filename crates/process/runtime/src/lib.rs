@@ -6,6 +6,7 @@
 pub mod api;
 pub mod client;
 mod clock;
+mod closer;
 mod cluster_file;
 mod credentials;
 mod daemon;
@@ -22,6 +23,7 @@ mod transport;
 mod workers;
 
 pub use clock::now;
+pub use closer::start_closer;
 pub use cluster_file::{ClusterFile, ClusterFileError, EtcdAccess, ManagerAddress, Secrets};
 pub use daemon::{Termination, Wish, become_daemon, entropy};
 pub use reactor::{FIRST_RESERVED_TOKEN, Reactor};

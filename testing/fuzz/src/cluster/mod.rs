@@ -69,6 +69,7 @@ impl Cluster {
                 timing: Default::default(),
                 tuning: holdfast_store::Tuning::for_drive,
                 recover: holdfast_replica::recover_in_place,
+                claims: Default::default(),
                 entropy: u64::from(index) << 32,
             };
             let mut shard = Shard::new(now, config);

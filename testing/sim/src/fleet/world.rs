@@ -159,6 +159,7 @@ impl World {
                     timing: Default::default(),
                     tuning: holdfast_store::Tuning::for_drive,
                     recover: holdfast_replica::recover_in_place,
+                    claims: Default::default(),
                     entropy,
                 };
                 let mut shard = Shard::new(now, config);

@@ -19,7 +19,7 @@ use std::path::Path;
 use rustix::fs::{Advice, fadvise, fstatfs};
 
 use crate::access::{self, AccessError, Locked};
-use crate::{Drive, SyncMethod};
+use crate::{Drive, SyncMethod, alignment};
 
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 const FUSE_MAGIC: u64 = 0x6573_5546;
@@ -81,6 +81,7 @@ impl Target {
 pub fn open(path: &Path, engine: Option<Engine>) -> Result<Box<dyn Drive + Send>, AccessError> {
     let failed = AccessError::during("set up", path);
     let locked = access::lock(path)?;
+    alignment::check(path, &locked.file)?;
     // A file takes no discards. Punching a hole in it would stall the writes beside it, and make
     // the next commit to that place wait for the file system's journal.
     let device = locked.is_device.then(|| locked.file.try_clone()).transpose().map_err(&failed)?;

@@ -13,7 +13,7 @@ use holdfast_wire::catalog::Fragment;
 pub use packing::Packing;
 
 /// The first byte of every block.
-const FORMAT: u8 = 1;
+pub const FORMAT: u8 = 1;
 
 pub fn object(index: u32) -> ObjectKey {
     ObjectKey { volume: VolumeId::CATALOG, index, layer: LayerId(0) }

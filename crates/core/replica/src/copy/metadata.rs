@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use holdfast_block::{Epoch, GroupId, Version};
 use holdfast_store::{Change, Store};
-use holdfast_wire::peer::{Delta, Lineage};
+use holdfast_wire::peer::{Delta, Fence, Lineage};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -20,11 +20,12 @@ const NOTHING: u64 = 2;
 const DELTA: u64 = 3;
 /// Plus a number made from a config and a part of its route.
 pub const ROUTE: u64 = 1 << 48;
+pub const PARTS_PER_CONFIG: u64 = 1 << 8;
 /// Plus a volume's id.
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-const FORMAT: u8 = 4;
+pub const FORMAT: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
@@ -79,6 +80,29 @@ pub fn set_lineage(lineage: &Lineage) -> Change {
 /// A change that only carries a new head.
 pub fn nothing() -> Change {
     Change::Metadata { name: NOTHING, value: None }
+}
+
+/// A value that cannot be decoded would be taken for absent, and its copy for one with no history.
+/// So a drive that has any is not opened.
+pub fn check_format(store: &Store) -> Result<(), String> {
+    let is_readable = |group, (name, bytes): (u64, &Bytes)| match name {
+        _ if group == OF_THE_DRIVE => bytes.starts_with(&[FORMAT]),
+        HARD_STATE => decode::<HardState>(bytes).is_some(),
+        LINEAGE => decode::<Lineage>(bytes).is_some(),
+        DELTA => decode::<Delta>(bytes).is_some(),
+        FENCE.. => decode::<Fence>(bytes).is_some(),
+        // A route is cut into parts, and only the first begins with the format.
+        ROUTE.. if !name.is_multiple_of(PARTS_PER_CONFIG) => true,
+        _ => bytes.starts_with(&[FORMAT]),
+    };
+    let is_foreign = |&group: &GroupId| !store.metadata(group).all(|it| is_readable(group, it));
+    match store.groups().iter().any(is_foreign) {
+        true => Err(format!(
+            "the drive's copies have metadata of another format than this program's ({FORMAT}). \
+             Serve it with the program that wrote it, or export its volumes with that and format it"
+        )),
+        false => Ok(()),
+    }
 }
 
 pub fn load<T: DeserializeOwned>(store: &Store, group: GroupId, name: u64) -> Option<T> {

@@ -12,9 +12,8 @@ use holdfast_block::GroupId;
 use holdfast_map::Route;
 use holdfast_store::{Change, Entry, MAX_METADATA_BYTES, Refusal, Store};
 
-use super::metadata::{self, ROUTE};
+use super::metadata::{self, PARTS_PER_CONFIG, ROUTE};
 
-const PARTS_PER_CONFIG: u64 = 1 << 8;
 const NAMES: RangeInclusive<u64> = ROUTE..=ROUTE + (PARTS_PER_CONFIG << 32);
 
 pub fn load(store: &Store, group: GroupId) -> Option<Route> {

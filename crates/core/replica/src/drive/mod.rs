@@ -4,6 +4,7 @@
 
 mod activity;
 mod announcements;
+mod claims;
 mod copies;
 mod description;
 mod enrolment;
@@ -13,6 +14,7 @@ mod scrub;
 mod stability;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Time};
@@ -21,19 +23,24 @@ use holdfast_store::{Format, Identity, OpenError, OpenOptions, Recovery, Store};
 use holdfast_wire::control::{DriveCounters, DriveReport, DriveState};
 
 pub use self::activity::Activity;
+use self::claims::Claimant;
+pub use self::claims::Claims;
 pub use self::open::OpenDrive;
 pub use self::recover::{Recover, recover_in_place};
 use crate::config::Config;
 use crate::context::{Rare, Shared};
+use crate::copy::metadata;
 
-/// While another thread works on it.
+/// While another thread works on it, or another drive is being formatted.
 const LOOK_AT_RECOVERY_EVERY: Duration = Duration::from_micros(500);
 
 pub struct Drive {
     slot: String,
     blocks: u64,
     sync_method: SyncMethod,
-    claimed: Option<DriveId>,
+    claimant: Arc<Claimant>,
+    /// No other drive of the server is being formatted, so this one may be.
+    has_turn: bool,
     stage: Stage,
     /// Requests that the drive has not finished, oldest first.
     in_flight: VecDeque<(u64, Time)>,
@@ -42,9 +49,14 @@ pub struct Drive {
 
 enum Stage {
     Recovering(Box<dyn Recover>),
+    /// It waits for its turn to be formatted.
+    Blank,
     Formatting(Box<Format>),
     Open(Box<OpenDrive>),
-    Failed { id: Option<DriveId>, reason: String },
+    Failed {
+        id: Option<DriveId>,
+        reason: String,
+    },
 }
 
 impl Drive {
@@ -57,10 +69,11 @@ impl Drive {
     ) -> Self {
         let stage = recover(shared, config, blocks, sync_method);
         Self {
+            claimant: Claimant::new(&slot),
+            has_turn: false,
             slot,
             blocks,
             sync_method,
-            claimed: None,
             stage,
             in_flight: VecDeque::new(),
             logged: Activity::default(),
@@ -69,23 +82,15 @@ impl Drive {
 
     pub fn failed(slot: String, reason: String) -> Self {
         Self {
+            claimant: Claimant::new(&slot),
+            has_turn: false,
             slot,
             blocks: 0,
             sync_method: SyncMethod::default(),
-            claimed: None,
             stage: Stage::Failed { id: None, reason },
             in_flight: VecDeque::new(),
             logged: Activity::default(),
         }
-    }
-
-    pub fn slot(&self) -> &str {
-        &self.slot
-    }
-
-    /// The identity that its superblock claimed.
-    pub fn claimed(&self) -> Option<DriveId> {
-        self.claimed
     }
 
     pub fn open(&mut self) -> Option<&mut OpenDrive> {
@@ -105,6 +110,7 @@ impl Drive {
     pub fn wake_at(&self, now: Time) -> Option<Time> {
         match &self.stage {
             Stage::Recovering(it) => it.is_computing().then(|| now + LOOK_AT_RECOVERY_EVERY),
+            Stage::Blank => Some(now + LOOK_AT_RECOVERY_EVERY),
             _ => self.store()?.wake_at(),
         }
     }
@@ -115,7 +121,7 @@ impl Drive {
                 Activity { replaying: it.is_replaying(), ..Activity::default() }
             }
             Stage::Open(open) => open.activity(),
-            Stage::Formatting(_) | Stage::Failed { .. } => Activity::default(),
+            Stage::Blank | Stage::Formatting(_) | Stage::Failed { .. } => Activity::default(),
         }
     }
 
@@ -127,29 +133,54 @@ impl Drive {
             Stage::Recovering(recovery) => recovery.handle_completion(completion),
             Stage::Formatting(format) => format.handle_completion(completion),
             Stage::Open(open) => open.handle_completion(now, completion),
-            Stage::Failed { .. } => {}
+            Stage::Blank | Stage::Failed { .. } => {}
         }
     }
 
     /// Says whether anything happened, in which case more may follow from it.
     pub fn advance(&mut self, shared: &mut Shared, config: &Config) -> bool {
-        let next = match &mut self.stage {
-            Stage::Recovering(recovery) => match poll(recovery.as_mut(), &mut self.claimed) {
+        let mut recovered = None;
+        if let Stage::Recovering(recovery) = &mut self.stage {
+            recovered = recovery.poll_done();
+            if let Some(identity) = recovery.drive() {
+                config.claims.claim(&self.claimant, identity);
+            }
+        }
+        let next = match (&mut self.stage, self.claimant.refusal()) {
+            (Stage::Failed { .. }, _) => return false,
+            (stage, Some(reason)) => {
+                if let Stage::Open(open) = stage {
+                    open.withdraw(shared);
+                }
+                Err(reason.clone())
+            }
+            (Stage::Recovering(_), None) => match recovered {
                 None => return false,
-                Some(Ok(store)) => {
+                Some(Ok(store)) => metadata::check_format(&store).map(|()| {
                     tracing::info!(slot = self.slot, drive = %store.identity().drive, "drive recovered");
-                    Ok(Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store))))
+                    Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store)))
+                }),
+                Some(Err(OpenError::Blank | OpenError::HalfFormatted)) if !self.has_turn => {
+                    Ok(Stage::Blank)
                 }
                 Some(Err(OpenError::Blank)) => self.format(shared, config, |format| format),
                 Some(Err(OpenError::HalfFormatted)) => self.format(shared, config, Format::resumed),
                 Some(Err(error)) => Err(error.to_string()),
             },
-            Stage::Formatting(format) => match format.poll_done() {
+            (Stage::Blank, None) => {
+                self.has_turn = config.claims.try_turn(&self.claimant, shared.now);
+                if !self.has_turn {
+                    return false;
+                }
+                self.stage = recover(shared, config, self.blocks, self.sync_method);
+                return true;
+            }
+            (Stage::Formatting(format), None) => match format.poll_done() {
                 None => return false,
                 Some(Ok(())) => Ok(recover(shared, config, self.blocks, self.sync_method)),
                 Some(Err(error)) => Err(error.to_string()),
             },
-            Stage::Open(open) => match (open.advance(shared), open.displaced_by) {
+            (Stage::Open(open), None) => match (open.advance(shared), open.displaced_by) {
                 (Ok(has_worked), None) => return has_worked,
                 (Ok(_), Some(address)) => Err(format!(
                     "a copy of this drive has been started at {address} and has taken its place. \
@@ -157,8 +188,10 @@ impl Drive {
                 )),
                 (Err(failure), _) => Err(failure.to_string()),
             },
-            Stage::Failed { .. } => return false,
         };
+        if !matches!(next, Ok(Stage::Formatting(_))) && std::mem::take(&mut self.has_turn) {
+            config.claims.end_turn(&self.claimant);
+        }
         match next {
             Ok(stage) => self.stage = stage,
             Err(reason) => self.fail(shared, reason),
@@ -174,23 +207,6 @@ impl Drive {
         self.stage = Stage::Failed { id, reason };
     }
 
-    /// Nothing says which of two such drives to believe, and if they are two paths to one device
-    /// they would overwrite each other. So neither serves.
-    pub fn fail_as_twin_of(&mut self, shared: &mut Shared, other_slot: &str) {
-        match &mut self.stage {
-            Stage::Open(open) => open.withdraw(shared),
-            Stage::Failed { .. } => return,
-            Stage::Recovering(_) | Stage::Formatting(_) => {}
-        }
-        let reason = format!(
-            "it has the same identity as {other_slot}, so neither is used. If they are two paths \
-             to one device, list only one. If one is a copy, take it out or format it with \
-             `holdfast drive format --force`. Then restart the server"
-        );
-        self.fail(shared, reason);
-        shared.post.has_news = true;
-    }
-
     fn format(
         &self,
         shared: &mut Shared,
@@ -200,6 +216,7 @@ impl Drive {
         tracing::info!(slot = self.slot, "the drive is blank; formatting it");
         shared.rare.count(Rare::BlankDriveFormatted);
         let drive = DriveId(shared.nonce());
+        config.claims.claim(&self.claimant, drive);
         let identity = Identity { cluster: config.cluster, drive, key: config.key.clone() };
         let format = Format::with_tuning(self.blocks, identity, (config.tuning)(self.blocks))
             .map_err(|error| error.to_string())?;
@@ -211,7 +228,7 @@ impl Drive {
             Stage::Recovering(recovery) => recovery.poll_io(),
             Stage::Formatting(format) => format.poll_io(),
             Stage::Open(open) => open.poll_io(now),
-            Stage::Failed { .. } => None,
+            Stage::Blank | Stage::Failed { .. } => None,
         };
         if Activity::is_logged() {
             let activity = self.activity();
@@ -242,7 +259,9 @@ impl Drive {
     pub fn report(&mut self, shared: &mut Shared) -> DriveReport {
         let (drive, state) = match &mut self.stage {
             Stage::Open(open) => return open.report(shared),
-            Stage::Recovering(_) | Stage::Formatting(_) => (None, DriveState::Starting),
+            Stage::Recovering(_) | Stage::Blank | Stage::Formatting(_) => {
+                (None, DriveState::Starting)
+            }
             Stage::Failed { id, reason } => (*id, DriveState::Failed(reason.clone())),
         };
         DriveReport {
@@ -271,15 +290,6 @@ fn recover(shared: &mut Shared, config: &Config, blocks: u64, sync_method: SyncM
         sync_method,
     };
     Stage::Recovering((config.recover)(Recovery::new(blocks, options)))
-}
-
-fn poll(
-    recovery: &mut dyn Recover,
-    claimed: &mut Option<DriveId>,
-) -> Option<Result<Store, OpenError>> {
-    let outcome = recovery.poll_done();
-    *claimed = recovery.drive();
-    outcome
 }
 
 fn count(counters: &mut DriveCounters, operation: &Operation) {

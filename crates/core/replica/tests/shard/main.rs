@@ -1,5 +1,6 @@
 //! One shard on simulated drives, with no cluster around it.
 
+mod formats;
 mod old_maps;
 mod scrub;
 mod twins;
@@ -8,7 +9,7 @@ use holdfast_block::{ChecksumKey, ClusterId, DriveId, Time};
 use holdfast_drive::sim::{SimConfig, SimDrive};
 use holdfast_drive::{Drive, blocking};
 use holdfast_map::{ManagerId, PermitKey, ServerId, ShardId};
-use holdfast_replica::{Bay, Config, Shard, Timing};
+use holdfast_replica::{Bay, Claims, Config, Shard, Timing};
 use holdfast_store::{Format, Identity};
 use holdfast_wire::Node;
 
@@ -46,8 +47,13 @@ fn run(shard: &mut Shard, drives: &mut [SimDrive], now: &mut Time) {
 }
 
 fn new_shard() -> Shard {
+    shard_of(&Claims::default(), 0)
+}
+
+/// One of the shards of the server that has these claims.
+fn shard_of(claims: &Claims, index: u16) -> Shard {
     let config = Config {
-        id: ShardId { server: ServerId::named("server"), index: 0 },
+        id: ShardId { server: ServerId::named("server"), index },
         server: "server".into(),
         rack: "rack".into(),
         address: ([127, 0, 0, 1], 7400).into(),
@@ -58,7 +64,8 @@ fn new_shard() -> Shard {
         timing: Timing::default(),
         tuning: holdfast_store::Tuning::for_drive,
         recover: holdfast_replica::recover_in_place,
-        entropy: 1,
+        claims: claims.clone(),
+        entropy: 1 + (u64::from(index) << 32),
     };
     Shard::new(Time(0), config)
 }

@@ -1,12 +1,15 @@
-//! Two drives with one identity in one shard.
+//! Two drives with one identity in one server.
 //!
 //! Invariant: whichever is recognised first, neither goes on, and their neighbour does.
 
 use holdfast_block::Time;
-use holdfast_replica::Bay;
+use holdfast_drive::sim::{SimConfig, SimDrive};
+use holdfast_drive::{Operation, blocking};
+use holdfast_replica::{Bay, Claims};
+use holdfast_wire::Node;
 use holdfast_wire::control::DriveState;
 
-use crate::{BLOCKS, formatted, new_shard, run};
+use crate::{BLOCKS, formatted, new_shard, run, shard_of};
 
 #[test]
 fn twins_in_one_shard_both_fail_and_name_each_other() {
@@ -30,4 +33,51 @@ fn twins_in_one_shard_both_fail_and_name_each_other() {
         assert!(shard.store(Bay(1)).is_some());
         assert_eq!(drives[2].counters().writes, writes, "it may be the original by another path");
     }
+}
+
+/// Two shards each have a path to the device. The second misses so many turns after its `pause`th
+/// request, which lets it see every stage of the first one's start. Returns which of them wrote.
+fn start_on_two_paths(mut device: SimDrive, pause: usize, turns_missed: usize) -> [bool; 2] {
+    let (claims, mut now) = (Claims::default(), Time(0));
+    let mut shards = [0, 1].map(|index| shard_of(&claims, index));
+    for (shard, slot) in shards.iter_mut().zip(["first", "second"]) {
+        shard.add_drive(slot.into(), BLOCKS, Default::default());
+    }
+    let mut has_written = [false; 2];
+    for turn in 0..400 {
+        let running = if (pause..pause + turns_missed).contains(&turn) { 1 } else { 2 };
+        for (shard, has_written) in shards.iter_mut().zip(&mut has_written).take(running) {
+            shard.advance(now);
+            if let Some((bay, request)) = shard.poll_io() {
+                *has_written |= matches!(request.operation, Operation::Write { .. });
+                holdfast_drive::Drive::submit(&mut device, now, request);
+                let completion = blocking::wait(&mut device, &mut now).unwrap();
+                shard.handle_completion(now, bay, completion);
+            }
+        }
+    }
+    for (shard, other) in shards.iter_mut().zip(["second", "first"]) {
+        let state = &shard.report().drives[0].state;
+        let names_other = matches!(state, DriveState::Failed(why) if why.contains(other));
+        assert!(names_other, "paused at {pause} for {turns_missed}: {state:?}");
+    }
+    has_written
+}
+
+#[test]
+fn twins_in_two_shards_both_fail_and_only_one_writes_even_if_the_device_is_blank() {
+    for (pause, turns_missed) in (0..30).flat_map(|at| [0, 5, 20, 30, 100].map(|span| (at, span))) {
+        for device in [formatted(1), SimDrive::new(BLOCKS, SimConfig::default())] {
+            assert_ne!(start_on_two_paths(device, pause, turns_missed), [true; 2]);
+        }
+    }
+}
+
+#[test]
+fn blank_drives_are_all_formatted_in_turn() {
+    let (mut shard, mut now) = (new_shard(), Time(0));
+    let mut drives = [(); 3].map(|()| SimDrive::new(BLOCKS, SimConfig::default()));
+    (0..3).for_each(|bay| _ = shard.add_drive(bay.to_string(), BLOCKS, Default::default()));
+    run(&mut shard, &mut drives, &mut now);
+    assert!((0..3).all(|bay| shard.store(Bay(bay)).is_some()));
 }

@@ -15,10 +15,11 @@ use smallvec::SmallVec;
 use super::{Finished, Io, MAX_REQUEST_BLOCKS, Purpose};
 use crate::disk::node::NodeRef;
 use crate::disk::slot::{Slot, Value};
+use crate::disk::superblock::{Found, Superblock};
 use crate::pages::PageRef;
 
 /// A verdict of damage can be final, so a passing fault must not bring it about.
-const ATTEMPTS: u8 = 3;
+pub const ATTEMPTS: u8 = 3;
 /// For a block that recovery cannot read. It may take such a block for a torn write, and so drop
 /// changes for good.
 const ATTEMPTS_IN_RECOVERY: u8 = 10;
@@ -45,6 +46,8 @@ impl Want {
 pub enum Expect {
     /// The block is checked by whoever uses it.
     Anything,
+    /// Whatever else is there after every attempt is handed on too, since it tells what the drive is.
+    Superblock,
     Node(Checksum),
     Page(PageRef),
     Data {
@@ -58,6 +61,7 @@ impl Expect {
     fn is_met(self, key: &ChecksumKey, block: &[u8]) -> bool {
         match self {
             Self::Anything => true,
+            Self::Superblock => matches!(Superblock::decode(block), Found::Valid(_)),
             Self::Node(checksum) => key.of_bytes(block) == checksum,
             Self::Page(page) => page.matches(key, block),
             Self::Data { object, index, checksum } => {
@@ -175,17 +179,19 @@ impl<T> Fetcher<T> {
         for n in part.wants {
             let job = &mut self.jobs[part.job];
             let Want { address, expect } = job.wants[n];
+            let mut is_right = false;
             if !bytes.is_empty() {
                 let offset = address.wrapping_sub(start) as usize * BLOCK_BYTES;
                 let block = bytes.slice(offset..offset + BLOCK_BYTES);
-                let is_right = expect.is_met(key, &block);
-                job.fetched[n] = if is_right { Ok(block) } else { Err(Unavailable::Wrong) };
+                is_right = expect.is_met(key, &block);
+                let is_of_use = is_right || matches!(expect, Expect::Superblock);
+                job.fetched[n] = if is_of_use { Ok(block) } else { Err(Unavailable::Wrong) };
             }
             let attempts = match self.purpose {
                 Purpose::ReadForRecovery if bytes.is_empty() => ATTEMPTS_IN_RECOVERY,
                 _ => ATTEMPTS,
             };
-            if job.fetched[n].is_err() && part.attempt < attempts {
+            if !is_right && part.attempt < attempts {
                 self.read(io, Part { job: part.job, wants: n..n + 1, attempt: part.attempt + 1 });
             }
         }

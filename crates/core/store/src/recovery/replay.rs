@@ -4,6 +4,8 @@
 //! Above it, a frame counts only if it and its data are whole, and the first that is not ends the
 //! journal for good: the new session owns every block from there on.
 //!
+//! A gap is believed only once its blocks have been read again, alone, and are still not there.
+//!
 //! A power cut can leave a block that was being written unreadable as well as garbled, so the two
 //! are treated alike throughout.
 
@@ -15,7 +17,7 @@ use super::{Loaded, Need, Recovered};
 use crate::disk::journal_block::{JournalBlock, Piece};
 use crate::disk::record::Record;
 use crate::disk::superblock::{End, MAX_SESSIONS, Session, Superblock};
-use crate::io::{Expect, Fetched, Io, Purpose, Want};
+use crate::io::{ATTEMPTS, Expect, Fetched, Io, Purpose, Want};
 use crate::{Failure, OpenError, OpenOptions};
 
 /// Read at a time. The scan ends after this many blocks that are not the journal's, so a damaged
@@ -38,6 +40,9 @@ pub struct Replay {
     seen: u64,
     /// The first block that was not there.
     gap: Option<u64>,
+    /// The last gap whose blocks were asked for again, and whether the answer is still to come.
+    doubted_gap: Option<u64>,
+    is_reading_again: bool,
     durable: u64,
     /// The newest superblock that any block speaks of.
     generation: u64,
@@ -65,6 +70,8 @@ impl Replay {
             scanned: start,
             seen: start,
             gap: None,
+            doubted_gap: None,
+            is_reading_again: false,
             // Each recovery makes durable all that it keeps.
             durable: superblock.sessions.last().map_or(start, |session| session.first.max(start)),
             generation: superblock.generation,
@@ -93,8 +100,10 @@ impl Replay {
                 self.apply(frame)?;
             }
         } else {
-            for outcome in &fetched {
-                self.examine(outcome.as_deref().ok())?;
+            if std::mem::take(&mut self.is_reading_again) {
+                self.examine_again(&fetched)?;
+            } else {
+                fetched.iter().try_for_each(|outcome| self.examine(outcome.as_deref().ok()))?;
             }
             while let Some(frame) = self.frames.pop_front_if(|frame| frame.end <= self.durable) {
                 self.apply(frame)?;
@@ -102,6 +111,10 @@ impl Replay {
             let wants = self.next_window();
             if self.scanned < self.requested {
                 return Ok(Need::Blocks(wants));
+            }
+            if let Some(gap) = self.gap.filter(|&gap| self.doubted_gap != Some(gap)) {
+                (self.doubted_gap, self.is_reading_again) = (Some(gap), true);
+                return Ok(Need::Blocks(self.blocks_at_gap(gap)));
             }
             if let Some(what) = self.doubt.take().or_else(|| self.loss()) {
                 if !options.salvage {
@@ -126,6 +139,35 @@ impl Replay {
         self.requested = window.end;
         let want = |at| Want { address: layout.journal_address(at), expect: Expect::Anything };
         window.map(want).collect()
+    }
+
+    /// The block after a gap can stand in for it. They are in descending order, so each is read alone.
+    fn blocks_at_gap(&self, gap: u64) -> Vec<Want> {
+        let layout = &self.superblock.layout;
+        let want = |at| Want { address: layout.journal_address(at), expect: Expect::Anything };
+        let again = |at| std::iter::repeat_n(want(at), usize::from(ATTEMPTS - 1));
+        (gap..self.scanned.min(gap + 2)).rev().flat_map(again).collect()
+    }
+
+    /// If one of those blocks is there after all, the scan goes on from the gap.
+    fn examine_again(&mut self, fetched: &Fetched) -> Result<(), OpenError> {
+        let gap = self.gap.expect("only a gap is read again");
+        let attempts = fetched.chunks(usize::from(ATTEMPTS - 1)).rev();
+        let found: Vec<_> = (gap..)
+            .zip(attempts)
+            .map(|(sequence, attempts)| {
+                attempts.iter().flatten().find(|bytes| {
+                    JournalBlock::decode(&self.superblock.identity, bytes)
+                        .is_some_and(|block| self.belongs_at(&block, sequence))
+                })
+            })
+            .collect();
+        if found.iter().any(Option::is_some) {
+            (self.gap, self.scanned, self.requested) = (None, gap, gap + found.len() as u64);
+            found.into_iter().try_for_each(|bytes| self.examine(bytes.map(AsRef::as_ref)))?;
+            assert!(self.gap.is_none_or(|next| next > gap), "a scan never stops twice at one gap");
+        }
+        Ok(())
     }
 
     /// Starts the repairs that must be durable before the next superblock is written.

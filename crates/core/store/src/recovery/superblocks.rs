@@ -116,7 +116,9 @@ impl Search {
 
     fn read(&mut self, reading: Reading, blocks: Range<u64>) -> Need<Newest> {
         self.reading = reading;
-        Need::Blocks(blocks.map(|address| Want { address, expect: Expect::Anything }).collect())
+        let is_signatures = matches!(reading, Reading::Signatures);
+        let expect = if is_signatures { Expect::Anything } else { Expect::Superblock };
+        Need::Blocks(blocks.map(|address| Want { address, expect }).collect())
     }
 
     fn examine(&mut self, block: &[u8]) -> Result<Place, OpenError> {

@@ -57,8 +57,9 @@ fn a_server_whose_drive_hangs_can_be_killed_and_started_again() -> Result<()> {
     assert!(has_a_stuck_thread(old)?);
 
     let mut command = Command::new(&cluster.spec().program);
-    let new = Running::start(command.args(["server", "--config"]).arg(config))?;
+    let mut new = Running::start(command.args(["server", "--config"]).arg(config))?;
     eventually("the sound drive to serve again", || {
+        anyhow::ensure!(!new.has_ended()?, "the new server could not start");
         let status = json(&cluster, "status")?;
         let is_back = |it: &serde_json::Value| it["server"] == "server1" && it["condition"] == "up";
         Ok(status["drives"].as_array().is_some_and(|all| all.iter().any(is_back)).then_some(()))

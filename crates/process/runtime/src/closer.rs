@@ -46,3 +46,44 @@ fn close_after(server: libc::pid_t) -> ! {
         libc::_exit(0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::os::unix::net::UnixStream;
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Echoes bytes. A process that shares its descriptors stands in for a thread that cannot die.
+    fn serve(mut socket: UnixStream) -> ! {
+        let mut byte = [0];
+        let _ = start_closer();
+        // SAFETY: as in `start_closer`.
+        unsafe {
+            if libc::syscall(libc::SYS_clone, libc::CLONE_FILES, 0, 0, 0, 0) == 0 {
+                libc::sleep(20);
+                libc::_exit(0);
+            }
+            while socket.read_exact(&mut byte).and_then(|()| socket.write_all(&byte)).is_ok() {}
+            libc::_exit(0)
+        }
+    }
+
+    #[test]
+    fn descriptors_are_closed_when_the_server_dies_though_their_table_lives_on() {
+        let (mut ours, theirs) = UnixStream::pair().unwrap();
+        ours.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        // SAFETY: the child makes only system calls, and never returns.
+        let server = match unsafe { libc::fork() } {
+            0 => serve(theirs),
+            pid => rustix::process::Pid::from_raw(pid).unwrap(),
+        };
+        drop(theirs);
+        for _ in 0..100 {
+            ours.write_all(&[7]).and_then(|()| ours.read_exact(&mut [0])).unwrap();
+        }
+        rustix::process::kill_process(server, rustix::process::Signal::KILL).unwrap();
+        assert_eq!(ours.read(&mut [0]).unwrap(), 0);
+    }
+}

@@ -7,7 +7,7 @@ use holdfast_campaign::{Cluster, PATIENCE, Spec, eventually};
 use holdfast_nbd::client::Client;
 use holdfast_nbd::{Command, Errno};
 
-use crate::support::{MIB, connect, expect_at, noise, save, spec};
+use crate::support::{BLOCK, MIB, connect, expect_at, noise, save, spec};
 
 pub const DRIVE: usize = 256 * MIB;
 
@@ -137,6 +137,40 @@ fn trims_over_many_snapshots_stop_no_volume() -> Result<()> {
     let more = noise(3, DRIVE / 2);
     save(&mut neighbour, &more)?;
     expect_at(&mut neighbour, 0, &more)?;
+    cluster.finish()
+}
+
+/// As `fstrim` does over a snapshot. Each trim hides a block and frees nothing.
+#[test]
+fn small_trims_on_a_full_drive_leave_room_to_trim_and_to_delete() -> Result<()> {
+    const OBJECTS: usize = 64;
+    let spec = Spec { drives_per_server: 1, drive_bytes: DRIVE as u64 / 2, ..spec() };
+    let cluster = Cluster::up(spec)?;
+    let mut disk = connect(&cluster.volume("db", "--size 1G")?)?;
+    save(&mut disk, &noise(1, OBJECTS * MIB))?;
+    cluster.run("snapshot create db@nightly")?;
+    (0..OBJECTS).try_for_each(|index| disk.write((index * MIB) as u64, noise(2, BLOCK)))?;
+    disk.flush()?;
+    let neighbour = cluster.volume("neighbour", "--size 1G")?;
+    fill(&cluster, connect(&neighbour)?)?;
+
+    let mut trim_block = |offset: usize| {
+        let trim = Command::Trim { offset: offset as u64, length: BLOCK as u32, fua: false };
+        disk.submit(0, trim);
+        let answer = disk.wait(PATIENCE)?.expect("a trim is answered");
+        anyhow::Ok(answer.result.err().map(|failure| failure.errno))
+    };
+    let mut places = (1..256).flat_map(|at| (0..OBJECTS).map(move |it| it * MIB + at * BLOCK));
+    let refusal = places.find_map(|offset| trim_block(offset).transpose());
+    assert_eq!(refusal.transpose()?, Some(Errno::NoSpace));
+    // The same volume may still trim what it has trimmed before, and what frees its own data.
+    assert_eq!([trim_block(BLOCK)?, trim_block(0)?], [None; 2]);
+    cluster.run("snapshot delete db@nightly")?;
+    let mut neighbour = connect(&neighbour)?;
+    assert_eq!(trim(&mut neighbour, 1), None);
+    eventually("the space to return", || Ok((!is_full(&cluster)?).then_some(())))?;
+    save(&mut neighbour, &noise(3, 8 * MIB))?;
+    expect_at(&mut disk, 0, &vec![0; 2 * BLOCK])?;
     cluster.finish()
 }
 

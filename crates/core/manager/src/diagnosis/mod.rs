@@ -27,7 +27,7 @@ use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
 use crate::decide::{affected, lookup, visits, volumes};
 use crate::fleet::View;
-use crate::mirror::Refusal;
+use crate::mirror::{Refusal, VolumeRecord};
 use crate::{COPIES, Config};
 
 /// A sentence names this many things, and counts the rest.
@@ -176,6 +176,18 @@ fn examine_volumes(view: View, status: &mut Status) {
                 );
             }
         }
+    }
+    let waits_for_room = |volume: &&VolumeRecord| {
+        volume.history.flattening
+            && !volume.history.copied
+            && view.lacks_headroom(&volume.spec.groups)
+    };
+    let waiting = view.map.volumes_by_name().filter(waits_for_room).map(|it| &it.spec.name);
+    if let names @ [_, ..] = waiting.collect::<Vec<_>>().as_slice() {
+        status.warn(
+            format!("Flattening has paused for {}, on a nearly full drive.", some("volume", names)),
+            "It stops rather than take the room that guests need. Add drives, or delete volumes.",
+        );
     }
     for (why, names) in failed {
         status.critical(format!("The guests of {} get errors.", some("volume", &names)), why);

@@ -66,6 +66,7 @@ rare_paths! {
     CatchUpPaused "catch-up paused to leave room for guests",
     PullSetAside "pull set aside for lack of room",
     MarkerSpared "trim over nothing in a higher layer",
+    TrimUsedReserve "trim that frees data used the reserve",
     TrimWaitedForIndex "trim waited for the index to be read",
     PaddedWriteMerged "unaligned write merged",
     PaddedWriteDropped "unaligned write left to its gateway",

@@ -2,7 +2,8 @@
 //!
 //! Invariant: the credits outstanding never add up to more than the store will accept, and new
 //! writes stop while there is still a reserve for resends and for peering. Copies that are catching
-//! up stop well before that, and so leave headroom for guests.
+//! up stop well before that, and so leave headroom for guests. The last of the reserve is only for
+//! what makes room, so a full drive can always be emptied.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use holdfast_block::{GroupId, Time, VolumeId};
 use holdfast_store::Space;
 use holdfast_wire::control::Headroom;
-use holdfast_wire::peer::{FenceRoom, Room};
+use holdfast_wire::peer::{FenceRoom, Reserve, Room};
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 /// The most that one group may have on its way to this drive: 4 MiB.
@@ -22,9 +23,37 @@ const ROWS_FOR_DELETES: u64 = 32;
 /// With this much above the reserve, a large write fits beside what idle groups are granted unasked.
 const ROOM_FOR_A_WRITE: u64 = 2 * MAX_WRITE_BLOCKS as u64;
 
+/// Each is enough for several trims, which give back more than they took.
+const LAST_BLOCKS: u64 = 4;
+
 /// Managers plan copies up to 90% of a drive, so these apply only if guests have added data since.
 const LOW_PERCENT: u64 = 92;
 const CRITICAL_PERCENT: u64 = 95;
+
+/// What may use a drive's reserve. Each leaves some of it to those after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tier {
+    /// Trims that free nothing. They can be refused.
+    Markers,
+    /// Writes that a guest was told had succeeded, and writes to a copy that nobody waits for.
+    Resends,
+    /// Merges, which free more than they take, and syncs, which may have a merge's last step to bring.
+    Upkeep,
+    /// Trims that free data, and the catalog, which every delete must pass through.
+    Freeing,
+}
+
+impl Tier {
+    /// How much of a reserve of this size is not for this tier.
+    pub fn must_leave(self, size: u64) -> u64 {
+        match self {
+            Self::Markers => size / 2,
+            Self::Resends => (size / 4).min(size.saturating_sub(MAX_WRITE_BLOCKS.into())),
+            Self::Upkeep => LAST_BLOCKS,
+            Self::Freeing => 0,
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Reservations {
@@ -34,9 +63,9 @@ pub struct Reservations {
     short_since: Option<Time>,
     /// That has lasted so long that the credits still outstanding will not be handed back.
     are_credits_stuck: bool,
-    /// In the groups that this drive leads: the blocks that each volume has been allowed out of the
-    /// copies' reserves, since they last had plenty of room.
-    pub reserve_used: BTreeMap<GroupId, BTreeMap<VolumeId, u64>>,
+    /// In the groups that this drive leads: the markers, or the blocks of resends, that each volume has
+    /// been allowed out of the copies' reserves since they last had plenty of room.
+    pub reserve_used: BTreeMap<GroupId, BTreeMap<(VolumeId, Tier), u64>>,
 }
 
 impl Reservations {
@@ -87,10 +116,15 @@ impl Reservations {
         }
     }
 
-    /// A volume that goes on taking its share in every group stops with half of the reserve left.
-    pub fn reserve_share(&self, space: Space) -> Option<u64> {
-        let is_short = self.room(space) != Room::Plenty;
-        is_short.then(|| self.spare(space) / self.groups.max(1) as u64)
+    /// `None` while there is plenty of room.
+    pub fn reserve(&self, space: Space) -> Option<Reserve> {
+        let (size, left, groups) = (reserve(space), self.spare(space), self.groups as u64);
+        (self.room(space) != Room::Plenty).then_some(Reserve { size, left, groups })
+    }
+
+    /// What has not been granted, and is open to this tier.
+    pub fn spare_for(&self, space: Space, tier: Tier) -> u64 {
+        self.spare(space).saturating_sub(tier.must_leave(reserve(space)))
     }
 
     /// A standby gives up before its drive's own guests would be refused anything, and its writes are
@@ -133,9 +167,9 @@ impl Reservations {
     }
 }
 
-/// Nearly 1% of the drive, and always enough for one resend.
+/// Nearly 1% of the drive, and always enough for one resend and the tiers after it.
 fn reserve(space: Space) -> u64 {
-    share_for_reserve(space).max(MAX_WRITE_BLOCKS.into())
+    share_for_reserve(space).max(u64::from(MAX_WRITE_BLOCKS) + 2 * LAST_BLOCKS)
 }
 
 fn share_for_reserve(space: Space) -> u64 {
@@ -187,6 +221,16 @@ mod tests {
             let has_refused = reservations.room(space) == Room::Full;
             reservations.release(1000);
             assert_eq!(reservations.is_full(space), has_refused);
+        }
+    }
+
+    #[test]
+    fn each_tier_leaves_some_of_the_reserve_to_the_next_and_one_resend_always_fits() {
+        for capacity in (500..100_000).step_by(50).chain([1 << 32]) {
+            let size = reserve(Space { capacity, ..with_writable(0) });
+            let tiers = [Tier::Markers, Tier::Resends, Tier::Upkeep, Tier::Freeing];
+            assert!(tiers.map(|tier| tier.must_leave(size)).is_sorted_by(|a, b| a > b));
+            assert!(size - Tier::Resends.must_leave(size) >= MAX_WRITE_BLOCKS.into());
         }
     }
 

@@ -5,7 +5,7 @@
 
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
-use crate::context::{Context, Rare};
+use crate::context::{Context, Rare, Tier};
 
 #[derive(Default)]
 pub struct Credits {
@@ -38,11 +38,15 @@ impl Credits {
     /// Tops the credits up, and says whether it grew.
     pub fn renew(&mut self, cx: &mut Context) -> bool {
         assert!(self.flushed <= self.used && self.used <= self.granted, "credits are overdrawn");
+        // A primary keeps to the reserve's tiers only on the copies that it waits for.
+        let tier = if cx.route.record.awaits(cx.me()) { Tier::Freeing } else { Tier::Resends };
         let (space, reservations) = (cx.local.store.space(), &mut cx.local.reservations);
         let window_end = self.flushed + reservations.window(space);
         let is_fair = self.wanted <= window_end + u64::from(MAX_WRITE_BLOCKS);
         let target = window_end.max(if is_fair { self.wanted } else { 0 });
-        let grows = target > self.granted && reservations.try_reserve(space, target - self.granted);
+        let grows = target > self.granted
+            && target - self.granted <= reservations.spare_for(space, tier)
+            && reservations.try_reserve(space, target - self.granted);
         if grows {
             self.granted = target;
         }

@@ -13,7 +13,7 @@ use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
 use super::fences::Fences;
 use super::sequencer::{Origin, Sequencer};
-use crate::context::{Context, Found, Purpose, Rare, Slot, before_volume, lost_among};
+use crate::context::{Context, Found, Purpose, Rare, Slot, Tier, before_volume, lost_among};
 use crate::copy::member::Damage;
 
 /// Removing an object costs little, but must not fill the queue that guests' writes share.
@@ -249,16 +249,17 @@ fn leave_out_accepted_loss(cx: &Context, volume: VolumeId, blocks: &mut [Block])
 }
 
 /// Numbers one write's worth of `blocks`, if there is room. A merge frees more than it takes, so
-/// like a resend it may use the drives' reserve.
+/// it may use nearly all of the drives' reserve, and takes smaller steps if little of that is left.
 fn copy_some(
     cx: &mut Context,
     sequencer: &mut Sequencer,
     object: ObjectKey,
     blocks: &mut VecDeque<(u16, Content)>,
 ) -> bool {
-    let count = blocks.len().min(MAX_WRITE_BLOCKS.into());
+    let most = sequencer.allowance(Tier::Upkeep).map_or(u64::MAX, |it| it.blocks);
+    let count = blocks.len().min(most.min(MAX_WRITE_BLOCKS.into()) as usize);
     let operation = Operation::Set { object, blocks: blocks.range(..count).cloned().collect() };
-    let fits = sequencer.make_room(cx, operation.data_blocks());
+    let fits = count > 0 && sequencer.make_room(cx, operation.data_blocks());
     if fits {
         cx.count(Rare::BlocksMergedDown);
         sequencer.append(cx, operation, Origin::Group);

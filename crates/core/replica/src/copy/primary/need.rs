@@ -1,24 +1,26 @@
 //! The room that a guest's write or trim takes on each copy.
 //!
 //! Invariant: all that makes a store grow is charged to the credits. A copy that had to refuse a
-//! numbered operation would end the epoch, and the resend would end the next one too.
+//! numbered operation would end the epoch, and the resend would end the next one too. Only a trim
+//! that is known to free data may use the last of a drive's reserve.
 
-use holdfast_block::{LayerId, ObjectKey, VolumeId};
+use holdfast_block::{Block, BlockSet, Content, Extent, LayerId, ObjectKey};
 use holdfast_store::Peek;
 use holdfast_wire::peer::{Operation, Room};
 use holdfast_wire::stream::{ParentRelation, Write};
 
 use super::sequencer::Sequencer;
-use crate::context::{Context, Purpose, Rare};
+use crate::context::{Context, Purpose, Rare, Tier};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
     Data {
         blocks: u16,
     },
-    Markers {
-        is_new_object: bool,
-    },
+    /// A trim that is not known to free anything.
+    Marker,
+    /// A trim of data in its own layer. Its marker takes less than that gives back.
+    Freeing,
     /// A clone that is being flattened records that its parent has lost these blocks.
     LossMarkers {
         blocks: u16,
@@ -56,6 +58,45 @@ impl Beneath {
     }
 }
 
+/// What a trim's own blocks hold. It is asked only while room is short, and stays true as [`Beneath`] does.
+pub struct Survey {
+    /// Of the trim's layer, and through all layers, until they have been answered.
+    reads: [Option<u64>; 2],
+    extent: Extent,
+    has_data: bool,
+    /// The blocks that have a trim's marker in this layer already.
+    trimmed: BlockSet,
+    /// Those that have anything at all, in this layer or beneath it.
+    present: BlockSet,
+}
+
+impl Survey {
+    /// The store must have all the volume's earlier writes.
+    pub fn ask(cx: &mut Context, extent: Extent) -> Self {
+        let (group, [own, all]) = (cx.group(), [cx.shared.nonce(), cx.shared.nonce()]);
+        cx.local.read(group, extent.object, extent.blocks(), false, Purpose::Trim { id: own });
+        cx.local.load_layers(group, extent.object, Purpose::Trim { id: all });
+        let (has_data, trimmed, present) = Default::default();
+        Self { reads: [Some(own), Some(all)], extent, has_data, trimmed, present }
+    }
+
+    /// False if that is not the answer to one of its reads.
+    pub fn handle_answer(&mut self, id: u64, blocks: &[Block]) -> bool {
+        if self.reads[0].take_if(|read| *read == id).is_some() {
+            self.has_data = blocks.iter().any(|it| matches!(it.content, Content::Data { .. }));
+            let trimmed =
+                self.extent.indices().zip(blocks).filter(|(_, it)| it.content == Content::Zero);
+            self.trimmed = trimmed.map(|(index, _)| index).collect();
+        } else if self.reads[1].take_if(|read| *read == id).is_some() {
+            let is_present = |&index: &u16| blocks[usize::from(index)].content != Content::Absent;
+            self.present = self.extent.indices().filter(is_present).collect();
+        } else {
+            return false;
+        }
+        true
+    }
+}
+
 impl Need {
     /// `None` for a trim that has to wait until the store has read what lies beneath it.
     pub fn of(
@@ -80,53 +121,81 @@ impl Need {
             Peek::Nothing => None,
             Peek::Layer(layer) => Some(layer),
         };
-        let is_new_object = top_layer != Some(object.layer);
-        let must_hide = || {
-            write.parent_relation == ParentRelation::Covering
-                || has_lost_data
-                || top_layer.is_some()
-        };
-        if is_new_object && !must_hide() {
-            return Some(Self::Nothing);
-        }
-        Some(Self::Markers { is_new_object })
+        let must_hide = write.parent_relation == ParentRelation::Covering
+            || has_lost_data
+            || top_layer.is_some();
+        Some(if must_hide { Self::Marker } else { Self::Nothing })
     }
 
     pub fn blocks(self) -> u64 {
         match self {
             Self::Data { blocks } => blocks.into(),
-            Self::Markers { .. } => Operation::credits_for_markers(1),
+            Self::Marker | Self::Freeing => Operation::credits_for_markers(1),
             Self::LossMarkers { blocks } => Operation::credits_for_markers(blocks.into()),
             Self::Nothing => 0,
         }
     }
 
-    /// A write that its guest was told had succeeded is never refused, and may use the reserve. But
-    /// only the gateway knows which writes those are, so beyond its volume's share it waits.
-    pub fn room_in_reserve(self, cx: &Context, sequencer: &Sequencer, volume: VolumeId) -> Room {
-        let used =
-            cx.local.reservations.reserve_used.get(&cx.group()).and_then(|it| it.get(&volume));
-        match used.zip(sequencer.reserve_share()) {
-            Some((&used, share)) if used > share && self.blocks() > 0 => Room::Reclaiming,
-            _ => Room::Plenty,
+    /// What a trim that would leave a marker really needs, now that its blocks have been looked at.
+    /// `None` until they have.
+    pub fn surveyed(cx: &Context, write: &Write, survey: &Survey) -> Option<Self> {
+        if survey.reads != [None; 2] {
+            return None;
         }
+        let is_covering = write.parent_relation == ParentRelation::Covering;
+        let showing = if is_covering { write.extent.blocks() } else { survey.present };
+        // After an accepted loss, even an old marker may read as an error.
+        let has_lost_data = cx.route.record.loss_of(write.extent.object.volume).is_some();
+        Some(match has_lost_data || !showing.without(survey.trimmed).is_empty() {
+            _ if survey.has_data => Self::Freeing,
+            true => Self::Marker,
+            false => Self::Nothing,
+        })
     }
 
-    pub fn charge_to_reserve(self, cx: &mut Context, sequencer: &Sequencer, volume: VolumeId) {
-        if sequencer.reserve_share().is_some() {
-            let group = cx.local.reservations.reserve_used.entry(cx.route.record.id).or_default();
-            *group.entry(volume).or_default() += self.blocks();
-        }
-    }
-
-    /// A trim that may free something can use the reserve. One that only adds markers is a write
-    /// like any other.
-    pub fn room(self, sequencer: &Sequencer) -> Room {
+    /// The tier of the reserve that it may use a share of.
+    fn shared_tier(self, write: &Write) -> Option<Tier> {
         match self {
-            Self::Data { .. }
-            | Self::LossMarkers { .. }
-            | Self::Markers { is_new_object: true } => sequencer.room(),
-            Self::Markers { .. } | Self::Nothing => Room::Plenty,
+            Self::Nothing | Self::Freeing => None,
+            _ if write.acknowledged => Some(Tier::Resends),
+            Self::Marker => Some(Tier::Markers),
+            Self::Data { .. } | Self::LossMarkers { .. } => None,
         }
+    }
+
+    /// A write that its guest was told had succeeded is never refused, and may use the reserve. But
+    /// only the gateway knows which writes those are, so beyond its volume's share it waits. A trim
+    /// that frees nothing has a share too, and beyond that is a write like any other.
+    pub fn room(self, cx: &Context, sequencer: &Sequencer, write: &Write) -> Room {
+        let is_within_share = |tier| {
+            let group = cx.local.reservations.reserve_used.get(&cx.group());
+            let used = group.and_then(|it| it.get(&(write.extent.object.volume, tier)));
+            let used = used.copied().unwrap_or(0);
+            let used =
+                if tier == Tier::Markers { Operation::credits_for_markers(used) } else { used };
+            sequencer
+                .allowance(tier)
+                .is_none_or(|it| used <= it.share && self.blocks() <= it.blocks)
+        };
+        let is_copy_up = write.parent_relation == ParentRelation::CopyUp;
+        match self {
+            Self::Nothing | Self::Freeing => Room::Plenty,
+            _ if self.shared_tier(write).is_some_and(is_within_share) => Room::Plenty,
+            _ if write.acknowledged => Room::Reclaiming,
+            // Flattening can wait, and tries again by itself.
+            _ if is_copy_up && sequencer.lacks_headroom() => Room::Full,
+            _ => sequencer.room(),
+        }
+    }
+
+    pub fn charge_to_reserve(self, cx: &mut Context, sequencer: &Sequencer, write: &Write) {
+        let Some(tier) = self.shared_tier(write) else { return };
+        let Some(allowance) = sequencer.allowance(tier) else { return };
+        assert!(
+            self.blocks() <= allowance.blocks,
+            "a write took room that is kept for making room"
+        );
+        let group = cx.local.reservations.reserve_used.entry(cx.route.record.id).or_default();
+        *group.entry((write.extent.object.volume, tier)).or_default() += self.blocks();
     }
 }

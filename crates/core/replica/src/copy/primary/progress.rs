@@ -7,10 +7,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use holdfast_block::{DriveId, Epoch, Time, Version};
-use holdfast_wire::peer::{Ack, AppendHeader, Body, Follow, Operation, Order};
+use holdfast_wire::peer::{Ack, AppendHeader, Body, Follow, Operation, Order, Room};
 
 use super::backlog::Backlog;
-use crate::context::Context;
+use crate::context::{Context, Tier};
 
 pub struct FollowerProgress {
     pub drive: DriveId,
@@ -34,6 +34,15 @@ pub struct FollowerProgress {
     pub quiet_since: Time,
     /// Time for which the group has waited for this copy alone, less what has been forgiven.
     pub debt: Duration,
+}
+
+/// What is left of a reserve for one tier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    pub blocks: u64,
+    /// How much one volume may have used in this group. It falls as the reserve is used, so a volume
+    /// that goes on taking its share in every group stops with half of the tier left.
+    pub share: u64,
 }
 
 impl FollowerProgress {
@@ -73,7 +82,8 @@ impl FollowerProgress {
         self.order(cx, epoch, Order::Confirm { header, wanted: self.wanted, spent: self.spent });
     }
 
-    /// Asks for this many more credits than have been spent, unless it has been asked already.
+    /// Asks for this many more credits than have been spent, unless it has been asked already. A drive
+    /// that is short of room may never grant that, so a smaller request takes its place.
     pub fn ask_for_room(
         &mut self,
         cx: &mut Context,
@@ -81,8 +91,11 @@ impl FollowerProgress {
         header: AppendHeader,
         blocks: u64,
     ) {
-        if self.wanted <= self.ack.credits {
-            self.wanted = self.spent.saturating_add(blocks);
+        let wanted = self.spent.saturating_add(blocks);
+        if self.wanted <= self.ack.credits
+            || (wanted < self.wanted && self.ack.room != Room::Plenty)
+        {
+            self.wanted = wanted;
             self.confirm(cx, epoch, header);
         }
     }
@@ -138,6 +151,14 @@ impl FollowerProgress {
 
     pub fn has_room_for(&self, blocks: u64) -> bool {
         self.spent.checked_add(blocks).is_some_and(|spent| spent <= self.ack.credits)
+    }
+
+    /// `None` while it has plenty of room. Granting credits takes nothing from the allowance.
+    pub fn allowance(&self, tier: Tier) -> Option<Allowance> {
+        let reserve = self.ack.reserve.filter(|_| self.ack.room != Room::Plenty)?;
+        let left = reserve.left.saturating_add(self.ack.credits.saturating_sub(self.spent));
+        let blocks = left.saturating_sub(tier.must_leave(reserve.size));
+        Some(Allowance { blocks, share: blocks / reserve.groups.max(1) })
     }
 
     /// True at most once in each `span` of silence.

@@ -13,10 +13,10 @@ use holdfast_wire::peer::{Ack, AppendHeader, Lineage, Operation, Room};
 
 use super::manager_lease::ManagerLease;
 use super::peering::Activated;
-use super::progress::FollowerProgress;
+use super::progress::{Allowance, FollowerProgress};
 use super::stopwatch::Stopwatch;
 use crate::config::LEASE;
-use crate::context::Context;
+use crate::context::{Context, Tier};
 
 /// Bounds the operations that carry no data, which no credits cover.
 const MAX_IN_FLIGHT: usize = 4096;
@@ -131,8 +131,22 @@ impl Sequencer {
     }
 
     /// `None` while every counted copy has plenty of room.
-    pub fn reserve_share(&self) -> Option<u64> {
-        self.awaited().filter_map(|progress| progress.ack.reserve_share).min()
+    pub fn allowance(&self, tier: Tier) -> Option<Allowance> {
+        let least = |a: Allowance, b: Allowance| Allowance {
+            blocks: a.blocks.min(b.blocks),
+            share: a.share.min(b.share),
+        };
+        self.awaited().filter_map(|progress| progress.allowance(tier)).reduce(least)
+    }
+
+    pub fn lacks_headroom(&self) -> bool {
+        self.awaited().any(|progress| progress.ack.lacks_headroom)
+    }
+
+    /// The last operation that is in this copy's store.
+    pub fn applied(&self, cx: &Context) -> u64 {
+        let head = cx.local.store.head(cx.group());
+        if head.epoch == self.epoch { head.sequence } else { 0 }
     }
 
     /// The highest layer, from the object's own down, that has anything at its place, or will once
@@ -148,9 +162,7 @@ impl Sequencer {
 
     /// The same for the writes alone that are numbered but not yet in this copy's store.
     pub fn top_unapplied_layer(&self, cx: &Context, object: ObjectKey) -> Option<LayerId> {
-        let head = cx.local.store.head(cx.group());
-        let applied = if head.epoch == self.epoch { head.sequence } else { 0 };
-        let unapplied = self.in_flight.iter().rev().take((self.last - applied) as usize);
+        let unapplied = self.in_flight.iter().rev().take((self.last - self.applied(cx)) as usize);
         let keys = ObjectKey { layer: LayerId(0), ..object }..=object;
         let written = unapplied.filter_map(|it| it.writes).filter(|key| keys.contains(key));
         written.map(|key| key.layer).max()

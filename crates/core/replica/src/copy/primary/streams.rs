@@ -15,7 +15,7 @@ use holdfast_wire::stream::{
 };
 
 use super::fences::Fences;
-use super::need::{Beneath, Need};
+use super::need::{Beneath, Need, Survey};
 use super::padded_write;
 use super::reads::GuestRead;
 use super::sequencer::{Origin, Sequencer};
@@ -78,6 +78,10 @@ pub struct Stream {
     queue: VecDeque<Write>,
     /// For the first in the queue, if that is a trim that has had to wait for the index.
     beneath: Option<Beneath>,
+    /// The same, if it is a trim and room is short.
+    survey: Option<Survey>,
+    /// The group's operation that is this stream's latest write, or else `opened_after`.
+    last_numbered: u64,
     received: u64,
     /// The group's last operation before this stream, which may be a write that it sends again.
     opened_after: u64,
@@ -95,8 +99,28 @@ enum State {
 
 impl Stream {
     fn take_first(&mut self) -> Write {
-        self.beneath = None;
+        (self.beneath, self.survey) = (None, None);
         self.queue.pop_front().expect("the caller looked at it")
+    }
+
+    /// Of the first in the queue. `None` while it waits for the store.
+    fn need(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Need> {
+        let write = self.queue.front().filter(|write| write.merge.is_none())?;
+        match (Need::of(cx, sequencer, write, self.beneath.as_ref()), &self.survey) {
+            (None, _) => {
+                self.beneath
+                    .get_or_insert_with(|| Beneath::ask(cx, sequencer, write.extent.object));
+                None
+            }
+            (Some(Need::Marker), Some(survey)) => Need::surveyed(cx, write, survey),
+            (Some(Need::Marker), None) if sequencer.room() != Room::Plenty => {
+                if sequencer.applied(cx) >= self.last_numbered {
+                    self.survey = Some(Survey::ask(cx, write.extent));
+                }
+                None
+            }
+            (need, _) => need,
+        }
     }
 
     pub fn reply(&self, cx: &mut Context, reply: Reply) {
@@ -262,6 +286,8 @@ impl Streams {
             state: State::Fencing,
             queue: VecDeque::new(),
             beneath: None,
+            survey: None,
+            last_numbered: sequencer.last,
             received: 0,
             opened_after: sequencer.last,
             progress: Progress {
@@ -350,10 +376,18 @@ impl Streams {
     }
 
     /// False if no trim asked for that read.
-    pub fn handle_top_layer(&mut self, id: u64, top_layer: Option<LayerId>) -> bool {
+    pub fn handle_trims_read(
+        &mut self,
+        id: u64,
+        blocks: &[Block],
+        top_layer: Option<LayerId>,
+    ) -> bool {
         self.turns.iter().any(|volume| {
-            let beneath = self.streams.get_mut(volume).and_then(|stream| stream.beneath.as_mut());
-            beneath.is_some_and(|it| it.handle_answer(id, top_layer))
+            let Some(Stream { beneath, survey, .. }) = self.streams.get_mut(volume) else {
+                return false;
+            };
+            beneath.as_mut().is_some_and(|it| it.handle_answer(id, top_layer))
+                || survey.as_mut().is_some_and(|it| it.handle_answer(id, blocks))
         })
     }
 
@@ -365,25 +399,16 @@ impl Streams {
         while passed < self.turns.len() {
             let volume = self.turns.pop_front().expect("checked above");
             let stream = self.streams.get_mut(&volume).expect("it has a stream");
-            let Some(write) = stream.queue.front() else { continue };
-            if write.merge.is_some() {
-                self.turns.push_back(volume);
-                passed += 1;
+            if stream.queue.is_empty() {
                 continue;
             }
-            let Some(need) = Need::of(cx, sequencer, write, stream.beneath.as_ref()) else {
-                let ask = || Beneath::ask(cx, sequencer, write.extent.object);
-                stream.beneath.get_or_insert_with(ask);
+            let Some(need) = stream.need(cx, sequencer) else {
                 self.turns.push_back(volume);
                 passed += 1;
                 continue;
             };
-            let blocks = need.blocks();
-            let room = if write.acknowledged {
-                need.room_in_reserve(cx, sequencer, volume)
-            } else {
-                need.room(sequencer)
-            };
+            let write = &stream.queue[0];
+            let (blocks, room) = (need.blocks(), need.room(cx, sequencer, write));
             // The guest may read whatever a refusal leaves in place, so that must be durable.
             let may_refuse = sequencer.durable >= stream.opened_after;
             let may_go = room == Room::Plenty && (blocks == 0 || waiting_for_room.is_none());
@@ -488,13 +513,11 @@ fn refuse(cx: &mut Context, stream: &mut Stream) {
 fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, need: Need) {
     let write = stream.take_first();
     let blocks = window_cost(&write);
-    let Write { number, extent, payload, merge, report_held, acknowledged, .. } = write;
+    need.charge_to_reserve(cx, sequencer, &write);
+    let Write { number, extent, payload, merge, report_held, .. } = write;
     assert!(merge.is_none(), "only whole blocks are numbered");
     assert!(stream.state == State::Open, "only a stream that is fenced in may write");
     assert_eq!(extent.object.volume, stream.id.volume, "a stream writes only its own volume");
-    if acknowledged {
-        need.charge_to_reserve(cx, sequencer, stream.id.volume);
-    }
     let operation = match (payload, need) {
         (Some(payload), Need::Data { .. }) => Operation::Write { extent, payload },
         (None, Need::LossMarkers { .. }) => {
@@ -502,12 +525,22 @@ fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, n
             let blocks = extent.indices().map(|index| (index, Content::GivenUp)).collect();
             Operation::Set { object: extent.object, blocks }
         }
-        (None, Need::Markers { .. }) => Operation::Zero { extent },
+        (None, Need::Marker) => Operation::Zero { extent },
+        (None, Need::Freeing) => {
+            cx.count(Rare::TrimUsedReserve);
+            Operation::Zero { extent }
+        }
         _ => Operation::Nothing,
     };
     if matches!(need, Need::Nothing) && extent.object.layer > LayerId(0) {
         cx.count(Rare::MarkerSpared);
     }
-    let (volume, stream) = (stream.id.volume, stream.serial);
-    sequencer.append(cx, operation, Origin::Write { volume, stream, number, blocks, report_held });
+    let origin = Origin::Write {
+        volume: stream.id.volume,
+        stream: stream.serial,
+        number,
+        blocks,
+        report_held,
+    };
+    stream.last_numbered = sequencer.append(cx, operation, origin);
 }

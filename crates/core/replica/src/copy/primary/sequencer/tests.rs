@@ -1,12 +1,13 @@
 use holdfast_wire::catalog::{Entry, Subject};
-use holdfast_wire::peer::{Body, Order};
+use holdfast_wire::peer::{Body, Order, Reserve};
 use holdfast_wire::stream::{ParentRelation, Write};
 
 use super::*;
 use crate::context::fixture::{A, B, C, Fixture, INSTANT, record};
+use crate::context::{Found, Purpose};
 use crate::copy::member::Damage;
 use crate::copy::primary::cataloguer::Cataloguer;
-use crate::copy::primary::need::Need;
+use crate::copy::primary::need::{Need, Survey};
 
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
 const EARLIER: Epoch = Epoch { config: 1, round: 1 };
@@ -101,9 +102,10 @@ fn an_ack_that_cannot_be_true_is_ignored() {
 fn the_group_has_the_room_of_its_fullest_awaited_drive() {
     let mut rig = Rig::new(&[A, B]);
     for (drive, room, share) in [(B, Room::Reclaiming, 7), (C, Room::Full, 0)] {
-        rig.hear(drive, |ack| (ack.room, ack.reserve_share) = (room, Some(share)));
+        let reserve = Reserve { size: 100, left: share, groups: 1 };
+        rig.hear(drive, |ack| (ack.room, ack.reserve, ack.credits) = (room, Some(reserve), 0));
         assert_eq!(rig.sequencer.room(), Room::Reclaiming);
-        assert_eq!(rig.sequencer.reserve_share(), Some(7));
+        assert_eq!(rig.sequencer.allowance(Tier::Freeing), Some(Allowance { blocks: 7, share: 7 }));
     }
 }
 
@@ -254,6 +256,106 @@ fn a_trim_waits_until_the_store_knows_what_lies_beneath_it() {
         heavy: false,
     };
     assert!(Need::of(&rig.it.cx(), &rig.sequencer, &trim, None).is_none());
+}
+
+fn trim_of(volume: u64, layer: u32, first: u16, count: u16) -> Write {
+    let object = ObjectKey { volume: VolumeId(volume), index: 0, layer: LayerId(layer) };
+    Write {
+        epoch: EPOCH,
+        number: 1,
+        extent: holdfast_block::Extent { object, first, count },
+        payload: None,
+        merge: None,
+        parent_relation: ParentRelation::Ground,
+        acknowledged: false,
+        report_held: false,
+        heavy: false,
+    }
+}
+
+#[test]
+fn a_trim_counts_as_freeing_only_over_data_of_its_own_layer() {
+    use holdfast_store::Change;
+    let (mut it, version) = (Fixture::new(record(&[A, B, C], &[])), EARLIER.at(1));
+    // Blocks 0 and 1 have data in the layer beneath. The trim's layer hides block 1, and has block 2.
+    for extent in [trim_of(1, 0, 0, 2).extent, trim_of(1, 1, 2, 1).extent] {
+        let data = vec![7; usize::from(extent.count) * holdfast_block::BLOCK_BYTES].into();
+        let key = &it.local.store.identity().key;
+        let payload = holdfast_block::Payload::checksummed(key, extent, data);
+        it.cx().submit(Change::Write { extent, version, payload }, None).unwrap();
+    }
+    it.cx().submit(Change::Zero { extent: trim_of(1, 1, 1, 1).extent, version }, None).unwrap();
+    let mut need = |first, count, parent_relation| {
+        let trim = Write { parent_relation, ..trim_of(1, 1, first, count) };
+        let mut survey = Survey::ask(&mut it.cx(), trim.extent);
+        for answer in it.found() {
+            assert_eq!(Need::surveyed(&it.cx(), &trim, &survey), None);
+            let (Purpose::Trim { id }, Found::Blocks { blocks, .. }) = answer else { panic!() };
+            assert!(survey.handle_answer(id, &blocks));
+        }
+        Need::surveyed(&it.cx(), &trim, &survey).unwrap()
+    };
+    let each_block = [Need::Marker, Need::Nothing, Need::Freeing, Need::Nothing];
+    assert_eq!([0, 1, 2, 3].map(|first| need(first, 1, ParentRelation::Ground)), each_block);
+    assert_eq!(need(0, 2, ParentRelation::Ground), Need::Marker);
+    assert_eq!(need(0, 256, ParentRelation::Ground), Need::Freeing);
+    assert_eq!(need(1, 1, ParentRelation::Covering), Need::Nothing);
+    assert_eq!(need(3, 1, ParentRelation::Covering), Need::Marker);
+}
+
+impl Rig {
+    /// `B` is full, has granted nothing, and has so much of a reserve of 400 blocks left.
+    fn hear_of_reserve(&mut self, left: u64) {
+        let reserve = Some(Reserve { size: 400, left, groups: 1 });
+        self.hear(B, |ack| (ack.room, ack.reserve, ack.credits) = (Room::Full, reserve, 0));
+    }
+}
+
+/// Each volume goes on until it is stopped, and each of its writes keeps the block that it took.
+#[test]
+fn no_number_of_volumes_gets_the_last_of_a_reserve_without_freeing_anything() {
+    let (mut rig, mut left) = (Rig::new(&[A, B]), 400);
+    for (acknowledged, first_stops_at, all_stop_at, then) in
+        [(false, 222, 200, Room::Full), (true, 149, 100, Room::Reclaiming)]
+    {
+        for volume in 0..200 {
+            let trim = Write { acknowledged, ..trim_of(volume, 0, 0, 1) };
+            rig.hear_of_reserve(left);
+            while left > 0 && Need::Marker.room(&rig.it.cx(), &rig.sequencer, &trim) == Room::Plenty
+            {
+                Need::Marker.charge_to_reserve(&mut rig.it.cx(), &rig.sequencer, &trim);
+                left -= 1;
+                rig.hear_of_reserve(left);
+            }
+            assert!(volume > 0 || left == first_stops_at, "one volume left {left}");
+            assert_eq!(Need::Marker.room(&rig.it.cx(), &rig.sequencer, &trim), then);
+            assert_eq!(Need::Freeing.room(&rig.it.cx(), &rig.sequencer, &trim), Room::Plenty);
+        }
+        assert_eq!(left, all_stop_at);
+    }
+}
+
+#[test]
+fn a_request_that_a_full_drive_cannot_grant_holds_up_no_smaller_one() {
+    let mut rig = Rig::new(&[A, B]);
+    [A, C].into_iter().for_each(|drive| rig.hear(drive, |ack| ack.credits = 100));
+    rig.hear_of_reserve(10);
+    let asked = [64, 1, 64].map(|blocks| {
+        assert!(!rig.sequencer.make_room(&mut rig.it.cx(), blocks));
+        rig.follower(B).wanted
+    });
+    assert_eq!(asked, [64, 1, 1]);
+}
+
+#[test]
+fn flattening_leaves_a_drives_headroom_to_guests() {
+    let mut rig = Rig::new(&[A, B]);
+    rig.hear(B, |ack| ack.lacks_headroom = true);
+    let rooms = [ParentRelation::Ground, ParentRelation::CopyUp].map(|parent_relation| {
+        let write = Write { parent_relation, ..trim_of(1, 0, 0, 1) };
+        Need::Data { blocks: 1 }.room(&rig.it.cx(), &rig.sequencer, &write)
+    });
+    assert_eq!(rooms, [Room::Plenty, Room::Full]);
 }
 
 fn ten_blocks() -> Operation {

@@ -1,0 +1,24 @@
+# A hung drive kept its server from restarting
+
+Reproduction: `hung-drive-keeps-its-server-from-restarting`.
+
+**How it showed.** One device hung, and the operator restarted its server. Every new server exited with "Address already in use", so all
+the server's drives were silent.
+
+**The cause.** A thread that waits in the kernel for a device outlives SIGKILL. Threads share one table of descriptors, which is closed only
+when the last has gone. So the ports and the sound drives' locks stayed taken.
+
+**The fix.** A server starts a companion process, the closer, which shares that table. When the kernel tells it that the server's main thread
+has ended, it closes everything and exits (`runtime/src/closer.rs`). A request in flight has its own hold on its drive, so the hung drive
+stays locked. A process waits up to 2 s for a port, since the closer may run just after the server has gone.
+
+**What was weighed.** Each drive thread could take a table of its own. But io_uring's workers cannot, and they hang too. Closing descriptors
+on SIGTERM does nothing for SIGKILL or a panic.
+
+**Tests.** `a_server_whose_drive_hangs_can_be_killed_and_started_again` freezes a file system beneath a real server, and needs root.
+`descriptors_are_closed_when_the_server_dies_though_their_table_lives_on` catches the planted bug `dead-server-keeps-its-ports`.
+
+**The cost.** One more, idle, process for each server. It needs Linux 5.9. It cannot help if it is killed with SIGKILL before or together with
+its server, or if closing the hung drive itself blocks, as on FUSE.
+
+**The original script** said kept in 1 run of 1.

@@ -1,0 +1,18 @@
+# A device with large sectors was taken
+
+Reproduction: `sectors-larger-than-a-block`.
+
+**How it showed.** On devices with 16 KiB sectors, one power cut ruined saved blocks on all three copies. They had shared a sector with a
+write that was under way, and the three copies lay out their writes alike.
+
+**The cause.** A device was checked for where its sectors begin, and not for how large they are. A file was not checked at all.
+
+**The fix.** A drive is refused if its physical sectors are larger than 4 KiB. A file is judged by the device that its file system is on.
+
+**Tests.** `sectors_that_hold_several_blocks_are_refused` catches the planted bug `large-sectors-taken`.
+`a_file_is_refused_if_its_file_system_straddles_physical_sectors` needs root.
+
+**The cost.** Such devices cannot be used, even those whose capacitors would make them safe. A file system that names no single device,
+such as Btrfs, is still taken.
+
+**The original script** said kept in 1 run of 1.

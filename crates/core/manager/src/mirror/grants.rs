@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{LayerId, Layers, VolumeId};
-use holdfast_map::{Backing, CacheMode, GatewayId, Grant, LaneId, Source, Visits, VolumeSpec};
+use holdfast_map::{
+    Backing, Baseline, CacheMode, GatewayId, Grant, LaneId, Source, Visits, VolumeSpec,
+};
 
 use super::{History, Mirror, Snapshot, VolumeRecord};
 use crate::LONGEST_NAME;
@@ -42,7 +44,7 @@ impl Mirror {
             let parents = volume.history.parents.iter().map(|parent| &parent.layers);
             let sources = exported.map(|it| &it.layers).into_iter().chain(parents);
             GRANT_BYTES
-                + RUN_BYTES * volume.spec.below.run_count()
+                + 2 * RUN_BYTES * volume.spec.below.run_count()
                 + sources.map(source_bytes).sum::<usize>()
         };
         self.served_at(gateway).map(size_bytes).sum::<usize>() < GRANTS_BYTES
@@ -53,6 +55,12 @@ impl Mirror {
         let served =
             self.served_by_gateway.range((gateway, VolumeId(0))..=(gateway, VolumeId::MAX));
         served.filter_map(|(&(_, id), owner)| Some((id, self.volumes.get(owner)?)))
+    }
+
+    /// Whether the volume or export is among the lane's grants.
+    pub fn is_granted(&self, lane: LaneId, id: VolumeId) -> bool {
+        self.served_by_gateway.contains_key(&(lane.gateway, id))
+            && self.lane_at(lane.gateway, id) == Some(lane)
     }
 
     /// The lane that would serve a volume or export on this gateway.
@@ -85,15 +93,15 @@ impl Mirror {
 }
 
 /// The other snapshots, oldest first. If they do not all fit, those nearest in time are kept.
-fn baselines(history: &History, own: &Snapshot, mut room_bytes: usize) -> Vec<(String, Layers)> {
+fn baselines(history: &History, own: &Snapshot, mut room_bytes: usize) -> Vec<Baseline> {
     let is_baseline = |other: &&Snapshot| other.top() != own.top() && history.is_ready(other);
     let mut others: Vec<_> = history.snapshots.iter().filter(is_baseline).collect();
     others.sort_by_key(|other| other.top().0.abs_diff(own.top().0));
     let fitting = others.into_iter().map_while(|other| {
         let layers = other.layers.differences(&own.layers);
         room_bytes =
-            room_bytes.checked_sub(other.name.len() + 3 + RUN_BYTES * layers.run_count())?;
-        Some((other.top(), (other.name.clone(), layers)))
+            room_bytes.checked_sub(other.name.len() + 8 + RUN_BYTES * layers.run_count())?;
+        Some((other.top(), Baseline { id: other.top(), name: other.name.clone(), layers }))
     });
     fitting.collect::<BTreeMap<_, _>>().into_values().collect()
 }

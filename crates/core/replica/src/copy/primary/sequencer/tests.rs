@@ -346,6 +346,22 @@ fn no_number_of_volumes_gets_the_last_of_a_reserve_without_freeing_anything() {
     }
 }
 
+/// The ack that grants credits also says what is left, so the last group to be granted them knows.
+#[test]
+fn groups_that_ask_at_once_for_what_each_heard_was_left_do_not_spend_the_last_of_it() {
+    let mut left = 128;
+    let spendable = [(); 2].map(|()| {
+        let mut rig = Rig::new(&[A, B]);
+        rig.hear_of_reserve(128);
+        assert!(rig.sequencer.allowance(Tier::Upkeep).unwrap().blocks >= 64);
+        left -= 64;
+        let reserve = Some(Reserve { size: 400, left, groups: 2 });
+        rig.hear(B, |ack| (ack.credits, ack.reserve) = (64, reserve));
+        rig.sequencer.allowance(Tier::Upkeep).unwrap().blocks.min(64)
+    });
+    assert_eq!(spendable, [64, 60]);
+}
+
 #[test]
 fn a_request_that_a_full_drive_cannot_grant_holds_up_no_smaller_one() {
     let mut rig = Rig::new(&[A, B]);

@@ -3,6 +3,7 @@
 //! Invariant: every request can be repeated, to any manager, and the asker repeats it until it
 //! sees the effect. Managers keep nothing that matters outside etcd.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
@@ -219,6 +220,9 @@ pub struct DriveReport {
     /// New writes are being refused.
     pub full: bool,
     pub headroom: Headroom,
+    /// In the groups that it leads: how many trims that freed nothing each volume has been allowed
+    /// since room became short. Merging its layers may free what they hide. Up to a bound.
+    pub hiding_trims: BTreeMap<VolumeId, u64>,
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,

@@ -7,7 +7,7 @@ use holdfast_campaign::{Cluster, PATIENCE, Spec, eventually};
 use holdfast_nbd::client::Client;
 use holdfast_nbd::{Command, Errno};
 
-use crate::support::{BLOCK, MIB, connect, expect_at, noise, save, spec};
+use crate::support::{BLOCK, MIB, await_merge, connect, expect_at, noise, save, spec, used_bytes};
 
 pub const DRIVE: usize = 256 * MIB;
 
@@ -171,6 +171,26 @@ fn small_trims_on_a_full_drive_leave_room_to_trim_and_to_delete() -> Result<()> 
     eventually("the space to return", || Ok((!is_full(&cluster)?).then_some(())))?;
     save(&mut neighbour, &noise(3, 8 * MIB))?;
     expect_at(&mut disk, 0, &vec![0; 2 * BLOCK])?;
+    cluster.finish()
+}
+
+/// Its blocks lie in the layer that the snapshot left, beneath the one that the trim goes to.
+#[test]
+fn trimming_a_volume_that_once_had_a_snapshot_empties_a_full_drive() -> Result<()> {
+    let spec = Spec { drives_per_server: 1, drive_bytes: DRIVE as u64, ..spec() };
+    let cluster = Cluster::up(spec)?;
+    let mut disk = connect(&cluster.volume("db", "--size 1G")?)?;
+    save(&mut disk, &noise(1, 100 * MIB))?;
+    cluster.run("snapshot create db@backup")?;
+    cluster.run("snapshot delete db@backup")?;
+    let other = cluster.volume("other", "--size 1G")?;
+    fill(&cluster, connect(&other)?)?;
+    await_merge(&cluster, "db")?;
+
+    assert_eq!(trim(&mut disk, 1), None);
+    eventually("the space to return", || Ok((used_bytes(&cluster)? < 130 * MIB).then_some(())))?;
+    expect_at(&mut disk, 0, &vec![0; 100 * MIB])?;
+    save(&mut disk, &noise(2, 50 * MIB))?;
     cluster.finish()
 }
 

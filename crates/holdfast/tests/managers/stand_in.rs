@@ -237,6 +237,7 @@ impl StandIn {
             used_blocks: 0,
             full: false,
             headroom: Default::default(),
+            hiding_trims: Default::default(),
             copies: (self.routes.values())
                 .filter(|route| route.record.member(drive).is_some())
                 .map(|route| copy(drive, route))

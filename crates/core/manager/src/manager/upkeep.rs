@@ -9,6 +9,7 @@ use std::time::Duration;
 use holdfast_block::{GroupId, Time};
 use holdfast_map::GroupRecord;
 
+use super::absorptions::Absorptions;
 use super::{Job, Manager, Task};
 use crate::api::{DriveCondition, Duty};
 use crate::decide::balance::{self, Need};
@@ -42,6 +43,7 @@ pub struct Upkeep {
     founding: bool,
     /// Since when every survey has found the cluster uneven.
     uneven_since: Option<Time>,
+    absorptions: Absorptions,
     under_way: usize,
 }
 
@@ -56,6 +58,7 @@ impl Upkeep {
             drive_added_at: now,
             founding: false,
             uneven_since: None,
+            absorptions: Absorptions::default(),
             under_way: 0,
         }
     }
@@ -94,6 +97,8 @@ impl Manager {
         }
         if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
             batch = self.plan_standbys(now);
+            let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
+            batch.extend(self.upkeep.absorptions.plan(view));
         }
         let mut batch: Vec<_> = batch.into_iter().flat_map(|it| self.map.write_ahead(it)).collect();
         batch.extend(self.plan_refreshes());

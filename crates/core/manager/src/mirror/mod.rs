@@ -288,7 +288,7 @@ impl Mirror {
         self.grants_changed.get(&lane).copied().unwrap_or(1)
     }
 
-    fn volumes_in(&self, group: GroupId) -> impl Iterator<Item = VolumeId> {
+    pub fn volumes_in(&self, group: GroupId) -> impl Iterator<Item = VolumeId> {
         self.volumes_by_group
             .range((group, VolumeId(0))..=(group, VolumeId::MAX))
             .map(|&(_, id)| id)

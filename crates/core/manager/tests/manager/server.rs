@@ -42,6 +42,8 @@ pub struct Bay {
 /// How the groups behave.
 #[derive(Default)]
 pub struct Script {
+    /// What every drive reports.
+    pub hiding_trims: BTreeMap<holdfast_block::VolumeId, u64>,
     /// New members never finish catching up.
     pub slow_catch_up: bool,
     /// A lone survivor makes an uncounted member its witness.
@@ -225,6 +227,7 @@ impl Server {
             used_blocks: routes_of(bay).map(|route| size(route, bay)).sum(),
             full: bay.full,
             headroom: bay.headroom,
+            hiding_trims: script.hiding_trims.clone(),
             copies: routes_of(bay)
                 .map(|route| CopyReport {
                     group: route.record.id,

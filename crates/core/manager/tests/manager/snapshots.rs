@@ -5,6 +5,7 @@ use holdfast_manager::api::*;
 use holdfast_map::Endpoint;
 use holdfast_wire::control::{self, LaneReport, LayerMerge, Parents, ToManager, VolumeReport};
 
+use crate::server::DRIVE_BLOCKS;
 use crate::volumes::{attach, grants, lane, refusal, start};
 use crate::world::{World, create};
 
@@ -221,4 +222,38 @@ fn a_group_that_refuses_a_clone_is_sealed_again() {
         world.tick();
         is_sealed_again(&world)
     }));
+}
+
+#[test]
+fn a_filling_drive_has_its_volumes_layers_merged_but_an_idle_one_does_not() {
+    let mut world = world_with("db");
+    let id = world.volume(0, Request::Show { name: "db".into() }).id;
+    run(&mut world, [take("db@a"), delete("db@a")]);
+    let merges_after = |world: &mut World, change: &dyn Fn(&mut World)| {
+        merges(world);
+        change(world);
+        world.run(30);
+        let has_merged = !merges(world).is_empty();
+        world.run(30);
+        assert_eq!(merges(world), [], "it goes on merging");
+        has_merged
+    };
+    let fill = |percent: u64| {
+        move |world: &mut World| {
+            let groups = world.groups();
+            let size = DRIVE_BLOCKS * percent / 100 / groups.len() as u64;
+            world.script.sizes = groups.iter().map(|group| (group.id, size)).collect();
+        }
+    };
+    world.run(30);
+    let merged = [80, 87, 88, 80, 87].map(|percent| merges_after(&mut world, &fill(percent)));
+    assert_eq!(merged, [false, true, false, false, true]);
+    assert!(merges_after(&mut world, &|world| world.servers[0].bays[0].full = true));
+
+    let trim = |count| move |world: &mut World| world.script.hiding_trims = [(id, count)].into();
+    assert!(merges_after(&mut world, &trim(1)) && !merges_after(&mut world, &trim(1)));
+    // It is put off while a copy is away.
+    merges_after(&mut world, &|world| world.servers[2].up = false);
+    assert!(!merges_after(&mut world, &trim(2)));
+    assert!(merges_after(&mut world, &|world| world.servers[2].up = true));
 }

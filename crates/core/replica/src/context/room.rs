@@ -26,6 +26,8 @@ const ROOM_FOR_A_WRITE: u64 = 2 * MAX_WRITE_BLOCKS as u64;
 /// Each is enough for several trims, which give back more than they took.
 const LAST_BLOCKS: u64 = 4;
 
+const MOST_REPORTED: usize = 1024;
+
 /// Managers plan copies up to 90% of a drive, so these apply only if guests have added data since.
 const LOW_PERCENT: u64 = 92;
 const CRITICAL_PERCENT: u64 = 95;
@@ -120,6 +122,18 @@ impl Reservations {
     pub fn reserve(&self, space: Space) -> Option<Reserve> {
         let (size, left, groups) = (reserve(space), self.spare(space), self.groups as u64);
         (self.room(space) != Room::Plenty).then_some(Reserve { size, left, groups })
+    }
+
+    /// For the drive's report.
+    pub fn hiding_trims(&self) -> BTreeMap<VolumeId, u64> {
+        let used = self.reserve_used.values().flatten();
+        let mut trims = BTreeMap::new();
+        for (&(volume, _), count) in
+            used.filter(|((_, tier), _)| *tier == Tier::Markers).take(MOST_REPORTED)
+        {
+            *trims.entry(volume).or_default() += count;
+        }
+        trims
     }
 
     /// What has not been granted, and is open to this tier.

@@ -272,6 +272,7 @@ impl Drive {
             used_blocks: 0,
             full: false,
             headroom: Default::default(),
+            hiding_trims: Default::default(),
             copies: Vec::new(),
             scrubbed_round: 0,
             map_versions: Default::default(),

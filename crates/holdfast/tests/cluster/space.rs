@@ -185,6 +185,7 @@ fn trimming_a_volume_that_once_had_a_snapshot_empties_a_full_drive() -> Result<(
     cluster.run("snapshot delete db@backup")?;
     let other = cluster.volume("other", "--size 1G")?;
     fill(&cluster, connect(&other)?)?;
+    eventually("status to say so", || Ok(is_full(&cluster)?.then_some(())))?;
     await_merge(&cluster, "db")?;
 
     assert_eq!(trim(&mut disk, 1), None);

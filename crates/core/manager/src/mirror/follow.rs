@@ -9,6 +9,7 @@ use holdfast_map::{GroupRecord, LaneId, MapVersion};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::LayerTask;
 
+use super::changes::Changes;
 use super::layout::{PageNames, Parts, locate};
 use super::records::{FORMAT, UNFINISHED};
 use super::{DriveRecord, GatewayRecord, Key, Mirror, Provision, Record, VolumeRecord};
@@ -24,10 +25,11 @@ pub struct News {
     pub scrub: bool,
     pub announcement: bool,
     pub drive_added: bool,
+    pub group_founded: bool,
     pub notices: bool,
     pub groups_changed: usize,
-    /// Those that have taken effect, or have been replaced.
-    pub intents_ended: Vec<Subject>,
+    /// Those that have taken effect, or have been replaced, with their versions.
+    pub intents_ended: Vec<(Subject, Revision)>,
     pub losses_accepted: Vec<GroupId>,
 }
 
@@ -98,7 +100,11 @@ impl Mirror {
         }
         let revision = self.revision + 1;
         let read = |(key, parts)| Ok((key, self.read(key, &parts, revision, false)?));
-        self.advance_to(revision, changed.into_iter().map(read).collect::<Result<_, _>>()?)
+        let records: BTreeMap<_, _> = changed.into_iter().map(read).collect::<Result<_, _>>()?;
+        for (&key, stored) in &records {
+            self.note_change(key, stored.as_ref().map(|it| &it.record));
+        }
+        self.advance_to(revision, records)
     }
 
     /// Takes a snapshot as the difference from what is here, so that its news is not lost.
@@ -118,7 +124,9 @@ impl Mirror {
                 records.insert(key, self.read(key, &parts, modified, true)?);
             }
         }
-        self.advance_to(revision, records)
+        self.advance_to(revision, records)?;
+        self.changes = Changes::unknown_until(revision);
+        Ok(())
     }
 
     /// `None` if the record has been deleted.
@@ -177,11 +185,11 @@ impl Mirror {
 
     /// Only volumes, purges, intents and writers are ever deleted. `insert` replaces the others.
     fn remove(&mut self, key: Key) {
-        self.modified.remove(&key);
+        let modified = self.modified.remove(&key).unwrap_or(0);
         match key {
             Key::Writer(id) => self.versions.remove(id),
             Key::Volume(id) => self.remove_volume(id),
-            Key::Intent(subject) => self.remove_intent(subject),
+            Key::Intent(subject) => self.remove_intent(subject, modified),
             Key::Purge(id) => {
                 let purge = self.purges.remove(&id).unwrap_or_default();
                 for group in purge.groups {
@@ -248,6 +256,11 @@ impl Mirror {
         if old.is_some_and(|old| old.history_from != group.history_from) {
             self.news.losses_accepted.push(id);
         }
+        for member in old.iter().filter(|old| old.is_new()).flat_map(|old| &old.members) {
+            self.new_groups_by_drive.remove(&(member.drive, id));
+        }
+        let newcomers = group.members.iter().filter(|_| group.is_new());
+        self.new_groups_by_drive.extend(newcomers.map(|member| (member.drive, id)));
         let members = old.iter().flat_map(|old| &old.members);
         for member in members.filter(|member| group.member(member.drive).is_none()) {
             self.groups_by_drive.entry(member.drive).or_default().remove(&id);
@@ -278,6 +291,7 @@ impl Mirror {
         self.summarise(id);
         self.news.groups_changed += 1;
         if is_new {
+            self.news.group_founded = true;
             self.provision(id, |bytes| bytes);
         }
     }

@@ -19,6 +19,6 @@ on SIGTERM does nothing for SIGKILL or a panic.
 `descriptors_are_closed_when_the_server_dies_though_their_table_lives_on` catches the planted bug `dead-server-keeps-its-ports`.
 
 **The cost.** One more, idle, process for each server. It needs Linux 5.9. It cannot help if it is killed with SIGKILL before or together with
-its server, or if closing the hung drive itself blocks, as on FUSE.
+its server, as when a whole control group is, or if closing the hung drive itself blocks, as on FUSE.
 
 **The original script** said kept in 1 run of 1.

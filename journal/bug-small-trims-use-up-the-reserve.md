@@ -25,6 +25,10 @@ excuses ENOSPC for a trim of whole blocks that has nothing to hide.
 **The cost.** Acks say more about the reserve, in wire protocol 13. While room is short, each trim waits for two lookups in the index. Resends
 have three quarters of the reserve. The smallest drives keep 72 blocks back, and not 64.
 
-**What remains.** A resend that has used up its share still holds back its own volume's later trims to that group.
+**What the review found.** Once pulls counted their markers, a marker of loss could be refused on a full drive. That ended the copy's epoch, again and
+again. Such markers now come out of the store's own spares, which `a_block_that_every_source_has_lost_is_marked_even_on_a_full_drive` checks.
+
+**What remains.** On a drive whose reserve is smaller than the objects that are being merged at once, those merges can all stop half way, until a trim or
+a delete frees room. A resend that has used up its share still holds back its own volume's later trims to that group.
 
 **The original scripts** each said kept in 1 run of 1.

@@ -4,6 +4,7 @@
 //! or not the drive has enrolled, and whatever map the manager has.
 
 use holdfast_block::{Block, GroupId};
+use holdfast_map::Route;
 use holdfast_store::Store;
 use holdfast_wire::catalog::{CatalogPart, CopyDescription, DriveDescription};
 use holdfast_wire::control::Enrolment;
@@ -26,7 +27,10 @@ pub fn of_catalog(store: &Store, group: GroupId, blocks: &[Block]) -> CatalogPar
     let decoded: Vec<_> = blocks.iter().map(catalog::decode).collect();
     let is_last = catalog::ends_in(blocks);
     // A copy that was erased since it was described must not pass for one with an empty catalog.
-    let is_erased = HardState::load(store, group) == HardState::default();
+    // A witness has no hard state either, but it has its route.
+    let is_witness = |route: Route| route.record.is_witness(store.identity().drive);
+    let is_erased = HardState::load(store, group) == HardState::default()
+        && !saved_routes::load(store, group).is_some_and(is_witness);
     CatalogPart {
         is_damaged: is_erased || decoded.contains(&None),
         fragments: decoded.into_iter().flatten().flatten().collect(),
@@ -36,5 +40,26 @@ pub fn of_catalog(store: &Store, group: GroupId, blocks: &[Block]) -> CatalogPar
         } else {
             Vec::new()
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_map::Proposal;
+
+    use super::*;
+    use crate::context::fixture::{A, B, C, Fixture, record};
+
+    #[test]
+    fn a_witnesss_catalog_is_not_taken_for_that_of_an_erased_copy() {
+        let is_damaged = |witnesses: &[_]| {
+            let (group, counted, witnesses) = (GroupId(0), vec![B, C], witnesses.to_vec());
+            let proposal =
+                Proposal { group, config: 2, primary: B, counted, witnesses, close_vote: true };
+            let mut it = Fixture::new(record(&[A, B, C], &[]).after(&proposal).unwrap());
+            saved_routes::save(&mut it.local.store, &it.route).unwrap();
+            of_catalog(&it.local.store, group, &[Block::ABSENT]).is_damaged
+        };
+        assert!(is_damaged(&[]) && !is_damaged(&[A]));
     }
 }

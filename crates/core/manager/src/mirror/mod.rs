@@ -36,7 +36,7 @@ pub use limps::{Evidence, Limp, Limper};
 pub use notices::{Notices, Scope, Window};
 pub use records::{
     Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
-    UNFINISHED, VolumeRecord,
+    TenureRecord, UNFINISHED, VolumeRecord,
 };
 pub use soundness::{MOST_COUNTED, MOST_GROUPS, find_unsound};
 pub use versions::{LastChanges, successor_of};
@@ -303,7 +303,7 @@ impl Mirror {
         self.grants_changed.get(&lane).copied().unwrap_or(1)
     }
 
-    fn volumes_in(&self, group: GroupId) -> impl Iterator<Item = VolumeId> {
+    pub fn volumes_in(&self, group: GroupId) -> impl Iterator<Item = VolumeId> {
         self.volumes_by_group
             .range((group, VolumeId(0))..=(group, VolumeId::MAX))
             .map(|&(_, id)| id)

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptedLoss, Dropped, MapVersion, RackId, ShardId, Term, Witness};
+use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Term, Witness};
 
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
@@ -54,6 +54,8 @@ pub struct GroupRecord {
     pub trusted: Option<DriveId>,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
+    /// The drives that were away when an operator trusted a survivor or accepted a loss.
+    pub overruled: Vec<Overruled>,
 }
 
 /// One member takes another's place. `from` stays counted until the group serves with `to`.
@@ -136,6 +138,7 @@ impl GroupRecord {
             past_terms: Vec::new(),
             trusted: None,
             lost: None,
+            overruled: Vec::new(),
         }
     }
 
@@ -209,6 +212,7 @@ impl GroupRecord {
             member.counted_since = counted.contains(&member.drive).then_some(since);
             member.was_counted |= member.counted_since.is_some();
         }
+        next.overruled.retain(|it| self.counts(it.drive) || !counted.contains(&it.drive));
         next.name_witnesses(self, witnesses);
         let awaited: Vec<_> = next.awaited().collect();
         let sound = next.counted().count() == counted.len()

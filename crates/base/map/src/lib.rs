@@ -7,6 +7,7 @@ mod drops;
 mod endpoint;
 mod group;
 mod loss;
+mod overruled;
 mod permit;
 mod receipt;
 mod version;
@@ -20,6 +21,7 @@ pub use group::{
     COPIES, GroupRecord, MIN_COUNTED, Member, Proposal, Rejection, Relocation, Route, Site,
 };
 pub use loss::AcceptedLoss;
+pub use overruled::Overruled;
 pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
 pub use receipt::{ReceiptKey, SavedReceipt};
 pub use version::{KnownVersions, MapVersion, VersionVector, WriterId};

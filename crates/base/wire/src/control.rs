@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
+use holdfast_block::{DriveId, GroupId, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{
     Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, VersionVector,
 };
@@ -270,6 +270,8 @@ pub struct CopyReport {
     /// [`Route::freshness`] of the route that the copy acts on; zeros if it has none.
     pub route: (u32, u64),
     pub state: CopyState,
+    /// The version of the last operation that it has applied.
+    pub head: Version,
     /// Roughly how much it holds, for the balancer.
     pub blocks: u64,
     /// It keeps the lead for minutes, because a gateway has again and again failed to reach the
@@ -289,6 +291,9 @@ pub enum CopyState {
     CatchingUp,
     /// It is a standby, and not a witness now.
     StandingBy,
+    /// It holds saved writes that an operator has had the group go on without. It takes no part in the
+    /// group, and is neither overwritten nor erased, until an operator gives those up.
+    LeftAlone,
     /// Between epochs, which normally takes milliseconds.
     Peering,
     Stalled(Stall),

@@ -43,6 +43,10 @@ pub struct AcceptLoss {
     /// image. Without this, --all restarts those as `holdfast trust-survivor` does.
     #[arg(long)]
     distrust_survivors: bool,
+    /// Accept no new loss, but let the copies be overwritten that have returned with newer writes since
+    /// this command or `holdfast trust-survivor` was last given.
+    #[arg(long, conflicts_with_all = ["keep_old_data", "distrust_survivors"])]
+    discard_newer: bool,
 }
 
 #[derive(clap::Args)]
@@ -62,7 +66,10 @@ pub fn trust_survivor(args: Groups, cluster: Option<&Path>) -> anyhow::Result<()
 
 pub fn accept_loss(args: AcceptLoss, cluster: Option<&Path>) -> anyhow::Result<()> {
     let client = Client::new(&ClusterFile::find(cluster)?);
-    let AcceptLoss { chosen, keep_old_data, distrust_survivors } = args;
+    let AcceptLoss { chosen, keep_old_data, distrust_survivors, discard_newer } = args;
+    if discard_newer {
+        return discard_newer_copies(&client, chosen);
+    }
     let (mut lost, mut surviving) = (chosen.groups, Vec::new());
     if chosen.all {
         let status = all_stalls(&client)?;
@@ -76,6 +83,7 @@ pub fn accept_loss(args: AcceptLoss, cluster: Option<&Path>) -> anyhow::Result<(
         groups: groups.to_vec(),
         keep_old_data,
         distrust_survivors,
+        discard_newer: false,
         dry_run,
     };
     if !surviving.is_empty() {
@@ -95,6 +103,24 @@ pub fn accept_loss(args: AcceptLoss, cluster: Option<&Path>) -> anyhow::Result<(
         client.accept_loss(&request(groups, false))?;
         eprintln!("Restarted without the lost data: {}.", some("group", groups));
     }
+    Ok(())
+}
+
+fn discard_newer_copies(client: &Client, chosen: Groups) -> anyhow::Result<()> {
+    let mut groups = client.status(true)?.groups_with_newer_copy;
+    groups.retain(|group| chosen.all || chosen.groups.contains(group));
+    ensure!(!groups.is_empty(), "no such copy has been left alone; see `holdfast status`");
+    eprintln!("A drive has saved writes that the other copies of {} lack.", some("group", &groups));
+    ensure!(chosen.yes, "nothing was done. To erase those writes for good, repeat it with --yes");
+    for groups in groups.chunks(GROUPS_PER_CALL) {
+        let groups = groups.to_vec();
+        client.accept_loss(&api::AcceptLoss {
+            groups,
+            discard_newer: true,
+            ..Default::default()
+        })?;
+    }
+    eprintln!("They have been given up.");
     Ok(())
 }
 

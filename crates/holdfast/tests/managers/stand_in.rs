@@ -220,6 +220,7 @@ impl StandIn {
             route: route.freshness(),
             blocks: 0,
             stands_in: false,
+            head: Default::default(),
             needs: Vec::new(),
             awaits_repair: false,
             state: match route.record.primary == drive {

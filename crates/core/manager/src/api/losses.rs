@@ -21,6 +21,10 @@ pub struct AcceptLoss {
     /// Accept the loss even of a group with a counted survivor, because that is an old image.
     #[serde(default)]
     pub distrust_survivors: bool,
+    /// Accept no new loss, but give up the copies that have returned with newer writes since an earlier
+    /// decision, and have been left alone.
+    #[serde(default)]
+    pub discard_newer: bool,
     /// Only say what would be affected.
     #[serde(default)]
     pub dry_run: bool,

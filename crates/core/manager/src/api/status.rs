@@ -41,6 +41,8 @@ pub struct Status {
     pub stalled_groups: Vec<GroupId>,
     /// Those of them that `holdfast trust-survivor` restarts. The rest need `holdfast accept-loss`.
     pub groups_with_survivor: Vec<GroupId>,
+    /// The groups that an operator restarted without a drive which has since returned with newer writes.
+    pub groups_with_newer_copy: Vec<GroupId>,
     /// What has lost data to `holdfast accept-loss`, and reads errors where it has not written since.
     pub damaged: Affected,
     /// The racks whose copies would not all fit into the others, were one of these lost.

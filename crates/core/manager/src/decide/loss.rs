@@ -4,11 +4,11 @@
 //! Invariant: trusting a survivor marks nothing as lost, and accepting a loss marks all that cannot
 //! be proven. A loss is refused for any group that could serve again without it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::{DriveId, GroupId};
+use holdfast_block::{DriveId, GroupId, Version};
 use holdfast_map::{AcceptedLoss, GroupRecord};
-use holdfast_wire::control::Stall;
+use holdfast_wire::control::{CopyState, Stall};
 
 use super::placement::Placer;
 use super::rebuild::racks;
@@ -77,7 +77,12 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
         match doubt(view, group) {
             Some(Doubt::Survivor(drive)) if group.trusted != Some(drive) => {
                 let (config, trusted) = (group.config + 1, Some(drive));
-                trusting.insert(id, GroupRecord { config, trusted, ..group.clone() });
+                let mut next = GroupRecord { config, trusted, ..group.clone() };
+                let Some(survivor) = view.copy_report(group, drive) else {
+                    return Err(awaits(id, drive));
+                };
+                next.overrule(away(view, group), survivor.head);
+                trusting.insert(id, next);
             }
             None | Some(Doubt::Survivor(_)) => {}
             Some(Doubt::Awaits(drive)) => return Err(awaits(id, drive)),
@@ -97,12 +102,49 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
     })))
 }
 
+/// The members that nobody can ask whether they have more than those that go on.
+fn away(view: View, group: &GroupRecord) -> impl Iterator<Item = DriveId> {
+    group.members.iter().map(|member| member.drive).filter(move |&drive| !view.is_up(drive))
+}
+
+/// The drives that hold saved writes which their groups have gone on without.
+pub fn left_alone(view: View<'_>) -> impl Iterator<Item = (GroupId, DriveId)> {
+    view.reports().flat_map(|(_, report)| &report.drives).flat_map(|bay| {
+        let copies = bay.copies.iter().filter(|copy| copy.state == CopyState::LeftAlone);
+        copies.filter_map(|copy| Some((copy.group, bay.drive?)))
+    })
+}
+
+/// Lets those copies be overwritten or erased. It marks nothing as lost, and spares any other that
+/// has yet to return.
+fn discard_newer(view: View, request: &AcceptLoss) -> Result<Step<Affected>, Error> {
+    let (found, mut changed): (BTreeSet<_>, _) = (left_alone(view).collect(), BTreeMap::new());
+    for &id in &request.groups {
+        let group = find(view, id)?;
+        let mut next = GroupRecord { config: group.config + 1, ..group.clone() };
+        next.overruled.retain(|it| !found.contains(&(id, it.drive)));
+        changed.extend((next.overruled != group.overruled).then_some((id, next)));
+    }
+    if changed.is_empty() || request.dry_run {
+        let groups = request.groups.iter().copied().collect();
+        return Ok(Step::Done(affected::by_groups(view.map, &groups)));
+    }
+    let batch = changed.into_values().take(GROUPS_AT_ONCE);
+    Ok(Step::Edit(batch.fold(Edit::default(), |edit, next| {
+        tracing::warn!(group = %next.id, "an operator gives up a copy with newer writes");
+        edit.and(view.map.put(Record::Group(view.succeed(next))))
+    })))
+}
+
 /// `first_configs` remembers the config in which this request found each group.
 pub fn accept(
     view: View,
     request: &AcceptLoss,
     first_configs: &mut BTreeMap<GroupId, u32>,
 ) -> Result<Step<Affected>, Error> {
+    if request.discard_newer {
+        return discard_newer(view, request);
+    }
     let mut pending = BTreeMap::new();
     for &id in &request.groups {
         let group = find(view, id)?;
@@ -171,6 +213,7 @@ fn after_loss<'a>(
     if has_never_served {
         return Ok(next);
     }
+    next.overrule(away(view, group), Version::ZERO);
     // Configs count from 1, so believing all of them leaves out only the blocks that are absent.
     let believed_from = if keep_old_data { 1 } else { next.config };
     let loss = AcceptedLoss { last_volume: view.map.last_volume, believed_from };

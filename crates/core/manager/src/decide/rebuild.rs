@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Member, Relocation};
-use holdfast_wire::control::{Headroom, Stall};
+use holdfast_wire::control::{CopyState, Headroom, Stall};
 
 use super::outages::Outages;
 use super::placement::Placer;
@@ -83,6 +83,8 @@ pub fn review<'a>(
     }
     erasure::enforce(view, group, &mut next);
     next.members.iter_mut().for_each(|member| member.rack = view.map.rack_id(member.drive));
+    // It came back in time to vote, so the group has all that it had.
+    next.overruled.retain(|it| !(group.counts(it.drive) && view.is_serving(group)));
     next.trusted.take_if(|_| view.is_serving(group));
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
@@ -224,6 +226,7 @@ fn is_written_off(
     match view.condition(member.drive) {
         DriveCondition::Up => {
             limps::is_given_up(view, config, group, member.drive)
+                || view.copy(group, member.drive) == Some(&CopyState::LeftAlone)
                 || has_no_room_to_return(view, group, member)
         }
         DriveCondition::Failed | DriveCondition::Replaced => true,

@@ -28,6 +28,7 @@ enum Verdict {
     NeedsManager,
     Peering,
     OneWholeCopy,
+    CopyLeftAlone,
     NowhereToRebuild,
     CopyMissing,
     WaitingForRoom,
@@ -118,6 +119,10 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     } else if group.counted().count() == 1 {
         return Verdict::OneWholeCopy;
     }
+    let is_left_alone = |drive| view.copy(group, drive) == Some(&CopyState::LeftAlone);
+    if group.members.iter().any(|member| is_left_alone(member.drive)) {
+        return Verdict::CopyLeftAlone;
+    }
     let up = || group.members.iter().map(|member| member.drive).filter(|&drive| view.is_up(drive));
     let is_excused = |drive: &DriveId| group.excused.contains(drive);
     let catching_up = || up().filter(|&drive| !group.counts(drive) && !is_excused(&drive));
@@ -205,6 +210,10 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::OneWholeCopy => status.warn(
             format!("Only one whole copy is left of {named}. Guests are served."),
             format!("Do not stop that copy's server until another has caught up. {}", bring_back()),
+        ),
+        Verdict::CopyLeftAlone => status.warn(
+            format!("A copy with newer writes is left out of {named}. Guests are served."),
+            "It is rebuilt on another drive, if there is one in a third rack.",
         ),
         Verdict::CopyMissing => status.warn(
             format!("A copy is missing from {named}. Guests are served."),

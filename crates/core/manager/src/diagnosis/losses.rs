@@ -8,7 +8,7 @@ use holdfast_block::{BLOCK_BYTES, DriveId};
 
 use super::some;
 use crate::api::{LostBlock, Status};
-use crate::decide::erasure;
+use crate::decide::{affected, erasure, loss};
 use crate::fleet::View;
 
 pub fn examine(view: View, status: &mut Status) {
@@ -53,6 +53,25 @@ pub fn examine(view: View, status: &mut Status) {
             format!("Some blocks on {drives} are damaged, and not repaired yet."),
             "Leave the data alone. They are repaired from the other copies once the drive's groups \
              serve with it again, as after its maintenance.",
+        );
+    }
+}
+
+pub fn examine_newer_copies(view: View, status: &mut Status) {
+    let (groups, drives): (BTreeSet<_>, BTreeSet<_>) = loss::left_alone(view).unzip();
+    if !drives.is_empty() {
+        let volumes = affected::by_groups(view.map, &groups).volumes;
+        status.groups_with_newer_copy = groups.into_iter().collect();
+        status.critical(
+            format!(
+                "An operator restarted {} without saved writes that are back on {}. Guests of {} may \
+                 have read old data.",
+                some("group", &status.groups_with_newer_copy),
+                name(view, drives),
+                some("volume", &volumes)
+            ),
+            "Those copies are left alone. Take an image of any drive whose data you may want. Then \
+             `holdfast accept-loss --discard-newer --all` lets them be overwritten.",
         );
     }
 }

@@ -65,6 +65,7 @@ pub fn status(
     list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
     losses::examine(view, &mut status);
+    losses::examine_newer_copies(view, &mut status);
     examine_accepted_losses(view, &mut status);
     status.healthy = settled && groups_well;
     examine_balance(view, &need, &mut status);

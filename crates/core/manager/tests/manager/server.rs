@@ -235,6 +235,7 @@ impl Server {
                     route: route.freshness(),
                     blocks: size(route, bay),
                     stands_in: script.primaries_stand_in,
+                    head: Default::default(),
                     needs: script.needs.clone(),
                     awaits_repair: bay.awaits_repair,
                     state: state(&route.record, bay.drive, working, script),

@@ -78,10 +78,8 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
             Some(Doubt::Survivor(drive)) if group.trusted != Some(drive) => {
                 let (config, trusted) = (group.config + 1, Some(drive));
                 let mut next = GroupRecord { config, trusted, ..group.clone() };
-                let Some(survivor) = view.copy_report(group, drive) else {
-                    return Err(awaits(id, drive));
-                };
-                next.overrule(away(view, group), survivor.head);
+                let head = view.copy_report(group, drive).map_or(Version::ZERO, |it| it.head);
+                next.overrule(away(view, group), head);
                 trusting.insert(id, next);
             }
             None | Some(Doubt::Survivor(_)) => {}

@@ -85,6 +85,34 @@ fn a_counted_survivor_is_trusted_and_nothing_is_given_up() {
 }
 
 #[test]
+fn a_drive_that_returns_with_overruled_writes_is_named_until_they_are_given_up() {
+    let mut world = World::healthy(5, 5, 1);
+    let group = world.groups().remove(0);
+    let (survivor, away) = (group.primary, group.members[2].drive);
+    let server = world.servers.iter().position(|it| it.bays[0].drive == away).unwrap();
+    let stall =
+        Stall::TooFewVotes { voters: vec![survivor], outdated: vec![], missing: vec![away] };
+    (world.script.primaries_say, world.servers[server].up) =
+        (Some(CopyState::Stalled(stall)), false);
+    world.run(5);
+    world.call(0, trust(&[group.id])).unwrap();
+    (world.script.primaries_say, world.script.slow_catch_up) = (None, true);
+    world.run(5);
+    (world.script.overruled_have_more, world.servers[server].up) = (true, true);
+    world.run(5);
+    let status = world.status(0);
+    assert_says(&status, "without saved writes that are back");
+    assert_eq!(status.groups_with_newer_copy, [group.id]);
+    assert_eq!(world.groups()[0].members.len(), 4, "it is rebuilt elsewhere");
+
+    let discard = AcceptLoss { discard_newer: true, ..accept(&[group.id]) };
+    world.call(0, Request::AcceptLoss(discard)).unwrap();
+    world.script.slow_catch_up = false;
+    world.run_until_healthy(20);
+    assert_eq!((&world.groups()[0].overruled[..], world.groups()[0].lost), (&[][..], None));
+}
+
+#[test]
 fn one_call_decides_for_more_groups_than_one_transaction_holds() {
     let mut world = World::healthy(3, 6, 6);
     let stall = Stall::NewestIsDamaged { intact: DriveId(0) };

@@ -57,6 +57,8 @@ pub struct Script {
     pub standbys_report: bool,
     /// Every copy lacks a block, and has yet to ask these drives for it.
     pub needs: Vec<DriveId>,
+    /// Drives that an operator has overruled return with newer writes.
+    pub overruled_have_more: bool,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
 }
@@ -238,7 +240,10 @@ impl Server {
                     head: Default::default(),
                     needs: script.needs.clone(),
                     awaits_repair: bay.awaits_repair,
-                    state: state(&route.record, bay.drive, working, script),
+                    state: match route.record.overruled.iter().any(|it| it.drive == bay.drive) {
+                        true if script.overruled_have_more => CopyState::LeftAlone,
+                        _ => state(&route.record, bay.drive, working, script),
+                    },
                 })
                 .collect(),
             scrubbed_round: self.scrub_round,

@@ -9,8 +9,8 @@ use holdfast_nbd::Command;
 use holdfast_nbd::client::{Answer, Client, Completion, Options};
 
 use crate::support::{
-    MIB, await_stalled_groups, connect, expect_at, loaded, noise, one_drive_each, refused, save,
-    spec,
+    MIB, await_stalled_groups, connect, expect_at, json, loaded, noise, one_drive_each, refused,
+    save, spec,
 };
 
 const STALL: Duration = Duration::from_secs(5);
@@ -126,6 +126,55 @@ fn only_an_operator_trusts_a_lone_survivor() -> Result<()> {
     cluster.wait_healthy()?;
     // The one copy that is left had everything, so in fact nothing was lost.
     expect_at(&mut connect(&uri)?, 0, &data)?;
+    cluster.finish()
+}
+
+/// One drive is replaced, and an operator trusts the second while the third is off.
+fn trust_without_the_third(is_an_image: bool) -> Result<Cluster> {
+    let mut cluster = Cluster::up(one_drive_each())?;
+    let (uri, drives) = (cluster.volume("disk", "--size 16M")?, cluster.drive_paths()?);
+    cluster.freeze(&["server2"])?;
+    cluster.save_drive(&drives[1])?;
+    cluster.start(&["server2"])?;
+    cluster.wait_healthy()?;
+    save(&mut connect(&uri)?, &noise(1, 16 * MIB))?;
+    // So no gateway remembers the writes. An idle group soon records that they are settled.
+    cluster.run("volume detach disk")?;
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.cut_servers(1)?;
+    cluster.wipe_drive(&drives[0])?;
+    if is_an_image {
+        cluster.roll_back_drive(&drives[1])?;
+    }
+    cluster.start(&["server1", "server2"])?;
+    await_stalled_groups(&cluster)?;
+    cluster.run("trust-survivor --all --yes")?;
+    eventually("the groups to go on", || {
+        Ok((json(&cluster, "status")?["groups"]["not_serving"] == 0).then_some(()))
+    })?;
+    cluster.start(&["server3"])?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_drive_that_returns_with_no_more_than_the_survivor_had_just_catches_up() -> Result<()> {
+    let cluster = trust_without_the_third(false)?;
+    cluster.wait_healthy()?;
+    cluster.finish()
+}
+
+#[test]
+fn a_drive_that_returns_with_newer_writes_is_left_alone_until_an_operator_says() -> Result<()> {
+    let cluster = trust_without_the_third(true)?;
+    eventually("status to name the drive", || {
+        let names_it = |it: &Problem| it.remedy.contains("--discard-newer");
+        Ok(cluster.status()?.problems.iter().any(names_it).then_some(()))
+    })?;
+    refused(&mut cluster.command("accept-loss --discard-newer --all"), "nothing was done")?;
+    let status = cluster.status()?;
+    assert!(!status.healthy && status.drives.iter().any(|it| it.used_bytes >= 16 * MIB as u64));
+    cluster.run("accept-loss --discard-newer --all --yes")?;
+    cluster.wait_healthy()?;
     cluster.finish()
 }
 

@@ -1,0 +1,24 @@
+# A drive that returned after an operator's decision was overwritten in silence
+
+It had no script. A reviewer found it by hand.
+
+**How it showed.** An operator trusted a survivor that was an old image after all. The other two drives then came back, with the saved writes
+and the proof that they were missing. Both were overwritten, and status said that all was well. The same followed `accept-loss`.
+
+**The cause.** A catch-up makes a copy the same as its source, whatever it held. Nothing remembered that an operator had decided without it.
+
+**The fix.** The decision names the absent members in the group's record, with the last write that the group goes on from. A drive that
+finds itself named, and knows of later saved writes, takes no role and ignores a route that leaves it out. Managers rebuild the copy elsewhere, and
+status names the drive until `accept-loss --discard-newer` gives its writes up.
+
+**What would not do.** A primary cannot judge a joiner by its own lineage, which remembers four epochs. Keeping every absent drive as a member would
+leave a cluster unhealthy after each `trust-survivor`, although those drives are nearly always dead.
+
+**Tests.** `a_copy_with_overruled_writes_is_left_alone_until_an_operator_gives_them_up` catches the planted bug `newer-copy-is-overwritten`.
+Two tests in `lost_disks.rs` tell the story with real processes, once with a sound survivor and once with an image. The simulator fails if a copy is left
+alone in a group whose loss nobody accepted.
+
+**The cost.** A cluster with no spare drive stays on two copies until the operator answers. The record, the reports and the API each gained a field.
+
+**What is left.** A drive judges by its saved `settled`, which is up to a second old after a power cut. So it does not notice an image that is younger
+than that. Only members are named, and at most eight for each group. Nothing joins the two histories.

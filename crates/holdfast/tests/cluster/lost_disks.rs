@@ -133,9 +133,10 @@ fn only_an_operator_trusts_a_lone_survivor() -> Result<()> {
 fn trust_without_the_third(is_an_image: bool) -> Result<Cluster> {
     let mut cluster = Cluster::up(one_drive_each())?;
     let (uri, drives) = (cluster.volume("disk", "--size 16M")?, cluster.drive_paths()?);
-    cluster.freeze(&["server2"])?;
+    // All of them, or a group might drop the one, and its image would then have no vote.
+    cluster.freeze(&cluster.having(Role::Server)?)?;
     cluster.save_drive(&drives[1])?;
-    cluster.start(&["server2"])?;
+    cluster.start(&cluster.out_of_action())?;
     cluster.wait_healthy()?;
     save(&mut connect(&uri)?, &noise(1, 16 * MIB))?;
     // So no gateway remembers the writes. An idle group soon records that they are settled.

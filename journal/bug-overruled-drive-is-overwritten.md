@@ -20,5 +20,9 @@ alone in a group whose loss nobody accepted.
 
 **The cost.** A cluster with no spare drive stays on two copies until the operator answers. The record, the reports and the API each gained a field.
 
-**What is left.** A drive judges by its saved `settled`, which is up to a second old after a power cut. So it does not notice an image that is younger
+**The review** found that the survivor's head was taken for zero if its report was of the last config, which would have raised a false alarm.
+
+**What is left.** A false alarm is still possible if an old copy is trusted beside a witness that lost its first operation. A drive that is left alone
+can be named a standby of that group, and then never answers. `trust-survivor` passes over a group whose record is changing at that moment, and must be repeated.
+ A drive judges by its saved `settled`, which is up to a second old after a power cut. So it does not notice an image that is younger
 than that. Only members are named, and at most eight for each group. Nothing joins the two histories.

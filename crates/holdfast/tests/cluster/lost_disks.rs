@@ -149,8 +149,9 @@ fn trust_without_the_third(is_an_image: bool) -> Result<Cluster> {
     }
     cluster.start(&["server1", "server2"])?;
     await_stalled_groups(&cluster)?;
-    cluster.run("trust-survivor --all --yes")?;
+    // The command passes over a group that is being given its new member at that moment.
     eventually("the groups to go on", || {
+        shell::attempt(&mut cluster.command("trust-survivor --all --yes"))?;
         Ok((json(&cluster, "status")?["groups"]["not_serving"] == 0).then_some(()))
     })?;
     cluster.start(&["server3"])?;

@@ -78,7 +78,9 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
             Some(Doubt::Survivor(drive)) if group.trusted != Some(drive) => {
                 let (config, trusted) = (group.config + 1, Some(drive));
                 let mut next = GroupRecord { config, trusted, ..group.clone() };
-                let head = view.copy_report(group, drive).map_or(Version::ZERO, |it| it.head);
+                // Its report may be of the last config, but a stalled group's heads stand still.
+                let mut copies = view.bay(drive).into_iter().flat_map(|bay| &bay.copies);
+                let head = copies.find(|it| it.group == id).map_or(Version::ZERO, |it| it.head);
                 next.overrule(away(view, group), head);
                 trusting.insert(id, next);
             }

@@ -48,7 +48,26 @@ pub fn lane_of(gateway: &str) -> LaneId {
 }
 
 pub fn gateway_info(name: &str) -> GatewayInfo {
-    GatewayInfo { name: name.into(), host: 1, lanes: 1, socket_dir: "/run".into() }
+    GatewayInfo {
+        name: name.into(),
+        host: 1,
+        incarnation: Default::default(),
+        lanes: 1,
+        socket_dir: "/run".into(),
+    }
+}
+
+pub fn start_lane(now: Time, key: &ChecksumKey, gateway: GatewayInfo, entropy: u64) -> Lane {
+    let config = holdfast_gateway::Config {
+        id: lane_of(&gateway.name),
+        gateway,
+        key: key.clone(),
+        managers: vec![ManagerId(0)],
+        timing: Default::default(),
+        limits: Default::default(),
+        entropy,
+    };
+    Lane::new(now, config, Box::new(SimulatedHost::default()))
 }
 
 impl Cluster {
@@ -76,15 +95,6 @@ impl Cluster {
             let config = SimConfig { latency: Latency::INSTANT, ..SimConfig::default() };
             (id, shard, SimDrive::new(DRIVE_BLOCKS, config))
         };
-        let lane = holdfast_gateway::Config {
-            id: lane_of(HONEST),
-            gateway: gateway_info(HONEST),
-            key: key.clone(),
-            managers: vec![ManagerId(0)],
-            timing: Default::default(),
-            limits: Default::default(),
-            entropy: 1,
-        };
         let manager = holdfast_manager::Config {
             settle: Duration::ZERO,
             groups_per_drive: 2,
@@ -93,7 +103,7 @@ impl Cluster {
         Self {
             shards: (1..=3).map(shard).collect(),
             manager: Manager::new(now, manager, permits.clone(), 1),
-            lane: Lane::new(now, lane, Box::new(SimulatedHost::default())),
+            lane: start_lane(now, &key, gateway_info(HONEST), 1),
             outside: VecDeque::new(),
             tamper: Box::new(|_, outgoing| Some(outgoing)),
             in_transit: VecDeque::new(),

@@ -26,6 +26,8 @@ const WORD_BYTES: usize = 8;
 pub struct Label {
     pub volume: U64,
     pub generation: U64,
+    /// Of the gateway.
+    pub tenure: U64,
     /// Padded with zeros.
     pub name: [u8; 256],
 }

@@ -36,7 +36,7 @@ pub use limps::{Evidence, Limp, Limper};
 pub use notices::{Notices, Scope, Window};
 pub use records::{
     Attachment, DriveRecord, FORMAT, GatewayRecord, Key, LaneStart, PurgeRecord, Record, Saving,
-    UNFINISHED, VolumeRecord,
+    TenureRecord, UNFINISHED, VolumeRecord,
 };
 pub use soundness::{MOST_COUNTED, MOST_GROUPS, find_unsound};
 pub use versions::{LastChanges, successor_of};

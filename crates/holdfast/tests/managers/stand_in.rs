@@ -244,6 +244,7 @@ impl StandIn {
             used_blocks: 0,
             full: false,
             headroom: Default::default(),
+            hiding_trims: Default::default(),
             copies: (self.routes.values())
                 .filter(|route| route.record.member(drive).is_some())
                 .map(|route| copy(drive, route))

@@ -22,4 +22,4 @@ A new model, `testing/model/src/catch_up.rs`, fails without the rule.
 **The cost.** One more field in a message, so the wire protocol is 13. A copy that has been dismissed can no longer finish its sync
 alone. It compares its objects again when it is next invited, and ships none of them twice.
 
-**The original script** said kept in 1 run of 1.
+**The original script** said kept in 3 runs of 3.

@@ -37,4 +37,9 @@ catch the planted bugs `marker-replaces-a-proven-block`, `repair-asks-only-the-a
 **The review** found one way in which the gate never opened. A group with six members, most of them dead, could neither evict one nor be given another, and
 `remove` waits for three copies. A drain now counts as the operator's word there.
 
-**The original scripts** each said kept in 1 run of 1.
+**What is left.** The proof rests on `settled`, which a power cut leaves up to a second behind. So a successor's marker, whose version is only a bound, can still
+replace the good block of a second old copy that returns later (`known_bug_a_marker_replaces_a_block_that_only_its_copys_head_vouches_for`). That copy's head would
+prove the block, but only if the bound is known to be a saved write. Otherwise the copy may have taken that write back in a sync, and would spread a stale block. A
+fix needs markers that say which kind they are, and has not been tried.
+
+**The original scripts** each said kept in 3 runs of 3.

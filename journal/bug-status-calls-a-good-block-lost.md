@@ -19,4 +19,4 @@ after a restart.
 **The cost.** After a restart a copy reads every object between its first and its last damaged one, at 1 MiB in each 10 ms while guests are busy. Status
 lists a block only when that has reached it, and no drive leaves the group meanwhile. If the two lie far apart in a full-sized group, that can take half an hour.
 
-**The original script** said kept in 1 run of 1.
+**The original script** said kept in 3 runs of 3.

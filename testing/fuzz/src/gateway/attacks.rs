@@ -160,3 +160,24 @@ fn false_resends_leave_some_of_a_full_drives_reserve_to_other_volumes() {
     intruder.open(permit, 0, SavedReceipt::NONE);
     assert!(intruder.force_write(0, 0, 8));
 }
+
+/// A stream's writes are numbered in order, and a resend that has used up its share waits.
+#[test]
+#[should_panic(expected = "cannot free its own room")]
+fn known_bug_a_resend_that_waits_for_room_holds_back_its_volumes_trims() {
+    let mut intruder = Intruder::new();
+    let volume = intruder.cluster.create("hog", HOSTILE);
+    let resize = api::Request::Resize { name: "hog".into(), size_bytes: 1 << 30 };
+    intruder.cluster.call(resize).expect("a volume can grow");
+    let permit = intruder.permit_for(volume);
+    let groups = intruder.permits[usize::from(permit)].permit.groups.len();
+    intruder.open(permit, 0, SavedReceipt::NONE);
+    let objects = (0..1024).step_by(groups);
+    let mut places = objects.flat_map(|it| (0..OBJECT_BLOCKS).step_by(8).map(move |at| (it, at)));
+    assert!(!places.all(|(index, first)| intruder.force_write(index, first, 8)));
+
+    let object = ObjectKey { volume, layer: LayerId(0), index: 0 };
+    intruder.send_write(Extent { object, first: 0, count: OBJECT_BLOCKS }, None);
+    (0..5).for_each(|_| intruder.take(Step::Wait { millis: 1000 }));
+    assert!(intruder.durable == intruder.written, "the volume cannot free its own room");
+}

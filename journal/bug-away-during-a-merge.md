@@ -20,4 +20,4 @@ catch the planted bugs `sync-waits-before-it-frees` and `sync-forgets-what-it-se
 
 **The cost.** A sync that runs short of room compares its objects twice.
 
-**The original scripts** each said kept in 1 run of 1.
+**The original scripts** each said kept in 2 runs of 2.

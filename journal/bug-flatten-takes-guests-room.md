@@ -14,4 +14,4 @@ and `status` says that flattening has paused.
 **The cost.** One more field in an ack. A clone cannot be flattened on a drive that is more than 92% full. There is still no command that
 calls a flatten off.
 
-**The original script** said kept in 1 run of 1.
+**The original script** said kept in 3 runs of 3.

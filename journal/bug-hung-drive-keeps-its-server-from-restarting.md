@@ -21,4 +21,4 @@ on SIGTERM does nothing for SIGKILL or a panic.
 **The cost.** One more, idle, process for each server. It needs Linux 5.9. It cannot help if it is killed with SIGKILL before or together with
 its server, as when a whole control group is, or if closing the hung drive itself blocks, as on FUSE.
 
-**The original script** said kept in 1 run of 1.
+**The original script** said kept in 2 runs of 2.

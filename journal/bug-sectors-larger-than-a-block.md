@@ -15,4 +15,4 @@ write that was under way, and the three copies lay out their writes alike.
 **The cost.** Such devices cannot be used, even those whose capacitors would make them safe. A file system that names no single device,
 such as Btrfs, is still taken.
 
-**The original script** said kept in 1 run of 1.
+**The original script** said kept in 2 runs of 2.

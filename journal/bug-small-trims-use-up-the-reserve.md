@@ -32,4 +32,4 @@ again. Such markers now come out of the store's own spares, which `a_block_that_
 a delete frees room. A resend that has used up its share still holds back its own volume's later trims to that group
 (`known_bug_a_resend_that_waits_for_room_holds_back_its_volumes_trims`).
 
-**The original scripts** each said kept in 1 run of 1.
+**The original scripts** each said kept in 2 runs of 2.

@@ -28,4 +28,4 @@ drive sets that off for every such volume on it. That was not measured on a larg
 **What remains.** A guest that overwrites faster than layers merge gets ENOSPC for a while. A manager remembers a drive's growth only while it
 runs, so after a restart it waits for the next step of growth, or for the drive to be full. The reviewer noticed that, and the cost.
 
-**The original scripts** each said kept in 1 run of 1.
+**The original scripts** each said kept in 2 runs of 2.

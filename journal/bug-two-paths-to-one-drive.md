@@ -24,4 +24,4 @@ original out of service too, whichever shard it falls to.
 **What remains.** Two different *servers* that are given the same device share no table. Both write to it until the managers displace one
 (`known_bug_two_servers_both_open_a_device_that_they_share`).
 
-**The original script** said kept in 1 run of 1.
+**The original script** said kept in 2 runs of 2.

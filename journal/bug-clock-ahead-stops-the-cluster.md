@@ -10,6 +10,7 @@ After a real expiry, `credential rotate --all` skipped the expired credentials a
 because the clock may have been behind at the start. `rotate --all` renews expired credentials too.
 
 **What it cost.** A process that started with its clock behind accepts expired credentials for up to a week after the clock is put right.
+If it is a manager, the tokens that it signs meanwhile may seem expired to the others. The review pointed that out.
 
 **What is left.** A process that *starts* while its clock is ahead believes it, and refuses its peers until the clock is put right. It has
 nothing else to go by.
@@ -17,4 +18,4 @@ nothing else to go by.
 **Tests.** `a_jump_forward_is_believed_only_once_it_has_lasted`, with the planted bug `expiry-follows-a-clocks-jump`; and the end of
 `security::credentials::the_api…` for the rotation.
 
-**The original script**, `clock-ahead-stops-the-cluster`: RUNS.
+**The original script**, `clock-ahead-stops-the-cluster`: kept in 4 runs of 4.

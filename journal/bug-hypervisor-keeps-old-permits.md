@@ -33,10 +33,11 @@ at the next attach. A clone whose gateway reaches no manager, just when another 
 
 **What is left.** The command does not wait for the groups, so a permit outlasts it by a moment. A former clone's host can read the same
 unchanged snapshot until that is deleted. A host that is flattening a clone writes beneath that clone's snapshots, and servers cannot check what.
+A visitor stays one until it leaves or is dismissed. The `known_bug_` tests in `old_permits.rs` show these three.
 
 **Tests.** `old_permits::` in `testing/fuzz`, and `map_rebuild::a_detach_that_only_a_fence_remembers_is_kept`. The planted bugs are
 `detach-ends-no-permit`, `ended-stream-stays-open`, `unexport-ends-no-permit`, `former-clone-reads-on`, `flattening-never-ends`,
 `former-peer-relays-on` and `rebuild-revives-an-ended-attachment`. A detach now shuts a gateway out before a seal does, so `seal-ignored`
 has a new test, with a holder that is still attached. So has `old-claim-accepted`.
 
-**The original script**, `hypervisor-keeps-old-permits`: RUNS. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date.
+**The original script**, `hypervisor-keeps-old-permits`: kept in the last 3 runs of 3, and in none broken. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date. Runs in which that copy could not yet decode a later change to the protocol were "not reached", and are not counted.

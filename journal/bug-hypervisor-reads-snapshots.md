@@ -14,4 +14,4 @@ dirty bitmaps, but the answer no longer has their checksums, against which it co
 **Tests.** `old_permits::a_stream_reads_no_layer_that_its_volume_does_not_show` and `old_permits::an_export_shows_no_checksum…`. The planted
 bugs are `stream-reads-any-layer` and `patch-reads-any-layer`.
 
-**The original script**, `hypervisor-reads-snapshots`: RUNS. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date.
+**The original script**, `hypervisor-reads-snapshots`: kept in the last 3 runs of 3, and in none broken. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date. Runs in which that copy could not yet decode a later change to the protocol were "not reached", and are not counted.

@@ -16,5 +16,5 @@ gateway that is "here". The command never prints another's URI then, and uses th
 `hostile::a_gateway_registers_only_a_plain_name_and_a_plain_directory`. The planted bugs are `destination-uses-sources-uri` and
 `any-socket-dir-registered`.
 
-**The original script**, `hypervisor-redirects-a-migration`: RUNS. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date. Both
+**The original script**, `hypervisor-redirects-a-migration`: kept in the last 3 runs of 3, and in none broken. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date. Runs in which that copy could not yet decode a later change to the protocol were "not reached", and are not counted. Both
 commands printed the destination's own socket.

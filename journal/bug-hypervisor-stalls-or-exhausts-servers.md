@@ -18,7 +18,7 @@ busy volumes can reach any such limit. So the transport first stops reading from
 
 **Tests.** `hostile_lanes` in `runtime`, and `old_permits::more_lanes_get_a_gateway_no_more_reads_at_once`. `every_field::` in `testing/fuzz` puts
 extreme and false numbers at every byte of each message that a lane sends to a core, and checks that a neighbour is still served. It does not
-measure memory. The planted bugs are `lanes-send-frames-of-any-size`, `memory-budget-for-each-lane` and `read-window-for-each-lane`.
+measure memory, and the coverage-guided fuzzers have not been run since these changes. The planted bugs are `lanes-send-frames-of-any-size`, `memory-budget-for-each-lane` and `read-window-for-each-lane`.
 
-**The original script**, `hypervisor-stalls-or-exhausts-servers`: RUNS. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date. In
+**The original script**, `hypervisor-stalls-or-exhausts-servers`: kept in the last 3 runs of 3, and in none broken. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date. Runs in which that copy could not yet decode a later change to the protocol were "not reached", and are not counted. In
 the first run a server grew by 146 MB, and the longest commit was 0.05 s.

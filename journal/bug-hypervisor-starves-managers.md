@@ -21,5 +21,5 @@ fill the quarter of the tasks that gateways may ask for, but only if they have b
 
 **Tests.** `hostile::` in `manager`, and `every_field::of_what_managers_are_told`. The planted bugs are `gateways-share-one-pool-of-tasks` and `gateway-changes-the-map-at-will`.
 
-**The original script**, `hypervisor-starves-managers`: RUNS. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date. In
+**The original script**, `hypervisor-starves-managers`: kept in the last 3 runs of 3, and in none broken. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date. In
 the first run the guest waited 0.4 s, against 0.3 s without the attack.

@@ -10,4 +10,4 @@
 
 **Tests.** `security::credentials::the_api…`, with the planted bug `readers-fill-the-audit-log`.
 
-**The original script**, `read-only-credential-wipes-audit-log`: RUNS.
+**The original script**, `read-only-credential-wipes-audit-log`: kept in 4 runs of 4.

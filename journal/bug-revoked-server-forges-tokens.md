@@ -12,7 +12,7 @@ manager's old credential is revoked after a rotation. The permit key still canno
 
 **Tests.** `only_a_manager_that_is_not_revoked_can_sign_a_token`, with the planted bug `any-credential-signs-tokens`.
 
-**The original script**, `revoked-server-forges-tokens`: RUNS.
+**The original script**, `revoked-server-forges-tokens`: kept in 4 runs of 4.
 
 ## Three smaller holes, which had no script
 

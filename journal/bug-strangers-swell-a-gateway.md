@@ -8,4 +8,4 @@
 
 **Tests.** `a_stranger_gets_only_a_few_refusals_before_tls`, with the planted bug `strangers-refused-for-ever`.
 
-**The original script**, `strangers-swell-a-gateway`: RUNS. In the first run the gateway grew by 33 MB.
+**The original script**, `strangers-swell-a-gateway`: kept in 4 runs of 4. In the first run the gateway grew by 33 MB.

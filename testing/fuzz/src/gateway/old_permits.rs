@@ -358,3 +358,44 @@ fn more_lanes_get_a_gateway_no_more_reads_at_once() {
         |it: &&Message| matches!(it, Message::ToLane(ToLane { reply: Reply::Blocks { .. }, .. }));
     assert_eq!(it.cluster.outside.iter().filter(is_data).count(), 64, "megabytes");
 }
+
+#[test]
+#[should_panic(expected = "it still reads the snapshot")]
+fn known_bug_a_former_clones_host_reads_the_parents_snapshot_until_that_is_deleted() {
+    let mut it = Intruder::new();
+    let image = it.cluster.create("image", HONEST);
+    it.honest_guest_writes(image, 1);
+    it.snapshot("image@public");
+    it.clone_to("image@public", "clone", HOSTILE);
+    let permit = it.newest_permit(image);
+    it.detach("clone");
+    let answer = shown(it.read_sealed(&permit, read(image, 0, &[])));
+    assert!(answer.is_err(), "it still reads the snapshot");
+}
+
+#[test]
+#[should_panic(expected = "another tenant's clone has changed")]
+fn known_bug_a_host_that_flattens_a_clone_can_change_that_clones_snapshots() {
+    let mut it = Intruder::new();
+    it.snapshot("victim@public");
+    let clone = it.clone_to("victim@public", "clone", HONEST);
+    it.snapshot("clone@a");
+    let neighbour = it.clone_to("clone@a", "neighbour", HONEST);
+    it.attach("clone", HOSTILE);
+    it.order(api::Request::Flatten { name: "clone".into() });
+    let permit = it.newest_permit(clone);
+    let copy_up = Write { parent_relation: ParentRelation::CopyUp, ..it.writing(clone, 0) };
+    it.try_write(&permit, copy_up).ok();
+    let answer = it.honest_guest_does(neighbour, guest::Request::Read { offset: 0, length: 512 });
+    assert!(answer == Answer::Data(vec![0; 512].into()), "another tenant's clone has changed");
+}
+
+#[test]
+#[should_panic(expected = "it is still a visitor")]
+fn known_bug_a_visitor_without_a_guest_stays_until_it_is_dismissed() {
+    let mut it = Intruder::new();
+    it.cluster.run_until(2 * holdfast_gateway::Timing::default().visit, |_| false);
+    let shown = it.cluster.call(api::Request::Show { name: "shared".into() });
+    let Ok(api::Response::Volume(shared)) = shown else { panic!("{shown:?}") };
+    assert!(shared.visitors.is_empty(), "it is still a visitor");
+}

@@ -3,10 +3,11 @@
 //! Invariant: every request can be repeated, to any manager, and the asker repeats it until it
 //! sees the effect. Managers keep nothing that matters outside etcd.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
+use holdfast_block::{DriveId, GroupId, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{
     Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, VersionVector,
 };
@@ -229,6 +230,9 @@ pub struct DriveReport {
     /// New writes are being refused.
     pub full: bool,
     pub headroom: Headroom,
+    /// In the groups that it leads: how many trims that freed nothing each volume has been allowed
+    /// since room became short. Merging its layers may free what they hide. Up to a bound.
+    pub hiding_trims: BTreeMap<VolumeId, u64>,
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,
@@ -280,6 +284,8 @@ pub struct CopyReport {
     /// [`Route::freshness`] of the route that the copy acts on; zeros if it has none.
     pub route: (u32, u64),
     pub state: CopyState,
+    /// The version of the last operation that it has applied.
+    pub head: Version,
     /// Roughly how much it holds, for the balancer.
     pub blocks: u64,
     /// It keeps the lead for minutes, because a gateway has again and again failed to reach the
@@ -299,6 +305,9 @@ pub enum CopyState {
     CatchingUp,
     /// It is a standby, and not a witness now.
     StandingBy,
+    /// It holds saved writes that an operator has had the group go on without. It takes no part in the
+    /// group, and is neither overwritten nor erased, until an operator gives those up.
+    LeftAlone,
     /// Between epochs, which normally takes milliseconds.
     Peering,
     Stalled(Stall),

@@ -44,6 +44,8 @@ pub struct Bay {
 /// How the groups behave.
 #[derive(Default)]
 pub struct Script {
+    /// What every drive reports.
+    pub hiding_trims: BTreeMap<holdfast_block::VolumeId, u64>,
     /// New members never finish catching up.
     pub slow_catch_up: bool,
     /// A lone survivor makes an uncounted member its witness.
@@ -60,6 +62,8 @@ pub struct Script {
     pub standbys_report: bool,
     /// Every copy lacks a block, and has yet to ask these drives for it.
     pub needs: Vec<DriveId>,
+    /// Drives that an operator has overruled return with newer writes.
+    pub overruled_have_more: bool,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
 }
@@ -239,15 +243,20 @@ impl Server {
             used_blocks: routes_of(bay).map(|route| size(route, bay)).sum(),
             full: bay.full,
             headroom: bay.headroom,
+            hiding_trims: script.hiding_trims.clone(),
             copies: routes_of(bay)
                 .map(|route| CopyReport {
                     group: route.record.id,
                     route: route.freshness(),
                     blocks: size(route, bay),
                     stands_in: script.primaries_stand_in,
+                    head: Default::default(),
                     needs: script.needs.clone(),
                     awaits_repair: bay.awaits_repair,
-                    state: state(&route.record, bay.drive, working, script),
+                    state: match route.record.overruled.iter().any(|it| it.drive == bay.drive) {
+                        true if script.overruled_have_more => CopyState::LeftAlone,
+                        _ => state(&route.record, bay.drive, working, script),
+                    },
                 })
                 .collect(),
             scrubbed_round: self.scrub_round,

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptedLoss, Dropped, MapVersion, RackId, ShardId, Term, Witness};
+use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Term, Witness};
 
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
@@ -50,15 +50,20 @@ pub struct GroupRecord {
     /// Drives that managers have named in advance, so that one can become a witness in the very
     /// change that drops a copy. Until then they keep the route and nothing else.
     pub standbys: Vec<DriveId>,
-    /// Standbys or uncounted members. There are none while three copies are counted.
+    /// Standbys or uncounted members. A group that serves with three counted copies has none.
     pub witnesses: Vec<Witness>,
     /// The latest first.
     pub past_terms: Vec<Term>,
     /// An operator has sworn that this drive was not restored from an image, so its vote is enough
     /// alone. Managers clear this once the group serves.
     pub trusted: Option<DriveId>,
+    /// Every counted copy has failed, or has stayed away past the grace period. An old copy and a
+    /// witness may then go on without them. Managers clear this once the group serves.
+    pub copies_written_off: bool,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
+    /// The drives that were away when an operator trusted a survivor or accepted a loss.
+    pub overruled: Vec<Overruled>,
 }
 
 /// One member takes another's place. `from` stays counted until the group serves with `to`.
@@ -142,7 +147,9 @@ impl GroupRecord {
             witnesses: Vec::new(),
             past_terms: Vec::new(),
             trusted: None,
+            copies_written_off: false,
             lost: None,
+            overruled: Vec::new(),
         }
     }
 
@@ -221,6 +228,7 @@ impl GroupRecord {
             member.counted_since = counted.contains(&member.drive).then_some(since);
             member.was_counted |= member.counted_since.is_some();
         }
+        next.overruled.retain(|it| self.counts(it.drive) || !counted.contains(&it.drive));
         next.name_witnesses(self, witnesses);
         let awaited: Vec<_> = next.awaited().collect();
         let sound = next.counted().count() == counted.len()

@@ -3,9 +3,11 @@
 //! Invariant: every request can be repeated, to any manager, and the asker repeats it until it
 //! sees the effect. Managers keep nothing that matters outside etcd.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
+use holdfast_block::{DriveId, GroupId, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{
     Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, VersionVector,
 };
@@ -80,6 +82,7 @@ pub enum FromManager {
     LaneStarted {
         nonce: u64,
         start: u64,
+        tenure: Tenure,
         /// Of a map that holds this start. Older `Grants` may predate what the last process knew.
         revision: u64,
     },
@@ -93,6 +96,8 @@ pub enum FromManager {
         /// For the version of the map that they come from.
         receipt: MapReceipt,
         versions: VersionVector,
+        /// [`Tenure::since`] in that map. The grants are not meant for a lane of an earlier one.
+        tenure: u64,
         grants: Vec<Grant>,
         /// Each with the granted volume that needs it.
         permits: Vec<(VolumeId, Signed)>,
@@ -225,6 +230,9 @@ pub struct DriveReport {
     /// New writes are being refused.
     pub full: bool,
     pub headroom: Headroom,
+    /// In the groups that it leads: how many trims that freed nothing each volume has been allowed
+    /// since room became short. Merging its layers may free what they hide. Up to a bound.
+    pub hiding_trims: BTreeMap<VolumeId, u64>,
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,
@@ -276,6 +284,8 @@ pub struct CopyReport {
     /// [`Route::freshness`] of the route that the copy acts on; zeros if it has none.
     pub route: (u32, u64),
     pub state: CopyState,
+    /// The version of the last operation that it has applied.
+    pub head: Version,
     /// Roughly how much it holds, for the balancer.
     pub blocks: u64,
     /// It keeps the lead for minutes, because a gateway has again and again failed to reach the
@@ -295,6 +305,9 @@ pub enum CopyState {
     CatchingUp,
     /// It is a standby, and not a witness now.
     StandingBy,
+    /// It holds saved writes that an operator has had the group go on without. It takes no part in the
+    /// group, and is neither overwritten nor erased, until an operator gives those up.
+    LeftAlone,
     /// Between epochs, which normally takes milliseconds.
     Peering,
     Stalled(Stall),
@@ -330,9 +343,10 @@ pub struct Loss {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayInfo {
     pub name: String,
-    /// Stands for the memory in which it retains writes. It outlasts a restart of the process, and
+    /// Stands for the place in which it retains writes. It outlasts a restart of the process, and
     /// changes when the machine boots.
     pub host: u64,
+    pub incarnation: Incarnation,
     /// A volume is served by the lane that [`VolumeId::lane_among`] gives.
     pub lanes: u16,
     /// Where its volumes' sockets are. A gateway does not give whole URIs, because commands on other
@@ -354,6 +368,27 @@ impl GatewayInfo {
     pub fn uri(&self, name: &str) -> String {
         format!("nbd+unix:///{name}?socket={}/{name}.sock", self.socket_dir)
     }
+}
+
+/// Tells a gateway's process from the others that have had its name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// No guest outlives its machine's boot.
+    pub boot: u64,
+    /// Drawn at random for each new shared memory, and lost with it.
+    pub memory: u64,
+    /// How long after the boot the process started.
+    pub uptime: Duration,
+}
+
+/// A run of a gateway's processes that have all had the same shared memory. What that memory holds
+/// from any other is void, because the volumes may have been written through another since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    /// The start that began it.
+    pub since: u64,
+    /// A guest that started before this uptime may have used a shared memory that is gone.
+    pub unknown_before: Duration,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -224,6 +224,7 @@ impl StandIn {
             route: route.freshness(),
             blocks: 0,
             stands_in: false,
+            head: Default::default(),
             needs: Vec::new(),
             awaits_repair: false,
             state: match route.record.primary == drive {
@@ -243,6 +244,7 @@ impl StandIn {
             used_blocks: 0,
             full: false,
             headroom: Default::default(),
+            hiding_trims: Default::default(),
             copies: (self.routes.values())
                 .filter(|route| route.record.member(drive).is_some())
                 .map(|route| copy(drive, route))

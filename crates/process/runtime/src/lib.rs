@@ -6,12 +6,14 @@
 pub mod api;
 pub mod client;
 mod clock;
+mod closer;
 mod cluster_file;
 mod credentials;
 mod daemon;
 mod etcd_tls;
 pub mod gateway;
 mod http_server;
+mod log;
 pub mod manager;
 mod metrics;
 mod reactor;
@@ -22,8 +24,10 @@ mod transport;
 mod workers;
 
 pub use clock::now;
+pub use closer::start_closer;
 pub use cluster_file::{ClusterFile, ClusterFileError, EtcdAccess, ManagerAddress, Secrets};
 pub use daemon::{Termination, Wish, become_daemon, entropy};
+pub use log::Log;
 pub use reactor::{FIRST_RESERVED_TOKEN, Reactor};
 pub use tls::{Encryption, TlsStream};
 pub use transport::{Incoming, allow_short_timer, has_short_timer, listen};

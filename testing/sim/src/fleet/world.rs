@@ -159,6 +159,7 @@ impl World {
                     timing: Default::default(),
                     tuning: holdfast_store::Tuning::for_drive,
                     recover: holdfast_replica::recover_in_place,
+                    claims: Default::default(),
                     entropy,
                 };
                 let mut shard = Shard::new(now, config);
@@ -167,7 +168,13 @@ impl World {
             }
             Endpoint::Lane(id) => {
                 let (name, socket_dir) = (process.name.clone(), "/run".to_owned());
-                let gateway = GatewayInfo { name, host: 1, lanes: 1, socket_dir };
+                let gateway = GatewayInfo {
+                    name,
+                    host: 1,
+                    incarnation: Default::default(),
+                    lanes: 1,
+                    socket_dir,
+                };
                 let (timing, limits) = Default::default();
                 let config = holdfast_gateway::Config {
                     id,

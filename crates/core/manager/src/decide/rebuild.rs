@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Member, Relocation};
-use holdfast_wire::control::{Headroom, Stall};
+use holdfast_wire::control::{CopyState, Headroom, Stall};
 
 use super::outages::Outages;
 use super::placement::Placer;
@@ -80,7 +80,11 @@ pub fn review<'a>(
     }
     erasure::enforce(view, group, &mut next);
     next.members.iter_mut().for_each(|member| member.rack = view.map.rack_id(member.drive));
+    // It came back in time to vote, so the group has all that it had.
+    next.overruled.retain(|it| !(group.counts(it.drive) && view.is_serving(group)));
     next.trusted.take_if(|_| view.is_serving(group));
+    next.copies_written_off = !view.is_serving(group)
+        && (group.copies_written_off || has_lost_its_copies(view, config, group));
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
     next.on_probation = limps::on_probation(view.map, &next);
@@ -102,6 +106,23 @@ fn lone_survivor(view: View, group: &GroupRecord) -> Option<DriveId> {
         }
         _ => None,
     }
+}
+
+/// Whether an old copy and a witness could go on, and no counted copy is worth waiting for any more.
+/// The group must miss them too, because this manager may be the one that is cut off.
+fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool {
+    let Some(Stall::TooFewVotes { voters, outdated, missing }) = view.stall(group.id) else {
+        return false;
+    };
+    let is_gone = |drive| match (view.condition(drive), view.map.duty(drive)) {
+        (DriveCondition::Failed | DriveCondition::Replaced, _) => true,
+        (DriveCondition::Up, _) | (_, Duty::Maintenance) => false,
+        _ => view.absent_for(drive) >= config.rebuild_grace,
+    };
+    voters.iter().any(|&latest| !group.counts(latest))
+        && group
+            .counted()
+            .all(|it| outdated.contains(&it) || (missing.contains(&it) && is_gone(it)))
 }
 
 fn add_member<'a>(
@@ -221,6 +242,7 @@ fn is_written_off(
     match view.condition(member.drive) {
         DriveCondition::Up => {
             limps::is_given_up(view, config, group, member.drive)
+                || view.copy(group, member.drive) == Some(&CopyState::LeftAlone)
                 || has_no_room_to_return(view, group, member)
         }
         DriveCondition::Failed | DriveCondition::Replaced => true,

@@ -21,6 +21,7 @@ enum Verdict {
     TooFewVotes,
     Unheard,
     NewestIsDamaged,
+    OldCopyAndWitness,
     LoneSurvivor,
     AwaitsDrive,
     MapWentBackwards,
@@ -28,6 +29,7 @@ enum Verdict {
     NeedsManager,
     Peering,
     OneWholeCopy,
+    CopyLeftAlone,
     NowhereToRebuild,
     CopyMissing,
     WaitingForRoom,
@@ -66,7 +68,7 @@ pub fn examine(view: View, is_map_old: bool, placer: &mut Placer, status: &mut S
         if verdict <= Verdict::LoneSurvivor {
             status.stalled_groups.push(group.id);
         }
-        if matches!(verdict, Verdict::NewestIsDamaged | Verdict::LoneSurvivor) {
+        if (Verdict::NewestIsDamaged..=Verdict::LoneSurvivor).contains(&verdict) {
             status.groups_with_survivor.push(group.id);
         }
     }
@@ -104,6 +106,7 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
             (Some(Doubt::Lost), Some(Stall::TooFewVotes { .. })) => Verdict::TooFewVotes,
             (Some(Doubt::Lost), _) => Verdict::Unheard,
             (Some(_), Some(Stall::NewestIsDamaged { .. })) => Verdict::NewestIsDamaged,
+            (Some(Doubt::Survivor(it)), _) if !group.counts(it) => Verdict::OldCopyAndWitness,
             (Some(Doubt::Survivor(_)), _) => Verdict::LoneSurvivor,
             (None, Some(Stall::MapWentBackwards)) => Verdict::MapWentBackwards,
             (None, Some(Stall::NoSecondCopy { .. })) => Verdict::NoSecondCopy,
@@ -117,6 +120,10 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
         return Verdict::Healthy;
     } else if group.counted().count() == 1 {
         return Verdict::OneWholeCopy;
+    }
+    let is_left_alone = |drive| view.copy(group, drive) == Some(&CopyState::LeftAlone);
+    if group.members.iter().any(|member| is_left_alone(member.drive)) {
+        return Verdict::CopyLeftAlone;
     }
     let up = || group.members.iter().map(|member| member.drive).filter(|&drive| view.is_up(drive));
     let is_excused = |drive: &DriveId| group.excused.contains(drive);
@@ -169,6 +176,17 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
             "`holdfast trust-survivor` goes on with the intact copy. Those writes were never saved, \
              so nothing is lost, unless that copy's drive was restored from an image.",
         ),
+        Verdict::OldCopyAndWitness => status.critical(
+            stalled(
+                "no counted copy answers, but an old copy and a witness have every saved write \
+                 between them",
+            ),
+            format!(
+                "{} If they are dead, run `holdfast trust-survivor --all`, which joins the two. \
+                 Nothing is lost, unless a surviving drive was restored from an image.",
+                bring_back()
+            ),
+        ),
         Verdict::LoneSurvivor => status.critical(
             stalled("one counted copy is left, and alone it cannot prove that it is up to date"),
             format!(
@@ -205,6 +223,10 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::OneWholeCopy => status.warn(
             format!("Only one whole copy is left of {named}. Guests are served."),
             format!("Do not stop that copy's server until another has caught up. {}", bring_back()),
+        ),
+        Verdict::CopyLeftAlone => status.warn(
+            format!("A copy with newer writes is left out of {named}. Guests are served."),
+            "It is rebuilt on another drive, if there is one in a third rack.",
         ),
         Verdict::CopyMissing => status.warn(
             format!("A copy is missing from {named}. Guests are served."),

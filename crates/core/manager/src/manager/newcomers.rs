@@ -1,7 +1,8 @@
 //! Tells a hypervisor that has rebooted from a second machine that has the same name.
 //!
 //! Invariant: a lane on a new host gets no start while the old host is still reporting. Its start
-//! would fence the old host out, and every guest there would lose its disks.
+//! would fence the old host out, and every guest there would lose its disks. Nor does a process get
+//! one after its successor has.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,8 +28,8 @@ pub enum Admission {
 pub struct Newcomers {
     /// It is kept when a connection ends, since a twin's connection displaces the old host's.
     reported_at: BTreeMap<GatewayId, Time>,
-    /// The nonce of each lane that is waiting, and when it first asked.
-    waiting: BTreeMap<LaneId, (u64, Time)>,
+    /// The nonce of each lane that is waiting, the tenure that it would end, and when it first asked.
+    waiting: BTreeMap<LaneId, ((u64, u64), Time)>,
 }
 
 impl Newcomers {
@@ -44,12 +45,17 @@ impl Newcomers {
         (lane, nonce): (LaneId, u64),
         info: &GatewayInfo,
     ) -> Option<Admission> {
-        if map.gateways.get(&lane.gateway).is_none_or(|known| known.info.host == info.host) {
-            return Some(Admission::Granted);
+        let Some(known) = map.gateways.get(&lane.gateway) else { return Some(Admission::Granted) };
+        if known.info.host == info.host {
+            // A request can outlive its process, and must not undo the next one's start.
+            let is_latest = info.incarnation.uptime >= known.info.incarnation.uptime;
+            return is_latest.then_some(Admission::Granted);
         }
-        let first = self.waiting.entry(lane).or_insert((nonce, now));
-        if first.0 != nonce {
-            *first = (nonce, now);
+        // One host's silence says nothing of a host that has been admitted since.
+        let contest = (nonce, known.tenure().since);
+        let first = self.waiting.entry(lane).or_insert((contest, now));
+        if first.0 != contest {
+            *first = (contest, now);
         }
         let (asked_at, reported_at) = (first.1, self.reported_at.get(&lane.gateway));
         if reported_at.is_some_and(|&at| at > asked_at + PROOF_AFTER) {

@@ -44,6 +44,8 @@ pub struct Bay {
 /// How the groups behave.
 #[derive(Default)]
 pub struct Script {
+    /// What every drive reports.
+    pub hiding_trims: BTreeMap<holdfast_block::VolumeId, u64>,
     /// New members never finish catching up.
     pub slow_catch_up: bool,
     /// A lone survivor makes an uncounted member its witness.
@@ -52,12 +54,16 @@ pub struct Script {
     pub primaries_stand_in: bool,
     /// Primaries say this instead of `Serving`.
     pub primaries_say: Option<CopyState>,
+    /// Uncounted members of a group that has a witness say this instead of `CatchingUp`.
+    pub uncounted_say: Option<CopyState>,
     /// Servers only save catalog entries.
     pub nobody_reports: bool,
     /// Standbys report their routes, and so are not sent them again and again.
     pub standbys_report: bool,
     /// Every copy lacks a block, and has yet to ask these drives for it.
     pub needs: Vec<DriveId>,
+    /// Drives that an operator has overruled return with newer writes.
+    pub overruled_have_more: bool,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
 }
@@ -237,15 +243,20 @@ impl Server {
             used_blocks: routes_of(bay).map(|route| size(route, bay)).sum(),
             full: bay.full,
             headroom: bay.headroom,
+            hiding_trims: script.hiding_trims.clone(),
             copies: routes_of(bay)
                 .map(|route| CopyReport {
                     group: route.record.id,
                     route: route.freshness(),
                     blocks: size(route, bay),
                     stands_in: script.primaries_stand_in,
+                    head: Default::default(),
                     needs: script.needs.clone(),
                     awaits_repair: bay.awaits_repair,
-                    state: state(&route.record, bay.drive, working, script),
+                    state: match route.record.overruled.iter().any(|it| it.drive == bay.drive) {
+                        true if script.overruled_have_more => CopyState::LeftAlone,
+                        _ => state(&route.record, bay.drive, working, script),
+                    },
                 })
                 .collect(),
             scrubbed_round: self.scrub_round,
@@ -303,7 +314,8 @@ fn state(
     if group.member(own).is_none() {
         CopyState::StandingBy
     } else if !group.counts(own) {
-        CopyState::CatchingUp
+        let said = script.uncounted_say.clone().filter(|_| !group.witnesses.is_empty());
+        said.unwrap_or(CopyState::CatchingUp)
     } else if let Some(state) = script.primaries_say.clone().filter(|_| own == group.primary) {
         state
     } else if group.awaited().count() - missing.len() < 2 {

@@ -2,6 +2,7 @@ use holdfast_manager::api::{ErrorKind, Request, VolumeInfo};
 use holdfast_map::{Endpoint, GatewayId, Handover, Move, Reason};
 use holdfast_wire::control::{LaneReport, Parents, ToManager, VolumeReport, VolumeState};
 
+use crate::late_calls::revision;
 use crate::volumes::{attach, grants, lane, refusal, start};
 use crate::world::{World, create};
 
@@ -51,6 +52,31 @@ fn make_now(world: &mut World, gateway: &str, step: Move) -> VolumeInfo {
 
 fn ask_for(gateway: &str) -> Move {
     Move::Ask(Handover { to: GatewayId::named(gateway), reason: Reason::Arrival, asker: None })
+}
+
+/// Its repeat found nothing to change, so only the handover shows that it is late.
+#[test]
+fn a_late_forced_attach_does_not_undo_a_handover() {
+    let mut world = visited();
+    let seen = revision(&mut world);
+    world.call_as_of(0, attach("a", true), seen).unwrap();
+    make_now(&mut world, "b", ask_for("b"));
+    make_now(&mut world, "a", Move::Yield);
+    assert_eq!(make_now(&mut world, "b", Move::Take).gateway.unwrap(), "b");
+    assert_eq!(world.call_as_of(1, attach("a", true), seen).unwrap_err().kind, ErrorKind::Outdated);
+}
+
+#[test]
+fn news_of_a_writer_voids_a_request_and_outlasts_the_visit() {
+    let mut world = visited();
+    make_now(&mut world, "b", ask_for("b"));
+    let joined = serial(&mut world);
+    make_now(&mut world, "b", Move::NewWriter(joined));
+    make_now(&mut world, "a", Move::NewWriter(joined + 1));
+    assert_eq!(serial(&mut world), joined);
+    assert!(!make_now(&mut world, "a", Move::NewWriter(joined)).visitors[0].awaits_handover);
+    world.volume(0, Request::Dismiss { name: "db".into() });
+    assert_eq!(grants(&mut world, "a")[0].visits.newest_writer, joined);
 }
 
 #[test]

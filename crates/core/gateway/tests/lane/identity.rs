@@ -279,3 +279,28 @@ fn known_bug_a_destination_that_starts_before_its_source_is_refused() {
     hear_of_a_later_writer(&mut rig);
     assert!(rig.ask(write(0, 1)) != SUPERSEDED, "a rightful guest gets errors");
 }
+
+#[test]
+#[should_panic(expected = "a flush hides the loss")]
+fn known_bug_the_loss_of_one_volumes_retained_file_is_not_noticed() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.groups[0].cut_power();
+    rig.kill();
+    rig.host.remove(VOLUME);
+    rig.kill();
+    assert!(ask_anew(&mut rig, GUEST, Request::Flush) != DONE, "a flush hides the loss");
+}
+
+/// It was connected when the gateway died, and the delete, which is not forced, does not wait for it.
+#[test]
+#[should_panic(expected = "goes on with another disk")]
+fn known_bug_a_program_that_redials_late_enters_the_next_volume_of_its_name() {
+    let mut rig = Rig::new();
+    rig.host.set_program(GUEST, Program::Other);
+    rig.kill();
+    rig.settle();
+    change_visits(&mut rig, |grant| grant.releasing = true);
+    attach_anew(&mut rig, VolumeId(6));
+    assert!(ask_anew(&mut rig, GUEST, read(0)) == BARRED, "it goes on with another disk");
+}

@@ -20,4 +20,4 @@ The wait now starts again with each tenure.
 **The cost.** A hypervisor that is itself a virtual machine, and is put back to a snapshot of its memory, cannot restart its gateway until its
 uptime has caught up, or it reboots.
 
-**The original script.** It said kept in 1 run of 1.
+**The original script.** It said kept in 2 runs of 2.

@@ -23,4 +23,4 @@ tests used a TCP client beside another writer. One now takes its second client f
 
 **The cost.** A writable volume has one TCP client at a time. Two live ones keep closing each other's connections. Snapshots are not affected.
 
-**The original script.** It said kept in 1 run of 1.
+**The original script.** It said kept in 2 runs of 2.

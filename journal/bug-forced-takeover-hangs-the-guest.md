@@ -15,4 +15,4 @@ It never gets wrong data. `known_bug_a_guest_waits_if_its_disk_is_taken_while_it
 
 **The cost.** Those connections are kept until their clients hang up.
 
-**The original script.** It said kept in 1 run of 1.
+**The original script.** It said kept in 2 runs of 2.

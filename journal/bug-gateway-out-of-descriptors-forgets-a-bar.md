@@ -16,4 +16,4 @@ at the start, where a failure stops the gateway.
 
 **The cost.** While its shared memory has no inode left, a gateway admits no new guest.
 
-**The original script.** It said kept in 1 run of 1.
+**The original script.** It said kept in 2 runs of 2.

@@ -30,4 +30,4 @@ nothing. A stopped gateway leaves one empty file behind. `holdfast local` cannot
 `local down` it tells the gateway to count a reboot. (Counting one at each power cut failed three tests. As after any real reboot, the gateway could then
 not start until enough groups served to save its record, and those tests keep them all stalled.)
 
-**The original script.** It said kept in 1 run of 1.
+**The original script.** It said kept in 2 runs of 2.

@@ -32,4 +32,4 @@ of another volume. `known_bug_a_tcp_client_that_reconnects_after_a_rollback` sho
 the opposite. One now reads from another process, and the campaign lets the gateway see its guest leave before a forced rollback. After a
 gateway's restart, guests wait for its slowest lane.
 
-**The original script.** It said kept in 1 run of 1.
+**The original script.** It said kept in 2 runs of 2.

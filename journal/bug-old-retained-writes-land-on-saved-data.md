@@ -26,4 +26,4 @@ each of 40,000 volumes before any guest boots, and it would send away a migratio
 **The cost.** The wire protocol is 13, the map's format 8 and the shared memory's 4. The first machine's guests get errors even if the twin's never wrote.
 After a hypervisor's reboot, a group that began its epoch less than 1.5 s ago makes it wait out the rest of that time.
 
-**The original scripts.** It said kept in 1 run of 1.
+**The original scripts.** Each said kept in 2 runs of 2, and the first also in 1 of 1 with `SNAPSHOT=1`.

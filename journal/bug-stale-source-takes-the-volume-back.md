@@ -24,6 +24,10 @@ So the fix has a bug of its own, which `known_bug_a_destination_that_starts_befo
 workload to step round it: seed 6 of `migrations_under_faults` failed in this way, and the simulated operator now waits until the source has opened
 its disk. The reviewer agreed that the two stories cannot be told apart and that the old bug was worse, but found the changed test less strict for it.
 
+**What the independent check found.** The stale source could still read through the owner, in the moment between the newer guest's write and its record.
+A destination's questions now carry its serial, and the owner refuses them at once. `an_overtaken_guest_cannot_read_even_before_the_managers_know`
+catches `overtaken-guest-reads-on`.
+
 **Tests.** `identity::a_guest_that_has_only_read_is_refused_once_a_later_one_has_written` catches `stale-source-arrives`, and
 `an_owner_has_its_newest_writer_recorded_before_it_yields` catches `newest-writer-not-recorded`. The manager's part is
 `visits::news_of_a_writer_voids_a_request_and_outlasts_the_visit`.
@@ -31,4 +35,4 @@ its disk. The reviewer agreed that the two stories cannot be told apart and that
 **The cost.** One more change in etcd for each migration, usually when the destination connects and so outside the pause. A destination that is
 started before its source looks just like a stale source, and is refused. So is one whose volume a later tool writes to.
 
-**The original script.** It said kept in 1 run of 1.
+**The original script.** It said kept in 2 runs of 2.

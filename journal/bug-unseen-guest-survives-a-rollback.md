@@ -18,4 +18,4 @@ is then forgotten. `known_bug_one_unseen_process_hangs_up_for_another` shows it.
 
 **The cost.** With such a gateway, the restarted guest is barred too until the file is removed, as the documents already said.
 
-**The original script.** It said kept in 1 run of 1.
+**The original script.** It said kept in 2 runs of 2.

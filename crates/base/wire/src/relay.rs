@@ -27,6 +27,8 @@ pub struct QuestionId {
     /// Of the visitor's lane.
     pub start: u64,
     pub number: u64,
+    /// If it is a read by a migration's destination, the serial at which that opened the volume.
+    pub joined: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,4 +54,6 @@ pub enum Answer {
     Spans(Vec<(u32, bool)>),
     Flushed,
     Damaged,
+    /// A guest that opened the volume later has written to it.
+    Overtaken,
 }

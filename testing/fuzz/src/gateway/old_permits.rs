@@ -312,7 +312,7 @@ fn a_former_visitor_can_relay_nothing_until_it_is_invited_again() {
     });
     let ask_ten_times = |it: &mut Intruder, permit| {
         for number in 0..10 {
-            let id = QuestionId { volume: it.shared, start: 1, number };
+            let id = QuestionId { volume: it.shared, start: 1, number, joined: None };
             it.take(Step::Relay { permit, id, body: Body::Question(Question::Flush) });
         }
         relayed.take()

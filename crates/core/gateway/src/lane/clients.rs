@@ -275,7 +275,10 @@ impl Lane {
         } else if needs_volume || self.parked.of(client.volume).next().is_some() {
             self.park(client.volume, waiting);
         } else {
-            visit.submit(&mut self.cx, waiting);
+            let is_arriving = client.state == ClientState::New(Reason::Arrival);
+            let joined =
+                (is_arriving && waiting.request != Request::Flush).then_some(client.joined);
+            visit.submit(&mut self.cx, waiting, joined);
         }
     }
 

@@ -13,7 +13,7 @@ use super::clients::ClientState;
 use crate::context::Rare;
 use crate::migration::Visit;
 use crate::volume::Volume;
-use crate::{Origin, Program, Resident};
+use crate::{Error, Origin, Program, Resident};
 
 impl Lane {
     pub(super) fn handle_relay(&mut self, via: ShardId, Relay { peer, id, body, .. }: Relay) {
@@ -33,6 +33,11 @@ impl Lane {
                     && let Some((caller, request)) = self.proxied.begin((peer, via), id, question)
                 {
                     self.with_volume(id.volume, |volume, cx| {
+                        // The visitor may not have heard yet.
+                        let newest = volume.newest_writer.max(volume.grant.visits.newest_writer);
+                        if id.joined.is_some_and(|joined| joined < newest) {
+                            return caller.answer(cx, Err(Error::Superseded));
+                        }
                         volume.submit(cx, caller, Origin::Remote, request);
                     });
                 }

@@ -68,6 +68,7 @@ impl ProxiedRequests {
                     relay::Answer::Spans(spans.iter().map(|it| (it.length, it.hole)).collect())
                 }
                 Err(Error::Damaged) => relay::Answer::Damaged,
+                Err(Error::Superseded) => relay::Answer::Overtaken,
                 Err(_) => continue,
             };
             let permit =

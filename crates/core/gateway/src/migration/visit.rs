@@ -37,6 +37,8 @@ pub struct Visit {
 
 struct Relayed {
     waiting: Waiting,
+    /// As in [`QuestionId`].
+    joined: Option<u64>,
     /// A long read takes several questions.
     gathered: Vec<u8>,
     asking: Option<Asking>,
@@ -118,7 +120,7 @@ impl Visit {
     }
 
     /// Takes anything but a write.
-    pub fn submit(&mut self, cx: &mut Context, waiting: Waiting) {
+    pub fn submit(&mut self, cx: &mut Context, waiting: Waiting, joined: Option<u64>) {
         assert!(!waiting.request.is_write(), "a visitor keeps no data");
         let spec = &self.grant.volume;
         let checked = match waiting.request {
@@ -132,7 +134,7 @@ impl Visit {
         if let Err(error) = checked {
             return waiting.caller.answer(cx, Err(error));
         }
-        let relayed = Relayed { waiting, gathered: Vec::new(), asking: None };
+        let relayed = Relayed { waiting, joined, gathered: Vec::new(), asking: None };
         self.used_bytes += relayed.waiting.cost_bytes();
         self.queue.push_back(relayed);
         self.ask(cx, |_| false);
@@ -154,7 +156,8 @@ impl Visit {
                 let again_at = cx.now + pause_after(cx.now - since).max(cx.config.timing.doubt);
                 relayed.asking = Some(Asking { number, since, again_at });
                 if let Some((_, site)) = carrier {
-                    let id = QuestionId { volume, start: self.start, number };
+                    let id =
+                        QuestionId { volume, start: self.start, number, joined: relayed.joined };
                     cx.outbox.messages.push_back(Outgoing {
                         to: Endpoint::Shard(site.shard),
                         address: Some(site.address),
@@ -227,6 +230,7 @@ impl Visit {
             }
             (Question::Flush, relay::Answer::Flushed) => Ok(Answer::Done),
             (_, relay::Answer::Damaged) => Err(Error::Damaged),
+            (_, relay::Answer::Overtaken) => Err(Error::Superseded),
             _ => return,
         };
         let relayed = self.queue.remove(position).expect("just seen");

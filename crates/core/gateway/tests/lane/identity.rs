@@ -6,8 +6,9 @@ use holdfast_block::VolumeId;
 use holdfast_gateway::*;
 use holdfast_map::{Move, Reason, Terms};
 use holdfast_wire::control::Tenure;
+use holdfast_wire::relay::{self, Body, Question, QuestionId};
 
-use crate::moving::{HERE, THERE, ask_for_volume, change_visits, hand_over, step};
+use crate::moving::{HERE, THERE, ask_for_volume, change_visits, hand_over, relay_from, step};
 use crate::rig::*;
 
 const SUPERSEDED: Option<Result<Answer, Error>> = Some(Err(Error::Superseded));
@@ -175,6 +176,28 @@ fn a_guest_that_has_only_read_is_refused_once_a_later_one_has_written() {
     assert_eq!(ask_anew(&mut rig, NEWCOMER, write(0, 1)), SUPERSEDED);
     hand_over(&mut rig, HERE);
     assert_eq!(ask_anew(&mut rig, NEWCOMER, write(0, 1)), SUPERSEDED);
+}
+
+/// The lane plays the visitor, and then the owner that gets the same question.
+#[test]
+fn an_overtaken_guest_cannot_read_even_before_the_managers_know() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    let tag = rig.begin(read(0));
+    let id = rig.relayed.pop().unwrap().id;
+    relay_from(&mut rig, THERE, id, Body::Answer(relay::Answer::Overtaken));
+    assert_eq!(rig.answer(tag), SUPERSEDED);
+
+    hand_over(&mut rig, HERE);
+    rig.save();
+    for (number, is_overtaken) in [(1, false), (2, true)] {
+        if is_overtaken {
+            assert_eq!(ask_anew(&mut rig, GuestId(79), write(FAR, 1)), DONE);
+        }
+        let question = Body::Question(Question::Read { offset: 0, length: 512 });
+        relay_from(&mut rig, THERE, QuestionId { number, ..id }, question);
+        let answer = rig.relayed.pop().unwrap().body;
+        assert_eq!(answer == Body::Answer(relay::Answer::Overtaken), is_overtaken);
+    }
 }
 
 #[test]

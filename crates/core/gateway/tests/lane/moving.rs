@@ -39,7 +39,7 @@ pub fn hand_over(rig: &mut Rig, to: GatewayId) {
     });
 }
 
-fn relay_from(rig: &mut Rig, gateway: GatewayId, id: QuestionId, body: Body) {
+pub fn relay_from(rig: &mut Rig, gateway: GatewayId, id: QuestionId, body: Body) {
     let relay = Relay { peer: LaneId { gateway, index: 0 }, id, body, permit: None };
     rig.lane.handle_message(rig.now, Endpoint::Shard(rig.groups[0].shard()), Message::Relay(relay));
     rig.settle();
@@ -188,7 +188,7 @@ fn a_visitors_flush_waits_for_the_owner() {
 fn an_owner_answers_only_its_visitors_and_only_until_it_is_asked_to_yield() {
     let mut rig = Rig::new();
     let answers = |rig: &mut Rig, gateway| {
-        let id = QuestionId { volume: VOLUME, start: 1, number: 1 };
+        let id = QuestionId { volume: VOLUME, start: 1, number: 1, joined: None };
         relay_from(rig, gateway, id, Body::Question(Question::Read { offset: 0, length: 512 }));
         rig.relayed.pop().is_some()
     };

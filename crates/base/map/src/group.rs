@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use holdfast_block::{DriveId, GroupId, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptedLoss, Dropped, MapVersion, RackId, ShardId, Term, Witness};
+use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Term, Witness};
 
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
@@ -62,6 +62,8 @@ pub struct GroupRecord {
     pub copies_written_off: bool,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
+    /// The drives that were away when an operator trusted a survivor or accepted a loss.
+    pub overruled: Vec<Overruled>,
 }
 
 /// One member takes another's place. `from` stays counted until the group serves with `to`.
@@ -147,6 +149,7 @@ impl GroupRecord {
             trusted: None,
             copies_written_off: false,
             lost: None,
+            overruled: Vec::new(),
         }
     }
 
@@ -225,6 +228,7 @@ impl GroupRecord {
             member.counted_since = counted.contains(&member.drive).then_some(since);
             member.was_counted |= member.counted_since.is_some();
         }
+        next.overruled.retain(|it| self.counts(it.drive) || !counted.contains(&it.drive));
         next.name_witnesses(self, witnesses);
         let awaited: Vec<_> = next.awaited().collect();
         let sound = next.counted().count() == counted.len()

@@ -62,6 +62,17 @@ impl<'a> Input<'a> {
         }
     }
 
+    /// Of a list or a map.
+    fn length(&mut self) -> usize {
+        let length = match self.word(1) {
+            code @ ..0xf8 => code as usize % 4,
+            _ => self.number() as usize,
+        };
+        let length = length.min(self.elements_left);
+        self.elements_left -= length;
+        length
+    }
+
     /// Short ones are spelt out, and long ones repeat a byte.
     fn string(&mut self) -> Vec<u8> {
         match self.number() {
@@ -88,7 +99,7 @@ impl<'de> Deserializer<'de> for &mut Input<'_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 i64 f32 f64 char unit unit_struct map identifier ignored_any
+        i8 i16 i32 i64 f32 f64 char unit unit_struct identifier ignored_any
     }
 
     fn deserialize_any<V: Visitor<'de>>(self, _: V) -> Result<V::Value, Error> {
@@ -124,13 +135,12 @@ impl<'de> Deserializer<'de> for &mut Input<'_> {
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        let length = match self.word(1) {
-            code @ ..0xf8 => code as usize % 4,
-            _ => self.number() as usize,
-        };
-        let length = length.min(self.elements_left);
-        self.elements_left -= length;
+        let length = self.length();
         self.deserialize_tuple(length, visitor)
+    }
+
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        visitor.visit_map(Elements { left: self.length(), input: self })
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(
@@ -193,6 +203,21 @@ impl<'de> de::SeqAccess<'de> for Elements<'_, '_> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
         self.left = left;
         seed.deserialize(&mut *self.input).map(Some)
+    }
+}
+
+impl<'de> de::MapAccess<'de> for Elements<'_, '_> {
+    type Error = Error;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, Error> {
+        de::SeqAccess::next_element_seed(self, seed)
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Error> {
+        seed.deserialize(&mut *self.input)
     }
 }
 

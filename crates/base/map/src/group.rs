@@ -52,6 +52,9 @@ pub struct GroupRecord {
     /// An operator has sworn that this drive was not restored from an image, so its vote is enough
     /// alone. Managers clear this once the group serves.
     pub trusted: Option<DriveId>,
+    /// A gateway has proved that the group lacks saved writes. It serves nobody, and changes no copy,
+    /// until an operator accepts the loss.
+    pub behind: bool,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
 }
@@ -135,6 +138,7 @@ impl GroupRecord {
             witnesses: Vec::new(),
             past_terms: Vec::new(),
             trusted: None,
+            behind: false,
             lost: None,
         }
     }
@@ -194,7 +198,8 @@ impl GroupRecord {
         for member in &mut next.members {
             member.counted_since = member.counted_since.and(Some(next.config));
         }
-        Ok(Self { history_from: next.config, open_vote: true, past_terms: Vec::new(), ..next })
+        let (history_from, past_terms) = (next.config, Vec::new());
+        Ok(Self { history_from, open_vote: true, behind: false, past_terms, ..next })
     }
 
     fn recounted(

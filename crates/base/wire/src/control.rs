@@ -289,7 +289,7 @@ pub enum Stall {
     NoSecondCopy { survivor: DriveId, missing: Vec<DriveId> },
     /// A change of membership has been proposed, and no manager has answered.
     NeedsManager,
-    /// A gateway was told of saved writes that no answering copy has.
+    /// A gateway was told of saved writes that the group lacks. Managers put that in the record.
     BehindGateway,
     /// The route is older than an epoch that this copy has been in.
     MapWentBackwards,

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
 use holdfast_map::{GroupRecord, Member, Relocation};
-use holdfast_wire::control::{Headroom, Stall};
+use holdfast_wire::control::{CopyState, Headroom, Stall};
 
 use super::limps;
 use super::outages::Outages;
@@ -83,6 +83,8 @@ pub fn review<'a>(
         standbys.replace_silent(config, &mut next, group);
     }
     next.members.iter_mut().for_each(|member| member.rack = view.map.rack_id(member.drive));
+    next.behind |=
+        view.copy(group, group.primary) == Some(&CopyState::Stalled(Stall::BehindGateway));
     next.trusted.take_if(|_| view.is_serving(group));
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();

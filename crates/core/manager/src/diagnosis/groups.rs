@@ -154,8 +154,10 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
     };
     match verdict {
         Verdict::BehindGateway => status.critical(
-            stalled("a gateway was told of saved writes that no answering copy has"),
-            or_accept(),
+            stalled("a gateway was told of saved writes that its copies have lost"),
+            "Their drives lie about flushes, or were restored from images. The group stays stopped \
+             until `holdfast accept-loss` goes on without its data, which then reads as errors until \
+             it is rewritten. With --keep-old-data, it reads as it was before those writes.",
         ),
         Verdict::TooFewVotes => status.critical(
             stalled("too few copies answer to prove that they have every saved write"),

@@ -213,3 +213,25 @@ fn a_lone_survivor_is_not_given_up_while_its_witness_reports_no_stall() {
     let refusal = world.call(0, Request::AcceptLoss(accept(&[group.id]))).unwrap_err();
     assert!(refusal.message.contains("no loss to accept"), "{refusal:?}");
 }
+
+#[test]
+fn a_group_stays_behind_until_its_loss_is_accepted() {
+    let mut world = World::healthy(3, 3, 1);
+    world.script.primaries_say = Some(CopyState::Stalled(Stall::BehindGateway));
+    world.run(2);
+    // Its primary has restarted, and the gateway with the receipt is gone.
+    world.script.primaries_say = Some(CopyState::Peering);
+    world.run(5);
+    assert!(world.groups().iter().all(|group| group.behind));
+
+    world.script.primaries_say = Some(CopyState::Stalled(Stall::BehindGateway));
+    let id = world.groups()[0].id;
+    let call = world.ask(0, Request::AcceptLoss(accept(&[id])));
+    while world.groups()[0].history_from == 1 {
+        world.tick();
+    }
+    world.script.primaries_say = None;
+    world.answer_soon(call).unwrap();
+    world.run(5);
+    assert!(world.groups().iter().all(|group| group.behind == (group.id != id)));
+}

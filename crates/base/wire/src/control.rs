@@ -215,6 +215,9 @@ pub struct DriveReport {
     pub map_versions: KnownVersions,
     /// Blocks that no other copy could restore, up to a bound.
     pub losses: Vec<Loss>,
+    /// Blocks of which a scrub found another version on another counted copy, up to a bound. Each
+    /// is a volume, and a block's number within it.
+    pub disagreements: Vec<(VolumeId, u64)>,
     pub counters: DriveCounters,
 }
 

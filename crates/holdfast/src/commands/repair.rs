@@ -51,6 +51,10 @@ pub fn scrub(args: Scrub, cluster: Option<&Path>) -> anyhow::Result<()> {
         "some blocks have no good copy; write them again, from a backup if you have one"
     );
     ensure!(
+        status.disputed_blocks.is_empty(),
+        "the copies of some blocks hold different writes; see `holdfast status`"
+    );
+    ensure!(
         status.damaged.volumes.is_empty(),
         "an accepted loss took data from {}; see `holdfast status`",
         status.damaged.volumes.join(", ")

@@ -4,12 +4,16 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use anyhow::{Result, bail};
+use holdfast_block::{Epoch, Extent, ObjectKey, Time, VolumeId};
 use holdfast_campaign::shell::Running;
 use holdfast_campaign::{Cluster, Drives, Role, Spec, eventually, shell};
+use holdfast_drive::blocking;
 use holdfast_nbd::Errno;
 use holdfast_nbd::client::{Client, Error};
+use holdfast_store::{Change, Entry, OpenOptions, Recovery};
 
 use crate::support::{BLOCK, MIB, connect, expect_at, noise, save, spec};
 
@@ -159,6 +163,42 @@ fn with_no_good_copy_only_that_block_fails() -> Result<()> {
     eventually("status to forget the block", || {
         Ok(cluster.status()?.lost_blocks.is_empty().then_some(()))
     })?;
+    cluster.finish()
+}
+
+/// Journals a trim on this drive alone, as if from long ago, in an object that nobody has written.
+fn forge_an_old_trim(path: &Path, index: u32) -> Result<()> {
+    let (mut drive, mut now) = (holdfast_drive::real::open(path, None)?, Time(0));
+    let recovery = Recovery::new(drive.blocks(), OpenOptions::default());
+    let mut store = blocking::run(&mut *drive, &mut now, recovery)?;
+    let with_volume = |group| Some((group, store.next_volume(group, VolumeId(1))?));
+    let (group, volume) = store.groups().into_iter().find_map(with_volume).expect("it has data");
+    let object = ObjectKey { volume, index, ..ObjectKey::default() };
+    let extent = Extent { object, first: 0, count: 1 };
+    let change = Change::Zero { extent, version: Epoch::ZERO.at(1) };
+    let ticket = store.submit(Entry { group, change, head: None }).expect("it has room");
+    while !store.durable().covers(ticket) {
+        std::iter::from_fn(|| store.poll_io(now)).for_each(|it| drive.submit(now, it));
+        match blocking::wait(&mut *drive, &mut now) {
+            Some(completion) => store.handle_completion(now, completion),
+            None => now = now.max(store.wake_at().expect("it has more to do")),
+        }
+    }
+    Ok(())
+}
+
+/// Every checksum is right, and a sync passes over an object with nothing recent in it.
+#[test]
+fn a_scrub_finds_copies_that_hold_different_writes() -> Result<()> {
+    let Scene { mut cluster, .. } = Scene::new()?;
+    cluster.run("scrub --wait")?;
+    cluster.kill(&["server1"])?;
+    forge_an_old_trim(&cluster.drive_paths()?[0], 99)?;
+    cluster.start(&["server1"])?;
+    cluster.wait_healthy()?;
+    assert_eq!(shell::attempt(&mut cluster.command("scrub --wait"))?.code, Some(1));
+    let named = format!("precious hold different writes in the 4K at offset {}", 99 * MIB);
+    assert!(cluster.status()?.problems.iter().any(|problem| problem.what.contains(&named)));
     cluster.finish()
 }
 

@@ -244,6 +244,7 @@ impl StandIn {
             scrubbed_round: 0,
             map_versions: self.map_versions,
             losses: Vec::new(),
+            disagreements: Vec::new(),
             counters: DriveCounters::default(),
         };
         let drives = self.drives.iter().map(describe).collect();

@@ -53,6 +53,8 @@ pub struct Status {
     pub purging_volumes: usize,
     pub scrub_round: u64,
     pub lost_blocks: Vec<LostBlock>,
+    /// Blocks in which a scrub has found two copies to hold different writes.
+    pub disputed_blocks: Vec<LostBlock>,
     pub drives: Vec<DriveStatus>,
     pub gateways: Vec<GatewayStatus>,
     pub managers: Vec<PeerStatus>,

@@ -5,6 +5,7 @@
 
 mod capacity;
 mod control_plane;
+mod disagreements;
 mod drives;
 mod groups;
 mod limps;
@@ -65,6 +66,7 @@ pub fn status(
     list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
     examine_losses(view, &mut status);
+    disagreements::examine(view, &mut status);
     examine_accepted_losses(view, &mut status);
     status.healthy = settled && groups_well;
     examine_balance(view, &need, &mut status);

@@ -34,6 +34,7 @@ pub struct Bay {
     pub takes_announcements: bool,
     pub state: DriveState,
     pub losses: Vec<Loss>,
+    pub disagreements: Vec<(VolumeId, u64)>,
     pub full: bool,
     pub headroom: Headroom,
     pub blocks: u64,
@@ -75,6 +76,7 @@ impl Bay {
             takes_announcements: true,
             state,
             losses: Vec::new(),
+            disagreements: Vec::new(),
             full: false,
             headroom: Headroom::Enough,
             blocks: DRIVE_BLOCKS,
@@ -237,6 +239,7 @@ impl Server {
             scrubbed_round: self.scrub_round,
             map_versions: bay.map_versions,
             losses: bay.losses.clone(),
+            disagreements: bay.disagreements.clone(),
             counters: DriveCounters::default(),
         };
         let drives = self.bays.iter().enumerate().map(describe).collect();

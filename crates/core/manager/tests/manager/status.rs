@@ -39,6 +39,16 @@ fn lost_blocks_and_full_drives_are_named() {
 }
 
 #[test]
+fn blocks_whose_copies_differ_are_named() {
+    let mut world = World::healthy(3, 3, 2);
+    let volume = world.volume(0, create("db", 1 << 30, 1)).id;
+    world.servers[1].bays[0].disagreements.push((volume, 3));
+    let status = world.status(1);
+    assert_eq!(status.disputed_blocks, [LostBlock { volume: "db".into(), offset_bytes: 12288 }]);
+    assert_says(&status, "hold different writes");
+}
+
+#[test]
 fn a_scrub_reaches_a_server_that_was_away_when_it_began() {
     let mut world = World::healthy(3, 3, 2);
     world.servers[0].up = false;

@@ -257,6 +257,7 @@ impl Drive {
             scrubbed_round: 0,
             map_versions: Default::default(),
             losses: Vec::new(),
+            disagreements: Vec::new(),
             counters: DriveCounters::default(),
         }
     }

@@ -1,5 +1,5 @@
 //! Reading everything on a drive now and then, so that damage is repaired while other copies are
-//! still good.
+//! still good. Each object's versions are also compared with another copy's.
 //!
 //! Invariant: one small read is under way at a time. A round that an operator asked for is
 //! reported finished only when all of it has been read since, and the repairs are over or stuck.
@@ -120,6 +120,9 @@ impl Scrub {
         if copies.iter().any(|(_, roles)| roles.has_repairs_under_way()) {
             return;
         }
+        if self.place.block == 0 && copies.iter().any(|(_, roles)| roles.is_comparing()) {
+            return;
+        }
         if self.place.is_listed && self.place.objects.is_empty() {
             self.place = Place { group: self.place.group + 1, ..Place::default() };
             self.save(copies);
@@ -138,6 +141,7 @@ impl Scrub {
             Some(extent) => {
                 if extent.first == 0 {
                     copies.local.store.verify_index(group, extent.object);
+                    copies.with(shared, group, |roles, cx| roles.compare(cx, extent.object));
                 }
                 copies.local.read(group, extent.object, extent.blocks(), true, Purpose::Scrub)
             }

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{Block, BlockSet, ObjectKey, VolumeId};
 
+use super::comparison::Disagreements;
+
 const MAX_OBJECTS: usize = 4096;
 
 #[derive(Default)]
@@ -15,6 +17,7 @@ pub struct Damage {
     suspects: BTreeMap<ObjectKey, BlockSet>,
     /// No counted copy had these when last asked.
     lost: BTreeMap<ObjectKey, BlockSet>,
+    pub disagreements: Disagreements,
     /// What a repair has just been sent. It is current only until the next write, so take it at once.
     pub fetched: Option<(ObjectKey, Vec<(u16, Block)>)>,
 }

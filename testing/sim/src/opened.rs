@@ -18,7 +18,8 @@ pub enum Held {
     Lost,
 }
 
-pub type Contents = BTreeMap<(ObjectKey, u16), Held>;
+type Place = (ObjectKey, u16);
+pub type Contents = BTreeMap<Place, Held>;
 
 pub struct Opened {
     drive: SimDrive,
@@ -45,7 +46,7 @@ impl Opened {
             .is_ok_and(|contents| contents.values().any(|held| *held == Held::Lost))
     }
 
-    fn of(image: Image, unreadable: Vec<u64>) -> Result<Self, String> {
+    pub fn of(image: Image, unreadable: Vec<u64>) -> Result<Self, String> {
         let config = SimConfig { latency: Latency::INSTANT, ..SimConfig::default() };
         let (mut drive, mut now) = (SimDrive::with_image(image, config), Time(0));
         unreadable.iter().for_each(|&block| drive.make_unreadable(block));
@@ -100,18 +101,22 @@ impl Opened {
     }
 
     pub fn contents(&mut self, group: GroupId) -> Result<Contents, String> {
-        let mut contents = Contents::new();
+        let held = |(place, Block { version, content })| match content {
+            Content::Zero => (place, Held::Zero(version)),
+            Content::Data { checksum, .. } => (place, Held::Data(version, checksum)),
+            _ => (place, Held::Lost),
+        };
+        Ok(self.blocks(group)?.into_iter().map(held).collect())
+    }
+
+    /// All that are not absent.
+    pub fn blocks(&mut self, group: GroupId) -> Result<Vec<(Place, Block)>, String> {
+        let mut blocks = Vec::new();
         for object in self.objects(group)? {
-            for (index, block) in (0..).zip(self.read(group, object, BlockSet::ALL)?) {
-                let held = match block.content {
-                    Content::Absent => continue,
-                    Content::Zero => Held::Zero(block.version),
-                    Content::Data { checksum, .. } => Held::Data(block.version, checksum),
-                    Content::Lost | Content::GivenUp => Held::Lost,
-                };
-                contents.insert((object, index), held);
-            }
+            let found = (0..).zip(self.read(group, object, BlockSet::ALL)?);
+            let present = found.filter(|(_, block)| block.content != Content::Absent);
+            blocks.extend(present.map(|(index, block)| ((object, index), block)));
         }
-        Ok(contents)
+        Ok(blocks)
     }
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use crate::nemesis::Fault;
 use crate::{Excuse, Profile};
 
-const WATCHED: [(&str, &[&str]); 6] = [
+const WATCHED: [(&str, &[&str]); 7] = [
+    ("hardship", &["cold-volume", "fetch-lost", "long-outage"]),
     ("audited", &["epoch-served", "fence", "settled", "vote", "write-durable"]),
     ("fault", &["gateway-died-between-two-stores", "old-image-restored", "one-way-partition"]),
     ("network", &["message-lost", "message-overtaken", "message-repeated"]),

@@ -264,8 +264,8 @@ impl World<'_> {
     /// Checks the claims of the event that is just ending, as far as their budgets go.
     pub(crate) fn audit(&mut self) {
         while let Some(Breach { what, stream }) = self.auditor.breaches.pop() {
-            let record = self.auditor.records.get(&stream.group);
-            if record.is_some_and(|it| !self.excuses.forgotten_fence(it.history_from > 1)) {
+            let is_known = self.auditor.records.contains_key(&stream.group);
+            if is_known && !self.excuses.forgotten_fence(stream.group, stream.volume) {
                 return self.fail(what, format!("{stream:?}"));
             }
         }

@@ -1,0 +1,15 @@
+//! What makes a run more like a real site, where data lies untouched and trouble lasts.
+//!
+//! Invariant: they mostly come together. A guest that keeps rewriting a few blocks mends a wrong one
+//! before anyone reads it, and a catch-up that takes a millisecond is never hit by the next fault.
+//! So a bug of that kind shows only in a run that has neither.
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hardships {
+    /// Guests' writes move on through many objects, and seldom come back.
+    pub cold_blocks: bool,
+    /// While a storm lasts, many of the questions of a sync or a repair are lost.
+    pub slow_catch_ups: bool,
+    /// A third of the faults last for seconds, and most of them overlap.
+    pub long_outages: bool,
+}

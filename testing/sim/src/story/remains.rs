@@ -1,0 +1,75 @@
+//! Whether a block that the copies have lost was still on some drive when the storm ended.
+//!
+//! Invariant: a block may be lost only if no drive that still exists held it. Nothing excuses that,
+//! whatever was harmed, since a copy that is erased or overwritten in the calm is our own doing.
+
+use std::collections::BTreeSet;
+
+use holdfast_block::{Content, DriveId, GroupId, ObjectKey, Version};
+use holdfast_drive::sim::Image;
+
+use crate::Failure;
+use crate::excuses::LostBlocks;
+use crate::opened::Opened;
+use crate::world::{Slot, World};
+
+/// Each drive's image, and its bad sectors.
+pub struct Remains(Vec<(Image, Vec<u64>)>);
+
+/// One write's block.
+type Write = (GroupId, ObjectKey, u16, Version);
+
+impl Remains {
+    pub fn of(slots: &[Slot]) -> Self {
+        let remains = |slot: &Slot| (slot.drive.image().clone(), slot.drive.unreadable().collect());
+        Self(slots.iter().map(remains).collect())
+    }
+
+    /// Of the drives that can still be read.
+    fn writes(&self, is_wanted: fn(&Content) -> bool) -> Vec<(DriveId, Write)> {
+        let mut writes = Vec::new();
+        for (image, unreadable) in &self.0 {
+            let Ok(mut opened) = Opened::of(image.clone(), unreadable.clone()) else { continue };
+            let drive = opened.store.identity().drive;
+            for group in opened.store.groups() {
+                for ((object, index), block) in opened.blocks(group).unwrap_or_default() {
+                    let write = (group, object, index, block.version);
+                    writes.extend(is_wanted(&block.content).then_some((drive, write)));
+                }
+            }
+        }
+        writes
+    }
+}
+
+impl World<'_> {
+    pub(super) fn check_that_no_drive_had(
+        &mut self,
+        lost: &LostBlocks,
+        remains: &Remains,
+    ) -> Result<(), Failure> {
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let marked = Remains::of(&self.slots).writes(|content| *content == Content::Lost);
+        let marked: BTreeSet<_> = marked.into_iter().map(|(_, write)| write).collect();
+        let intact =
+            remains.writes(|content| matches!(content, Content::Zero | Content::Data { .. }));
+        let exists = |drive| (0..self.slots.len()).any(|slot| self.drive_in(slot) == Some(drive));
+        let was_needless = |&(drive, write @ (group, object, ..)): &(DriveId, Write)| {
+            marked.contains(&write)
+                && exists(drive)
+                && !self.excuses.given_up.contains(&(group, object.volume))
+        };
+        match intact.into_iter().find(was_needless) {
+            Some((drive, write)) => {
+                Err(self
+                    .explain("a block was lost that a drive held", format!("{drive}: {write:?}")))
+            }
+            None => {
+                self.tally.add("judged", "lost-blocks-sought-on-every-drive", lost.len() as u64);
+                Ok(())
+            }
+        }
+    }
+}

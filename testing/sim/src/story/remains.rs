@@ -1,7 +1,7 @@
-//! Whether a block that the copies have lost was still on some drive when the storm ended.
+//! Whether a block that the copies have lost was still on some drive when the harm was over.
 //!
 //! Invariant: a block may be lost only if no drive that still exists held it. Nothing excuses that,
-//! whatever was harmed, since a copy that is erased or overwritten in the calm is our own doing.
+//! whatever was harmed, since a copy that is erased or overwritten afterwards is our own doing.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,6 @@ use holdfast_block::{Content, DriveId, GroupId, ObjectKey, Version};
 use holdfast_drive::sim::Image;
 
 use crate::Failure;
-use crate::excuses::LostBlocks;
 use crate::opened::Opened;
 use crate::world::{Slot, World};
 
@@ -43,12 +42,13 @@ impl Remains {
 }
 
 impl World<'_> {
-    pub(super) fn check_that_no_drive_had(
+    /// Those of the last calm.
+    pub(super) fn check_that_no_drive_had_lost_blocks(
         &mut self,
-        lost: &LostBlocks,
         remains: &Remains,
     ) -> Result<(), Failure> {
-        if lost.is_empty() {
+        let lost = self.excuses.lost_blocks();
+        if lost == 0 {
             return Ok(());
         }
         let marked = Remains::of(&self.slots).writes(|content| *content == Content::Lost);
@@ -67,7 +67,7 @@ impl World<'_> {
                     .explain("a block was lost that a drive held", format!("{drive}: {write:?}")))
             }
             None => {
-                self.tally.add("judged", "lost-blocks-sought-on-every-drive", lost.len() as u64);
+                self.tally.add("judged", "lost-blocks-sought-on-every-drive", lost as u64);
                 Ok(())
             }
         }

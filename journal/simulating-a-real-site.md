@@ -1,0 +1,25 @@
+# Making the simulator more like a real site
+
+21,513 fresh seeds passed while a dozen ways to lose saved data were present. The simulator's guests rewrote the same few blocks, its catch-ups took
+milliseconds and its outages were short. And its excuse for a lost block covered any group with one harmed drive and one other voter.
+
+## What seeds draw now
+
+A quarter of the seeds of the stormy profiles have hardships, which [the simulator's page](../docs/design/simulator.md) lists. They are drawn together,
+because the bugs need them together. They come from dice of their own, so the other seeds are as they were.
+
+## The excuses
+
+| | Before | Now |
+|---|---|---|
+| A block stays lost | Any exposed group | Only if two of that group's drives were harmed, and never if a drive that still exists held that very write when the harm was over |
+| `accept-loss` is needed | Any exposed group | Only if two of its drives were harmed, or the story's operator distrusts a survivor |
+| An error after a loss | Any block of the group, for ever | Not on a block that a guest has rewritten since |
+| A fence is forgotten | Any volume of a group that ever had a loss accepted | Only the volumes that existed then |
+
+## What is not done
+
+- No storm runs the balancer of a large cluster, which moves groups in circles in about one such seed of 300.
+- The operator still gives one command at a time.
+- A harmed drive may still go offline for any reason, and a full drive may refuse a trim.
+- A snapshot of a rewritten block may still give an error without failing the run.

@@ -21,7 +21,10 @@ pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Str
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
     let mut text = String::new();
     for row in rows {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        let cells = row.iter().zip(widths).map(|(cell, width)| {
+            // `format!` panics at a width of more than 65,535.
+            cell.clone() + &" ".repeat(width + 2 - cell.chars().count())
+        });
         text += cells.collect::<String>().trim_end();
         text += "\n";
     }
@@ -38,5 +41,14 @@ pub fn print(text: &str) -> anyhow::Result<()> {
     match io::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_column_may_be_of_any_width() {
+        let text = super::table([["x".repeat(70_000), "a".into()], ["y".into(), "b".into()]]);
+        assert!(text.lines().all(|line| line.len() == 70_003));
     }
 }

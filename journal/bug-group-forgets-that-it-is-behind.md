@@ -12,12 +12,18 @@ of the doubt to any version that is older than its last four.
 stops every later primary too. No copy is synced or erased under the mark. Only an accepted loss clears it, which an assertion checks at every
 change of the record.
 
+**What the review found.** Two drives went back while the third, intact, was off. It returned with every saved block. But status advised `accept-loss`,
+and that went on from the two images, since they had activated a later epoch. So the mark now names the write that was lost. Status says when a member has
+it, and that member wins the open vote.
+
 **What remains.** The gateway must show its receipt before the group has taken writes in four more epochs. It does so whenever a stream opens,
-idle or not, so only a gateway that is cut off from the group for all that time is too late.
+idle or not, so only a gateway that is cut off from the group for all that time is too late. An intact copy that returns before the gateway does is not
+protected by the mark.
 
 **Tests.** `a_receipt_for_writes_that_are_gone_stops_every_volume_in_every_later_epoch`, `a_group_stays_behind_until_its_loss_is_accepted` and
 `no_primary_starts_an_epoch_while_the_record_says_that_the_group_is_behind` catch the planted bugs `proof-of-loss-stops-one-stream`,
-`proof-of-loss-not-recorded` and `mark-of-loss-ignored`.
+`proof-of-loss-not-recorded` and `mark-of-loss-ignored`. `an_accepted_loss_goes_on_from_the_copy_that_has_the_write_which_the_others_lost` catches
+`old-images-outvote-the-intact-copy`, and `a_group_that_is_behind_waits_and_goes_on_from_the_copy_that_was_away` tells the reviewer's story with real processes.
 
 **The cost.** One more field in the record. All of the group's volumes now stall until an operator decides, where only one did.
 

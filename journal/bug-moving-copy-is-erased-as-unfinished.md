@@ -8,8 +8,8 @@ When it returned, its copies were erased. One dead drive then lost those groups.
 **The cause.** A new copy on a drive that is short of room is given up. The manager knew a new copy by its place in the list of members,
 and a move puts its *source* in that place. Once an outage had ended the move, nothing told the two apart.
 
-**The fix.** Each member records whether it was ever counted. Such a copy is removed only when three others are counted, which an
-assertion checks. If it has no room to catch up, another is built beside it, wherever it stands in the list. And a group with one whole
+**The fix.** Each member records whether it was ever counted. Such a copy is never given up for lack of room, and is surplus only when
+three others are counted, which an assertion checks. If it has no room to catch up, another is built beside it, wherever it stands in the list. And a group with one whole
 copy gives up no member for lack of room.
 
 **What was not enough.** Looking for the member among the past terms. The record keeps only six.

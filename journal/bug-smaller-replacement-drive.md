@@ -14,6 +14,7 @@ up on the same condition. If there is room nowhere, the replacement is still use
 **Tests.** `a_replacement_drive_is_given_no_copy_that_fits_only_elsewhere` and `a_replacement_drive_that_fills_up_gives_way_if_there_is_room_elsewhere`
 catch the planted bugs `replacement-needs-no-room` and `replacement-never-gives-way`.
 
-**The cost.** None.
+**The cost, found in review.** Room is judged by blocks, and very sparse data fills a drive sooner. A copy that seems to fit and does not can then be begun
+and given up on the same drive again and again. That was already so for drives that replace none.
 
 **The original script** said kept in 1 run of 1.

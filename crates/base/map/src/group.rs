@@ -6,7 +6,7 @@
 
 use std::net::SocketAddr;
 
-use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_block::{DriveId, GroupId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{AcceptedLoss, Dropped, MapVersion, RackId, ShardId, Term, Witness};
@@ -57,9 +57,9 @@ pub struct GroupRecord {
     /// An operator has sworn that this drive was not restored from an image, so its vote is enough
     /// alone. Managers clear this once the group serves.
     pub trusted: Option<DriveId>,
-    /// A gateway has proved that the group lacks saved writes. It serves nobody, and changes no copy,
-    /// until an operator accepts the loss.
-    pub behind: bool,
+    /// A gateway has proved that the group lacks this saved write. It serves nobody, and changes no copy,
+    /// until an operator accepts the loss. A copy that has the write then wins the open vote.
+    pub behind: Option<Version>,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
 }
@@ -145,7 +145,7 @@ impl GroupRecord {
             witnesses: Vec::new(),
             past_terms: Vec::new(),
             trusted: None,
-            behind: false,
+            behind: None,
             lost: None,
         }
     }
@@ -193,8 +193,9 @@ impl GroupRecord {
             return Err(Rejection::Outdated);
         }
         let next = self.recounted(proposal.primary, &proposal.counted, &proposal.witnesses)?;
+        let behind = self.behind.filter(|_| !self.open_vote);
         Ok(match proposal.close_vote {
-            true => Self { open_vote: false, unannounced: false, ..next },
+            true => Self { open_vote: false, unannounced: false, behind, ..next },
             false => next,
         })
     }
@@ -210,8 +211,7 @@ impl GroupRecord {
         for member in &mut next.members {
             member.counted_since = member.counted_since.and(Some(next.config));
         }
-        let (history_from, past_terms) = (next.config, Vec::new());
-        Ok(Self { history_from, open_vote: true, behind: false, past_terms, ..next })
+        Ok(Self { history_from: next.config, open_vote: true, past_terms: Vec::new(), ..next })
     }
 
     fn recounted(

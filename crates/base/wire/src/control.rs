@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
+use holdfast_block::{DriveId, GroupId, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{
     Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, VersionVector,
 };
@@ -309,8 +309,9 @@ pub enum Stall {
     NoSecondCopy { survivor: DriveId, missing: Vec<DriveId> },
     /// A change of membership has been proposed, and no manager has answered.
     NeedsManager,
-    /// A gateway was told of saved writes that the group lacks. Managers put that in the record.
-    BehindGateway,
+    /// A gateway was told that this write is saved, and the group lacks it. Managers put that in the
+    /// record. `holder` is a member that has it, and is not counted.
+    BehindGateway { saved: Version, holder: Option<DriveId> },
     /// The route is older than an epoch that this copy has been in.
     MapWentBackwards,
     /// The copies that have the last writes are damaged, and nobody can vouch that `intact`, which

@@ -1,7 +1,7 @@
 //! After an accepted loss, every block gives the right data or an error, and all who lost data are named.
 
 use anyhow::{Result, ensure};
-use holdfast_campaign::{Cluster, shell};
+use holdfast_campaign::{Cluster, Spec, eventually, shell};
 use holdfast_nbd::client::Client;
 use serde_json::json;
 
@@ -156,5 +156,37 @@ fn a_layer_that_the_loss_brought_back_hides_no_rewritten_block() -> Result<()> {
         cluster.run(&format!("snapshot create disk@{}", number + 1))?;
     }
     expect_at(&mut open(&cluster, "disk")?, 0, &noise(2, BLOCK))?;
+    cluster.finish()
+}
+
+/// Two drives go back to images from since their last start, which only the gateway can notice. The volume
+/// has one object, so only one group loses anything.
+#[test]
+fn a_group_that_is_behind_waits_and_goes_on_from_the_copy_that_was_away() -> Result<()> {
+    let mut cluster = Cluster::up(Spec { drives_per_server: 1, ..spec() })?;
+    let mut disk = connect(&cluster.volume("db", "--size 1M")?)?;
+    save(&mut disk, &noise(0, MIB))?;
+    let (servers, drives) = (&SERVERS[..2], &cluster.drive_paths()?[..2]);
+    cluster.freeze(&SERVERS)?;
+    drives.iter().try_for_each(|drive| cluster.save_drive(drive))?;
+    cluster.start(&SERVERS)?;
+    cluster.wait_healthy()?;
+    save(&mut disk, &noise(1, MIB))?;
+    cluster.cut_servers(1)?;
+    drives.iter().try_for_each(|drive| cluster.roll_back_drive(drive))?;
+
+    let await_only = |cluster: &Cluster, words: &str| {
+        eventually(&format!("status to say {words:?}"), || {
+            let problems = cluster.status()?.problems;
+            let mut stalls = problems.iter().filter(|it| it.what.contains("No service")).peekable();
+            Ok((stalls.peek().is_some() && stalls.all(|it| it.what.contains(words))).then_some(()))
+        })
+    };
+    cluster.start(servers)?;
+    await_only(&cluster, "saved writes that no answering copy has")?;
+    cluster.start(&SERVERS[2..])?;
+    await_only(&cluster, "which a copy that was away has")?;
+    cluster.run("accept-loss --all --keep-old-data --yes")?;
+    expect_at(&mut disk, 0, &noise(1, MIB))?;
     cluster.finish()
 }

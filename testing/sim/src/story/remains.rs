@@ -7,27 +7,39 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{Content, DriveId, GroupId, ObjectKey, Version};
 use holdfast_drive::sim::Image;
+use holdfast_map::GroupRecord;
 
 use crate::Failure;
 use crate::opened::Opened;
 use crate::world::{Slot, World};
 
-/// Each drive's image, and its bad sectors.
-pub struct Remains(Vec<(Image, Vec<u64>)>);
+pub struct Remains {
+    /// Each drive's image, and its bad sectors.
+    drives: Vec<(Image, Vec<u64>)>,
+    harmed: BTreeSet<DriveId>,
+    records: Vec<GroupRecord>,
+}
 
 /// One write's block.
 type Write = (GroupId, ObjectKey, u16, Version);
 
 impl Remains {
-    pub fn of(slots: &[Slot]) -> Self {
+    pub fn of(world: &World) -> Self {
         let remains = |slot: &Slot| (slot.drive.image().clone(), slot.drive.unreadable().collect());
-        Self(slots.iter().map(remains).collect())
+        let drives = world.slots.iter().map(remains).collect();
+        Self { drives, harmed: world.nemesis.harmed.clone(), records: world.groups() }
+    }
+
+    /// An old image can bring back a copy that was rightly erased before there was any loss.
+    fn is_revived(&self, drive: DriveId, group: GroupId) -> bool {
+        let relies = |it: &GroupRecord| it.member(drive).is_some() || it.is_witness(drive);
+        self.harmed.contains(&drive) && !self.records.iter().any(|it| it.id == group && relies(it))
     }
 
     /// Of the drives that can still be read.
     fn writes(&self, is_wanted: fn(&Content) -> bool) -> Vec<(DriveId, Write)> {
         let mut writes = Vec::new();
-        for (image, unreadable) in &self.0 {
+        for (image, unreadable) in &self.drives {
             let Ok(mut opened) = Opened::of(image.clone(), unreadable.clone()) else { continue };
             let drive = opened.store.identity().drive;
             for group in opened.store.groups() {
@@ -51,7 +63,7 @@ impl World<'_> {
         if lost == 0 {
             return Ok(());
         }
-        let marked = Remains::of(&self.slots).writes(|content| *content == Content::Lost);
+        let marked = Remains::of(self).writes(|content| *content == Content::Lost);
         let marked: BTreeSet<_> = marked.into_iter().map(|(_, write)| write).collect();
         let intact =
             remains.writes(|content| matches!(content, Content::Zero | Content::Data { .. }));
@@ -59,6 +71,7 @@ impl World<'_> {
         let was_needless = |&(drive, write @ (group, object, ..)): &(DriveId, Write)| {
             marked.contains(&write)
                 && exists(drive)
+                && !remains.is_revived(drive, group)
                 && !self.excuses.given_up.contains(&(group, object.volume))
         };
         match intact.into_iter().find(was_needless) {

@@ -40,7 +40,7 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
             _ => (None, &missing[..]),
         },
         Some(&Stall::NewestIsDamaged { intact }) => (Some(intact), &[][..]),
-        Some(Stall::BehindGateway) => (None, &[][..]),
+        Some(Stall::BehindGateway { .. }) => (None, &[][..]),
         // Such a member keeps watch, and will say so if it finds no way to go on.
         _ if group.members.iter().any(|it| group.awaits(it.drive) && view.is_up(it.drive)) => {
             return None;

@@ -83,8 +83,11 @@ pub fn review<'a>(
         standbys.replace_silent(config, &mut next, group);
     }
     next.members.iter_mut().for_each(|member| member.rack = view.map.rack_id(member.drive));
-    next.behind |=
-        view.copy(group, group.primary) == Some(&CopyState::Stalled(Stall::BehindGateway));
+    if let Some(&CopyState::Stalled(Stall::BehindGateway { saved, .. })) =
+        view.copy(group, group.primary)
+    {
+        next.behind.get_or_insert(saved);
+    }
     next.trusted.take_if(|_| view.is_serving(group));
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();

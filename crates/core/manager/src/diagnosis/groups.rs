@@ -18,6 +18,7 @@ use crate::fleet::View;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Verdict {
     BehindGateway,
+    BehindWithHolder,
     TooFewVotes,
     Unheard,
     NewestIsDamaged,
@@ -99,7 +100,9 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     if !view.is_serving(group) {
         return match (loss::doubt(view, group), view.stall(group.id)) {
             (Some(Doubt::Awaits(_)), _) => Verdict::AwaitsDrive,
-            (Some(Doubt::Lost), Some(Stall::BehindGateway)) => Verdict::BehindGateway,
+            (Some(Doubt::Lost), Some(Stall::BehindGateway { holder, .. })) => {
+                holder.map_or(Verdict::BehindGateway, |_| Verdict::BehindWithHolder)
+            }
             (Some(Doubt::Lost), Some(Stall::TooFewVotes { .. })) => Verdict::TooFewVotes,
             (Some(Doubt::Lost), _) => Verdict::Unheard,
             (Some(_), Some(Stall::NewestIsDamaged { .. })) => Verdict::NewestIsDamaged,
@@ -154,10 +157,14 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
     };
     match verdict {
         Verdict::BehindGateway => status.critical(
-            stalled("a gateway was told of saved writes that its copies have lost"),
-            "Their drives lie about flushes, or were restored from images. The group stays stopped \
-             until `holdfast accept-loss` goes on without its data, which then reads as errors until \
-             it is rewritten. With --keep-old-data, it reads as it was before those writes.",
+            stalled("a gateway was told of saved writes that no answering copy has"),
+            or_accept(),
+        ),
+        Verdict::BehindWithHolder => status.critical(
+            stalled("its counted copies have lost saved writes, which a copy that was away has"),
+            "`holdfast accept-loss --keep-old-data` goes on from that copy. It undoes whatever the \
+             others have taken since they lost those writes. Their drives lie about flushes, or were \
+             restored from images.",
         ),
         Verdict::TooFewVotes => status.critical(
             stalled("too few copies answer to prove that they have every saved write"),

@@ -57,7 +57,7 @@ fn check_group(old: &GroupRecord, new: &GroupRecord) {
         assert!(new.open_vote && new.history_from == new.config, "{id}'s history was redated");
         return;
     }
-    assert!(new.behind || !old.behind, "{id} forgot that it lacks saved writes");
+    assert!(new.behind >= old.behind || old.open_vote, "{id} forgot that it lacks saved writes");
     assert!(new.lost == old.lost, "{id} gave data up without an operator");
     assert!(old.open_vote || !new.open_vote, "{id}'s vote was opened without an operator");
     for drive in new.counted() {

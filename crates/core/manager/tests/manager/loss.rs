@@ -1,4 +1,4 @@
-use holdfast_block::{DriveId, GroupId};
+use holdfast_block::{DriveId, Epoch, GroupId, Version};
 use holdfast_manager::api::{
     AcceptLoss, Affected, ErrorKind, NewClone, Request, Response, SnapshotName, TrustSurvivors,
 };
@@ -7,6 +7,12 @@ use holdfast_wire::control::{CopyState, DriveState, Stall, ToManager};
 
 use crate::server::Bay;
 use crate::world::{GRACE_S, World, assert_says, create};
+
+const SAVED: Version = Epoch { config: 2, round: 1 }.at(9);
+
+fn behind(holder: Option<DriveId>) -> Option<CopyState> {
+    Some(CopyState::Stalled(Stall::BehindGateway { saved: SAVED, holder }))
+}
 
 fn accept(groups: &[GroupId]) -> AcceptLoss {
     AcceptLoss { groups: groups.to_vec(), ..AcceptLoss::default() }
@@ -163,7 +169,7 @@ fn a_clone_is_named_although_only_its_parent_is_in_the_group() {
     world.volume(0, create("bystander", 1 << 30, 2));
     let group = *image.groups.iter().find(|group| !clone.groups.contains(group)).unwrap();
 
-    world.script.primaries_say = Some(CopyState::Stalled(Stall::BehindGateway));
+    world.script.primaries_say = behind(None);
     let expected = Affected {
         volumes: vec!["image".into(), "vm".into()],
         snapshots: vec!["image@gold".into()],
@@ -217,14 +223,15 @@ fn a_lone_survivor_is_not_given_up_while_its_witness_reports_no_stall() {
 #[test]
 fn a_group_stays_behind_until_its_loss_is_accepted() {
     let mut world = World::healthy(3, 3, 1);
-    world.script.primaries_say = Some(CopyState::Stalled(Stall::BehindGateway));
+    world.script.primaries_say = behind(None);
     world.run(2);
     // Its primary has restarted, and the gateway with the receipt is gone.
     world.script.primaries_say = Some(CopyState::Peering);
     world.run(5);
-    assert!(world.groups().iter().all(|group| group.behind));
+    assert!(world.groups().iter().all(|group| group.behind == Some(SAVED)));
 
-    world.script.primaries_say = Some(CopyState::Stalled(Stall::BehindGateway));
+    world.script.primaries_say = behind(Some(DriveId(0)));
+    assert_says(&world.status(0), "--keep-old-data` goes on from that copy");
     let id = world.groups()[0].id;
     let call = world.ask(0, Request::AcceptLoss(accept(&[id])));
     while world.groups()[0].history_from == 1 {
@@ -233,5 +240,5 @@ fn a_group_stays_behind_until_its_loss_is_accepted() {
     world.script.primaries_say = None;
     world.answer_soon(call).unwrap();
     world.run(5);
-    assert!(world.groups().iter().all(|group| group.behind == (group.id != id)));
+    assert!(world.groups().iter().all(|group| group.behind.is_some() == (group.id != id)));
 }

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use holdfast_block::{DriveId, Epoch};
+use holdfast_block::{DriveId, Epoch, Version};
 use holdfast_map::{GroupRecord, MIN_COUNTED};
 use holdfast_wire::control::Stall;
 use holdfast_wire::peer::ReplicaInfo;
@@ -153,6 +153,8 @@ pub fn source(
     let mut voters = answers.to_vec();
     voters.retain(|&(drive, said)| votes(record, drive, said));
     voters.sort_by_key(|&(drive, said)| (drive != authority, Reverse(rank(said))));
+    let is_recovering = voters.first().is_some_and(|(_, said)| has_the_lost_write(record, said));
+    voters.retain(|(_, said)| !is_recovering || has_the_lost_write(record, said));
     // An open vote is given to old and empty copies too.
     let could_be_whole =
         |own: &ReplicaInfo| !own.outdated && answers.iter().all(|(_, said)| !exposes(said, own));
@@ -182,6 +184,15 @@ pub fn exposes(other: &ReplicaInfo, voter: &ReplicaInfo) -> bool {
     !voter.lineage.contains(other.settled) || voter.activated < other.head.epoch
 }
 
+/// Whether it is a whole copy of a history that has this write.
+pub fn holds(said: &ReplicaInfo, saved: Version) -> bool {
+    said.head.epoch <= said.activated && said.head >= saved && said.lineage.contains(saved)
+}
+
+fn has_the_lost_write(record: &GroupRecord, said: &ReplicaInfo) -> bool {
+    record.behind.is_some_and(|saved| holds(said, saved))
+}
+
 /// No sync from before this says anything about the group as it is now.
 fn record_start(record: &GroupRecord) -> Epoch {
     Epoch { config: record.history_from, round: 0 }
@@ -199,8 +210,10 @@ fn authority<'a>(
     } else {
         voters().count() >= MIN_COUNTED || voters().any(|(_, said)| said.unbroken)
     };
-    let (drive, best) = voters()
-        .max_by_key(|(drive, said)| (said.activated, said.head, *drive == record.primary))?;
+    // Copies that went back in time may have activated later epochs than the one that did not.
+    let (drive, best) = voters().max_by_key(|&(drive, said)| {
+        (has_the_lost_write(record, said), said.activated, said.head, drive == record.primary)
+    })?;
     // Any copy, voter or not, can prove that the voters have all gone back in time.
     let unrefuted = record.open_vote || answers.iter().all(|(_, said)| !exposes(said, best));
     let proof = match enough || record.open_vote {
@@ -389,6 +402,21 @@ mod tests {
         let mut record = record;
         record.members[1].rack = record.members[0].rack;
         assert_eq!(judge(&record, &answers), Verdict::Recruit { authority: A, recruit: C });
+    }
+
+    #[test]
+    fn an_accepted_loss_goes_on_from_the_copy_that_has_the_write_which_the_others_lost() {
+        let later = Epoch { config: 3, round: 1 };
+        let lineage = at(5).lineage.extended_to(later.at(2));
+        let image = ReplicaInfo { activated: later, head: later.at(2), lineage, ..at(5) };
+        let record = GroupRecord { behind: Some(EPOCH.at(8)), ..record(&[A, B]) };
+        let record = record.after_accepting_loss(&[A, B, C]).unwrap();
+        for (sequence, authority) in [(8, C), (7, A)] {
+            let answers = [(A, &image), (B, &image), (C, &at(sequence))];
+            assert_eq!(judge(&record, &answers), Verdict::Proceed { authority });
+            let source = source(&record, &answers, authority, &[]).unwrap();
+            assert_eq!(source, Source { drive: authority, has_fallback_source: authority == A });
+        }
     }
 
     #[test]

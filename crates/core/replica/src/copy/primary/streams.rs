@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use holdfast_block::{Block, Content, Epoch, LayerId, Layers, VolumeId};
+use holdfast_block::{Block, Content, Epoch, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{LaneId, Right, SavedReceipt, Scope, Stripe};
 use holdfast_wire::peer::{Holder, Operation, Room};
 use holdfast_wire::stream::{
@@ -62,8 +62,8 @@ pub struct Streams {
     turns: VecDeque<VolumeId>,
     /// Volumes with progress to report.
     to_report: Vec<VolumeId>,
-    /// A gateway has shown that the group lacks saved writes.
-    pub is_behind: bool,
+    /// A gateway has shown that the group lacks this saved write.
+    pub behind: Option<Version>,
 }
 
 pub struct Stream {
@@ -257,7 +257,7 @@ impl Streams {
 
     fn judge_claim_of_loss(&mut self, cx: &mut Context, opening: &Opening) -> Closure {
         let is_genuine = cx.shared.receipts.has_signed(cx.group(), opening.saved);
-        self.is_behind |= is_genuine;
+        self.behind = self.behind.max(is_genuine.then_some(opening.saved.version));
         let (closure, why) = match is_genuine {
             true => (Closure::Behind, "it has a receipt for saved writes that the group lacks"),
             false => (Closure::Forbidden, "its receipt for saved writes is forged"),

@@ -11,7 +11,8 @@ use crate::context::fixture::{A, B, C, Fixture, record};
 
 const EARLIER: Epoch = Epoch { config: 1, round: 1 };
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
-const BEHIND: CopyState = CopyState::Stalled(Stall::BehindGateway);
+const SAVED: Version = EARLIER.at(9);
+const BEHIND: CopyState = CopyState::Stalled(Stall::BehindGateway { saved: SAVED, holder: None });
 
 fn opening(volume: u64, saved: SavedReceipt) -> Opening {
     let (lane, volume) = (LaneId { gateway: GatewayId(1), index: 0 }, VolumeId(volume));
@@ -38,7 +39,7 @@ fn peers(it: &mut Fixture, primary: &mut Primary) -> bool {
 fn a_receipt_for_writes_that_are_gone_stops_every_volume_in_every_later_epoch() {
     let mut it = Fixture::new(record(&[A, B, C], &[]));
     let mut primary = Primary::start(&mut it.cx(), Epoch::ZERO);
-    let receipt = it.shared.receipts.sign(GroupId(0), EARLIER.at(9));
+    let receipt = it.shared.receipts.sign(GroupId(0), SAVED);
     for opening in [opening(1, SavedReceipt::NONE), opening(2, receipt)] {
         primary.waiting.insert(opening.id.volume, opening);
     }
@@ -61,10 +62,10 @@ fn a_receipt_for_writes_that_are_gone_stops_every_volume_in_every_later_epoch() 
 
 #[test]
 fn no_primary_starts_an_epoch_while_the_record_says_that_the_group_is_behind() {
-    for behind in [false, true] {
+    for behind in [None, Some(SAVED)] {
         let mut it = Fixture::new(GroupRecord { behind, ..record(&[A, B, C], &[]) });
         let mut primary = Primary::start(&mut it.cx(), Epoch::ZERO);
-        assert_eq!(peers(&mut it, &mut primary), !behind);
-        assert_eq!(primary.state(&it.cx()) == BEHIND, behind);
+        assert_eq!(peers(&mut it, &mut primary), behind.is_none());
+        assert_eq!(primary.state(&it.cx()) == BEHIND, behind.is_some());
     }
 }

@@ -36,6 +36,7 @@ pub struct Bay {
     pub state: DriveState,
     pub losses: Vec<Loss>,
     pub disagreements: Vec<(VolumeId, u64)>,
+    pub awaits_repair: bool,
     pub full: bool,
     pub headroom: Headroom,
     pub blocks: u64,
@@ -56,6 +57,8 @@ pub struct Script {
     pub nobody_reports: bool,
     /// Standbys report their routes, and so are not sent them again and again.
     pub standbys_report: bool,
+    /// Every copy lacks a block, and has yet to ask these drives for it.
+    pub needs: Vec<DriveId>,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
 }
@@ -79,6 +82,7 @@ impl Bay {
             state,
             losses: Vec::new(),
             disagreements: Vec::new(),
+            awaits_repair: false,
             full: false,
             headroom: Headroom::Enough,
             blocks: DRIVE_BLOCKS,
@@ -241,6 +245,8 @@ impl Server {
                     route: route.freshness(),
                     blocks: size(route, bay),
                     stands_in: script.primaries_stand_in,
+                    needs: script.needs.clone(),
+                    awaits_repair: bay.awaits_repair,
                     state: state(&route.record, bay.drive, working, script),
                 })
                 .collect(),

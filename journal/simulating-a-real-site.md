@@ -15,11 +15,19 @@ because the bugs need them together. They come from dice of their own, so the ot
 | A block stays lost | Any exposed group | Only if two of that group's drives were harmed, and never if a drive that still exists held that very write when the harm was over |
 | `accept-loss` is needed | Any exposed group | Only if two of its drives were harmed, or the story's operator distrusts a survivor |
 | An error after a loss | Any block of the group, for ever | Not on a block that a guest has rewritten since |
+| A block beneath an old copy's cut-off write | Lost for good | An error only until the survivor returns |
 | A fence is forgotten | Any volume of a group that ever had a loss accepted | Only the volumes that existed then |
+
+## What they found
+
+Before the fixes for erasures, the search of every drive failed at once: a survivor returned with the only good copy of six blocks, and was erased. It passes now.
+It also objected to an old image that had brought back a copy which was rightly erased long before. That was the check's mistake, and such a copy no longer counts.
+
+1,526 fresh seeds that all had hardships found nothing.
 
 ## What is not done
 
 - No storm runs the balancer of a large cluster, which moves groups in circles in about one such seed of 300.
 - The operator still gives one command at a time.
-- A harmed drive may still go offline for any reason, and a full drive may refuse a trim.
+- A harmed drive may still go offline for any reason, and a full drive may refuse a trim over a snapshot.
 - A snapshot of a rewritten block may still give an error without failing the run.

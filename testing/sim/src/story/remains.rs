@@ -43,7 +43,9 @@ impl Remains {
             let Ok(mut opened) = Opened::of(image.clone(), unreadable.clone()) else { continue };
             let drive = opened.store.identity().drive;
             for group in opened.store.groups() {
-                for ((object, index), block) in opened.blocks(group).unwrap_or_default() {
+                // A store that has failed answers no more.
+                let Ok(blocks) = opened.blocks(group) else { break };
+                for ((object, index), block) in blocks {
                     let write = (group, object, index, block.version);
                     writes.extend(is_wanted(&block.content).then_some((drive, write)));
                 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use holdfast_block::{BLOCK_BYTES, ChecksumKey, GroupId, LayerId, Time, VolumeId};
 use holdfast_gateway::*;
 use holdfast_map::*;
-use holdfast_wire::control::{FromManager, GatewayInfo, ToManager, VolumeState};
+use holdfast_wire::control::{FromManager, GatewayInfo, Tenure, ToManager, VolumeState};
 use holdfast_wire::relay::Relay;
 use holdfast_wire::stream::{self, Reply, ToLane};
 use holdfast_wire::{Message, Node, Outgoing};
@@ -30,6 +30,7 @@ pub struct Rig {
     pub groups: [Primary; 2],
     pub grant: Option<Grant>,
     pub revision: u64,
+    pub tenure: Tenure,
     pub managers_up: bool,
     /// Messages other than pings that the lane has sent to shards.
     pub messages: u64,
@@ -55,7 +56,13 @@ pub fn key() -> ChecksumKey {
 fn start_lane(now: Time, host: &SimulatedHost, limits: Limits, entropy: u64) -> Lane {
     let config = Config {
         id: LaneId { gateway: GatewayId(1), index: 0 },
-        gateway: GatewayInfo { name: "here".into(), host: 1, lanes: 1, socket_dir: String::new() },
+        gateway: GatewayInfo {
+            name: "here".into(),
+            host: 1,
+            incarnation: Default::default(),
+            lanes: 1,
+            socket_dir: String::new(),
+        },
         key: key(),
         managers: vec![ManagerId(0)],
         timing: Timing::default(),
@@ -84,6 +91,7 @@ pub fn filled(byte: u8) -> Option<Result<Answer, Error>> {
 }
 
 pub const DONE: Option<Result<Answer, Error>> = Some(Ok(Answer::Done));
+pub const BARRED: Option<Result<Answer, Error>> = Some(Err(Error::Barred));
 
 impl Rig {
     pub fn new() -> Self {
@@ -117,6 +125,7 @@ impl Rig {
                 visits: Default::default(),
             }),
             revision: 10,
+            tenure: Tenure::default(),
             managers_up: true,
             messages: 0,
             reports: 0,
@@ -183,6 +192,7 @@ impl Rig {
         self.hear_manager(FromManager::Grants {
             receipt: PermitKey::new([7; 32]).receipt(version),
             versions: VersionVector { horizon: 0, latest: vec![version], groups: 1 },
+            tenure: self.tenure.since,
             grants: Vec::from_iter(grant),
             permits,
             routes,
@@ -310,8 +320,8 @@ impl Rig {
                 }
             }
             Message::ToManager(ToManager::StartLane { nonce, .. }) if self.managers_up => {
-                let (start, revision) = (self.starts + 1, self.revision);
-                self.hear_manager(FromManager::LaneStarted { nonce, start, revision });
+                let (start, tenure, revision) = (self.starts + 1, self.tenure, self.revision);
+                self.hear_manager(FromManager::LaneStarted { nonce, start, tenure, revision });
             }
             Message::ToManager(ToManager::LaneReport(report))
                 if self.managers_up && report.revision < self.revision =>

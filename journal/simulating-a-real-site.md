@@ -28,6 +28,8 @@ It also objected to an old image that had brought back a copy which was rightly 
 ## What is not done
 
 - No storm runs the balancer of a large cluster, which moves groups in circles in about one such seed of 300.
+- Paging is still kept from seeds that spoil blocks. We tried it in a few: no answer was wrong, but harmed drives went offline in 5% of `mixed` seeds, where the
+  excuse's cap is 4%. The cause is the known limit that one bad index node takes a drive offline, and we would not raise a cap for it.
 - The operator still gives one command at a time.
 - A harmed drive may still go offline for any reason, and a full drive may refuse a trim over a snapshot.
 - A snapshot of a rewritten block may still give an error without failing the run.

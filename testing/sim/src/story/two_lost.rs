@@ -224,7 +224,7 @@ impl<'a> World<'a> {
         self.await_delta()?;
         for slot in [a, b] {
             // Not through `list_as_harmed`, which would excuse the group.
-            self.excuses.note_harmed(slot);
+            self.excuses.note_harmed(slot, self.drive_in(slot).expect("its server runs"));
             self.swap_image(slot, Image::blank(self.slots[slot].drive.blocks()), millis(1));
         }
         self.restore_power(c);

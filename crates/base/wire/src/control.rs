@@ -3,6 +3,7 @@
 //! Invariant: every request can be repeated, to any manager, and the asker repeats it until it
 //! sees the effect. Managers keep nothing that matters outside etcd.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -229,6 +230,9 @@ pub struct DriveReport {
     /// New writes are being refused.
     pub full: bool,
     pub headroom: Headroom,
+    /// In the groups that it leads: how many trims that freed nothing each volume has been allowed
+    /// since room became short. Merging its layers may free what they hide. Up to a bound.
+    pub hiding_trims: BTreeMap<VolumeId, u64>,
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.
     pub scrubbed_round: u64,

@@ -85,6 +85,8 @@ pub fn review<'a>(
     {
         next.behind.get_or_insert(saved);
     }
+    // It came back in time to vote, so the group has all that it had.
+    next.overruled.retain(|it| !(group.counts(it.drive) && view.is_serving(group)));
     next.trusted.take_if(|_| view.is_serving(group));
     next.copies_written_off = !view.is_serving(group)
         && (group.copies_written_off || has_lost_its_copies(view, config, group));
@@ -245,6 +247,7 @@ fn is_written_off(
     match view.condition(member.drive) {
         DriveCondition::Up => {
             limps::is_given_up(view, config, group, member.drive)
+                || view.copy(group, member.drive) == Some(&CopyState::LeftAlone)
                 || has_no_room_to_return(view, group, member)
         }
         DriveCondition::Failed | DriveCondition::Replaced => true,

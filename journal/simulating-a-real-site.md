@@ -23,13 +23,15 @@ because the bugs need them together. They come from dice of their own, so the ot
 Before the fixes for erasures, the search of every drive failed at once: a survivor returned with the only good copy of six blocks, and was erased. It passes now.
 It also objected to an old image that had brought back a copy which was rightly erased long before. That was the check's mistake, and such a copy no longer counts.
 
-1,526 fresh seeds that all had hardships found nothing.
+1,526 fresh seeds that all had hardships found nothing. In one seed of the suite, the operator repeated an attach to a gateway whose first start waited for
+stalled groups, and never did what status said. That was a known fault of the simulator, and the operator now does.
 
 ## What is not done
 
 - No storm runs the balancer of a large cluster, which moves groups in circles in about one such seed of 300.
-- Paging is still kept from seeds that spoil blocks. We tried it in a few: no answer was wrong, but harmed drives went offline in 5% of `mixed` seeds, where the
-  excuse's cap is 4%. The cause is the known limit that one bad index node takes a drive offline, and we would not raise a cap for it.
+- Paging is still kept from seeds that spoil blocks. We tried it in a few, and `mixed_faults` failed. No seed of the 600 that we ran again
+  failed, but harmed drives went offline in 5.3% of them, which is over that excuse's cap. We took it out, since we would not raise a cap. Without it the
+  figure is 67 seeds of 1,500, where the test allows 81, so paging is at most a part of the cause.
 - The operator still gives one command at a time.
 - A harmed drive may still go offline for any reason, and a full drive may refuse a trim over a snapshot.
 - A snapshot of a rewritten block may still give an error without failing the run.

@@ -35,6 +35,7 @@ pub struct Bay {
     pub notes_versions: bool,
     pub state: DriveState,
     pub losses: Vec<Loss>,
+    pub disagreements: Vec<(VolumeId, u64)>,
     pub awaits_repair: bool,
     pub full: bool,
     pub headroom: Headroom,
@@ -86,6 +87,7 @@ impl Bay {
             notes_versions: true,
             state,
             losses: Vec::new(),
+            disagreements: Vec::new(),
             awaits_repair: false,
             full: false,
             headroom: Headroom::Enough,
@@ -262,6 +264,7 @@ impl Server {
             scrubbed_round: self.scrub_round,
             map_versions: bay.map_versions,
             losses: bay.losses.clone(),
+            disagreements: bay.disagreements.clone(),
             counters: DriveCounters::default(),
         };
         let drives = self.bays.iter().enumerate().map(describe).collect();

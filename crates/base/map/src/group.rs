@@ -6,7 +6,7 @@
 
 use std::net::SocketAddr;
 
-use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_block::{DriveId, GroupId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Term, Witness};
@@ -57,6 +57,9 @@ pub struct GroupRecord {
     /// An operator has sworn that this drive was not restored from an image, so its vote is enough
     /// alone. Managers clear this once the group serves.
     pub trusted: Option<DriveId>,
+    /// A gateway has proved that the group lacks this saved write. It serves nobody, and changes no copy,
+    /// until an operator accepts the loss. A copy that has the write then wins the open vote.
+    pub behind: Option<Version>,
     /// Every counted copy has failed, or has stayed away past the grace period. An old copy and a
     /// witness may then go on without them. Managers clear this once the group serves.
     pub copies_written_off: bool,
@@ -147,6 +150,7 @@ impl GroupRecord {
             witnesses: Vec::new(),
             past_terms: Vec::new(),
             trusted: None,
+            behind: None,
             copies_written_off: false,
             lost: None,
             overruled: Vec::new(),
@@ -196,8 +200,9 @@ impl GroupRecord {
             return Err(Rejection::Outdated);
         }
         let next = self.recounted(proposal.primary, &proposal.counted, &proposal.witnesses)?;
+        let behind = self.behind.filter(|_| !self.open_vote);
         Ok(match proposal.close_vote {
-            true => Self { open_vote: false, unannounced: false, ..next },
+            true => Self { open_vote: false, unannounced: false, behind, ..next },
             false => next,
         })
     }

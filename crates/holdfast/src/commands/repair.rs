@@ -55,6 +55,10 @@ pub fn scrub(args: Scrub, cluster: Option<&Path>) -> anyhow::Result<()> {
         "some damaged blocks are not repaired yet; see `holdfast status`"
     );
     ensure!(
+        status.disputed_blocks.is_empty(),
+        "the copies of some blocks hold different writes; see `holdfast status`"
+    );
+    ensure!(
         status.damaged.volumes.is_empty(),
         "an accepted loss took data from {}; see `holdfast status`",
         status.damaged.volumes.join(", ")

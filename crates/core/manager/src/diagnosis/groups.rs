@@ -18,6 +18,7 @@ use crate::fleet::View;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Verdict {
     BehindGateway,
+    BehindWithHolder,
     TooFewVotes,
     Unheard,
     NewestIsDamaged,
@@ -102,7 +103,9 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     if !view.is_serving(group) {
         return match (loss::doubt(view, group), view.stall(group.id)) {
             (Some(Doubt::Awaits(_)), _) => Verdict::AwaitsDrive,
-            (Some(Doubt::Lost), Some(Stall::BehindGateway)) => Verdict::BehindGateway,
+            (Some(Doubt::Lost), Some(Stall::BehindGateway { holder, .. })) => {
+                holder.map_or(Verdict::BehindGateway, |_| Verdict::BehindWithHolder)
+            }
             (Some(Doubt::Lost), Some(Stall::TooFewVotes { .. })) => Verdict::TooFewVotes,
             (Some(Doubt::Lost), _) => Verdict::Unheard,
             (Some(_), Some(Stall::NewestIsDamaged { .. })) => Verdict::NewestIsDamaged,
@@ -166,6 +169,12 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::BehindGateway => status.critical(
             stalled("a gateway was told of saved writes that no answering copy has"),
             or_accept(),
+        ),
+        Verdict::BehindWithHolder => status.critical(
+            stalled("its counted copies have lost saved writes, which a copy that was away has"),
+            "`holdfast accept-loss --keep-old-data` goes on from that copy. It undoes whatever the \
+             others have taken since they lost those writes. Their drives lie about flushes, or were \
+             restored from images.",
         ),
         Verdict::TooFewVotes => status.critical(
             stalled("too few copies answer to prove that they have every saved write"),

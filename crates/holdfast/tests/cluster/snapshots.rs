@@ -100,6 +100,34 @@ fn a_copy_that_missed_a_merge_does_not_bring_old_layers_back() -> Result<()> {
     cluster.finish()
 }
 
+/// Merges wait for the witnesses to go, the witnesses for the rebuild, and the rebuild for room.
+#[test]
+#[should_panic(expected = "the rebuild waits for merges that wait for it")]
+fn known_bug_deleting_snapshots_makes_no_room_for_a_rebuild() {
+    let is_rebuilt = || {
+        let mut cluster = Cluster::up(Spec { drive_bytes: 128 << 20, ..spec() })?;
+        let mut disk = connect(&cluster.volume("db", "--size 32M")?)?;
+        // Merging the first two frees next to nothing. All five are too much for one drive.
+        for (n, mib) in [1, 32, 32, 32, 32].into_iter().enumerate() {
+            save(&mut disk, &noise(n as u64, mib * MIB))?;
+            cluster.run(&format!("snapshot create db@s{n}"))?;
+        }
+        let drive = cluster.process("server3")?.drives.remove(0);
+        cluster.kill(&["server3"])?;
+        std::fs::write(drive, "destroyed")?;
+        cluster.start(&["server3"])?;
+        save(&mut disk, &noise(5, MIB))?;
+        eventually("the rebuild to run out of room", || {
+            let said = shell::attempt(&mut cluster.command("status"))?.stdout;
+            Ok((said.contains("cannot be rebuilt") && !said.contains("no witness")).then_some(()))
+        })?;
+        (0..4).try_for_each(|n| cluster.run(&format!("snapshot delete db@s{n}")).map(drop))?;
+        let is_rebuilt = cluster.run("wait healthy --timeout 20s").is_ok();
+        cluster.finish().map(|()| is_rebuilt)
+    };
+    assert!(is_rebuilt().unwrap(), "the rebuild waits for merges that wait for it");
+}
+
 /// Writes 1, 2, 3... each to the next of many objects, and each only after the last was answered.
 fn count(disk: &mut Client, stop: &AtomicBool) -> Result<()> {
     for number in (1u64..).take_while(|_| !stop.load(Ordering::Relaxed)) {

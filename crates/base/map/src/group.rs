@@ -6,10 +6,10 @@
 
 use std::net::SocketAddr;
 
-use holdfast_block::{DriveId, GroupId, VolumeId};
+use holdfast_block::{DriveId, GroupId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AcceptedLoss, Dropped, MapVersion, RackId, ShardId, Term, Witness};
+use crate::{AcceptedLoss, Dropped, MapVersion, Overruled, RackId, ShardId, Term, Witness};
 
 /// Of each group, each in a different rack.
 pub const COPIES: usize = 3;
@@ -57,11 +57,16 @@ pub struct GroupRecord {
     /// An operator has sworn that this drive was not restored from an image, so its vote is enough
     /// alone. Managers clear this once the group serves.
     pub trusted: Option<DriveId>,
+    /// A gateway has proved that the group lacks this saved write. It serves nobody, and changes no copy,
+    /// until an operator accepts the loss. A copy that has the write then wins the open vote.
+    pub behind: Option<Version>,
     /// Every counted copy has failed, or has stayed away past the grace period. An old copy and a
     /// witness may then go on without them. Managers clear this once the group serves.
     pub copies_written_off: bool,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
+    /// The drives that were away when an operator trusted a survivor or accepted a loss.
+    pub overruled: Vec<Overruled>,
 }
 
 /// One member takes another's place. `from` stays counted until the group serves with `to`.
@@ -145,8 +150,10 @@ impl GroupRecord {
             witnesses: Vec::new(),
             past_terms: Vec::new(),
             trusted: None,
+            behind: None,
             copies_written_off: false,
             lost: None,
+            overruled: Vec::new(),
         }
     }
 
@@ -193,8 +200,9 @@ impl GroupRecord {
             return Err(Rejection::Outdated);
         }
         let next = self.recounted(proposal.primary, &proposal.counted, &proposal.witnesses)?;
+        let behind = self.behind.filter(|_| !self.open_vote);
         Ok(match proposal.close_vote {
-            true => Self { open_vote: false, unannounced: false, ..next },
+            true => Self { open_vote: false, unannounced: false, behind, ..next },
             false => next,
         })
     }
@@ -225,6 +233,7 @@ impl GroupRecord {
             member.counted_since = counted.contains(&member.drive).then_some(since);
             member.was_counted |= member.counted_since.is_some();
         }
+        next.overruled.retain(|it| self.counts(it.drive) || !counted.contains(&it.drive));
         next.name_witnesses(self, witnesses);
         let awaited: Vec<_> = next.awaited().collect();
         let sound = next.counted().count() == counted.len()

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use holdfast_block::{DriveId, GroupId, LayerId, Layers, VolumeId};
+use holdfast_block::{DriveId, GroupId, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{
     Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, VersionVector,
 };
@@ -240,6 +240,9 @@ pub struct DriveReport {
     pub map_versions: KnownVersions,
     /// Blocks of its counted copies that no drive which answers could restore, up to a bound.
     pub losses: Vec<Loss>,
+    /// Blocks of which a scrub found another version on another counted copy, up to a bound. Each
+    /// is a volume, and a block's number within it.
+    pub disagreements: Vec<(VolumeId, u64)>,
     pub counters: DriveCounters,
 }
 
@@ -284,6 +287,8 @@ pub struct CopyReport {
     /// [`Route::freshness`] of the route that the copy acts on; zeros if it has none.
     pub route: (u32, u64),
     pub state: CopyState,
+    /// The version of the last operation that it has applied.
+    pub head: Version,
     /// Roughly how much it holds, for the balancer.
     pub blocks: u64,
     /// It keeps the lead for minutes, because a gateway has again and again failed to reach the
@@ -303,6 +308,9 @@ pub enum CopyState {
     CatchingUp,
     /// It is a standby, and not a witness now.
     StandingBy,
+    /// It holds saved writes that an operator has had the group go on without. It takes no part in the
+    /// group, and is neither overwritten nor erased, until an operator gives those up.
+    LeftAlone,
     /// Between epochs, which normally takes milliseconds.
     Peering,
     Stalled(Stall),
@@ -318,8 +326,9 @@ pub enum Stall {
     NoSecondCopy { survivor: DriveId, missing: Vec<DriveId> },
     /// A change of membership has been proposed, and no manager has answered.
     NeedsManager,
-    /// A gateway was told of saved writes that no answering copy has.
-    BehindGateway,
+    /// A gateway was told that this write is saved, and the group lacks it. Managers put that in the
+    /// record. `holder` is a member that has it, and is not counted.
+    BehindGateway { saved: Version, holder: Option<DriveId> },
     /// The route is older than an epoch that this copy has been in.
     MapWentBackwards,
     /// The copies that have the last writes are damaged, and nobody can vouch that `intact`, which

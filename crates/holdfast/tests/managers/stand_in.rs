@@ -224,6 +224,7 @@ impl StandIn {
             route: route.freshness(),
             blocks: 0,
             stands_in: false,
+            head: Default::default(),
             needs: Vec::new(),
             awaits_repair: false,
             state: match route.record.primary == drive {
@@ -251,6 +252,7 @@ impl StandIn {
             scrubbed_round: 0,
             map_versions: self.map_versions,
             losses: Vec::new(),
+            disagreements: Vec::new(),
             counters: DriveCounters::default(),
         };
         let drives = self.drives.iter().map(describe).collect();

@@ -41,6 +41,8 @@ pub struct Status {
     pub stalled_groups: Vec<GroupId>,
     /// Those of them that `holdfast trust-survivor` restarts. The rest need `holdfast accept-loss`.
     pub groups_with_survivor: Vec<GroupId>,
+    /// The groups that an operator restarted without a drive which has since returned with newer writes.
+    pub groups_with_newer_copy: Vec<GroupId>,
     /// What has lost data to `holdfast accept-loss`, and reads errors where it has not written since.
     pub damaged: Affected,
     /// The racks whose copies would not all fit into the others, were one of these lost.
@@ -54,6 +56,8 @@ pub struct Status {
     pub scrub_round: u64,
     /// The blocks that no drive which answers has. They read as errors.
     pub lost_blocks: Vec<LostBlock>,
+    /// Blocks in which a scrub has found two copies to hold different writes.
+    pub disputed_blocks: Vec<LostBlock>,
     /// These have damaged blocks that they cannot ask the other copies for at present. Nothing is lost.
     pub drives_awaiting_repair: Vec<DriveId>,
     pub drives: Vec<DriveStatus>,

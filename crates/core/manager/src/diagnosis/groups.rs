@@ -18,6 +18,7 @@ use crate::fleet::View;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Verdict {
     BehindGateway,
+    BehindWithHolder,
     TooFewVotes,
     Unheard,
     NewestIsDamaged,
@@ -29,6 +30,7 @@ enum Verdict {
     NeedsManager,
     Peering,
     OneWholeCopy,
+    CopyLeftAlone,
     NowhereToRebuild,
     CopyMissing,
     WaitingForRoom,
@@ -101,7 +103,9 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
     if !view.is_serving(group) {
         return match (loss::doubt(view, group), view.stall(group.id)) {
             (Some(Doubt::Awaits(_)), _) => Verdict::AwaitsDrive,
-            (Some(Doubt::Lost), Some(Stall::BehindGateway)) => Verdict::BehindGateway,
+            (Some(Doubt::Lost), Some(Stall::BehindGateway { holder, .. })) => {
+                holder.map_or(Verdict::BehindGateway, |_| Verdict::BehindWithHolder)
+            }
             (Some(Doubt::Lost), Some(Stall::TooFewVotes { .. })) => Verdict::TooFewVotes,
             (Some(Doubt::Lost), _) => Verdict::Unheard,
             (Some(_), Some(Stall::NewestIsDamaged { .. })) => Verdict::NewestIsDamaged,
@@ -119,6 +123,10 @@ fn judge(view: View, group: &GroupRecord, placer: &mut Placer) -> Verdict {
         return Verdict::Healthy;
     } else if group.counted().count() == 1 {
         return Verdict::OneWholeCopy;
+    }
+    let is_left_alone = |drive| view.copy(group, drive) == Some(&CopyState::LeftAlone);
+    if group.members.iter().any(|member| is_left_alone(member.drive)) {
+        return Verdict::CopyLeftAlone;
     }
     let up = || group.members.iter().map(|member| member.drive).filter(|&drive| view.is_up(drive));
     let is_excused = |drive: &DriveId| group.excused.contains(drive);
@@ -161,6 +169,12 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::BehindGateway => status.critical(
             stalled("a gateway was told of saved writes that no answering copy has"),
             or_accept(),
+        ),
+        Verdict::BehindWithHolder => status.critical(
+            stalled("its counted copies have lost saved writes, which a copy that was away has"),
+            "`holdfast accept-loss --keep-old-data` goes on from that copy. It undoes whatever the \
+             others have taken since they lost those writes. Their drives lie about flushes, or were \
+             restored from images.",
         ),
         Verdict::TooFewVotes => status.critical(
             stalled("too few copies answer to prove that they have every saved write"),
@@ -218,6 +232,10 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::OneWholeCopy => status.warn(
             format!("Only one whole copy is left of {named}. Guests are served."),
             format!("Do not stop that copy's server until another has caught up. {}", bring_back()),
+        ),
+        Verdict::CopyLeftAlone => status.warn(
+            format!("A copy with newer writes is left out of {named}. Guests are served."),
+            "It is rebuilt on another drive, if there is one in a third rack.",
         ),
         Verdict::CopyMissing => status.warn(
             format!("A copy is missing from {named}. Guests are served."),

@@ -5,6 +5,7 @@
 
 mod capacity;
 mod control_plane;
+mod disagreements;
 mod drives;
 mod groups;
 mod limps;
@@ -64,7 +65,9 @@ pub fn status(
     let settled = current && examine_growth(view, &need, &mut status);
     list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
+    disagreements::examine(view, &mut status);
     losses::examine(view, &mut status);
+    losses::examine_newer_copies(view, &mut status);
     examine_catalogs(view, &mut status);
     examine_accepted_losses(view, &mut status);
     status.healthy = settled && groups_well;

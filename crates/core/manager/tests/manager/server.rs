@@ -35,6 +35,7 @@ pub struct Bay {
     pub notes_versions: bool,
     pub state: DriveState,
     pub losses: Vec<Loss>,
+    pub disagreements: Vec<(VolumeId, u64)>,
     pub awaits_repair: bool,
     pub full: bool,
     pub headroom: Headroom,
@@ -62,6 +63,8 @@ pub struct Script {
     pub standbys_report: bool,
     /// Every copy lacks a block, and has yet to ask these drives for it.
     pub needs: Vec<DriveId>,
+    /// Drives that an operator has overruled return with newer writes.
+    pub overruled_have_more: bool,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
 }
@@ -84,6 +87,7 @@ impl Bay {
             notes_versions: true,
             state,
             losses: Vec::new(),
+            disagreements: Vec::new(),
             awaits_repair: false,
             full: false,
             headroom: Headroom::Enough,
@@ -248,14 +252,19 @@ impl Server {
                     route: route.freshness(),
                     blocks: size(route, bay),
                     stands_in: script.primaries_stand_in,
+                    head: Default::default(),
                     needs: script.needs.clone(),
                     awaits_repair: bay.awaits_repair,
-                    state: state(&route.record, bay.drive, working, script),
+                    state: match route.record.overruled.iter().any(|it| it.drive == bay.drive) {
+                        true if script.overruled_have_more => CopyState::LeftAlone,
+                        _ => state(&route.record, bay.drive, working, script),
+                    },
                 })
                 .collect(),
             scrubbed_round: self.scrub_round,
             map_versions: bay.map_versions,
             losses: bay.losses.clone(),
+            disagreements: bay.disagreements.clone(),
             counters: DriveCounters::default(),
         };
         let drives = self.bays.iter().enumerate().map(describe).collect();

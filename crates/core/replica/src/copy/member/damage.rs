@@ -16,6 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::context::{Context, before_volume};
 use crate::copy::metadata;
 
+use super::comparison::Disagreements;
+
 const MAX_OBJECTS: usize = 4096;
 
 #[derive(Default)]
@@ -24,6 +26,7 @@ pub struct Damage {
     suspects: BTreeMap<ObjectKey, BlockSet>,
     /// No drive that answered had these when last asked.
     lost: BTreeMap<ObjectKey, BlockSet>,
+    pub disagreements: Disagreements,
     /// It may hold more of those, for which there was no room in the list.
     overflow: Option<Span>,
     /// It may hold damage that is on neither list.

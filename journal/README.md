@@ -109,3 +109,68 @@ Those commands are now in `holdfast-lab`.
 - [Losing a lone survivor: an old copy and a delta make a whole copy](losing-a-lone-survivor.md)
 - [Auditing claims](auditing-claims.md)
 - [Fuzzing, and clients that starve others](fuzzing.md)
+
+## Bugs
+
+Each says how the bug showed, what caused it, how it was fixed and what that cost. [The README](../README.md#known-issues) lists those that are open.
+
+- [A returning copy grew before it freed](bug-away-during-a-merge.md)
+- [A dirty bitmap changed its baseline](bug-bitmap-changes-its-baseline.md)
+- [A log that could not be written stopped the guests](bug-broken-log-stops-the-guests.md)
+- [A catch-up skipped a saved block](bug-catch-up-skips-a-saved-block.md)
+- [A wrong time of day stopped every guest](bug-clock-ahead-stops-the-cluster.md)
+- [A dead gateway's start undid its successor's](bug-dead-gateways-start-outlives-successor.md)
+- [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
+- [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
+- [A flatten that did not fit took all the room](bug-flatten-takes-guests-room.md)
+- [After a forced takeover the old guest hung](bug-forced-takeover-hangs-the-guest.md)
+- [A drive whose metadata had another format was read as empty](bug-foreign-metadata-read-as-empty.md)
+- [A successor that was short of room gave up its own last writes](bug-full-successor-drops-its-writes.md)
+- [A gateway without descriptors took a live guest for dead](bug-gateway-out-of-descriptors-forgets-a-bar.md)
+- [The gateway panicked when a flattening clone migrated](bug-gateway-panics-migrating-a-flattening-clone.md)
+- [A group forgot that it had lost saved writes](bug-group-forgets-that-it-is-behind.md)
+- [A hung drive kept its server from restarting](bug-hung-drive-keeps-its-server-from-restarting.md)
+- [A hypervisor's huge name made `status` panic](bug-hypervisor-gives-a-huge-name.md)
+- [A hypervisor kept its permits for ever](bug-hypervisor-keeps-old-permits.md)
+- [A hypervisor chose the rebuilt map's revision](bug-hypervisor-poisons-rebuild.md)
+- [A hypervisor read snapshots that it was never granted](bug-hypervisor-reads-snapshots.md)
+- [A migration's source chose the destination's disk and its QEMU options](bug-hypervisor-redirects-a-migration.md)
+- [One hypervisor stalled every guest, or exhausted a server's memory](bug-hypervisor-stalls-or-exhausts-servers.md)
+- [A hypervisor without volumes kept other gateways from starting](bug-hypervisor-starves-managers.md)
+- [A late forced detach took the next guest's disk](bug-late-forced-detach.md)
+- [A copy that was catching up lost the saved block beneath an unsaved write](bug-late-survivor-loses-saved-blocks.md)
+- [An old image blocked its own succession](bug-late-survivor-old-image-blocks-succession.md)
+- [A read took a repair's "absent" for zeros](bug-late-survivor-reads-zeros.md)
+- [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
+- [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
+- [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
+- [A deleted volume's client entered the next volume of that name](bug-old-client-enters-new-volume.md)
+- [A gateway came back after a twin, and replayed old writes](bug-old-retained-writes-land-on-saved-data.md)
+- [One guest could take gibibytes of its gateway's memory](bug-one-guest-exhausts-gateway-memory.md)
+- [One wrong read ended the journal](bug-one-wrong-read-ends-the-journal.md)
+- [A drive that returned after an operator's decision was overwritten in silence](bug-overruled-drive-is-overwritten.md)
+- [A read-only credential could wipe the audit log](bug-read-only-credential-wipes-audit-log.md)
+- [After growth, a rebuild of the map served old data](bug-rebuild-after-growth-serves-old-data.md)
+- [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)
+- [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)
+- [Deleting snapshots makes no room for a rebuild](bug-rebuild-waits-for-merges.md)
+- [A restored etcd lost a volume, or undid a command](bug-restored-etcd-loses-a-volume.md)
+- [The last good copy of a block was erased](bug-returning-copies-erased-despite-lost-block.md)
+- [A revoked server's file could forge tokens for ever](bug-revoked-server-forges-tokens.md)
+- [A scrub passed copies that held different writes](bug-scrub-passes-copies-that-differ.md)
+- [A device with large sectors was taken](bug-sectors-larger-than-a-block.md)
+- [One guest's trims used up a full drive's reserve](bug-small-trims-use-up-the-reserve.md)
+- [A smaller replacement drive left groups on two copies](bug-smaller-replacement-drive.md)
+- [A snapshot held half a write](bug-snapshot-holds-half-a-write.md)
+- [Two dead drives lost a group, although running drives held every saved write](bug-staggered-cut-two-dead-drives-lose-group.md)
+- [A migration's stale source took the volume back](bug-stale-source-takes-the-volume-back.md)
+- [One stalled group stopped a drive's other rebuilds, and its scrub](bug-stalled-group-stops-other-rebuilds.md)
+- [Status called a good block lost](bug-status-calls-a-good-block-lost.md)
+- [Strangers grew a gateway by a gigabyte](bug-strangers-swell-a-gateway.md)
+- [A stuck clone blocked the forced detach of its parent](bug-stuck-clone-blocks-forced-detach.md)
+- [A volume that once had a snapshot never gave its space back](bug-trim-refused-on-full-drive.md)
+- [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
+- [A guest that the gateway could not see went on after a rollback](bug-unseen-guest-survives-a-rollback.md)
+- [A gateway's restart reversed a vhost-user guest's overlapping writes](bug-vhost-restart-reorders-writes.md)
+- [A witness's catalog was taken for a damaged one](bug-witness-catalog-taken-for-erased.md)
+- [A witness was let go before there was another](bug-witness-is-let-go-before-there-is-another.md)

@@ -180,10 +180,14 @@ fn a_gateway_without_descriptors_forgets_no_guest() -> Result<()> {
     cluster.run("snapshot rollback db@old --force")?;
     cluster.start(&GATEWAY)?;
     cluster.run("volume uri db")?;
-    let gateway = cluster.process("gateway1")?.pid.and_then(Pid::from_raw);
-    let gateway = Some(gateway.context("it is not running")?);
+    let pid = cluster.process("gateway1")?.pid.context("it is not running")?;
+    let gateway = Pid::from_raw(pid);
     let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    let usual = prlimit(gateway, Resource::Nofile, Rlimit { current: Some(0), maximum })?;
+    // Not 0, because the kernel refuses to poll more descriptors than the limit, and each lane has one.
+    let limit = 6;
+    let usual = prlimit(gateway, Resource::Nofile, Rlimit { current: Some(limit), maximum })?;
+    let is_taken = |fd| std::fs::read_link(format!("/proc/{pid}/fd/{fd}")).is_ok();
+    ensure!((0..limit).all(is_taken), "the gateway has a descriptor to spare");
     // It looks for guests that have ended once in each second.
     std::thread::sleep(Duration::from_secs(3));
     prlimit(gateway, Resource::Nofile, usual)?;

@@ -48,6 +48,11 @@ fn a_new_volume_never_shows_an_earlier_tenants_bytes() -> Result<()> {
         }
         expect_at(&mut disk, 0, &model)?;
         save(&mut disk, &noise(tenant, size))?;
+        // This process plays the next tenant too, and would be barred if its disk were taken from it.
+        disk.disconnect();
+        let clients =
+            || Ok::<_, anyhow::Error>(json(&cluster, "volume show disk")?["clients"].take());
+        eventually("the tenant to have left", || Ok((clients()? == 0).then_some(())))?;
         cluster.run("volume delete disk --force")?;
         eventually("the purge", || Ok((used_bytes(&cluster)? < size / 4).then_some(())))?;
     }

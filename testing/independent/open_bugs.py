@@ -16,6 +16,5 @@ OPEN_BUGS = {
     "etcd-pauses": "a pause of etcd stops groups that have one running copy (L4)",
     "lopsided-racks": "two dead servers of six can stop all writes (L4)",
     "moved-then-rebuild": "the map cannot be rebuilt after a group has left all its first drives (C3)",
-    "stuck-clone": "a clone that cannot be made blocks a forced detach of its parent (C11)",
     "trim-on-full-drives": "a trim is refused on a full drive, if the volume once had a snapshot (L8)",
 }

@@ -50,7 +50,8 @@ pub enum ToManager {
     LaneReport(LaneReport),
     /// To every manager, in answer to [`Orders::entries`].
     Saved(Vec<Saved>),
-    /// To every manager, in answer to [`Orders::announcements`]. Each drive has made this durable.
+    /// To every manager, in answer to [`Orders::announcements`] or [`Orders::must_note`]. Each drive
+    /// has made this durable.
     Announced(Vec<(DriveId, KnownVersions)>),
     Answer(Inquiry, catalog::Answer),
 }
@@ -137,9 +138,14 @@ pub struct Orders {
     pub layer_tasks: Vec<(GroupId, LayerTask)>,
     /// For the catalogs of the groups that it leads. Repeated until `Saved`.
     pub entries: Vec<(GroupId, catalog::Entry)>,
+    /// Lost blocks of those catalogs that may be overwritten, because all that they can have held
+    /// has been saved again. Repeated while they are reported lost.
+    pub replaced_blocks: Vec<(GroupId, u64)>,
     /// Each tells a drive that, with `routes`, it has all its routes as of the announcement with this
     /// revision. Repeated until `Announced`.
     pub announcements: Vec<(DriveId, u64)>,
+    /// Drives that are to say when they have made `versions` durable. Repeated until `Announced`.
+    pub must_note: Vec<DriveId>,
     /// Drives that are up although the map lacks them, and must enrol again. A blank drive can have
     /// enrolled in an emptied etcd, which leaves it no version to show that.
     pub unknown_drives: Vec<DriveId>,
@@ -224,7 +230,7 @@ pub struct DriveReport {
     pub scrubbed_round: u64,
     /// What a map must contain, or else it is old or a fork.
     pub map_versions: KnownVersions,
-    /// Blocks that no other copy could restore, up to a bound.
+    /// Blocks of its counted copies that no drive which answers could restore, up to a bound.
     pub losses: Vec<Loss>,
     pub counters: DriveCounters,
 }
@@ -275,6 +281,10 @@ pub struct CopyReport {
     /// It keeps the lead for minutes, because a gateway has again and again failed to reach the
     /// group's first member.
     pub stands_in: bool,
+    /// The drives that may have a block which this copy lacks, and have yet to be asked for it.
+    pub needs: Vec<DriveId>,
+    /// It has damaged blocks, and cannot ask the other copies for them at present.
+    pub awaits_repair: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

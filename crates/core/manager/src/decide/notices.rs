@@ -1,16 +1,16 @@
 //! Draining, removing and servicing drives, servers and racks.
 //!
 //! Invariant: a drain is refused unless what stays can hold three copies of everything, nothing is
-//! removed while a group names it, and only one rack at a time has anything in maintenance.
+//! removed while a group relies on it, and only one rack at a time has anything in maintenance.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use holdfast_block::DriveId;
 
-use super::Step;
 use super::balance::{self, FULLEST};
 use super::rebuild::racks;
+use super::{Step, erasure};
 use crate::COPIES;
 use crate::api::{Error, ErrorKind, Place, PlaceKind};
 use crate::fleet::View;
@@ -43,7 +43,7 @@ pub fn undrain(view: View, place: &Place) -> Outcome {
 
 pub fn remove(view: View, place: &Place) -> Outcome {
     let (map, scope) = (view.map, find(view, place)?);
-    let copies = map.drives_in(&scope).flat_map(|drive| map.groups_relying_on(drive)).count();
+    let (copies, _) = erasure::copies_in(view, &scope);
     if copies > 0 {
         let why = format!("{place} still holds {copies} copies; drain it first");
         return Err(ErrorKind::Conflict.because(why));
@@ -116,7 +116,7 @@ fn includes(map: &Mirror, outer: &Scope, inner: &Scope) -> bool {
     map.drives_in(inner).all(|drive| map.covers(outer, drive))
 }
 
-fn find(view: View, place: &Place) -> Result<Scope, Error> {
+pub fn find(view: View, place: &Place) -> Result<Scope, Error> {
     let name = &place.name;
     let scope = match place.kind {
         PlaceKind::Drive => find_drive(view, name).map(Scope::Drive),

@@ -12,6 +12,7 @@ from cluster import PATIENCE, wait_until
 from faults import (
     any_server,
     comes_true,
+    confirm_if_asked,
     cut_rack_by_rack,
     damage,
     extra_volume,
@@ -385,6 +386,26 @@ def storm_and_death(w):
     def destroy():
         w.cut(server := any_server(w))
         replace_with_blank_drives(w, server)
+
+    storm(w, destroy)
+
+
+@story_alone()
+def storm_and_two_deaths(w):
+    """A write may have been on those two drives alone. So reads may fail from then on, but never be wrong."""
+
+    def destroy():
+        w.record.loss_accepted = time.monotonic()
+        dead = [any_server(w, rack) for rack in shuffled(w, w.cluster.racks)[:2]]
+        w.cut(*dead)
+        for server in dead:
+            replace_with_blank_drives(w, server)
+        w.cluster.start()
+        for _ in range(8):
+            time.sleep(2)
+            confirm_if_asked(w)
+            w.cluster.run("trust-survivor", "--all", "--yes")
+        obey_until_served(w, "accept-loss", or_confirm=True)
 
     storm(w, destroy)
 

@@ -4,11 +4,6 @@ Take a story out of this list when its bug is fixed. The ids are those of docs/p
 """
 
 OPEN_BUGS = {
-    "two-dead-drives": "an old copy and a witness cannot restore a group together (D8)",
-    "two-dead-drives-and-a-limp": "a copy on probation cannot restore its group (D8)",
-    "dead-connection": "a dead TCP client's write lands on saved data (B1)",
-    "double-migration": "a migration's source takes the volume back (O5)",
-    "forced-rollback": "a gateway without descriptors forgets that a guest is barred (O2)",
     "flush-after-a-freeze": "a flush succeeds for up to a second after its copies have gone (B5)",
     "flush-to-hung-drives": "a flush with nothing to save succeeds while every drive hangs (B5, G10)",
     "deposed-guest-is-told": "a guest whose volume is taken by force waits, and gets no error (O2)",

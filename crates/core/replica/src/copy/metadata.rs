@@ -40,6 +40,8 @@ pub struct HardState {
     pub pruned_through: Version,
     /// What was settled when the group last served with two whole copies.
     pub shared: Version,
+    /// The same, with three counted copies. So the copy that was dropped next holds all up to it.
+    pub shared_by_three: Version,
 }
 
 impl HardState {

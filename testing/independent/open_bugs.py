@@ -6,10 +6,7 @@ Take a story out of this list when its bug is fixed. The ids are those of docs/p
 OPEN_BUGS = {
     "flush-after-a-freeze": "a flush succeeds for up to a second after its copies have gone (B5)",
     "flush-to-hung-drives": "a flush with nothing to save succeeds while every drive hangs (B5, G10)",
-    "deposed-guest-is-told": "a guest whose volume is taken by force waits, and gets no error (O2)",
-    "fewer-lanes": "a gateway that restarts with fewer lanes in an outage may never be admitted (G11, L1)",
     "etcd-pauses": "a pause of etcd stops groups that have one running copy (L4)",
     "lopsided-racks": "two dead servers of six can stop all writes (L4)",
-    "moved-then-rebuild": "the map cannot be rebuilt after a group has left all its first drives (C3)",
     "trim-on-full-drives": "a trim is refused on a full drive, if the volume once had a snapshot (L8)",
 }

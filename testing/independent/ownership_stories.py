@@ -162,8 +162,9 @@ def expect_refusal(w, source):
         batch = spread(kind, DENSE.size)
         with source.queue() as queue:
             w.do(f"a migration's source to be refused a {kind}", queue.submit, batch)
-        if any(r.succeeded for r in batch):
-            w.complain("ownership", f"{source.volume}: a source's {kind} succeeded after its destination wrote")
+        if served := [r.values or r.id for r in batch if r.succeeded]:
+            what = f"{source.volume}: a source's {kind} on {source.host.gateway}"
+            w.complain("ownership", f"{what} succeeded after its destination wrote: {served}")
 
 
 @story
@@ -206,7 +207,8 @@ def double_migration(w):
     second = arrive(w, first, w.other_hosts[1])
     run(w, second, spread("read", DENSE.size), [request("flush")])
     third = arrive(w, second, w.host)
-    run(w, third, spread("write", DENSE.size))
+    run(w, third, writes := spread("write", DENSE.size))
+    w.cluster.note(f"the third host's guest wrote {[write.id for write in writes]}")
     for source in (second, first):
         expect_refusal(w, source)
         source.end()

@@ -200,7 +200,7 @@ def migration(w):
 
 
 @story
-def double_migration(w):
+def double_migration(w, delay=0):
     """A guest only reads on its second host, and writes on its third. Both sources are then told to go on."""
     first = new_machine(w, w.other_hosts[0])
     run(w, first, spread("write", DENSE.size), [request("flush")])
@@ -209,10 +209,17 @@ def double_migration(w):
     third = arrive(w, second, w.host)
     run(w, third, writes := spread("write", DENSE.size))
     w.cluster.note(f"the third host's guest wrote {[write.id for write in writes]}")
+    time.sleep(delay)
     for source in (second, first):
         expect_refusal(w, source)
         source.end()
     finish(w, third)
+
+
+@story
+def double_migration_later(w):
+    """The same, but every gateway has had time to hear of the last handover."""
+    double_migration(w, delay=3)
 
 
 @story

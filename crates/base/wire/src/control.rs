@@ -240,6 +240,9 @@ pub struct DriveReport {
     pub map_versions: KnownVersions,
     /// Blocks of its counted copies that no drive which answers could restore, up to a bound.
     pub losses: Vec<Loss>,
+    /// Blocks of which a scrub found another version on another counted copy, up to a bound. Each
+    /// is a volume, and a block's number within it.
+    pub disagreements: Vec<(VolumeId, u64)>,
     pub counters: DriveCounters,
 }
 
@@ -323,8 +326,9 @@ pub enum Stall {
     NoSecondCopy { survivor: DriveId, missing: Vec<DriveId> },
     /// A change of membership has been proposed, and no manager has answered.
     NeedsManager,
-    /// A gateway was told of saved writes that no answering copy has.
-    BehindGateway,
+    /// A gateway was told that this write is saved, and the group lacks it. Managers put that in the
+    /// record. `holder` is a member that has it, and is not counted.
+    BehindGateway { saved: Version, holder: Option<DriveId> },
     /// The route is older than an epoch that this copy has been in.
     MapWentBackwards,
     /// The copies that have the last writes are damaged, and nobody can vouch that `intact`, which

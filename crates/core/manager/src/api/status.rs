@@ -56,6 +56,8 @@ pub struct Status {
     pub scrub_round: u64,
     /// The blocks that no drive which answers has. They read as errors.
     pub lost_blocks: Vec<LostBlock>,
+    /// Blocks in which a scrub has found two copies to hold different writes.
+    pub disputed_blocks: Vec<LostBlock>,
     /// These have damaged blocks that they cannot ask the other copies for at present. Nothing is lost.
     pub drives_awaiting_repair: Vec<DriveId>,
     pub drives: Vec<DriveStatus>,

@@ -80,6 +80,11 @@ pub fn review<'a>(
     }
     erasure::enforce(view, group, &mut next);
     next.members.iter_mut().for_each(|member| member.rack = view.map.rack_id(member.drive));
+    if let Some(&CopyState::Stalled(Stall::BehindGateway { saved, .. })) =
+        view.copy(group, group.primary)
+    {
+        next.behind.get_or_insert(saved);
+    }
     // It came back in time to vote, so the group has all that it had.
     next.overruled.retain(|it| !(group.counts(it.drive) && view.is_serving(group)));
     next.trusted.take_if(|_| view.is_serving(group));

@@ -8,5 +8,4 @@ OPEN_BUGS = {
     "flush-to-hung-drives": "a flush with nothing to save succeeds while every drive hangs (B5, G10)",
     "etcd-pauses": "a pause of etcd stops groups that have one running copy (L4)",
     "lopsided-racks": "two dead servers of six can stop all writes (L4)",
-    "double-migration": "an overtaken source can read for a moment after its destination has written (O5)",
 }

@@ -387,3 +387,15 @@ None was found to be weaker.
 
 Two gaps remain. The hostile gateway only ever shows the earliest version of each permit. And a long discard that wrongly covered a few
 live blocks of a large simulated drive would probably spare them.
+
+## The test of a copy that missed a merge
+
+`a_copy_that_missed_a_merge_does_not_bring_old_layers_back` went from six drives to three, because merges now wait beside a witness. Someone who
+did not make that change checked it.
+
+**It is as strict about its subject.** No step or assertion changed. The frozen server still has a copy of every group, and still misses the whole merge.
+With the code of `pruned-objects-return` switched on, it fails with wrong data.
+
+**But the old test's failure was a warning.** It was also what showed that deleted snapshots give their space back while a server is away. That is no longer true
+of a cluster with a standby, and the wait can be endless: [a rebuild can wait for merges that wait for it](bug-rebuild-waits-for-merges.md). That now has a test
+of its own, which stops failing if merges do not wait.

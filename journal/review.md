@@ -399,3 +399,12 @@ With the code of `pruned-objects-return` switched on, it fails with wrong data.
 **But the old test's failure was a warning.** It was also what showed that deleted snapshots give their space back while a server is away. That is no longer true
 of a cluster with a standby, and the wait can be endless: [a rebuild can wait for merges that wait for it](bug-rebuild-waits-for-merges.md). That now has a test
 of its own, which stops failing if merges do not wait.
+
+The same reviewer read four more changes, and ran none of them.
+
+| Change | Verdict |
+|---|---|
+| `362d32b`: a gateway without descriptors has a limit of six, not zero | As strict. It asserts that all six are taken, so nothing can be opened. |
+| `362d32b`: each tenant hangs up before its volume is deleted | As strict about its subject. The same blocks are written, purged and reused. It no longer deletes a volume under a connected client. |
+| `fd90f3e`: the fuzzer's input makes maps | An addition. Lists take the same bytes as before, so the corpus keeps its meaning, and maps share their bound. |
+| `610b739`: a local power cut spares the identity of a gateway's memory | No assertion changed, and retained writes are still removed. But it is **gentler than a real cut**: the gateway sees a restart, where a rebooted one must wait for a new tenure. No test with real processes cuts a hypervisor's power and takes that path. A client that outlives such a cut, as no real one can, is not told of its loss. |

@@ -387,3 +387,24 @@ None was found to be weaker.
 
 Two gaps remain. The hostile gateway only ever shows the earliest version of each permit. And a long discard that wrongly covered a few
 live blocks of a large simulated drive would probably spare them.
+
+## The test of a copy that missed a merge
+
+`a_copy_that_missed_a_merge_does_not_bring_old_layers_back` went from six drives to three, because merges now wait beside a witness. Someone who
+did not make that change checked it.
+
+**It is as strict about its subject.** No step or assertion changed. The frozen server still has a copy of every group, and still misses the whole merge.
+With the code of `pruned-objects-return` switched on, it fails with wrong data.
+
+**But the old test's failure was a warning.** It was also what showed that deleted snapshots give their space back while a server is away. That is no longer true
+of a cluster with a standby, and the wait can be endless: [a rebuild can wait for merges that wait for it](bug-rebuild-waits-for-merges.md). That now has a test
+of its own, which stops failing if merges do not wait.
+
+The same reviewer read four more changes, and ran none of them.
+
+| Change | Verdict |
+|---|---|
+| `362d32b`: a gateway without descriptors has a limit of six, not zero | As strict. It asserts that all six are taken, so nothing can be opened. |
+| `362d32b`: each tenant hangs up before its volume is deleted | As strict about its subject. The same blocks are written, purged and reused. It no longer deletes a volume under a connected client. |
+| `fd90f3e`: the fuzzer's input makes maps | An addition. Lists take the same bytes as before, so the corpus keeps its meaning, and maps share their bound. |
+| `610b739`: a local power cut spares the identity of a gateway's memory | No assertion changed, and retained writes are still removed. But it is **gentler than a real cut**: the gateway sees a restart, where a rebooted one must wait for a new tenure. No test with real processes cuts a hypervisor's power and takes that path. A client that outlives such a cut, as no real one can, is not told of its loss. |

@@ -13,7 +13,7 @@ because the clock may have been behind at the start. `rotate --all` renews expir
 If it is a manager, the tokens that it signs meanwhile may seem expired to the others. The review pointed that out.
 
 **What is left.** A process that *starts* while its clock is ahead believes it, and refuses its peers until the clock is put right. It has
-nothing else to go by.
+nothing else to go by. `known_bug_a_process_that_starts_while_its_clock_is_ahead_refuses_its_peers` shows it, and is expected to fail.
 
 **Tests.** `a_jump_forward_is_believed_only_once_it_has_lasted`, with the planted bug `expiry-follows-a-clocks-jump`; and the end of
 `security::credentials::the_api…` for the rotation.

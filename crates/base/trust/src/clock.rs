@@ -58,4 +58,16 @@ mod tests {
             assert_eq!(clock.read(truth + ahead, now), truth + believed, "day {day}");
         }
     }
+
+    /// A process has only its first reading to go by, so every peer's credential seems to have run out.
+    #[test]
+    #[should_panic(expected = "a valid credential is taken for expired")]
+    fn known_bug_a_process_that_starts_while_its_clock_is_ahead_refuses_its_peers() {
+        const YEAR: u64 = 365 * 24 * 3600;
+        let (began, truth) = (Instant::now(), 55 * YEAR);
+        let (expires, wall) = (truth + YEAR, truth + 3 * YEAR);
+        let mut clock = SteadyClock { anchor: (wall, began), ahead_since: None };
+        let judged_at = clock.read(wall + 1, began + Duration::from_secs(1));
+        assert!(judged_at <= expires, "a valid credential is taken for expired");
+    }
 }

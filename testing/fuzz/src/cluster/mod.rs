@@ -2,6 +2,8 @@
 //!
 //! Invariant: it starts in milliseconds, and always in the same way, which the simulator does not.
 
+#[cfg(test)]
+mod accepted_loss;
 mod etcd;
 
 use std::collections::VecDeque;

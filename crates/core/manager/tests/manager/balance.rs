@@ -300,3 +300,23 @@ fn a_drain_does_not_wait_out_the_grace_period_of_a_new_drive_that_vanishes() {
     world.run(GRACE_S - 10);
     assert_eq!(world.status(0).drains[0].copies_left, 0);
 }
+
+#[test]
+#[should_panic(expected = "status asks for drives that the drain does not need")]
+fn known_bug_status_asks_for_drives_while_a_drain_waits_for_a_stand_in() {
+    let mut world = World::healthy(4, 4, 2);
+    world.script.primaries_stand_in = true;
+    world.run(2);
+    world.call(0, Request::Drain { place: server("server0") }).unwrap();
+    world.run(60);
+    let waiting = world.status(0);
+    assert!(waiting.drains[0].copies_left > 0);
+
+    world.script.primaries_stand_in = false;
+    world.run(60);
+    assert_eq!(world.status(0).drains[0].copies_left, 0);
+    assert!(
+        !waiting.problems.iter().any(|it| it.remedy.contains("Add drives")),
+        "status asks for drives that the drain does not need"
+    );
+}

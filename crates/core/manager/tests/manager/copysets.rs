@@ -257,6 +257,65 @@ fn three_servers_that_are_added_together_get_other_partners_too() {
     assert!(after <= before * 2, "{before} copies from one server, and then {after}");
 }
 
+/// Eight drives, which are balanced by copysets as a large cluster's are, hold a few heavy groups among
+/// many light ones. Nothing changes, so no group has cause to come back to a copyset again and again.
+#[test]
+#[should_panic(expected = "the balancer moves a group in circles")]
+fn known_bug_the_balancer_of_a_large_cluster_moves_groups_in_circles() {
+    const UNIT_BLOCKS: u64 = 1250;
+    let mut most_arrivals = 0;
+    for sizes in [
+        [2, 0, 1, 0, 0, 0, 2, 0, 2, 2, 2, 14, 2, 2, 2, 3, 1, 18, 1, 0, 2, 20],
+        [0, 2, 2, 1, 23, 2, 2, 0, 6, 0, 2, 0, 2, 0, 0, 17, 2, 0, 2, 1, 18, 0],
+    ] {
+        let mut fleet = Fleet::new(4, 8, 1, 0);
+        fleet.world.script.sizes =
+            (0..).map(GroupId).zip(sizes.map(|it| it * UNIT_BLOCKS)).collect();
+        let (mut places, mut arrivals) = (BTreeMap::new(), Vec::new());
+        for _ in 0..1200 {
+            fleet.world.run(1);
+            for group in fleet.groups().filter(|it| it.moving.is_none() && it.onward.is_empty()) {
+                if places.insert(group.id, drives_of(group)) != Some(drives_of(group)) {
+                    arrivals.push((group.id, drives_of(group)));
+                }
+            }
+        }
+        most_arrivals = most_arrivals.max(most_often(arrivals.into_iter()));
+    }
+    assert!(
+        most_arrivals < 10,
+        "the balancer moves a group in circles: {most_arrivals} times round"
+    );
+}
+
+/// The dark drives are more than a rack and a tenth of the others, but no group has two of them.
+#[test]
+#[should_panic(expected = "the managers wait for drives that no group needs")]
+fn known_bug_restarted_managers_wait_for_drives_that_no_group_needs() {
+    let mut fleet = Fleet::new(15, 60, 1, 0);
+    fleet.settle();
+    let mut spared = BTreeSet::new();
+    for server in 0..60 {
+        let drive = fleet.world.servers[server].bays[0].drive;
+        if !spared.contains(&drive) {
+            spared.extend(fleet.groups().filter(|it| it.counts(drive)).flat_map(drives_of));
+            fleet.world.servers[server].up = false;
+        }
+    }
+    fleet.world.run(10);
+    let status = fleet.world.status(0);
+    assert!(status.map_current && status.groups.not_serving == 0);
+
+    let config = Config { copysets: 0, ..Config::default() };
+    fleet.world.managers = vec![ManagerNode::with(fleet.world.now, config)];
+    fleet.world.run(10);
+    let problems = fleet.world.status(0).problems;
+    assert!(
+        !problems.iter().any(|it| it.what.contains("until the drives have confirmed")),
+        "the managers wait for drives that no group needs"
+    );
+}
+
 #[test]
 fn a_large_cluster_gives_fewer_groups_to_all_but_large_volumes() {
     for (servers, expected) in [(15, [16, 16, 16]), (30, [8, 8, 16]), (60, [4, 8, 16])] {
@@ -272,13 +331,13 @@ fn a_large_cluster_gives_fewer_groups_to_all_but_large_volumes() {
 /// With 1% of drives lost, each set of three is lost with a chance of one in a million. In a staggered
 /// cut a copyset's witness makes a second such set, so 5,000 copysets come to 1%.
 #[test]
-#[ignore = "takes many minutes; journal/copysets.md has its figures"]
+#[ignore = "takes hours, and has never been run to its end; see journal/copysets.md"]
 fn harrowgates_year() {
     at_full_size(1..=12);
 }
 
 #[test]
-#[ignore = "takes many minutes; journal/copysets.md has its figures"]
+#[ignore = "slow, and a known failure: one server supplies 22 copies; see journal/copysets.md"]
 fn harrowgates_last_three_eventful_months() {
     at_full_size([6, 9, 12].into_iter());
 }

@@ -1,6 +1,7 @@
 use holdfast_block::{DriveId, Epoch, GroupId, Version};
 use holdfast_manager::api::{
-    AcceptLoss, Affected, ErrorKind, NewClone, Request, Response, SnapshotName, TrustSurvivors,
+    AcceptLoss, Affected, ErrorKind, Maintenance, NewClone, Place, PlaceKind, Request, Response,
+    SnapshotName, TrustSurvivors,
 };
 use holdfast_map::{Endpoint, Proposal};
 use holdfast_wire::control::{CopyState, DriveState, Stall, ToManager};
@@ -333,4 +334,67 @@ fn copies_are_written_off_at_once_when_both_have_failed() {
         world.run(3);
         assert_eq!(world.groups()[0].copies_written_off, is_last);
     }
+}
+
+/// The first group's survivor waits for an operator, and its third copy is away. Gives that copy's
+/// drive and server.
+fn stall_without_the_third_copy(world: &mut World) -> (DriveId, usize) {
+    let group = world.groups().remove(0);
+    let (voters, away) = (vec![group.primary], group.members[2].drive);
+    let server = world.servers.iter().position(|it| it.bays[0].drive == away).unwrap();
+    let stall = Stall::TooFewVotes { voters, outdated: vec![], missing: vec![away] };
+    world.script.primaries_say = Some(CopyState::Stalled(stall));
+    world.servers[server].up = false;
+    world.run(5);
+    (away, server)
+}
+
+/// Such a drive takes no role in the group, so it would never answer a call to be its witness.
+#[test]
+#[should_panic(expected = "a drive that is left alone is a standby")]
+fn known_bug_a_drive_that_is_left_alone_is_named_a_standby() {
+    let mut world = World::healthy(5, 5, 1);
+    let (away, server) = stall_without_the_third_copy(&mut world);
+    world.call(0, trust(&[GroupId(0)])).unwrap();
+    (world.script.primaries_say, world.script.slow_catch_up) = (None, true);
+    world.run(5);
+    (world.script.overruled_have_more, world.servers[server].up) = (true, true);
+    world.script.standbys_report = true;
+    world.run(5);
+    world.script.slow_catch_up = false;
+    world.run(30);
+    assert_eq!(world.status(0).groups_with_newer_copy, [GroupId(0)]);
+    assert!(!world.groups()[0].standbys.contains(&away), "a drive that is left alone is a standby");
+}
+
+/// A new config makes the survivor peer again. Until it finds that it is still stalled, the group seems
+/// to need no decision, although `--all` has just seen it in status.
+#[test]
+#[should_panic(expected = "the command succeeded, but passed the group over")]
+fn known_bug_trust_survivor_passes_over_a_group_whose_record_has_just_changed() {
+    let mut world = World::healthy(5, 5, 1);
+    let (_, server) = stall_without_the_third_copy(&mut world);
+    assert!(world.status(0).groups_with_survivor.contains(&GroupId(0)));
+
+    let config = world.groups()[0].config;
+    let place = Place { kind: PlaceKind::Server, name: world.servers[server].name.clone() };
+    let maintenance = Maintenance { seconds: 600, token: Some(1) };
+    world.ask(0, Request::StartMaintenance { place, maintenance });
+    let has_changed = (0..500).any(|_| {
+        world.tick();
+        world.groups()[0].config > config
+    });
+    assert!(has_changed);
+    let stall = world.script.primaries_say.replace(CopyState::Peering);
+    let call = world.ask(0, trust(&[GroupId(0)]));
+    world.run(1);
+    world.script.primaries_say = stall;
+    let is_done = world.answer_soon(call).is_ok();
+
+    world.run(2);
+    assert!(world.status(0).groups_with_survivor.contains(&GroupId(0)));
+    assert!(
+        !is_done || world.groups()[0].trusted.is_some(),
+        "the command succeeded, but passed the group over"
+    );
 }

@@ -487,3 +487,21 @@ fn known_bug_a_forced_detach_cancels_a_finished_change_in_a_copy_from_its_middle
         is_detached && world.volume(0, Request::Show { name: "db".into() }).snapshots == 0;
     assert!(!is_undone, "a command that succeeded was undone");
 }
+
+/// The operator's word is kept only in the managers' memory.
+#[test]
+#[should_panic(expected = "the managers ask for the operator's word again")]
+fn known_bug_map_confirm_is_forgotten_when_the_managers_restart() {
+    let mut world = World::healthy(3, 3, 1);
+    set_up(&mut world, |server| server == 0);
+    restart_managers(&mut world);
+    world.run(6);
+    world.call(0, Request::ConfirmMap).unwrap();
+    world.call(0, Request::List { after: None }).unwrap();
+
+    restart_managers(&mut world);
+    world.run(10);
+    let status = world.status(0);
+    let asks_again = status.problems.iter().any(|it| it.remedy.contains("holdfast map confirm"));
+    assert!(!asks_again, "the managers ask for the operator's word again");
+}

@@ -274,7 +274,10 @@ impl Server {
 
 fn proposal(group: &GroupRecord, working: &BTreeSet<DriveId>, script: &Script) -> Option<Proposal> {
     let able = |drive: &DriveId| {
-        working.contains(drive) && (group.counts(*drive) || !script.slow_catch_up)
+        let is_left_alone =
+            script.overruled_have_more && group.overruled.iter().any(|it| it.drive == *drive);
+        let catches_up = !script.slow_catch_up && !is_left_alone;
+        working.contains(drive) && (group.counts(*drive) || catches_up)
     };
     let mut counted: Vec<_> = group.members.iter().map(|it| it.drive).filter(able).collect();
     let staying: Vec<_> =

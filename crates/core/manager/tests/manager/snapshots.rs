@@ -71,6 +71,11 @@ fn state(world: &mut World, name: &str) -> SnapshotState {
 }
 
 fn report(world: &mut World, of: &VolumeInfo, vacated_below: u32, parents: Parents) {
+    send_report(world, of, vacated_below, parents);
+    world.run(4);
+}
+
+fn send_report(world: &mut World, of: &VolumeInfo, vacated_below: u32, parents: Parents) {
     let volumes = vec![VolumeReport {
         visits_serial: 0,
         step: None,
@@ -84,7 +89,6 @@ fn report(world: &mut World, of: &VolumeInfo, vacated_below: u32, parents: Paren
     }];
     let report = LaneReport { revision: 0, volumes, ..LaneReport::default() };
     world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
-    world.run(4);
 }
 
 fn layers(ids: &[u32]) -> Layers {
@@ -256,4 +260,27 @@ fn a_filling_drive_has_its_volumes_layers_merged_but_an_idle_one_does_not() {
     merges_after(&mut world, &|world| world.servers[2].up = false);
     assert!(!merges_after(&mut world, &trim(2)));
     assert!(merges_after(&mut world, &|world| world.servers[2].up = true));
+}
+
+/// Its gateway keeps reporting, but has not left the snapshot's layer after a quarter of an hour.
+#[test]
+#[should_panic(expected = "status says nothing of the snapshot")]
+fn known_bug_status_is_silent_about_a_snapshot_that_stays_pending() {
+    let mut world = world_with("db");
+    start(&mut world, 0, "a", 1);
+    let db = world.volume(0, attach("a", false));
+    run(&mut world, [take("db@a")]);
+    for _ in 0..15 * 60 {
+        world.run(1);
+        send_report(&mut world, &db, 0, Parents::Needed);
+    }
+    assert_eq!(state(&mut world, "db@a"), SnapshotState::Pending);
+
+    let status = world.status(0);
+    assert!(status.gateways[0].up);
+    let mut said = status.problems.iter().map(|it| &it.what).chain(&status.notes);
+    assert!(
+        said.any(|it| it.contains("db@a") || it.contains("snapshot")),
+        "status says nothing of the snapshot"
+    );
 }

@@ -16,3 +16,8 @@ We did not choose to start parked requests only while there is room, because som
 **The cost.** While a read of 1 MiB or so is parked, the volume takes no further request. Guests seldom read what they are still writing.
 
 **Tests.** `retaining::requests_that_wait_behind_a_write_are_charged_what_they_will_cost`. The planted bug is `parked-read-costs-little`.
+
+**Review.** A reviewer read the fix, and found no fault in it.
+
+**What is left,** from reading. Replies that an NBD client does not read are bounded for each connection and not for each volume, so 256
+connections could hold 16 GiB. A guest cannot do that through QEMU.

@@ -274,3 +274,70 @@ them, and the others are open.
    there, and has not been changed.
 
 The new stories have not been tried against planted bugs. The judge's new rules have doctored histories in `test_judge.py`.
+
+## The fifth check
+
+A fifth person, who wrote none of the fixes, checked against [the frozen list](../docs/promises.md). Beside the documents and the reports of bugs, they read
+one function of the implementation: the one that tells a QEMU by its command line. The check now has 82 stories where it had 24, beside the three
+for partitions. Each guest is a process of its own, and guests use vhost-user-blk, NBD over TCP and cold blocks in every story that has tenants.
+Every node was its own process, all drives were simulated, and everything ran on four cores of a machine with a load average of up to 100.
+
+### Before the fixes, on `79b26d2`
+
+| What was run | Runs | Failed |
+|---|--:|--:|
+| The check as it was, with stories at random | 2 | 0 |
+| A rougher, wider check, and a model of snapshots, which are not in the project | 3 | 0 |
+| 52 of the 58 new stories, each on a cluster of its own | 52 stories | 33 stories |
+
+So random faults found nothing, as before. Each of the 33 failures was a bug that had already been reported. Those runs waited 40 s where the check
+normally waits 120. `interrupted-catch-up` failed with three seeds of four, and `flush-to-hung-drives` only once its other guest had been stopped.
+**`witness-in-maintenance` did not fail**, so it is no evidence that its bug is mended.
+
+### While the fixes landed
+
+Of 18 runs with random stories on commits between, 4 failed.
+
+| Commit | Run | Cause |
+|---|---|---|
+| `7d4e183` | `--seed 101`, and `--seed 102 --racks 4 --partitions` | Stories about reported bugs that had not been mended yet. |
+| `f2ca11c` | `--seed 221 --racks 5`, in `double-migration` | **New, and mended in `939ef1b`.** A migration's overtaken source was refused its writes, but for under 0.3 s it could still read what its destination had written (O5). That came back in 3 of 3 tries, and in 0 of 31 after the fix. |
+| `4a6a2c6` | `--seed 223 --drives 2 --drive-size 160M --second-fault`, in `other-half` | **Open.** One server had 34 of its rack's 48 copies. When it and another rack went dark, the rest were no quorum, and writes waited (L4, Q2). `lopsided-racks` shows the same. The rebuild grace was the default. |
+
+### After the fixes
+
+`e6d2b60` has all the fixes that were merged together. `90088fe` changes one more line of the product, for a successor that is short of room.
+
+| Commit | What was run | Runs | Failed | Rounds | Requests |
+|---|---|--:|--:|--:|--:|
+| `e6d2b60` | `each.py --seed 9001`: every story but the three for partitions | 82 | **4** | 82 | not counted |
+| `e6d2b60` | Stories at random, seeds 911 to 914: three to five racks, a grace of 2 s, a second fault | 4 | 0 | 34 | 695,368 |
+| `90088fe` | Seeds 921 to 924: two runs of lost survivors, dead drives and full ones, and two at random that end in `accept-loss` | 4 | 0 | 25 | 575,096 |
+| `90088fe` | The three stories for partitions, seed 930 | 3 | 0 | 3 | not counted |
+| `90088fe` | `short`, on two cores | 2 | 0 | 14 | not counted |
+
+No run on those two commits lost a saved write, read stale or torn data, or had a process panic. 29 of the 33 stories that failed on `79b26d2` passed.
+The other four are the four failures. All are the system's, and `open_bugs.py` lists them.
+
+| Story | Row | What happens |
+|---|---|---|
+| `flush-after-a-freeze` | B5 | A flush that is sent 20 ms after two racks' servers have frozen succeeds. The gateway relies on word from before the flush. |
+| `flush-to-hung-drives` | B5, G10 | While every drive hangs, flushes with nothing to save succeed for over a second. Idle servers go on vouching for their drives. |
+| `etcd-pauses` | L4 | Two servers of five die, and etcd pauses for seven seconds. Guests were still not served two minutes later. |
+| `lopsided-racks` | L4 | Four servers of six run, in three racks, but they hold too few copies to be a quorum, so writes wait. |
+
+`short` passed 19 times of 19 over all these commits, in 55 to 106 s on two shared cores.
+
+### What this does not show
+
+Eight random runs on the last two commits are few. Each directed story ran only once on `e6d2b60`, and some need luck to reach their state. The stories were
+written from the same reports as the fixes, so they show that those cases are mended, and say little about their neighbours.
+
+The list has 83 rows, of which ten were added. Beside each it says what is checked.
+
+| | Rows |
+|---|---|
+| Not checked from outside (8) | O7, C10, C12, D10, L13, L14, T3, T8 |
+| Checked in part (32) | B6, B7, B8, O3, O5, S2, S5, S7, S8, S9, C1, C2, C4, C6, C7, C8, C9, C11, D4, D6, D7, L6, L7, L9, L11, L12, T1, T2, T4, T5, T6, T7 |
+| Checked, and found broken (3) | B5, G10, L4 |
+| Checked, and not found broken (40) | The rest. The README's known issues break some of them, in ways that no story reaches. |

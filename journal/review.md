@@ -408,3 +408,8 @@ The same reviewer read four more changes, and ran none of them.
 | `362d32b`: each tenant hangs up before its volume is deleted | As strict about its subject. The same blocks are written, purged and reused. It no longer deletes a volume under a connected client. |
 | `fd90f3e`: the fuzzer's input makes maps | An addition. Lists take the same bytes as before, so the corpus keeps its meaning, and maps share their bound. |
 | `610b739`: a local power cut spares the identity of a gateway's memory | No assertion changed, and retained writes are still removed. But it is **gentler than a real cut**: the gateway sees a restart, where a rebooted one must wait for a new tenure. No test with real processes cuts a hypervisor's power and takes that path. A client that outlives such a cut, as no real one can, is not told of its loss. |
+
+## A planted bug that a second guard hid
+
+`surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bug-returning-copies-erased-despite-lost-block.md) also demands that
+a group serves. The bug now switches off both checks. Its test is unchanged.

@@ -11,7 +11,7 @@ and `status` says that flattening has paused.
 
 **Test.** `flattening_leaves_a_drives_headroom_to_guests` catches the planted bug `flatten-takes-headroom`.
 
-**The cost.** One more field in an ack. A clone cannot be flattened on a drive that is more than 92% full. There is still no command that
-calls a flatten off.
+**The cost.** One more field in an ack. A clone cannot be flattened on a drive that is more than 92% full. A command that
+calls a flatten off [came later](bug-flatten-never-ends.md).
 
 **The original script** said kept in 3 runs of 3.

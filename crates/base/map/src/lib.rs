@@ -3,6 +3,7 @@
 //! Invariant: these are plain values. Managers keep them in etcd; servers and gateways only ever
 //! see the few [`Route`]s and [`Grant`]s that concern them.
 
+mod copy_up;
 mod drops;
 mod endpoint;
 mod group;
@@ -15,6 +16,7 @@ mod visits;
 mod volume;
 mod witness;
 
+pub use copy_up::{Attestation, CopyProof, CopyReceipt, ProvenCopy, objects_to_copy};
 pub use drops::Dropped;
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, RackId, ServerId, ShardId};
 pub use group::{

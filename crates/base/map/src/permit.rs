@@ -11,7 +11,7 @@ use holdfast_block::{GroupId, LayerId, Layers, OBJECT_BYTES, ObjectKey, VolumeId
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
-use crate::{GatewayId, MapVersion, ReceiptKey};
+use crate::{GatewayId, MapVersion, ReceiptKey, Source};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit {
@@ -42,6 +42,14 @@ pub struct Stripe {
 impl Stripe {
     pub fn has(self, object_index: u32) -> bool {
         object_index as usize % self.among == self.place
+    }
+
+    pub(crate) fn first_object(self) -> u64 {
+        self.place as u64
+    }
+
+    pub(crate) fn object_after(self, object_index: u32) -> u64 {
+        u64::from(object_index) + self.among as u64
     }
 }
 
@@ -76,7 +84,9 @@ pub struct Scope {
     pub size_bytes: u64,
     /// The writing layer, and those that show through it. They only grow during one attachment.
     pub layers: Layers,
-    /// It is flattening a clone, and so may write in layer 0 although that is sealed. As with
+    /// A clone's. Its layer 0 is kept for copies of them.
+    pub parents: Vec<Source>,
+    /// It is flattening the clone, and so may write those copies although layer 0 is sealed. As with
     /// [`Right::Parent`], that holds until permits from this shape of the volume are ended.
     pub underlay_shape: Option<u64>,
     /// The first start of the gateway's tenure. An earlier one may be a twin that is still running.
@@ -87,7 +97,10 @@ impl Scope {
     pub fn covers(&self, object: ObjectKey, is_underlay: bool) -> bool {
         u64::from(object.index) * (OBJECT_BYTES as u64) < self.size_bytes
             && self.layers.contains(object.layer)
-            && (!is_underlay || (self.underlay_shape.is_some() && object.layer == LayerId(0)))
+            && match object.layer {
+                LayerId(0) => is_underlay || self.parents.is_empty(),
+                _ => !is_underlay,
+            }
     }
 
     /// Permits may arrive out of order, and a late one must not refuse what is on its way.
@@ -100,6 +113,13 @@ impl Scope {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tag([u8; 16]);
+
+/// One tag that stands for many. It takes all of them to make it.
+impl std::iter::Sum for Tag {
+    fn sum<I: Iterator<Item = Self>>(tags: I) -> Self {
+        Self(tags.fold(0, |sum, tag| sum ^ u128::from_le_bytes(tag.0)).to_le_bytes())
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signed {
@@ -142,6 +162,18 @@ impl PermitKey {
 
     pub fn for_saved_receipts(&self) -> ReceiptKey {
         ReceiptKey::new(&tag_of(self.mac("saved receipts", &())).0)
+    }
+
+    pub(crate) fn tag(&self, purpose: &str, value: &impl Serialize) -> Tag {
+        tag_of(self.mac(purpose, value))
+    }
+
+    pub(crate) fn has_tagged(&self, purpose: &str, value: &impl Serialize, tag: Tag) -> bool {
+        self.mac(purpose, value).verify_truncated_left(&tag.0).is_ok()
+    }
+
+    pub(crate) fn digest(&self, block: &[u8]) -> Tag {
+        tag_of(self.mac("block", &()).chain_update(block))
     }
 
     fn mac(&self, purpose: &str, value: &impl Serialize) -> Hmac<Sha256> {

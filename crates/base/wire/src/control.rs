@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{
-    Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, VersionVector,
+    Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, Tag, VersionVector,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -427,8 +427,8 @@ pub struct VolumeReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Parents {
     Needed,
-    /// All that they hold is durable in the clone's layer 0.
-    Copied,
+    /// All that they hold is durable in the clone's layer 0. This is the sum of its groups' receipts.
+    Copied(Tag),
     /// The lane has had a grant without them, has finished all that it began before, and has fenced
     /// out every earlier gateway. Later ones get later grants.
     Unused,

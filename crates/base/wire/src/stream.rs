@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Padding, Payload, VolumeId};
-use holdfast_map::{Claim, Route, SavedReceipt, Signed};
+use holdfast_map::{Attestation, Claim, CopyProof, CopyReceipt, Route, SavedReceipt, Signed};
 use serde::{Deserialize, Serialize};
 
 /// The most blocks of data in one write. Zeroes and reads may span a whole object.
@@ -59,6 +59,8 @@ pub enum Request {
         read: Read,
         /// A shape of the volume in which the reader knows its snapshot to exist.
         shape: u64,
+        /// For flattening: the answer is to come with an attestation.
+        attest: bool,
     },
     /// Asks any copy for the route, without touching the stream. A follower that has no news holds
     /// the question for a moment, and answers at once if the route changes meanwhile.
@@ -93,7 +95,8 @@ pub enum ParentRelation {
     /// It is zeros, and a clone's parent may have data there.
     Covering,
     /// It copies a clone's parent into the layer beneath all the clone's own. That changes nothing
-    /// that anyone reads, so the layer may be sealed. Without a payload, it marks them as given up.
+    /// that anyone reads, so the layer may be sealed. Without a payload, it marks those that are lost.
+    /// One that its proof or its permit does not bear out is refused, like one that has no room.
     CopyUp,
 }
 
@@ -108,6 +111,8 @@ pub struct Write {
     /// Only if it begins or ends inside a block.
     pub merge: Option<Box<Merge>>,
     pub parent_relation: ParentRelation,
+    /// Only for [`ParentRelation::CopyUp`].
+    pub proof: Option<Box<CopyProof>>,
     /// The guest has been told that it succeeded, so it waits for room and is never refused.
     pub acknowledged: bool,
     /// Report when it is held, and not only when it is durable.
@@ -162,7 +167,10 @@ pub enum Reply {
         blocks: Vec<Block>,
         /// As in [`Progress`].
         crowded: bool,
+        attestation: Option<Box<Attestation>>,
     },
+    /// Comes before the `Progress` that reports a flattening's writes durable.
+    Copied(CopyReceipt),
     /// The stream is over, and what it had not reported durable may be lost.
     Closed(Closure),
     Located(Box<Route>),

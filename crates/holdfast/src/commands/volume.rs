@@ -56,7 +56,12 @@ enum Action {
     },
     /// Copy into a clone all that it reads from its parents, so that they can be deleted. For any
     /// volume, also give back space that deleted snapshots left. Its guest carries on meanwhile.
-    Flatten { name: String },
+    Flatten {
+        name: String,
+        /// Call it off. The clone keeps its parents, and the room that the copying has taken so far.
+        #[arg(long)]
+        cancel: bool,
+    },
     /// List the volumes.
     List,
     /// Describe one volume.
@@ -170,8 +175,13 @@ pub fn run(args: Args, cluster: Option<&Path>) -> anyhow::Result<()> {
         Action::Clone { snapshot, name, cache } => {
             changed(client.clone_snapshot(&snapshot, &name, cache.into())?, "Created")
         }
-        Action::Flatten { name } => {
-            eprintln!("Flattening {name}; interrupting this command does not stop it");
+        Action::Flatten { name, cancel: true } => {
+            changed(client.cancel_flatten(&name)?, "No longer flattening")
+        }
+        Action::Flatten { name, cancel: false } => {
+            eprintln!(
+                "Flattening {name}; interrupting this command does not stop it, but --cancel does"
+            );
             changed(client.flatten(&name, timeout)?, "Flattened")
         }
         Action::Resize { name, size } => {

@@ -158,6 +158,7 @@ fn volumes_and_snapshots(api: &mut Api) -> Result<()> {
     api.ask("exportSnapshot", then, here)?;
     let clone = api.ask("cloneSnapshot", then, json!({"name": "copy", "token": 3}))?;
     api.ask("flattenVolume", &["copy"], Value::Null)?;
+    api.ask("cancelFlatten", &["copy"], Value::Null)?;
     for (id, arguments) in
         [("listVolumes", &[][..]), ("listAllSnapshots", &[]), ("listSnapshots", db)]
     {

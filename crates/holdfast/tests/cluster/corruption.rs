@@ -15,7 +15,9 @@ use holdfast_nbd::Errno;
 use holdfast_nbd::client::{Client, Error};
 use holdfast_store::{Change, Entry, OpenOptions, Recovery};
 
-use crate::support::{BLOCK, MIB, connect, expect_at, noise, save, spec};
+use crate::support::{
+    BLOCK, MIB, await_merge, connect, expect_at, json, noise, open, refused, save, spec,
+};
 
 const SIZE: usize = 16 * MIB;
 
@@ -235,6 +237,79 @@ fn damage_on_a_drive_in_maintenance_is_not_called_a_loss() -> Result<()> {
     scene.cluster.run("maintenance end --server server3")?;
     scene.cluster.wait_healthy()?;
     scene.cluster.run("scrub --wait")?;
+    expect_at(&mut scene.disk, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
+impl Scene {
+    /// Waits until `status` has a problem that says all of these.
+    fn await_problem(&self, words: &[&str]) -> Result<()> {
+        let says_it = |what: &str| words.iter().all(|it| what.contains(it));
+        let look = || Ok(self.cluster.status()?.problems.into_iter().find(|it| says_it(&it.what)));
+        eventually(&format!("status to say {words:?}"), look).map(drop)
+    }
+}
+
+#[test]
+fn a_lost_block_of_a_parent_does_not_keep_a_flattening_from_ending() -> Result<()> {
+    const REWRITTEN: usize = 5 * MIB;
+    const LOST: usize = 9 * MIB + BLOCK;
+    let mut scene = Scene::new()?;
+    scene.cluster.run("snapshot create precious@gold")?;
+    scene.cluster.run("volume clone precious@gold vm")?;
+    (0..3).try_for_each(|drive| scene.corrupt(drive, &[REWRITTEN, LOST]))?;
+    let mut vm = open(&scene.cluster, "vm")?;
+    scene.data[REWRITTEN..][..BLOCK].fill(7);
+    vm.write(REWRITTEN as u64, vec![7; BLOCK])?;
+
+    scene.cluster.run("volume flatten vm")?;
+    scene.cluster.run("volume delete precious --with-snapshots --force")?;
+    expect_at(&mut vm, 0, &scene.data[..LOST])?;
+    assert!(vm.read(LOST as u64, BLOCK as u32).is_err());
+    expect_at(&mut vm, LOST + BLOCK, &scene.data[LOST + BLOCK..])?;
+    scene.await_problem(&["Volume vm has no good copy", &LOST.to_string()])?;
+    scene.cluster.finish()
+}
+
+#[test]
+fn a_flattening_waits_for_the_drive_that_has_a_block_and_can_be_called_off() -> Result<()> {
+    let mut scene = Scene::new()?;
+    scene.cluster.run("snapshot create precious@gold")?;
+    scene.cluster.run("volume clone precious@gold vm")?;
+    let mut vm = open(&scene.cluster, "vm")?;
+    scene.cluster.kill(&["server3"])?;
+    (0..2).try_for_each(|drive| scene.corrupt(drive, &[5 * MIB]))?;
+    std::thread::scope(|scope| {
+        let mut flatten = scene.cluster.command("volume flatten vm");
+        let waiting = scope.spawn(move || refused(&mut flatten, "called off"));
+        scene.await_problem(&["Flattening has paused for volume vm", "damaged block"])?;
+        scene.cluster.run("volume flatten vm --cancel")?;
+        waiting.join().unwrap()
+    })?;
+    assert_eq!(json(&scene.cluster, "volume show vm")?["flattening"], false);
+    refused(&mut scene.cluster.command("snapshot delete precious@gold"), "needed by the clone")?;
+    scene.data[..BLOCK].fill(7);
+    save(&mut vm, &scene.data[..BLOCK])?;
+
+    scene.cluster.start(&["server3"])?;
+    scene.cluster.run("volume flatten vm")?;
+    scene.cluster.run("volume delete precious --with-snapshots --force")?;
+    expect_at(&mut vm, 0, &scene.data)?;
+    scene.cluster.finish()
+}
+
+#[test]
+fn status_names_a_merge_that_waits_for_the_drive_that_has_a_block() -> Result<()> {
+    let mut scene = Scene::new()?;
+    scene.cluster.run("snapshot create precious@old")?;
+    scene.data = noise(2, SIZE);
+    save(&mut scene.disk, &scene.data)?;
+    scene.cluster.kill(&["server3"])?;
+    (0..2).try_for_each(|drive| scene.corrupt(drive, &[5 * MIB]))?;
+    scene.cluster.run("snapshot delete precious@old")?;
+    scene.await_problem(&["deleted snapshots has paused for volume precious", "damaged block"])?;
+    scene.cluster.start(&["server3"])?;
+    await_merge(&scene.cluster, "precious")?;
     expect_at(&mut scene.disk, 0, &scene.data)?;
     scene.cluster.finish()
 }

@@ -130,6 +130,7 @@ fn write_of(count: u16) -> Message {
         payload: Some(Payload { checksums: vec![Checksum(1); blocks], bytes }),
         merge: None,
         parent_relation: stream::ParentRelation::Ground,
+        proof: None,
         acknowledged: false,
         report_held: false,
         heavy: false,

@@ -49,6 +49,10 @@ pub fn lane_of(gateway: &str) -> LaneId {
     LaneId { gateway: GatewayId::named(gateway), index: 0 }
 }
 
+pub fn permit_key() -> PermitKey {
+    PermitKey::new([8; 32])
+}
+
 pub fn gateway_info(name: &str) -> GatewayInfo {
     GatewayInfo {
         name: name.into(),
@@ -74,7 +78,7 @@ pub fn start_lane(now: Time, key: &ChecksumKey, gateway: GatewayInfo, entropy: u
 
 impl Cluster {
     pub fn new(etcd: Etcd) -> Self {
-        let (now, key, permits) = (Time(0), ChecksumKey::new([7; 32]), PermitKey::new([8; 32]));
+        let (now, key, permits) = (Time(0), ChecksumKey::new([7; 32]), permit_key());
         let shard = |index: u8| {
             let name = index.to_string();
             let id = ShardId { server: ServerId::named(&name), index: 0 };

@@ -15,6 +15,7 @@ pub(super) fn false_resend(extent: Extent, payload: Option<Payload>) -> Write {
         payload,
         merge: None,
         parent_relation: ParentRelation::Ground,
+        proof: None,
         acknowledged: true,
         report_held: false,
         heavy: false,

@@ -9,6 +9,8 @@ mod attacks;
 #[cfg(test)]
 mod every_field;
 #[cfg(test)]
+mod flattening;
+#[cfg(test)]
 mod old_permits;
 #[cfg(test)]
 mod twins;

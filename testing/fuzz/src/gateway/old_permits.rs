@@ -4,20 +4,20 @@ use holdfast_block::{Content, Extent, LayerId, Layers, ObjectKey, Padding};
 use holdfast_map::SavedReceipt;
 use holdfast_wire::control::{Parents, VolumeReport, VolumeState};
 use holdfast_wire::relay::Question;
-use holdfast_wire::stream::{Closure, Merge, ParentRelation, Read, Write};
+use holdfast_wire::stream::{Closure, Merge, Read, Write};
 
 use super::attacks::false_resend;
 use super::*;
 
 const GUEST: ClientId = VICTIM;
-const REFUSED: Reply = Reply::Closed(Closure::Reset);
+pub(super) const REFUSED: Reply = Reply::Closed(Closure::Reset);
 const FENCED: Reply = Reply::Closed(Closure::Fenced);
 
 fn named(text: &str) -> SnapshotName {
     text.parse().expect("it has an @")
 }
 
-fn first_block(volume: VolumeId, layer: u32) -> Extent {
+pub(super) fn first_block(volume: VolumeId, layer: u32) -> Extent {
     Extent { object: ObjectKey { volume, layer: LayerId(layer), index: 0 }, first: 0, count: 1 }
 }
 
@@ -34,13 +34,13 @@ fn shown(reply: Reply) -> Result<u8, Reply> {
 
 /// An operator's commands, each of which is given time to reach the groups.
 impl Intruder {
-    fn order(&mut self, request: api::Request) {
+    pub(super) fn order(&mut self, request: api::Request) {
         self.cluster.call(request).expect("the operator is obeyed");
         self.take(Step::Wait { millis: 1500 });
         self.take(Step::Wait { millis: 1500 });
     }
 
-    fn snapshot(&mut self, name: &str) {
+    pub(super) fn snapshot(&mut self, name: &str) {
         self.order(api::Request::CreateSnapshot {
             snapshot: named(name),
             token: None,
@@ -56,12 +56,12 @@ impl Intruder {
         self.order(api::Request::Detach { name: name.into(), force: true });
     }
 
-    fn attach(&mut self, name: &str, gateway: &str) {
+    pub(super) fn attach(&mut self, name: &str, gateway: &str) {
         let how = Attach { gateway: Some(gateway.into()), force: true, cache: None };
         self.order(api::Request::Attach { name: name.into(), how });
     }
 
-    fn clone_to(&mut self, of: &str, name: &str, gateway: &str) -> VolumeId {
+    pub(super) fn clone_to(&mut self, of: &str, name: &str, gateway: &str) -> VolumeId {
         let clone = NewClone { name: name.into(), cache: Default::default(), token: None };
         let made = self.cluster.call(api::Request::Clone { snapshot: named(of), clone });
         let Ok(api::Response::Volume(made)) = made else { panic!("{made:?}") };
@@ -69,7 +69,11 @@ impl Intruder {
         made.id
     }
 
-    fn honest_guest_does(&mut self, volume: VolumeId, request: guest::Request) -> Answer {
+    pub(super) fn honest_guest_does(
+        &mut self,
+        volume: VolumeId,
+        request: guest::Request,
+    ) -> Answer {
         self.take(Step::Wait { millis: 100 });
         self.cluster.lane.disconnect(GUEST);
         let connected = self.cluster.lane.connect(GUEST, volume, Origin::Local(GuestId(1)));
@@ -85,14 +89,14 @@ impl Intruder {
     }
 }
 
-/// The hostile gateway's own requests, all to the group that has the first object.
+/// The hostile gateway's own requests, to the group that has the first object unless they say.
 impl Intruder {
-    fn newest_permit(&mut self, volume: VolumeId) -> Signed {
+    pub(super) fn newest_permit(&mut self, volume: VolumeId) -> Signed {
         let place = self.permit_for(volume);
         self.permits[usize::from(place)].clone()
     }
 
-    fn report(&mut self, volume: VolumeId, vacated_below: LayerId, parents: Parents) {
+    pub(super) fn report(&mut self, volume: VolumeId, vacated_below: LayerId, parents: Parents) {
         let volumes = vec![VolumeReport {
             volume,
             generation: 1,
@@ -109,8 +113,18 @@ impl Intruder {
     }
 
     fn replies(&mut self, signed: &Signed, claim: Claim, number: u64, it: Request) -> Vec<Reply> {
+        self.replies_in(0, signed, (claim, number), it)
+    }
+
+    fn replies_in(
+        &mut self,
+        stripe: usize,
+        signed: &Signed,
+        (claim, number): (Claim, u64),
+        it: Request,
+    ) -> Vec<Reply> {
         let Permit { volume, ref groups, .. } = signed.permit;
-        let stream = StreamId { group: groups[0], volume, claim, number };
+        let stream = StreamId { group: groups[stripe], volume, claim, number };
         self.request(stream, it, Some(Box::new(signed.clone())), false);
         self.cluster.run_until(Duration::from_secs(2), |_| false);
         let reply = |message| match message {
@@ -121,30 +135,49 @@ impl Intruder {
     }
 
     fn read_sealed(&mut self, signed: &Signed, read: Read) -> Reply {
-        let request = Request::ReadSealed { read, shape: u64::MAX };
-        self.replies(signed, Claim::default(), 1, request).remove(0)
+        self.read_sealed_in(0, signed, read, false)
+    }
+
+    pub(super) fn read_sealed_in(
+        &mut self,
+        stripe: usize,
+        signed: &Signed,
+        read: Read,
+        attest: bool,
+    ) -> Reply {
+        let request = Request::ReadSealed { read, shape: u64::MAX, attest };
+        self.replies_in(stripe, signed, (Claim::default(), 1), request).remove(0)
     }
 
     /// Opens a new stream, and gives the first answer to the request. Or else to the opening.
     fn on_a_stream(&mut self, signed: &Signed, request: impl FnOnce(Epoch) -> Request) -> Reply {
+        self.on_a_stream_in(0, signed, request)
+    }
+
+    pub(super) fn on_a_stream_in(
+        &mut self,
+        stripe: usize,
+        signed: &Signed,
+        request: impl FnOnce(Epoch) -> Request,
+    ) -> Reply {
         let Right::Attachment { generation, .. } = signed.permit.right else { panic!() };
         let (claim, number) = (Claim { generation, start: 1 }, self.cluster.now.0);
         let open = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
-        match self.replies(signed, claim, number, open).remove(0) {
+        match self.replies_in(stripe, signed, (claim, number), open).remove(0) {
             Reply::Opened { epoch } => {
-                self.replies(signed, claim, number, request(epoch)).remove(0)
+                self.replies_in(stripe, signed, (claim, number), request(epoch)).remove(0)
             }
             refusal => refusal,
         }
     }
 
-    fn writing(&self, volume: VolumeId, layer: u32) -> Write {
+    pub(super) fn writing(&self, volume: VolumeId, layer: u32) -> Write {
         let extent = first_block(volume, layer);
         let payload = Payload::checksummed(&self.cluster.key, extent, vec![6; BLOCK_BYTES].into());
         Write { number: 1, acknowledged: false, ..false_resend(extent, Some(payload)) }
     }
 
-    fn try_write(&mut self, signed: &Signed, write: Write) -> Result<(), Reply> {
+    pub(super) fn try_write(&mut self, signed: &Signed, write: Write) -> Result<(), Reply> {
         match self.on_a_stream(signed, |epoch| Request::Write(Write { epoch, ..write })) {
             Reply::Progress(_) => Ok(()),
             refusal => Err(refusal),
@@ -285,21 +318,6 @@ fn a_holder_cannot_write_into_a_snapshot_once_it_is_sealed() {
 }
 
 #[test]
-fn the_right_to_write_beneath_a_seal_ends_with_the_flattening() {
-    let mut it = Intruder::new();
-    it.snapshot("victim@public");
-    let clone = it.clone_to("victim@public", "clone", HOSTILE);
-    it.order(api::Request::Flatten { name: "clone".into() });
-    let permit = it.newest_permit(clone);
-    let copy_up = Write { parent_relation: ParentRelation::CopyUp, ..it.writing(clone, 0) };
-    assert_eq!(it.try_write(&permit, copy_up.clone()), Ok(()));
-    for parents in [Parents::Copied, Parents::Unused] {
-        it.report(clone, LayerId(0), parents);
-    }
-    assert_eq!(it.try_write(&permit, copy_up), Err(Reply::Closed(Closure::Sealed)));
-}
-
-#[test]
 fn a_former_visitor_can_relay_nothing_until_it_is_invited_again() {
     let mut it = Intruder::new();
     let relayed = std::rc::Rc::new(std::cell::Cell::new(0));
@@ -347,7 +365,7 @@ fn more_lanes_get_a_gateway_no_more_reads_at_once() {
         let message = Message::ToPrimary(ToPrimary {
             drive,
             stream: StreamId { group, volume: db, claim: Claim::default(), number: 1 },
-            request: Request::ReadSealed { read, shape: 0 },
+            request: Request::ReadSealed { read, shape: 0, attest: false },
             permit: Some(Box::new(signed.clone())),
         });
         let lane = Endpoint::Lane(holdfast_map::LaneId { index, ..lane_of(HOSTILE) });
@@ -371,23 +389,6 @@ fn known_bug_a_former_clones_host_reads_the_parents_snapshot_until_that_is_delet
     it.detach("clone");
     let answer = shown(it.read_sealed(&permit, read(image, 0, &[])));
     assert!(answer.is_err(), "it still reads the snapshot");
-}
-
-#[test]
-#[should_panic(expected = "another tenant's clone has changed")]
-fn known_bug_a_host_that_flattens_a_clone_can_change_that_clones_snapshots() {
-    let mut it = Intruder::new();
-    it.snapshot("victim@public");
-    let clone = it.clone_to("victim@public", "clone", HONEST);
-    it.snapshot("clone@a");
-    let neighbour = it.clone_to("clone@a", "neighbour", HONEST);
-    it.attach("clone", HOSTILE);
-    it.order(api::Request::Flatten { name: "clone".into() });
-    let permit = it.newest_permit(clone);
-    let copy_up = Write { parent_relation: ParentRelation::CopyUp, ..it.writing(clone, 0) };
-    it.try_write(&permit, copy_up).ok();
-    let answer = it.honest_guest_does(neighbour, guest::Request::Read { offset: 0, length: 512 });
-    assert!(answer == Answer::Data(vec![0; 512].into()), "another tenant's clone has changed");
 }
 
 #[test]

@@ -55,10 +55,7 @@ impl World<'_> {
                     world.failure("a volume or snapshot came or went", format!("{volumes:?}"))
                 );
             }
-            let flattening: Vec<_> =
-                volumes.iter().filter(|it| it.flattening).filter_map(disk_of).collect();
-            let is_done = !volumes.iter().any(|it| it.merging)
-                && flattening.into_iter().all(|disk| world.excuses_unfinished_flatten(disk));
+            let is_done = !volumes.iter().any(|it| it.merging || it.flattening);
             Ok(is_done.then_some(()))
         })
     }

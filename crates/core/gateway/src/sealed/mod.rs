@@ -176,7 +176,10 @@ impl Reader {
     fn handle_reply(&mut self, cx: &mut Context, number: u64, reply: Reply) -> Option<ParentRead> {
         let (_, parent_read) = self.asked.get_mut(&number)?;
         match reply {
-            Reply::Blocks { blocks, .. } if parent_read.accepts(&cx.config.key, &blocks) => {
+            Reply::Blocks { blocks, attestation, .. }
+                if parent_read.accepts(&cx.config.key, &blocks) =>
+            {
+                parent_read.attestations.extend(attestation.map(|it| *it));
                 parent_read.absorb(blocks);
             }
             Reply::Blocks { .. } if parent_read.bad_answers + 1 >= MAX_BAD_ANSWERS => {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use holdfast_block::{Block, ChecksumKey, Content, Extent, GroupId, LayerId, ObjectKey, VolumeId};
-use holdfast_map::Source;
+use holdfast_map::{Attestation, Source};
 use holdfast_wire::stream::{Read, Request};
 
 use crate::volume::RequestKey;
@@ -19,6 +19,8 @@ pub struct ParentRead {
     pub sources: Arc<[Source]>,
     /// One for each block of the extent. Those still sought are absent.
     pub blocks: Vec<Block>,
+    /// For flattening: one from each source that has answered.
+    pub attestations: Vec<Attestation>,
     /// Why it has stopped short, if it has.
     pub obstacle: Option<Obstacle>,
     /// A newer shape of the present source, in which its snapshot is known to exist.
@@ -61,6 +63,7 @@ impl ParentRead {
             purpose,
             sources,
             blocks,
+            attestations: Vec::new(),
             obstacle: None,
             proven_shape: None,
             bad_answers: 0,
@@ -105,7 +108,8 @@ impl ParentRead {
         let Source { layers, shape, .. } = &self.sources[self.depth];
         let read =
             Read { id, extent: self.sought(), below: layers.clone(), with_data: self.with_data };
-        Request::ReadSealed { read, shape: proven_shape.max(*shape) }
+        let attest = matches!(self.purpose, Purpose::Flatten);
+        Request::ReadSealed { read, shape: proven_shape.max(*shape), attest }
     }
 
     pub fn accepts(&self, key: &ChecksumKey, answer: &[Block]) -> bool {
@@ -129,6 +133,7 @@ impl ParentRead {
 
     /// Ends it, with every block that is still sought reported as damaged.
     pub fn give_up(&mut self) {
+        self.attestations.clear();
         self.blocks.iter_mut().filter(|it| is_absent(it)).for_each(|it| it.content = Content::Lost);
     }
 }

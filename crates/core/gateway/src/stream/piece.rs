@@ -9,7 +9,7 @@ use holdfast_block::{
     BLOCK_BYTES, Block, BlockSet, ChecksumKey, Content, Extent, LayerId, Layers, Padding, Payload,
     Unmergeable,
 };
-use holdfast_map::Source;
+use holdfast_map::{CopyProof, Source};
 
 use crate::sealed::{ParentRead, Purpose};
 use crate::volume::{Beneath, RequestKey};
@@ -31,6 +31,8 @@ pub struct Piece {
     pub covers_parents: bool,
     /// It seems to be part of an append to a log, so a commit is waiting for it.
     pub is_append: bool,
+    /// Only for [`Ack::CopyUp`].
+    pub proof: Option<Arc<CopyProof>>,
 }
 
 #[derive(Clone)]
@@ -126,6 +128,7 @@ impl Piece {
             awaits_parents: false,
             covers_parents: false,
             is_append: false,
+            proof: None,
         }
     }
 

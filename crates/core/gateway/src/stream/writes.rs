@@ -6,12 +6,14 @@
 //! what is replayed or retained is always whole blocks.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use holdfast_block::{Extent, LayerId, Time};
+use holdfast_map::CopyProof;
 use holdfast_wire::stream::{Merge, ParentRelation, Request, WINDOW_BLOCKS, Write};
 
 use super::Channel;
-use super::piece::{Ack, Contents, overlap};
+use super::piece::{Ack, Contents, Piece, overlap};
 use super::window::Window;
 use crate::Origin;
 use crate::context::{Context, Rare};
@@ -23,6 +25,7 @@ struct Unsaved {
     contents: Contents,
     /// Until the primary has said what replaces the padding in `contents`.
     merge: Option<Box<Merge>>,
+    proof: Option<Arc<CopyProof>>,
     debt: Debt,
     /// These two are of its latest sending.
     number: u64,
@@ -81,11 +84,17 @@ impl Unsaved {
 
 impl Writes {
     pub fn inherit(&mut self, Recovered { extent, contents, kept }: Recovered) {
-        self.push(extent, contents, None, Debt::Durability(kept));
+        self.push(extent, (contents, None), None, Debt::Durability(kept));
     }
 
-    fn push(&mut self, extent: Extent, contents: Contents, merge: Option<Box<Merge>>, debt: Debt) {
-        let write = Unsaved { extent, contents, merge, debt, number: 0, sent_at: Time(0) };
+    fn push(
+        &mut self,
+        extent: Extent,
+        (contents, merge): (Contents, Option<Box<Merge>>),
+        proof: Option<Arc<CopyProof>>,
+        debt: Debt,
+    ) {
+        let write = Unsaved { extent, contents, merge, proof, debt, number: 0, sent_at: Time(0) };
         self.queue.push_back(write);
     }
 
@@ -141,12 +150,12 @@ impl Writes {
         &mut self,
         cx: &mut Context,
         channel: &Channel,
-        extent: Extent,
-        (contents, merge): (Contents, Option<Box<Merge>>),
-        (request, ack): (RequestKey, Ack),
+        piece: &Piece,
+        contents: (Contents, Option<Box<Merge>>),
+        ack: Ack,
     ) {
         assert!(self.all_sent(), "a new write must not overtake a resend");
-        self.push(extent, contents, merge, Debt::Answer(request, ack));
+        self.push(piece.extent, contents, piece.proof.clone(), Debt::Answer(piece.request, ack));
         self.transmit(cx, channel);
     }
 
@@ -199,6 +208,7 @@ impl Writes {
             payload: write.contents.payload().cloned(),
             merge: write.merge.clone(),
             parent_relation: write.parent_relation(),
+            proof: write.proof.as_deref().cloned().map(Box::new),
             acknowledged: matches!(write.debt, Debt::Durability(_)),
             heavy: self.is_heavy,
             report_held: !matches!(write.debt, Debt::Answer(_, Ack::WhenDurable | Ack::CopyUp)),

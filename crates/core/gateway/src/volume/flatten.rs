@@ -3,101 +3,102 @@
 //! Invariant: layer 0 lies beneath everything that the clone has written, and gets only what showed
 //! through anyway, so no copy changes what anyone reads. The parents are let go only when every
 //! copy is durable, every earlier gateway is fenced out, and no read could still fall through.
+//! Servers and managers take no copy on trust (`map/src/copy_up.rs`).
 
-use std::ops::Range;
+use std::sync::Arc;
 
-use holdfast_block::{BLOCK_BYTES, Block, Content, Extent, LayerId, OBJECT_BYTES, ObjectKey};
-use holdfast_map::Source;
+use holdfast_block::{
+    BLOCK_BYTES, Block, Content, Extent, LayerId, OBJECT_BLOCKS, OBJECT_BYTES, ObjectKey,
+};
+use holdfast_map::{Attestation, CopyProof, objects_to_copy};
 use holdfast_wire::control::Parents;
 use holdfast_wire::stream::MAX_WRITE_BLOCKS;
 
-use super::{Volume, split};
+use super::Volume;
 use crate::context::{Context, Rare};
 use crate::sealed::Purpose;
-use crate::stream::{Ack, Stream, Work};
+use crate::stream::{Ack, Piece, Stream, Work};
 
 /// Few enough that a guest's write never queues behind much.
 const OBJECTS_AT_ONCE: usize = 2;
 
+#[derive(Default)]
 pub struct Copying {
-    size_bytes: u64,
-    untried: Range<u32>,
-    under_way: usize,
-    /// Objects to try again. Nothing new is started until the next `resume`.
-    failed: Vec<u32>,
+    /// One object in each group at most, since a group's receipts must leave no gap.
+    under_way: Vec<u32>,
+    /// An object has failed. Nothing is started until the next `resume`.
     is_paused: bool,
-}
-
-impl Copying {
-    fn finish(&mut self, object: u32, succeeded: bool) {
-        self.under_way -= 1;
-        if !succeeded {
-            self.failed.push(object);
-            self.is_paused = true;
-        }
-    }
-
-    fn start_next(&mut self) -> Option<Range<u64>> {
-        if self.is_paused || self.under_way >= OBJECTS_AT_ONCE {
-            return None;
-        }
-        let start =
-            u64::from(self.failed.pop().or_else(|| self.untried.next())?) * OBJECT_BYTES as u64;
-        self.under_way += 1;
-        Some(start..self.size_bytes.min(start + OBJECT_BYTES as u64))
-    }
-
-    fn is_finished(&self) -> bool {
-        self.under_way == 0 && self.failed.is_empty() && self.untried.is_empty()
-    }
 }
 
 impl Volume {
     /// A read of the parents is no request, but its answer can begin one.
     pub(super) fn is_copying(&self) -> bool {
-        self.flattening.as_ref().is_some_and(|it| it.under_way > 0)
+        self.flattening.as_ref().is_some_and(|it| !it.under_way.is_empty())
     }
 
     pub(super) fn resume_flattening(&mut self, cx: &mut Context) {
-        let parent = self.grant.backing.sources.first().filter(|_| self.grant.backing.flatten);
-        match (&mut self.flattening, parent) {
-            (Some(copying), _) => copying.is_paused = false,
-            (None, Some(&Source { size_bytes, .. }))
-                if !self.has_copied && self.failure.is_none() =>
+        match &mut self.flattening {
+            Some(copying) => {
+                // The copy may have been refused for an old permit.
+                if std::mem::take(&mut copying.is_paused) {
+                    self.streams.iter_mut().for_each(|stream| stream.show_new_permit(cx));
+                }
+            }
+            None if self.grant.backing.flatten
+                && self.copied.is_none()
+                && self.failure.is_none() =>
             {
                 cx.rare.count(Rare::FlatteningBegun);
-                let untried = 0..size_bytes.div_ceil(OBJECT_BYTES as u64) as u32;
-                let copying = Copying {
-                    size_bytes,
-                    untried,
-                    under_way: 0,
-                    failed: Vec::new(),
-                    is_paused: false,
-                };
-                self.flattening = Some(copying);
+                self.flattening = Some(Copying::default());
             }
-            _ => {}
+            None => {}
+        }
+    }
+
+    /// The first object that each group has yet to give a receipt for.
+    fn uncopied(&self) -> impl Iterator<Item = u32> {
+        let objects = objects_to_copy(&self.grant.backing.sources);
+        let next = self.streams.iter().zip(0..).map(|(stream, first)| {
+            stream.copied.map_or(first, |it| it.up_to / u64::from(OBJECT_BLOCKS))
+        });
+        next.filter(move |&object| object < objects).map(|object| object as u32)
+    }
+
+    fn finish_copy(&mut self, object: u32) {
+        let has_failed = self.uncopied().any(|it| it == object);
+        if let Some(copying) = &mut self.flattening {
+            copying.under_way.retain(|&it| it != object);
+            copying.is_paused |= has_failed;
         }
     }
 
     pub(super) fn flatten(&mut self, cx: &mut Context) {
-        while let Some(copying) = &mut self.flattening {
-            for (offset, result) in self.outstanding.requests.copied.drain(..) {
-                copying.finish((offset / OBJECT_BYTES as u64) as u32, result.is_ok());
-            }
-            if !self.grant.backing.flatten {
-                // An earlier process had finished, and its word has only now been heard.
-                (copying.untried, copying.failed) = Default::default();
-            }
-            if copying.is_finished() {
-                (self.flattening, self.has_copied, cx.has_news) = (None, true, true);
-            } else if !self.grant.is_letting_go()
-                && let Some(bytes) = copying.start_next()
-            {
-                let object = split::read(self.spec(), bytes).next().expect("it is not empty");
-                self.read_parent(cx, object, true, Purpose::Flatten);
-            } else {
-                return;
+        while let Some(offset) = self.outstanding.requests.copied.pop() {
+            self.finish_copy((offset / OBJECT_BYTES as u64) as u32);
+        }
+        while let Some(Copying { under_way, is_paused }) = &self.flattening {
+            // It may have been called off. Or an earlier process's word has only now been heard.
+            let is_wanted = self.grant.backing.flatten;
+            let stripe_of = |&object: &u32| self.spec().stripe_of(object);
+            let is_free = |it: &u32| under_way.iter().all(|busy| stripe_of(busy) != stripe_of(it));
+            match self.uncopied().filter(|it| is_wanted && is_free(it)).min() {
+                None if under_way.is_empty() => {
+                    let receipts = self.streams.iter().filter_map(|stream| stream.copied);
+                    self.copied = is_wanted.then(|| receipts.map(|it| it.tag).sum());
+                    (self.flattening, cx.has_news) = (None, true);
+                }
+                Some(index)
+                    if !is_paused
+                        && under_way.len() < OBJECTS_AT_ONCE
+                        && !self.grant.is_letting_go() =>
+                {
+                    let (volume, layer) = (self.spec().id, self.spec().layer);
+                    let object = ObjectKey { volume, layer, index };
+                    self.flattening.iter_mut().for_each(|it| it.under_way.push(index));
+                    let whole = Extent { object, first: 0, count: OBJECT_BLOCKS };
+                    self.read_parent(cx, whole, true, Purpose::Flatten);
+                }
+                _ => return,
             }
         }
     }
@@ -107,16 +108,20 @@ impl Volume {
         let has_fenced = self.failure.is_none() && self.streams.iter().all(Stream::is_open);
         match self.grant.backing.sources.is_empty() {
             true if is_finished && has_fenced => Parents::Unused,
-            _ if self.has_copied => Parents::Copied,
-            _ => Parents::Needed,
+            _ => self.copied.map_or(Parents::Needed, Parents::Copied),
         }
     }
 
     /// Writes what the parents hold of one object.
-    pub(super) fn underlay(&mut self, cx: &mut Context, at: Extent, blocks: &[Block]) {
-        let Some(copying) = &mut self.flattening else { return };
-        let is_damaged = blocks.iter().any(|it| it.content == Content::Lost);
-        let pieces = copies(at, blocks);
+    pub(super) fn underlay(
+        &mut self,
+        cx: &mut Context,
+        at: Extent,
+        blocks: &[Block],
+        attestations: Vec<Attestation>,
+    ) {
+        let is_damaged =
+            attestations.is_empty() || !attestations.iter().all(Attestation::is_conclusive);
         if is_damaged {
             let volume = &self.grant.volume.name;
             tracing::warn!(
@@ -124,26 +129,34 @@ impl Volume {
                 "flattening waits for a damaged block of a parent; see `holdfast status`"
             );
         }
-        if is_damaged || self.grant.is_letting_go() || pieces.is_empty() {
-            return copying.finish(at.object.index, !is_damaged && !self.grant.is_letting_go());
+        if is_damaged || self.grant.is_letting_go() || !self.grant.backing.flatten {
+            return self.finish_copy(at.object.index);
         }
+        let receipt = self.streams[self.spec().stripe_of(at.object.index)].copied;
+        let proof = Arc::new(CopyProof { attestations, receipt });
         let offset = at.object.volume_block(0) * BLOCK_BYTES as u64;
         let request = self.outstanding.requests.begin_copy(offset);
-        self.held_back.extend(self.outstanding.requests.pieces(request, pieces.into_iter(), &None));
+        let pieces =
+            self.outstanding.requests.pieces(request, copies(at, blocks).into_iter(), &None);
+        self.held_back.extend(pieces.map(|piece| Piece { proof: Some(proof.clone()), ..piece }));
         self.admit(cx);
     }
 }
 
-/// Zeros need no copy: layer 0 is the bottom. Blocks that are lost for good must stay so.
+/// In order. Zeros need no copy: layer 0 is the bottom. Blocks that are lost for good must stay so.
 fn copies(at: Extent, blocks: &[Block]) -> Vec<(Extent, Work)> {
     let at = Extent { object: ObjectKey { layer: LayerId(0), ..at.object }, ..at };
+    let without_data = |first, count| {
+        (Extent { first, count, ..at }, Work::Write { data: None, ack: Ack::CopyUp })
+    };
     let mut pieces = data_runs(at, blocks);
-    let lost = at.indices().zip(blocks).filter(|(_, block)| block.content == Content::GivenUp);
-    let lost: Vec<_> = lost.map(|(index, _)| index).collect();
-    pieces.extend(lost.chunk_by(|a, b| a + 1 == *b).map(|run| {
-        let extent = Extent { first: run[0], count: run.len() as u16, ..at };
-        (extent, Work::Write { data: None, ack: Ack::CopyUp })
-    }));
+    let is_lost = |(_, it): &(u16, &Block)| matches!(it.content, Content::Lost | Content::GivenUp);
+    let lost: Vec<_> = at.indices().zip(blocks).filter(is_lost).map(|(index, _)| index).collect();
+    let runs = lost.chunk_by(|a, b| a + 1 == *b);
+    pieces.extend(runs.map(|run| without_data(run[0], run.len() as u16)));
+    // Even an empty object needs a receipt.
+    pieces.extend(pieces.is_empty().then(|| without_data(0, 1)));
+    pieces.sort_unstable_by_key(|(extent, _)| extent.first);
     pieces
 }
 

@@ -150,7 +150,7 @@ impl Volume {
             Some(Obstacle::Gone) => parent_read.give_up(),
             None => {}
         }
-        let ParentRead { extent, purpose, blocks, .. } = parent_read;
+        let ParentRead { extent, purpose, blocks, attestations, .. } = parent_read;
         drop(parent_read.sources);
         match purpose {
             Purpose::Read(request) | Purpose::Changes(request, _) => {
@@ -162,7 +162,7 @@ impl Volume {
                     stream.hear_parents(cx, outstanding, (request, extent), &blocks);
                 });
             }
-            Purpose::Flatten => self.underlay(cx, extent, &blocks),
+            Purpose::Flatten => self.underlay(cx, extent, &blocks, attestations),
         }
         self.note_progress(cx);
     }

@@ -151,8 +151,8 @@ struct WriteProgress {
 pub struct Requests {
     pending: Slab<Pending>,
     used_bytes: usize,
-    /// The offsets and outcomes of the copies that have ended.
-    pub copied: Vec<(u64, Result<Answer, Error>)>,
+    /// The offsets of the copies that have ended. Receipts say how they fared.
+    pub copied: Vec<u64>,
     /// Of the writes that have ended. They must be unstaged before their answers leave the lane.
     pub to_unstage: Vec<Staged>,
     pins: BTreeMap<LayerId, Weak<LayerId>>,
@@ -289,7 +289,7 @@ impl Requests {
             assert!(!self.pending.is_empty() || self.used_bytes == 0, "memory has leaked");
             match pending.owner {
                 Owner::Guest(caller) => caller.answer_in_part(cx, pending.into_result(), rest),
-                Owner::Flattening => self.copied.push((pending.range.start, pending.into_result())),
+                Owner::Flattening => self.copied.push(pending.range.start),
                 Owner::ParentRead(parent_read) => cx.parent_reads.push_back(*parent_read),
             }
         }

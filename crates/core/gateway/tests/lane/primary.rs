@@ -7,10 +7,12 @@ use holdfast_block::{
     BLOCK_BYTES, Block, BlockSet, ChecksumKey, Content, DriveId, Epoch, GroupId, LayerId, Payload,
     Version, VolumeId,
 };
-use holdfast_map::{Claim, GroupRecord, RackId, Route, SavedReceipt, ServerId, ShardId, Site};
+use holdfast_map::{
+    Claim, CopyReceipt, GroupRecord, RackId, Route, SavedReceipt, ServerId, ShardId, Site,
+};
 use holdfast_wire::stream::*;
 
-use crate::rig::VOLUME;
+use crate::rig::{FAR, VOLUME};
 
 pub struct Primary {
     key: ChecksumKey,
@@ -124,8 +126,11 @@ impl Primary {
             Request::ReadSealed { shape, .. } if shape < self.shape => {
                 close(Closure::Reshaped { shape: self.shape })
             }
-            Request::ReadSealed { read, .. } => {
-                let reply = self.answer(&read);
+            Request::ReadSealed { read, attest, .. } => {
+                let mut reply = self.answer(&read);
+                if let Reply::Blocks { attestation, .. } = &mut reply {
+                    *attestation = attest.then(Box::default);
+                }
                 self.outbox.push_back(ToLane { stream, reply });
             }
             _ if stream.claim < self.fence => close(Closure::Fenced),
@@ -204,7 +209,13 @@ impl Primary {
         self.reads += 1;
         let blocks = self.blocks(read, blocks);
         self.garble = self.garble.saturating_sub(1);
-        Reply::Blocks { epoch: self.epoch, id: read.id, blocks, crowded: self.crowded }
+        Reply::Blocks {
+            epoch: self.epoch,
+            id: read.id,
+            blocks,
+            crowded: self.crowded,
+            attestation: None,
+        }
     }
 
     fn find(&self, volume: VolumeId, layer: LayerId, block: u64) -> Option<Content> {
@@ -254,6 +265,12 @@ impl Primary {
                 layer => {
                     self.layered.extend(blocks_of(&write).map(|(at, it)| ((VOLUME, layer, at), it)))
                 }
+            }
+            // The tests' parents have one run of data in an object at most.
+            if write.proof.is_some() && write.number > 0 {
+                let up_to = write.extent.object.volume_block(0) + 2 * FAR;
+                let reply = Reply::Copied(CopyReceipt { up_to, ..CopyReceipt::default() });
+                self.outbox.extend(self.stream.map(|stream| ToLane { stream, reply }));
             }
             self.progress.durable = self.progress.durable.max(write.number);
             self.progress.saved.version = self.epoch.at(write.number);

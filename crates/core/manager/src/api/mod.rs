@@ -122,6 +122,10 @@ pub enum Request {
     Flatten {
         name: String,
     },
+    /// The clone keeps its parents, and also what has been copied of them.
+    CancelFlatten {
+        name: String,
+    },
     /// Has a gateway serve the snapshot, read-only.
     Export {
         snapshot: SnapshotName,
@@ -203,6 +207,7 @@ impl Request {
             | Self::Invite { name, .. }
             | Self::Dismiss { name }
             | Self::Detach { name, .. }
+            | Self::CancelFlatten { name }
             | Self::Flatten { name } => Some(name),
             Self::CreateSnapshot { snapshot, .. }
             | Self::DeleteSnapshot { snapshot, .. }

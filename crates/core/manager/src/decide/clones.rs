@@ -4,6 +4,7 @@
 //! that makes a clone also rewrites each such snapshot's volume, so a rival delete fails its compare.
 
 use holdfast_block::{LayerId, Layers, VolumeId};
+use holdfast_map::PermitKey;
 use holdfast_wire::control::Parents;
 
 use super::{Step, affected, checks, layers, lookup, snapshots, volumes};
@@ -70,10 +71,37 @@ pub fn flatten<'a>(
     Ok(layers::change(map, volume, next))
 }
 
+/// What has been copied stays, and shows just what the parents do.
+pub fn cancel_flattening<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>, Error> {
+    let volume = lookup::volume(map, name)?;
+    if volume.history.copied {
+        return Err(ErrorKind::Conflict.because(format!(
+            "{name} has copied all of its parents already. Its flattening takes no more room, and \
+             ends when it is next served"
+        )));
+    }
+    let mut next = volume.clone();
+    if std::mem::take(&mut next.history.flattening) {
+        next.history.end_permits_of_this_shape();
+    }
+    Ok(layers::change(map, volume, next))
+}
+
 /// Whether a gateway's word takes the flattening a step further.
 pub fn is_news(volume: &VolumeRecord, parents: Parents) -> bool {
-    let awaited = if volume.history.copied { Parents::Unused } else { Parents::Copied };
-    volume.history.flattening && parents == awaited
+    volume.history.flattening
+        && match parents {
+            Parents::Needed => false,
+            Parents::Copied(_) => !volume.history.copied,
+            Parents::Unused => volume.history.copied,
+        }
+}
+
+/// Whether the clone's groups bear out a gateway's word that it has copied the parents. If it had left
+/// any block out, the clone's snapshots would change.
+pub fn is_proven(key: &PermitKey, volume: &VolumeRecord, parents: Parents) -> bool {
+    let Parents::Copied(receipts) = parents else { return true };
+    receipts == key.all_copied(volume.spec.id, &volume.spec.groups, &volume.history.parents)
 }
 
 /// It takes two steps, because the gateway that did the copying may since have been restarted, and
@@ -82,7 +110,7 @@ pub fn flattened(map: &Mirror, id: VolumeId, parents: Parents) -> Option<Edit> {
     let mut volume = map.volumes.get(&id).filter(|it| is_news(it, parents))?.clone();
     let losses = affected::losses(map, &volume);
     let history = &mut volume.history;
-    history.copied = parents == Parents::Copied;
+    history.copied = matches!(parents, Parents::Copied(_));
     if !history.copied {
         (history.parents, history.flattening) = (Vec::new(), false);
         history.copied_losses = losses;

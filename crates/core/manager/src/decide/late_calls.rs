@@ -35,7 +35,10 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::Clone { snapshot, clone } => {
             [of_snapshot(map, snapshot, |_| Vec::new()), vec![Topic::name(&clone.name)]].concat()
         }
-        Request::Resize { name, .. } | Request::Flatten { name } => of_volume(map, name, &[]),
+        Request::Resize { name, .. } => of_volume(map, name, &[]),
+        Request::Flatten { name } | Request::CancelFlatten { name } => {
+            of_volume(map, name, &[Flattening])
+        }
         Request::Limit { name, .. } => of_volume(map, name, &[Limits]),
         Request::Attach { name, .. } => of_volume(map, name, &[Attachment, Generation]),
         Request::Dismiss { name } => of_volume(map, name, &[Attachment, VisitBegun]),

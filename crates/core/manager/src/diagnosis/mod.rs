@@ -8,6 +8,7 @@ mod control_plane;
 mod disagreements;
 mod drives;
 mod groups;
+mod layers;
 mod limps;
 mod losses;
 mod notices;
@@ -28,7 +29,7 @@ use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;
 use crate::decide::{affected, lookup, visits, volumes};
 use crate::fleet::View;
-use crate::mirror::{Refusal, VolumeRecord};
+use crate::mirror::Refusal;
 use crate::{COPIES, Config};
 
 /// A sentence names this many things, and counts the rest.
@@ -65,6 +66,7 @@ pub fn status(
     let settled = current && examine_growth(view, &need, &mut status);
     list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
+    layers::examine(view, &mut status);
     disagreements::examine(view, &mut status);
     losses::examine(view, &mut status);
     losses::examine_newer_copies(view, &mut status);
@@ -180,18 +182,6 @@ fn examine_volumes(view: View, status: &mut Status) {
                 );
             }
         }
-    }
-    let waits_for_room = |volume: &&VolumeRecord| {
-        volume.history.flattening
-            && !volume.history.copied
-            && view.lacks_headroom(&volume.spec.groups)
-    };
-    let waiting = view.map.volumes_by_name().filter(waits_for_room).map(|it| &it.spec.name);
-    if let names @ [_, ..] = waiting.collect::<Vec<_>>().as_slice() {
-        status.warn(
-            format!("Flattening has paused for {}, on a nearly full drive.", some("volume", names)),
-            "It stops rather than take the room that guests need. Add drives, or delete volumes.",
-        );
     }
     for (why, names) in failed {
         status.critical(format!("The guests of {} get errors.", some("volume", &names)), why);

@@ -142,7 +142,9 @@ impl Manager {
     fn job_for(&self, lane: LaneId, report: &VolumeReport) -> Option<Job> {
         let VolumeReport { volume: id, generation, vacated_below, .. } = *report;
         let volume = self.map.volumes.get(&id).filter(|it| self.map.lane_of(it) == Some(lane))?;
-        if clones::is_news(volume, report.parents) {
+        if clones::is_news(volume, report.parents)
+            && clones::is_proven(&self.key, volume, report.parents)
+        {
             Some(Job::Flattened(id, report.parents))
         } else if report.state == VolumeState::Released {
             Some(Job::Release(id, report.visits_serial))

@@ -40,6 +40,8 @@ pub enum Aspect {
     VisitBegun,
     VisitEnded,
     Limits,
+    /// A flattening began or ended.
+    Flattening,
     SnapshotDeleted,
     SnapshotTaken(LayerId),
     ExportBegun(LayerId),
@@ -132,6 +134,7 @@ fn aspects_changed(old: Option<&VolumeRecord>, new: &VolumeRecord) -> Vec<Aspect
         (Aspect::VisitBegun, !after.is_subset(&before)),
         (Aspect::VisitEnded, !before.is_subset(&after)),
         (Aspect::Limits, old.spec.limits != new.spec.limits),
+        (Aspect::Flattening, old.history.flattening != new.history.flattening),
         (Aspect::SnapshotDeleted, old.history.snapshots.iter().any(|it| is_deleted(it.top()))),
     ];
     for snapshot in &new.history.snapshots {

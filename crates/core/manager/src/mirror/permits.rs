@@ -35,7 +35,8 @@ impl Mirror {
                 let underlay_shape = volume.history.flattening.then_some(volume.history.shape);
                 let layers = spec.below.clone().with(spec.layer);
                 let tenure = self.gateways.get(&gateway).map_or(0, |it| it.tenure().since);
-                let scope = Scope { size_bytes: spec.size_bytes, layers, underlay_shape, tenure };
+                let (size_bytes, parents) = (spec.size_bytes, volume.history.parents.clone());
+                let scope = Scope { size_bytes, layers, parents, underlay_shape, tenure };
                 let visitors = grant.visits.visitors.iter().map(|it| it.gateway);
                 (Right::Attachment { generation: grant.generation, scope }, visitors.collect())
             }

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{LayerId, Layers};
 use holdfast_manager::api::*;
-use holdfast_map::Endpoint;
+use holdfast_map::{Endpoint, PermitKey};
 use holdfast_wire::control::{self, LaneReport, LayerMerge, Parents, ToManager, VolumeReport};
 
 use crate::server::DRIVE_BLOCKS;
@@ -180,7 +180,9 @@ fn a_parent_is_kept_until_no_gateway_can_be_using_it() {
     run(&mut world, [take("base@gold"), clone("base@gold", "db"), clone("base@gold", "db")]);
     let db = world.volume(0, attach("a", false));
     run(&mut world, [Request::Flatten { name: "db".into() }]);
-    report(&mut world, &db, 1, Parents::Copied);
+    let parents = grants(&mut world, "a").remove(0).backing.sources;
+    let receipts = PermitKey::new([7; 32]).all_copied(db.id, &db.groups, &parents);
+    report(&mut world, &db, 1, Parents::Copied(receipts));
     assert_eq!(grants(&mut world, "a")[0].backing, Default::default());
     assert_eq!(refusal(&mut world, delete("base@gold")), ErrorKind::Conflict);
     assert_eq!(

@@ -33,7 +33,7 @@ pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(
             return Ok(());
         }
         (Request::ReadSealed { read, .. }, Right::Parent { layers, .. }) => (read, layers),
-        (Request::ReadSealed { read, shape }, Right::Export { layers, shape: granted }) => {
+        (Request::ReadSealed { read, shape, .. }, Right::Export { layers, shape: granted }) => {
             if *shape < *granted {
                 return Err(Denial::Reshaped { shape: *granted });
             }

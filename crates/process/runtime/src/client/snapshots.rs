@@ -139,10 +139,17 @@ impl Client {
             }
         }
         if is_borrowed && volume.clients == 0 {
-            self.detach(name, false, timeout)
-        } else {
-            Ok(volume)
+            volume = self.detach(name, false, timeout)?;
         }
+        volume.parents.is_empty().then_some(volume).ok_or_else(|| {
+            ErrorKind::Conflict.because(format!(
+                "the flattening of {name} has been called off, so it still needs its parents"
+            ))
+        })
+    }
+
+    pub fn cancel_flatten(&self, name: &str) -> Result<VolumeInfo, Error> {
+        self.change(&Call::delete(volume_path(name, "/flatten")))
     }
 
     /// Where the snapshot can be read, once it can, on this machine's gateway.

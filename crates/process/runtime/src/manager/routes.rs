@@ -163,6 +163,9 @@ fn volumes(api: &mut Routes) {
     let flatten = |core, Path(name)| call(core, Call::Flatten { name });
     api.add("POST /v1/volumes/{volume}/flatten", "flattenVolume", "Free a clone of its parents", flatten)
         .gives::<VolumeInfo>();
+    let cancel = |core, Path(name)| call(core, Call::CancelFlatten { name });
+    api.add("DELETE /v1/volumes/{volume}/flatten", "cancelFlatten", "Call a flattening off", cancel)
+        .gives::<VolumeInfo>();
 }
 
 #[rustfmt::skip]

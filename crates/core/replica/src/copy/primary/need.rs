@@ -23,7 +23,7 @@ pub enum Need {
     Freeing,
     /// A clone that is being flattened records that its parent has lost these blocks.
     LossMarkers {
-        blocks: u16,
+        blocks: BlockSet,
     },
     /// Zeros over nothing, with nothing beneath to hide; or a parent's blocks that must not show.
     Nothing,
@@ -58,7 +58,8 @@ impl Beneath {
     }
 }
 
-/// What a trim's own blocks hold. It is asked only while room is short, and stays true as [`Beneath`] does.
+/// What the blocks of a write without data hold. A trim asks only while room is short. It stays true as
+/// [`Beneath`] does.
 pub struct Survey {
     /// Of the trim's layer, and through all layers, until they have been answered.
     reads: [Option<u64>; 2],
@@ -114,7 +115,7 @@ impl Need {
         } else if write.payload.is_some() {
             return Some(Self::Data { blocks: write.extent.count });
         } else if is_copy_up {
-            return Some(Self::LossMarkers { blocks: write.extent.count });
+            return Some(Self::LossMarkers { blocks: write.extent.blocks() });
         }
         let top_layer = match sequencer.top_layer(cx, object) {
             Peek::Unknown => beneath.filter(|it| it.read.is_none())?.top_layer,
@@ -131,16 +132,25 @@ impl Need {
         match self {
             Self::Data { blocks } => blocks.into(),
             Self::Marker | Self::Freeing => Operation::credits_for_markers(1),
-            Self::LossMarkers { blocks } => Operation::credits_for_markers(blocks.into()),
+            Self::LossMarkers { blocks } => Operation::credits_for_markers(blocks.len() as u64),
             Self::Nothing => 0,
         }
     }
 
-    /// What a trim that would leave a marker really needs, now that its blocks have been looked at.
+    /// What a write that would leave markers really needs, now that its blocks have been looked at.
     /// `None` until they have.
     pub fn surveyed(cx: &Context, write: &Write, survey: &Survey) -> Option<Self> {
         if survey.reads != [None; 2] {
             return None;
+        }
+        // An earlier try may have copied the block before the parent lost it.
+        if write.parent_relation == ParentRelation::CopyUp {
+            let blocks = write.extent.blocks().without(survey.present);
+            return Some(if blocks.is_empty() {
+                Self::Nothing
+            } else {
+                Self::LossMarkers { blocks }
+            });
         }
         let is_covering = write.parent_relation == ParentRelation::Covering;
         let showing = if is_covering { write.extent.blocks() } else { survey.present };

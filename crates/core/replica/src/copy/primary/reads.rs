@@ -60,6 +60,7 @@ pub enum Right {
     SealedLayers {
         shape: u64,
         permitted: u64,
+        attest: bool,
     },
 }
 
@@ -139,7 +140,7 @@ impl Reads {
 
     fn try_start(&mut self, cx: &mut Context, judges: &mut Judges, read: GuestRead) {
         let volume = read.stream.volume;
-        if let Right::SealedLayers { shape, permitted } = read.right {
+        if let Right::SealedLayers { shape, permitted, .. } = read.right {
             let fence = judges.fences.get(cx, volume);
             let top = read.read.below.highest().max(Some(read.read.extent.object.layer));
             let unsealed = (top >= Some(fence.sealed_below)).then_some(Closure::Reset);
@@ -214,7 +215,7 @@ impl Reads {
                 return self.for_repair.push(Damaged { read, blocks, objects });
             }
         }
-        self.deliver(cx, judges, &read, blocks);
+        self.deliver(cx, judges, &read, blocks, damage);
     }
 
     fn deliver(
@@ -223,10 +224,11 @@ impl Reads {
         judges: &mut Judges,
         read: &GuestRead,
         mut blocks: Vec<Block>,
+        damage: &Damage,
     ) {
         // A delete or a merge that began while the read was in the store may have removed what it
         // was looking for, and absent blocks would be taken for zeros.
-        if let Right::SealedLayers { shape, permitted } = read.right
+        if let Right::SealedLayers { shape, permitted, .. } = read.right
             && let Some(closure) =
                 outdated_by(&judges.fences.get(cx, read.stream.volume), shape, permitted)
         {
@@ -249,7 +251,17 @@ impl Reads {
             stream.merge(cx, number, &blocks);
         }
         let crowded = cx.shared.crowd.surrounds(cx.now(), read.stream.volume);
-        let reply = Reply::Blocks { epoch, id: read.read.id, blocks, crowded };
+        let attestation =
+            matches!(read.right, Right::SealedLayers { attest: true, .. }).then(|| {
+                // As for a merge: a copy of the marker has a version that no drive could prove a block by.
+                let record = &cx.route.record;
+                let is_final = damage.needs(record).is_empty()
+                    && record.counted().count() == record.members.len()
+                    && !judges.sequencer.is_read_only();
+                let asked = (cx.group(), read.read.extent, &read.read.below);
+                Box::new(cx.shared.permits.attest(asked, &blocks, is_final))
+            });
+        let reply = Reply::Blocks { epoch, id: read.read.id, blocks, crowded, attestation };
         self.answer(cx, judges.streams, read, reply);
     }
 
@@ -284,7 +296,7 @@ impl Reads {
     pub fn advance(&mut self, cx: &mut Context, judges: &mut Judges, damage: &Damage) {
         for damaged in std::mem::take(&mut self.for_repair) {
             if damaged.lost().is_empty() {
-                self.deliver(cx, judges, &damaged.read, damaged.blocks);
+                self.deliver(cx, judges, &damaged.read, damaged.blocks, damage);
             } else if damaged.objects.iter().any(|&object| damage.is_repairing(object)) {
                 self.for_repair.push(damaged);
             } else {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use holdfast_block::{Block, Content, Epoch, LayerId, Layers, Version, VolumeId};
+use holdfast_block::{Block, Epoch, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{LaneId, Right, SavedReceipt, Scope, Stripe};
 use holdfast_wire::peer::{Holder, Operation, Room};
 use holdfast_wire::stream::{
@@ -14,6 +14,7 @@ use holdfast_wire::stream::{
     WINDOW_BLOCKS, Write,
 };
 
+use super::copy_ups::CopyUps;
 use super::fences::Fences;
 use super::need::{Beneath, Need, Survey};
 use super::padded_write;
@@ -80,6 +81,7 @@ pub struct Stream {
     beneath: Option<Beneath>,
     /// The same, if it is a trim and room is short.
     survey: Option<Survey>,
+    copy_ups: CopyUps,
     /// The group's operation that is this stream's latest write, or else `opened_after`.
     last_numbered: u64,
     received: u64,
@@ -106,14 +108,21 @@ impl Stream {
     /// Of the first in the queue. `None` while it waits for the store.
     fn need(&mut self, cx: &mut Context, sequencer: &Sequencer) -> Option<Need> {
         let write = self.queue.front().filter(|write| write.merge.is_none())?;
+        let has_markers =
+            || self.copy_ups.proven.get(&write.number).is_some_and(|it| !it.markers.is_empty());
         match (Need::of(cx, sequencer, write, self.beneath.as_ref()), &self.survey) {
             (None, _) => {
                 self.beneath
                     .get_or_insert_with(|| Beneath::ask(cx, sequencer, write.extent.object));
                 None
             }
-            (Some(Need::Marker), Some(survey)) => Need::surveyed(cx, write, survey),
-            (Some(Need::Marker), None) if sequencer.room() != Room::Plenty => {
+            (Some(Need::LossMarkers { .. }), _) if !has_markers() => Some(Need::Nothing),
+            (Some(Need::Marker | Need::LossMarkers { .. }), Some(survey)) => {
+                Need::surveyed(cx, write, survey)
+            }
+            (Some(need @ (Need::Marker | Need::LossMarkers { .. })), None)
+                if need != Need::Marker || sequencer.room() != Room::Plenty =>
+            {
                 if sequencer.applied(cx) >= self.last_numbered {
                     self.survey = Some(Survey::ask(cx, write.extent));
                 }
@@ -129,7 +138,7 @@ impl Stream {
 
     pub fn close(&mut self, cx: &mut Context, closure: Closure) {
         if std::mem::replace(&mut self.state, State::Closed) != State::Closed {
-            self.queue = VecDeque::new();
+            (self.queue, self.copy_ups) = Default::default();
             self.reply(cx, Reply::Closed(closure));
         }
     }
@@ -148,6 +157,8 @@ impl Stream {
         let (object, is_underlay) =
             (write.extent.object, write.parent_relation == ParentRelation::CopyUp);
         let is_in_scope = self.scope.covers(object, is_underlay)
+            && write.proof.is_some() == is_underlay
+            && !(is_underlay && write.acknowledged)
             && write.merge.as_ref().is_none_or(|merge| self.scope.layers.includes(&merge.below));
         if !is_in_scope || !self.stripe.has(object.index) {
             let why = "it wrote beyond its permit";
@@ -155,6 +166,32 @@ impl Stream {
             return false;
         }
         true
+    }
+
+    /// Takes the proof out of a write that copies a clone's parents, and notes whether it holds.
+    fn check_proof(&mut self, cx: &mut Context, write: &mut Write) {
+        let Some(proof) = write.proof.take() else { return };
+        let written = (write.extent, write.payload.as_ref().map(|it| &it.bytes[..]));
+        let place = (self.id.group, self.stripe);
+        match cx.shared.permits.prove_copy(place, &self.scope.parents, written, &proof) {
+            Some(copy) => drop(self.copy_ups.proven.insert(write.number, copy)),
+            // An earlier process has finished the flattening, and this one has only now heard.
+            None if self.scope.parents.is_empty() => {}
+            None => {
+                let why = "what it copied is not what the clone's parents hold";
+                cx.shared.post.note_refusal(cx.shared.now, self.lane, self.id.volume, why);
+            }
+        }
+    }
+
+    /// Whether the first in the queue is a copy of a clone's parents that must not be written. The
+    /// stream goes on, so that a flattening which has been called off holds up no guest.
+    fn has_void_copy(&self, cx: &Context, fences: &Fences) -> bool {
+        let write = &self.queue[0];
+        let is_permitted =
+            || self.scope.underlay_shape >= Some(fences.get(cx, self.id.volume).least_shape);
+        write.parent_relation == ParentRelation::CopyUp
+            && !(self.copy_ups.proven.contains_key(&write.number) && is_permitted())
     }
 
     /// Closes the stream if it may not. An honest lane opens another, with its newest permit.
@@ -305,6 +342,7 @@ impl Streams {
             queue: VecDeque::new(),
             beneath: None,
             survey: None,
+            copy_ups: CopyUps::default(),
             last_numbered: sequencer.last,
             received: 0,
             opened_after: sequencer.last,
@@ -336,7 +374,7 @@ impl Streams {
         cx: &mut Context,
         lane: LaneId,
         id: StreamId,
-        write: Write,
+        mut write: Write,
     ) -> Option<GuestRead> {
         let stream = self.addressed(cx, lane, id, write.epoch)?;
         if write.number <= stream.received {
@@ -346,6 +384,7 @@ impl Streams {
             stream.close(cx, Closure::Reset);
             return None;
         }
+        stream.check_proof(cx, &mut write);
         let read = GuestRead::of_padding(lane, id, &write);
         if !write.heavy {
             cx.shared.crowd.note_light_write(cx.shared.now, id.volume);
@@ -435,10 +474,11 @@ impl Streams {
             };
             let write = &stream.queue[0];
             let (blocks, room) = (need.blocks(), need.room(cx, sequencer, write));
+            let room = if stream.has_void_copy(cx, fences) { Room::Full } else { room };
             // The guest may read whatever a refusal leaves in place, so that must be durable.
             let may_refuse = sequencer.durable >= stream.opened_after;
             let may_go = room == Room::Plenty && (blocks == 0 || waiting_for_room.is_none());
-            if is_sealed(cx, fences, &stream.scope, write) {
+            if is_sealed(cx, fences, write) {
                 stream.close(cx, Closure::Sealed);
             } else if room == Room::Full && may_refuse {
                 refuse(cx, stream);
@@ -480,7 +520,10 @@ impl Streams {
             }
         }
         for volume in self.to_report.drain(..) {
-            let stream = &self.streams[&volume];
+            let stream = self.streams.get_mut(&volume).expect("it has a stream");
+            if let Some(receipt) = stream.copy_ups.receipt(cx, volume, stream.progress.durable) {
+                stream.reply(cx, Reply::Copied(receipt));
+            }
             let crowded = cx.shared.crowd.surrounds(cx.now(), volume);
             let saved = cx.shared.receipts.sign(cx.group(), sequencer.settled());
             stream.reply(cx, Reply::Progress(Progress { saved, crowded, ..stream.progress }));
@@ -517,13 +560,10 @@ fn is_sound(cx: &Context, id: StreamId, write @ Write { extent, payload, .. }: &
             .is_none_or(|it| extent.count <= MAX_WRITE_BLOCKS && it.verifies(key, *extent))
 }
 
-fn is_sealed(cx: &Context, fences: &Fences, scope: &Scope, write: &Write) -> bool {
+fn is_sealed(cx: &Context, fences: &Fences, write: &Write) -> bool {
     let object = write.extent.object;
-    let fence = fences.get(cx, object.volume);
-    match write.parent_relation {
-        ParentRelation::CopyUp => scope.underlay_shape < Some(fence.least_shape),
-        ParentRelation::Ground | ParentRelation::Covering => object.layer < fence.sealed_below,
-    }
+    write.parent_relation != ParentRelation::CopyUp
+        && object.layer < fences.get(cx, object.volume).sealed_below
 }
 
 fn window_cost(write: &Write) -> u32 {
@@ -534,6 +574,7 @@ fn refuse(cx: &mut Context, stream: &mut Stream) {
     let write = stream.take_first();
     assert!(!write.acknowledged, "a write that succeeded for its guest is never refused");
     cx.count(Rare::WriteRefusedFull);
+    stream.copy_ups.proven.remove(&write.number);
     stream.write_blocks -= window_cost(&write);
     stream.progress.refused += 1;
     stream.reply(cx, Reply::NoSpace { epoch: write.epoch, number: write.number });
@@ -543,16 +584,18 @@ fn replicate(cx: &mut Context, sequencer: &mut Sequencer, stream: &mut Stream, n
     let write = stream.take_first();
     let blocks = window_cost(&write);
     need.charge_to_reserve(cx, sequencer, &write);
+    let is_copy_up = write.parent_relation == ParentRelation::CopyUp;
+    let mut markers = if is_copy_up { stream.copy_ups.begin(write.number) } else { Vec::new() };
     let Write { number, extent, payload, merge, report_held, .. } = write;
     assert!(merge.is_none(), "only whole blocks are numbered");
     assert!(stream.state == State::Open, "only a stream that is fenced in may write");
     assert_eq!(extent.object.volume, stream.id.volume, "a stream writes only its own volume");
     let operation = match (payload, need) {
         (Some(payload), Need::Data { .. }) => Operation::Write { extent, payload },
-        (None, Need::LossMarkers { .. }) => {
+        (None, Need::LossMarkers { blocks }) => {
             cx.count(Rare::LossCopiedUp);
-            let blocks = extent.indices().map(|index| (index, Content::GivenUp)).collect();
-            Operation::Set { object: extent.object, blocks }
+            markers.retain(|&(index, _)| blocks.contains(index));
+            Operation::Set { object: extent.object, blocks: markers }
         }
         (None, Need::Marker) => Operation::Zero { extent },
         (None, Need::Freeing) => {

@@ -36,8 +36,12 @@ impl Rig {
             StreamId { group: GroupId(0), volume: TOP.volume, claim: Claim::default(), number: 1 };
         let extent = Extent { object: TOP, first: 0, count: 1 };
         let read = Read { id: 1, extent, below: Layers::up_to(LayerId(0)), with_data: true };
-        let read =
-            GuestRead::new(lane, stream, Right::SealedLayers { shape: 0, permitted: 0 }, read);
+        let read = GuestRead::new(
+            lane,
+            stream,
+            Right::SealedLayers { shape: 0, permitted: 0, attest: false },
+            read,
+        );
         rig.with(|reads, cx, judges, _| reads.add(cx, judges, read));
         rig
     }

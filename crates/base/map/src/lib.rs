@@ -9,6 +9,7 @@ mod endpoint;
 mod group;
 mod loss;
 mod overruled;
+mod pass;
 mod permit;
 mod receipt;
 mod version;
@@ -24,6 +25,7 @@ pub use group::{
 };
 pub use loss::AcceptedLoss;
 pub use overruled::Overruled;
+pub use pass::{Challenge, Pass};
 pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
 pub use receipt::{ReceiptKey, SavedReceipt};
 pub use version::{KnownVersions, MapVersion, VersionVector, WriterId};

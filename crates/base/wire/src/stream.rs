@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use holdfast_block::{Block, DriveId, Epoch, Extent, GroupId, Layers, Padding, Payload, VolumeId};
-use holdfast_map::{Attestation, Claim, CopyProof, CopyReceipt, Route, SavedReceipt, Signed};
+use holdfast_map::{
+    Attestation, Challenge, Claim, CopyProof, CopyReceipt, Pass, Route, SavedReceipt, Signed,
+};
 use serde::{Deserialize, Serialize};
 
 /// The most blocks of data in one write. Zeroes and reads may span a whole object.
@@ -61,6 +63,8 @@ pub enum Request {
         shape: u64,
         /// For flattening: the answer is to come with an attestation.
         attest: bool,
+        /// For a clone's parent. Without a good one, the answer is [`Closure::Challenged`].
+        pass: Option<Box<Pass>>,
     },
     /// Asks any copy for the route, without touching the stream. A follower that has no news holds
     /// the question for a moment, and answers at once if the route changes meanwhile.
@@ -69,6 +73,13 @@ pub enum Request {
         /// How long the primary's server has left the lane's pings unanswered. If the others still
         /// hear it, one of them takes over for the lane's sake.
         unheard_for: Duration,
+    },
+    /// Asks one of a clone's own groups for a pass, with the permit of an attachment or an export. The
+    /// stream id is as for `ReadSealed`.
+    Countersign {
+        challenge: Challenge,
+        /// For an export, as in `ReadSealed`.
+        shape: u64,
     },
 }
 
@@ -174,6 +185,7 @@ pub enum Reply {
     /// The stream is over, and what it had not reported durable may be lost.
     Closed(Closure),
     Located(Box<Route>),
+    Countersigned(Pass),
 }
 
 /// Sent unasked: every copy starts a barrier as soon as it can, so there is no flush message.
@@ -213,4 +225,6 @@ pub enum Closure {
     Behind,
     /// The lane has shown no permit for that.
     Forbidden,
+    /// A read of a clone's parent needs a new pass.
+    Challenged(Challenge),
 }

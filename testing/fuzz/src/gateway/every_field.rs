@@ -129,7 +129,11 @@ fn of_a_sealed_read() {
         let object = ObjectKey { volume, layer: LayerId(0), index: 0 };
         let read = read(Extent { object, first: 0, count: 1 });
         let stream = StreamId { group, volume, claim: Claim::default(), number: 1 };
-        it.to_primary(signed, stream, Request::ReadSealed { read, shape: 0, attest: true })
+        it.to_primary(
+            signed,
+            stream,
+            Request::ReadSealed { read, shape: 0, attest: true, pass: None },
+        )
     });
 }
 

@@ -202,3 +202,14 @@ fn a_marker_of_loss_does_not_replace_the_copy_that_an_earlier_try_made() {
     assert!(scene.send(marker));
     scene.check(scene.neighbour);
 }
+
+#[test]
+fn a_flattened_clones_host_cannot_go_on_reading_the_parents_snapshot() {
+    let mut scene = Scene::new(Intruder::new());
+    assert!([(0, 0), (0, 2), (1, 0)].into_iter().all(|place| scene.copy(place)));
+    for expected in [Ok(9), Err(REFUSED)] {
+        let pass = scene.it.new_pass(&scene.to_parent, &scene.own).expect("it has the clone");
+        assert_eq!(scene.it.read_parent(&scene.to_parent, Some(pass)), expected);
+        assert!(scene.claim_to_be_done());
+    }
+}

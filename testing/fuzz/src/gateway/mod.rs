@@ -22,11 +22,11 @@ use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Epoch, GroupId, Payload, VolumeId};
 use holdfast_gateway::{self as guest, Answer, ClientId, GuestId, Origin};
 use holdfast_manager::api::{self, Attach, NewClone, SnapshotName};
-use holdfast_map::{Claim, Endpoint, MapReceipt, Permit, Right, Signed};
+use holdfast_map::{Challenge, Claim, Endpoint, MapReceipt, Pass, Permit, Right, Signed};
 use holdfast_wire::Message;
 use holdfast_wire::control::{FromManager, LaneReport, ToManager};
 use holdfast_wire::relay::{Body, QuestionId, Relay};
-use holdfast_wire::stream::{Reply, Request, StreamId, ToLane, ToPrimary};
+use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToLane, ToPrimary};
 use serde::Deserialize;
 
 use crate::cluster::{Cluster, HONEST, MANAGER, VOLUME_BYTES, gateway_info, lane_of};
@@ -100,6 +100,9 @@ struct Intruder {
     durable: HashMap<StreamId, u64>,
     /// The honest gateway's last question.
     asked: Option<QuestionId>,
+    /// The latest of each that it was given.
+    challenge: Challenge,
+    pass: Pass,
     shared: VolumeId,
 }
 
@@ -133,7 +136,19 @@ impl Intruder {
             ToManager::StartLane { nonce: 1, gateway: gateway_info(HOSTILE), receipt: None };
         cluster.send(Endpoint::Lane(lane_of(HOSTILE)), MANAGER, Message::ToManager(start));
         let (receipt, permits, opened, written, durable, asked, shared) = Default::default();
-        let mut this = Self { cluster, receipt, permits, opened, written, durable, asked, shared };
+        let (challenge, pass) = Default::default();
+        let mut this = Self {
+            cluster,
+            receipt,
+            permits,
+            opened,
+            written,
+            durable,
+            asked,
+            challenge,
+            pass,
+            shared,
+        };
         this.take(Step::Wait { millis: 0 });
         this.take(Step::Report(LaneReport::default()));
         let victim = this.cluster.create("victim", HONEST);
@@ -194,8 +209,13 @@ impl Intruder {
                     Right::Attachment { generation, .. } => generation,
                     _ => 0,
                 };
-                if let Request::ReadSealed { read, .. } = &mut request {
-                    read.extent.object.volume = volume;
+                match &mut request {
+                    Request::ReadSealed { read, pass, .. } => {
+                        read.extent.object.volume = volume;
+                        pass.get_or_insert_with(|| Box::new(self.pass));
+                    }
+                    Request::Countersign { challenge, .. } => *challenge = self.challenge,
+                    _ => {}
                 }
                 let group = pick(groups, group).copied().unwrap_or(GroupId(0));
                 let claim = Claim { generation, start };
@@ -304,6 +324,12 @@ impl Intruder {
                 Message::ToLane(ToLane { stream, reply: Reply::Progress(progress) }) => {
                     self.durable.insert(stream, progress.durable);
                 }
+                Message::ToLane(ToLane {
+                    reply: Reply::Closed(Closure::Challenged(it)), ..
+                }) => {
+                    self.challenge = it;
+                }
+                Message::ToLane(ToLane { reply: Reply::Countersigned(it), .. }) => self.pass = it,
                 Message::Relay(Relay { id, body: Body::Question(_), .. }) => self.asked = Some(id),
                 _ => {}
             }

@@ -8,6 +8,7 @@ use holdfast_wire::stream::{Closure, Merge, Read, Write};
 
 use super::attacks::false_resend;
 use super::*;
+use crate::cluster::permit_key;
 
 const GUEST: ClientId = VICTIM;
 pub(super) const REFUSED: Reply = Reply::Closed(Closure::Reset);
@@ -145,8 +146,54 @@ impl Intruder {
         read: Read,
         attest: bool,
     ) -> Reply {
-        let request = Request::ReadSealed { read, shape: u64::MAX, attest };
+        let pass = self.forged_pass(stripe, signed, &read);
+        let request = Request::ReadSealed { read, shape: u64::MAX, attest, pass };
         self.replies_in(stripe, signed, (Claim::default(), 1), request).remove(0)
+    }
+
+    /// Made with the servers' key, so that whatever else guards a parent is tested by itself.
+    fn forged_pass(&mut self, stripe: usize, signed: &Signed, read: &Read) -> Option<Box<Pass>> {
+        let Right::Parent { clone, .. } = signed.permit.right else { return None };
+        let request =
+            Request::ReadSealed { read: read.clone(), shape: 0, attest: false, pass: None };
+        let reply = self.replies_in(stripe, signed, (Claim::default(), 1), request).remove(0);
+        let Reply::Closed(Closure::Challenged(challenge)) = reply else { return None };
+        Some(Box::new(permit_key().countersign((signed.permit.gateway, clone), challenge, 0)))
+    }
+
+    fn ask_at_once(&mut self, signed: &Signed, request: Request) -> Reply {
+        let Permit { volume, ref groups, .. } = signed.permit;
+        let stream = StreamId { group: groups[0], volume, claim: Claim::default(), number: 1 };
+        // The first may find the group's lease run out.
+        for _ in 0..2 {
+            self.cluster.outside.clear();
+            self.request(stream, request.clone(), Some(Box::new(signed.clone())), false);
+            self.cluster.run_until(Duration::ZERO, |_| false);
+        }
+        let reply = |it| if let Message::ToLane(it) = it { Some(it.reply) } else { None };
+        self.cluster.outside.drain(..).find_map(reply).expect("it is answered")
+    }
+
+    pub(super) fn read_parent(&mut self, signed: &Signed, pass: Option<Pass>) -> Result<u8, Reply> {
+        let (read, pass) = (read(signed.permit.volume, 0, &[]), pass.map(Box::new));
+        let request = Request::ReadSealed { read, shape: u64::MAX, attest: false, pass };
+        shown(self.ask_at_once(signed, request))
+    }
+
+    fn countersigned(&mut self, own: &Signed, challenge: Challenge) -> Result<Pass, Reply> {
+        match self.ask_at_once(own, Request::Countersign { challenge, shape: u64::MAX }) {
+            Reply::Countersigned(pass) => Ok(pass),
+            refusal => Err(refusal),
+        }
+    }
+
+    /// As an honest lane gets one.
+    pub(super) fn new_pass(&mut self, parent: &Signed, own: &Signed) -> Result<Pass, Reply> {
+        let answer = self.read_parent(parent, None);
+        let Err(Reply::Closed(Closure::Challenged(challenge))) = answer else {
+            panic!("it still reads the snapshot: {answer:?}")
+        };
+        self.countersigned(own, challenge)
     }
 
     /// Opens a new stream, and gives the first answer to the request. Or else to the opening.
@@ -353,6 +400,7 @@ fn more_lanes_get_a_gateway_no_more_reads_at_once() {
     it.snapshot("db@public");
     it.clone_to("db@public", "clone", HOSTILE);
     let signed = it.newest_permit(db);
+    let pass = it.forged_pass(0, &signed, &read(db, 0, &[]));
     let group = it.cluster.manager.groups().find(|it| it.id == signed.permit.groups[0]).unwrap();
     let (drive, group, now) = (group.primary, group.id, it.cluster.now);
     let has_it = |shard: &holdfast_replica::Shard| {
@@ -365,7 +413,7 @@ fn more_lanes_get_a_gateway_no_more_reads_at_once() {
         let message = Message::ToPrimary(ToPrimary {
             drive,
             stream: StreamId { group, volume: db, claim: Claim::default(), number: 1 },
-            request: Request::ReadSealed { read, shape: 0, attest: false },
+            request: Request::ReadSealed { read, shape: 0, attest: false, pass: pass.clone() },
             permit: Some(Box::new(signed.clone())),
         });
         let lane = Endpoint::Lane(holdfast_map::LaneId { index, ..lane_of(HOSTILE) });
@@ -378,17 +426,51 @@ fn more_lanes_get_a_gateway_no_more_reads_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "it still reads the snapshot")]
-fn known_bug_a_former_clones_host_reads_the_parents_snapshot_until_that_is_deleted() {
-    let mut it = Intruder::new();
-    let image = it.cluster.create("image", HONEST);
-    it.honest_guest_writes(image, 1);
-    it.snapshot("image@public");
-    it.clone_to("image@public", "clone", HOSTILE);
-    let permit = it.newest_permit(image);
-    it.detach("clone");
-    let answer = shown(it.read_sealed(&permit, read(image, 0, &[])));
-    assert!(answer.is_err(), "it still reads the snapshot");
+fn a_former_clones_host_cannot_go_on_reading_the_parents_snapshot() {
+    let by_export = |it: &mut Intruder| {
+        it.order(api::Request::Unexport { snapshot: named("clone@a") });
+    };
+    let endings: [(bool, &dyn Fn(&mut Intruder)); 3] = [
+        (false, &|it| it.detach("clone")),
+        (false, &|it| it.attach("clone", HONEST)),
+        (true, &by_export),
+    ];
+    for (is_export, end) in endings {
+        let mut it = Intruder::new();
+        let image = it.cluster.create("image", HONEST);
+        it.honest_guest_writes(image, 1);
+        it.snapshot("image@public");
+        let neighbour = it.clone_to("image@public", "neighbour", HONEST);
+        let clone = it.clone_to("image@public", "clone", if is_export { HONEST } else { HOSTILE });
+        if is_export {
+            it.snapshot("clone@a");
+            let gateway = Some(HOSTILE.into());
+            it.order(api::Request::Export { snapshot: named("clone@a"), gateway });
+        }
+        let (parent, own) = (it.newest_permit(image), it.newest_permit(clone));
+        let pass = it.new_pass(&parent, &own).expect("it has the clone");
+        assert_eq!(it.read_parent(&parent, Some(pass)), Ok(1));
+        let mut tomorrows = pass.challenge;
+        tomorrows.set_at += 86_400_000_000_000;
+        let hoarded = it.countersigned(&own, tomorrows).expect("the clone cannot tell");
+
+        end(&mut it);
+        it.cluster.run_until(Pass::LIFE, |_| false);
+        assert!(it.new_pass(&parent, &own).is_err(), "its clone still vouches for it");
+        let other = it.permits[0].clone();
+        let of_another_volume = it.new_pass(&parent, &other).expect("it has that volume");
+        for pass in [pass, hoarded, of_another_volume] {
+            assert!(it.read_parent(&parent, Some(pass)).is_err(), "it still reads the snapshot");
+        }
+
+        // Other clones need no manager for this.
+        it.cluster.tamper = Box::new(|from, it| (from != MANAGER).then_some(it));
+        for _ in 0..2 {
+            let read = guest::Request::Read { offset: 0, length: 512 };
+            assert!(it.honest_guest_does(neighbour, read) == Answer::Data(vec![1; 512].into()));
+            it.cluster.run_until(Pass::LIFE, |_| false);
+        }
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod parent_read;
 use std::collections::{BTreeMap, VecDeque};
 
 use holdfast_block::{GroupId, Time, VolumeId};
-use holdfast_map::Claim;
+use holdfast_map::{Claim, Pass};
 use holdfast_wire::stream::{Closure, Reply, StreamId, WINDOW_BLOCKS};
 
 use crate::config::pause_after;
@@ -36,6 +36,8 @@ struct Reader {
     asked_blocks: u32,
     /// By clone and parent: the newest shape in which the clone's snapshot is known to exist.
     proven_shapes: BTreeMap<(VolumeId, VolumeId), u64>,
+    /// The latest for each clone or export.
+    passes: BTreeMap<VolumeId, Pass>,
     /// When the primary last answered, or began to owe an answer.
     quiet_since: Time,
     /// The primary has refused, and is left alone until then.
@@ -83,6 +85,7 @@ impl Sealed {
             let known = reader.proven_shapes.entry(parent_read.parties()).or_default();
             *known = shape.max(*known);
         }
+        reader.passes.extend(parent_read.pass.take().map(|it| (parent_read.parties().0, it)));
         reader.waiting.push_back(parent_read);
         reader.dispatch(cx);
     }
@@ -93,6 +96,7 @@ impl Sealed {
         self.finished.retain(is_others);
         for reader in self.readers.values_mut() {
             reader.proven_shapes.retain(|&(clone, _), _| clone != volume);
+            reader.passes.remove(&volume);
             reader.waiting.retain(is_others);
             reader.asked.retain(|_, (_, parent_read)| is_others(parent_read));
             reader.asked_blocks = reader.asked.values().map(|(_, it)| it.window_blocks()).sum();
@@ -134,6 +138,7 @@ impl Reader {
             asked: BTreeMap::new(),
             asked_blocks: 0,
             proven_shapes: BTreeMap::new(),
+            passes: BTreeMap::new(),
             quiet_since: now,
             paused_until: now,
             strikes: 0,
@@ -151,7 +156,8 @@ impl Reader {
             let proven = self.proven_shapes.get(&parent_read.parties()).copied().unwrap_or(0);
             let id = StreamId { group: self.group, volume, claim: self.claim, number };
             let permit = cx.outbox.permits.of(parent_read.parties());
-            cx.outbox.ask_with(&site, id, parent_read.question(number, proven), permit);
+            let pass = self.passes.get(&parent_read.parties().0).copied();
+            cx.outbox.ask_with(&site, id, parent_read.question(number, proven, pass), permit);
             self.asked_blocks += parent_read.window_blocks();
             self.asked.insert(number, (cx.now, parent_read));
         }
@@ -188,6 +194,13 @@ impl Reader {
             Reply::Closed(Closure::Reshaped { shape }) => {
                 parent_read.obstacle = Some(Obstacle::Reshaped(shape))
             }
+            Reply::Closed(Closure::Challenged(challenge)) => {
+                parent_read.obstacle = Some(Obstacle::Challenged(challenge))
+            }
+            Reply::Countersigned(pass) => {
+                (parent_read.detour, parent_read.pass) = (None, Some(pass))
+            }
+            Reply::Closed(Closure::Fenced) => parent_read.obstacle = Some(Obstacle::Fenced),
             Reply::Closed(Closure::Deleted) => parent_read.obstacle = Some(Obstacle::Gone),
             refusal => {
                 parent_read.bad_answers += u8::from(matches!(refusal, Reply::Blocks { .. }));

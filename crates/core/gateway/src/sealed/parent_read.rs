@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use holdfast_block::{Block, ChecksumKey, Content, Extent, GroupId, LayerId, ObjectKey, VolumeId};
-use holdfast_map::{Attestation, Source};
+use holdfast_map::{Attestation, Challenge, Pass, Source};
 use holdfast_wire::stream::{Read, Request};
 
 use crate::volume::RequestKey;
@@ -25,6 +25,10 @@ pub struct ParentRead {
     pub obstacle: Option<Obstacle>,
     /// A newer shape of the present source, in which its snapshot is known to exist.
     pub proven_shape: Option<u64>,
+    /// It must first have this countersigned by the clone, in one of that volume's groups.
+    pub detour: Option<(VolumeId, GroupId, Challenge)>,
+    /// What that has brought, for the present source.
+    pub pass: Option<Pass>,
     pub bad_answers: u8,
     depth: usize,
 }
@@ -43,6 +47,10 @@ pub enum Purpose {
 pub enum Obstacle {
     /// Some snapshot of the present source has been deleted, and this is now its shape.
     Reshaped(u64),
+    /// The present source wants proof that this gateway still has the clone.
+    Challenged(Challenge),
+    /// The clone's group has refused to give that.
+    Fenced,
     Gone,
 }
 
@@ -66,6 +74,8 @@ impl ParentRead {
             attestations: Vec::new(),
             obstacle: None,
             proven_shape: None,
+            detour: None,
+            pass: None,
             bad_answers: 0,
             depth: 0,
         }
@@ -77,13 +87,15 @@ impl ParentRead {
 
     /// The volume that asks, and the one that is to be asked next.
     pub fn parties(&self) -> (VolumeId, VolumeId) {
-        (self.extent.object.volume, self.sources[self.depth].volume)
+        let asked = self.detour.map_or(self.sources[self.depth].volume, |(clone, ..)| clone);
+        (self.extent.object.volume, asked)
     }
 
     /// The group to ask next, unless the parent read is over.
     pub fn next_group(&self) -> Option<GroupId> {
         let source = self.sources.get(self.depth).filter(|_| any_absent(&self.blocks))?;
-        self.obstacle.is_none().then(|| source.group_of(self.extent.object.index))
+        let group = self.detour.map_or(source.group_of(self.extent.object.index), |it| it.1);
+        self.obstacle.is_none().then_some(group)
     }
 
     /// In the present source, from the first block that is still sought to the last.
@@ -104,12 +116,20 @@ impl ParentRead {
         if self.with_data { self.extent.count.into() } else { 1 }
     }
 
-    pub fn question(&self, id: u64, proven_shape: u64) -> Request {
+    pub fn question(&self, id: u64, proven_shape: u64, pass: Option<Pass>) -> Request {
+        if let Some((.., challenge)) = self.detour {
+            return Request::Countersign { challenge, shape: self.sources[0].shape };
+        }
         let Source { layers, shape, .. } = &self.sources[self.depth];
         let read =
             Read { id, extent: self.sought(), below: layers.clone(), with_data: self.with_data };
         let attest = matches!(self.purpose, Purpose::Flatten);
-        Request::ReadSealed { read, shape: proven_shape.max(*shape), attest }
+        Request::ReadSealed {
+            read,
+            shape: proven_shape.max(*shape),
+            attest,
+            pass: pass.map(Box::new),
+        }
     }
 
     pub fn accepts(&self, key: &ChecksumKey, answer: &[Block]) -> bool {

@@ -142,10 +142,20 @@ impl Volume {
     pub fn finish_parent_read(&mut self, cx: &mut Context, mut parent_read: ParentRead) {
         match parent_read.obstacle.take() {
             _ if self.failure.is_some() => return,
+            Some(Obstacle::Challenged(challenge)) => {
+                let (spec, index) = (self.spec(), parent_read.extent.object.index);
+                parent_read.detour = Some(match &parent_read.sources[0] {
+                    own if spec.is_export() => (own.volume, own.group_of(index), challenge),
+                    _ => (spec.id, spec.groups[spec.stripe_of(index)], challenge),
+                });
+                return cx.parent_reads.push_back(parent_read);
+            }
             Some(_) if self.spec().is_export() => return self.set_aside(cx, parent_read),
             Some(Obstacle::Reshaped(shape)) => {
                 return self.prove_attachment(cx, parent_read, shape);
             }
+            // The clone's stream is about to be told the same, and that ends the attachment.
+            Some(Obstacle::Fenced) => return self.prove_attachment(cx, parent_read, 0),
             // Only a clone that has been taken from this gateway can have lost a parent.
             Some(Obstacle::Gone) => parent_read.give_up(),
             None => {}

@@ -142,6 +142,7 @@ impl Primary {
                 self.reply(reply);
             }
             Request::Locate { .. } => unreachable!("the rig answers these"),
+            Request::Countersign { .. } => unreachable!("it sets no challenges"),
         }
         true
     }

@@ -13,21 +13,22 @@ impl Mirror {
             let (volume, groups) = (source.volume, source.groups.clone());
             Permit { gateway, volume, groups, right, peers: Vec::new(), map_version }
         };
-        let to_read_parent = |it: &Source| {
+        let to_read_parent = |it: &Source, clone, clone_shape| {
             let shape = self.volumes.get(&it.volume).map_or(it.shape, |it| it.history.shape);
-            to_read(it, Right::Parent { layers: it.layers.clone(), shape })
+            to_read(it, Right::Parent { layers: it.layers.clone(), shape, clone, clone_shape })
         };
         let Some(volume) = self.volumes.get(&spec.id) else {
             let Some((own, parents)) = grant.backing.sources.split_first() else { return vec![] };
             let export = Right::Export { layers: own.layers.clone(), shape: own.shape };
             return [to_read(own, export)]
                 .into_iter()
-                .chain(parents.iter().map(to_read_parent))
+                .chain(parents.iter().map(|it| to_read_parent(it, own.volume, own.shape)))
                 .collect();
         };
         // Reads that began before the grant stopped naming the parents may still need them.
         let parents = volume.history.parents.iter().filter(|_| grant.visiting.is_none());
-        let mut permits: Vec<_> = parents.map(to_read_parent).collect();
+        let mut permits: Vec<_> =
+            parents.map(|it| to_read_parent(it, spec.id, volume.history.shape)).collect();
         let (right, peers) = match grant.visiting {
             Some(owner) => (Right::Visit, vec![owner.gateway]),
             None => {

@@ -3,19 +3,26 @@
 //! Invariant: what passes here without a permit can act only on a stream that the same lane has
 //! opened with one. So a stream's reads and writes cost nothing here.
 
+use holdfast_block::{Layers, Time};
 use holdfast_map::{LaneId, Permit, PermitKey, Right, Signed};
-use holdfast_wire::stream::{Request, ToPrimary};
+use holdfast_wire::stream::{Closure, Read, Request, ToPrimary};
 
 pub enum Denial {
     /// With why, for the audit log.
     Forbidden(&'static str),
     /// An honest gateway can earn this.
-    Reshaped { shape: u64 },
+    Outdated(Closure),
 }
 
-use Denial::Forbidden;
+use Denial::{Forbidden, Outdated};
 
-pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(), Denial> {
+/// `process` is drawn at random when the shard starts.
+pub fn admit(
+    key: &PermitKey,
+    (process, now): (u64, Time),
+    lane: LaneId,
+    message: &mut ToPrimary,
+) -> Result<(), Denial> {
     let ToPrimary { stream, request, permit, .. } = message;
     if let Request::Write(_) | Request::Read { .. } = request {
         return Ok(());
@@ -32,10 +39,25 @@ pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(
         {
             return Ok(());
         }
-        (Request::ReadSealed { read, .. }, Right::Parent { layers, .. }) => (read, layers),
+        (Request::Countersign { .. }, Right::Attachment { .. } | Right::Export { .. }) => {
+            return Ok(());
+        }
+        (
+            Request::ReadSealed { read, pass, .. },
+            Right::Parent { layers, clone, clone_shape, .. },
+        ) => {
+            is_within(read, layers)?;
+            let holder = (lane.gateway, *clone);
+            return match pass.as_deref().filter(|it| key.honours((process, now), holder, it)) {
+                None => Err(Outdated(Closure::Challenged(key.challenge(process, now)))),
+                // If the clone still needs its parent, a new permit is on its way.
+                Some(pass) if *clone_shape < pass.least_shape => Err(Outdated(Closure::Reset)),
+                Some(_) => Ok(()),
+            };
+        }
         (Request::ReadSealed { read, shape, .. }, Right::Export { layers, shape: granted }) => {
             if *shape < *granted {
-                return Err(Denial::Reshaped { shape: *granted });
+                return Err(Outdated(Closure::Reshaped { shape: *granted }));
             }
             *shape = *granted;
             if !read.with_data {
@@ -45,6 +67,10 @@ pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(
         }
         _ => return Err(Forbidden("its permit does not give that right")),
     };
+    is_within(read, layers)
+}
+
+fn is_within(read: &Read, layers: &Layers) -> Result<(), Denial> {
     if layers.contains(read.extent.object.layer) && layers.includes(&read.below) {
         return Ok(());
     }

@@ -8,8 +8,8 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{Block, BlockSet, Checksum, Content, Layers, ObjectKey, Padding, Time};
-use holdfast_map::{GatewayId, LaneId};
-use holdfast_wire::peer::Fence;
+use holdfast_map::{Claim, GatewayId, LaneId};
+use holdfast_wire::peer::{Fence, Holder};
 use holdfast_wire::stream::{Closure, Merge, Read, Reply, StreamId, WINDOW_BLOCKS, Write};
 
 use super::fences::Fences;
@@ -73,6 +73,20 @@ fn outdated_by(fence: &Fence, shape: u64, permitted: u64) -> Option<Closure> {
     }
     // If the reader's clone still needs the snapshot, a new permit is on its way to it.
     (permitted < fence.least_shape).then_some(Closure::Reset)
+}
+
+/// Why an attachment or an export no longer entitles its gateway to read the volume's parents.
+pub fn has_ended(right: &holdfast_map::Right, shape: u64, fence: &Fence) -> Option<Closure> {
+    match *right {
+        _ if fence.holder.is_nobody() => Some(Closure::Deleted),
+        holdfast_map::Right::Attachment { generation, .. } => {
+            (fence.holder >= Holder::Gateway(Claim::end_of(generation))).then_some(Closure::Fenced)
+        }
+        holdfast_map::Right::Export { shape: granted, .. } => {
+            outdated_by(fence, shape.min(granted), granted)
+        }
+        _ => Some(Closure::Forbidden),
+    }
 }
 
 /// A read that met damage, and what there is for it so far.

@@ -25,12 +25,19 @@ pub struct Visits {
     /// A guest that opened the volume at this `serial` has written to it. So any that opened it
     /// earlier, and has yet to be given it, is out of date.
     pub newest_writer: u64,
+    /// The latest invitation was the owner's own, so it still holds if the volume now moves away.
+    pub is_owner_invited: bool,
 }
 
 /// A gateway that offers the volume to its guests, and serves them through the owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Visitor {
     pub gateway: GatewayId,
+    /// The serial at which it was last invited, or else lost the volume.
+    pub since: u64,
+    /// If not, it is only the volume's last owner. It may flush, and have the volume back until that has
+    /// been written elsewhere.
+    pub is_invited: bool,
     /// It has a guest that has yet to be given the volume.
     pub is_present: bool,
     /// Its last guest that the owner turned down.
@@ -91,6 +98,11 @@ pub enum Move {
     RemoteClients(bool),
     /// Raises [`Visits::newest_writer`]. A visitor that has asked must think again.
     NewWriter(u64),
+    /// Ends a visit that has lasted too long. It holds for any serial, which the visitor could keep changing.
+    Dismiss {
+        gateway: GatewayId,
+        since: u64,
+    },
 }
 
 impl Visits {

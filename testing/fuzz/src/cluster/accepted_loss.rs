@@ -64,3 +64,25 @@ fn known_bug_a_volume_that_grows_after_an_accepted_loss_reads_errors_in_its_new_
         "space that was added after the loss reads as an error"
     );
 }
+
+/// The parent's groups take every absent block for a lost one, and do not know where the parent ends.
+#[test]
+fn a_clone_of_a_volume_that_has_lost_data_reads_zeros_in_its_new_space() {
+    let (mut cluster, zeros) = (Cluster::healthy(), Some(Answer::Data(vec![0; 512].into())));
+    cluster.create("old", HONEST);
+    let snapshot: api::SnapshotName = "old@a".parse().unwrap();
+    let take = Request::CreateSnapshot { snapshot: snapshot.clone(), token: None, unix_time: 0 };
+    cluster.call(take).unwrap();
+    cluster.run_until(A_WHILE, |_| false);
+    cluster.give_up_every_group();
+    let (name, gateway) = (|| "clone".to_owned(), Some(HONEST.into()));
+    let clone = api::NewClone { name: name(), cache: Default::default(), token: None };
+    let made = cluster.call(Request::Clone { snapshot, clone });
+    let Ok(Response::Volume(clone)) = made else { panic!("{made:?}") };
+    cluster.call(Request::Resize { name: name(), size_bytes: 2 * VOLUME_BYTES }).unwrap();
+    cluster
+        .call(Request::Attach { name: name(), how: Attach { gateway, ..Attach::default() } })
+        .unwrap();
+    assert!(cluster.guest_reads(clone.id, VOLUME_BYTES) == zeros);
+    assert!(cluster.guest_reads(clone.id, VOLUME_BYTES - 512).is_none(), "a loss is hidden");
+}

@@ -14,6 +14,8 @@ mod flattening;
 mod old_permits;
 #[cfg(test)]
 mod twins;
+#[cfg(test)]
+mod visitors;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;

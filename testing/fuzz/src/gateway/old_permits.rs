@@ -472,13 +472,3 @@ fn a_former_clones_host_cannot_go_on_reading_the_parents_snapshot() {
         }
     }
 }
-
-#[test]
-#[should_panic(expected = "it is still a visitor")]
-fn known_bug_a_visitor_without_a_guest_stays_until_it_is_dismissed() {
-    let mut it = Intruder::new();
-    it.cluster.run_until(2 * holdfast_gateway::Timing::default().visit, |_| false);
-    let shown = it.cluster.call(api::Request::Show { name: "shared".into() });
-    let Ok(api::Response::Volume(shared)) = shown else { panic!("{shown:?}") };
-    assert!(shared.visitors.is_empty(), "it is still a visitor");
-}

@@ -265,9 +265,11 @@ impl Lane {
 
     fn route_visiting(&mut self, client: Client, waiting: Waiting) {
         let visit = self.visits.get_mut(&client.volume).expect("or the client would have ended");
+        let me = visit.grant.visits.visitor(self.cx.config.id.gateway);
+        let may_read = client.state.reads_through_owner() && me.is_some_and(|it| it.is_invited);
         let needs_volume = match waiting.request {
             Request::Flush => false,
-            _ => waiting.request.is_write() || !client.state.reads_through_owner(),
+            _ => waiting.request.is_write() || !may_read,
         };
         if needs_volume && client.state.reason(visit.grant.visits.terms).is_none() {
             self.cx.rare.count(Rare::GuestSuperseded);

@@ -4,8 +4,8 @@
 //! and a handover costs its clients neither their connections nor a request.
 
 use holdfast_block::VolumeId;
-use holdfast_map::{Endpoint, GatewayId, Grant, Handover, Move, Reason, ShardId};
-use holdfast_wire::relay::{Body, Relay};
+use holdfast_map::{Endpoint, GatewayId, Grant, Handover, Move, Reason, ShardId, Visitor};
+use holdfast_wire::relay::{Body, Question, Relay};
 use holdfast_wire::{Message, Outgoing};
 
 use super::Lane;
@@ -28,7 +28,8 @@ impl Lane {
             }
             Body::Question(question) => {
                 let Some(Volume { grant, .. }) = self.volumes.get(&id.volume) else { return };
-                if grant.visits.visitor(peer.gateway).is_some()
+                let may_ask = |it: &Visitor| it.is_invited || question == Question::Flush;
+                if grant.visits.visitor(peer.gateway).is_some_and(may_ask)
                     && grant.visits.handover.is_none()
                     && let Some((caller, request)) = self.proxied.begin((peer, via), id, question)
                 {
@@ -63,6 +64,11 @@ impl Lane {
     pub(super) fn owners_move(&self, volume: &Volume) -> Option<Move> {
         let (id, visits) = (volume.spec().id, &volume.grant.visits);
         let term = visits.terms.current;
+        let written_at = (!volume.is_unwritten).then_some(volume.written_at);
+        let dismissal = volume.stays.dismissal(self.cx.now, &self.cx.config.timing, written_at);
+        if dismissal.is_some() && !visits.is_yielded {
+            return dismissal;
+        }
         // A guest that ends before it reconnects leaves a note until the next sweep, and a
         // refusal is for good.
         let is_there = |guest| self.is_connected(id, guest) || self.cx.host.is_running(guest);
@@ -86,7 +92,9 @@ impl Lane {
             let step = || new_writer.or((is_vacant && !has_guest()).then_some(Move::Vacant));
             return visits.visitors.iter().any(|it| it.is_present).then(step).flatten();
         };
+        let is_invited = visits.visitor(handover.to).is_some_and(|it| it.is_invited);
         let is_wanted = match handover.reason {
+            _ if !is_invited && !volume.is_unwritten => true,
             Reason::Arrival => false,
             Reason::Stranger => {
                 guests.any(|it| self.cx.host.program(it.guest).map_or(true, Program::is_qemu))
@@ -126,8 +134,9 @@ impl Lane {
                 && !self.is_connected(id, it.guest)
         };
         let residents = || self.residents.of(&self.cx, &visit.grant);
-        let is_present =
-            self.has_client(id, ClientState::reads_through_owner) || residents().any(is_expected);
+        let is_present = me.is_invited
+            && (self.has_client(id, ClientState::reads_through_owner)
+                || residents().any(is_expected));
         let is_idle = visit.clients == 0
             && residents().next().is_none()
             && self.cx.now - visit.used_at >= self.cx.config.timing.visit;

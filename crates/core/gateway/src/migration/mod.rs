@@ -5,9 +5,11 @@
 mod parked;
 mod proxied;
 mod residents;
+mod stays;
 mod visit;
 
 pub use parked::{Parked, Waiting};
 pub use proxied::ProxiedRequests;
 pub use residents::Residents;
+pub use stays::Stays;
 pub use visit::Visit;

@@ -80,6 +80,7 @@ impl Volume {
         if grant.volume.limits != old.limits {
             self.forgive(cx);
         }
+        self.stays.follow(cx.now, &grant.visits);
         self.grant = grant;
         self.resume(cx);
     }

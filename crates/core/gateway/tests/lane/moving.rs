@@ -23,7 +23,13 @@ pub fn change_visits(rig: &mut Rig, change: impl FnOnce(&mut Grant)) {
 
 pub fn ask_for_volume(rig: &mut Rig, reason: Reason) {
     change_visits(rig, |grant| {
-        grant.visits.visitors = vec![Visitor { gateway: THERE, is_present: false, refused: None }];
+        grant.visits.visitors = vec![Visitor {
+            gateway: THERE,
+            since: 0,
+            is_invited: true,
+            is_present: false,
+            refused: None,
+        }];
         grant.visits.handover = Some(Handover { to: THERE, reason, asker: Some(Asker(9)) });
     });
 }
@@ -34,7 +40,13 @@ pub fn hand_over(rig: &mut Rig, to: GatewayId) {
         grant.generation += 1;
         terms.previous = Some(std::mem::replace(&mut terms.current, grant.generation));
         grant.visiting = (to == THERE).then_some(LaneId { gateway: THERE, index: 0 });
-        grant.visits.visitors = vec![Visitor { gateway: from, is_present: false, refused: None }];
+        grant.visits.visitors = vec![Visitor {
+            gateway: from,
+            since: 0,
+            is_invited: true,
+            is_present: false,
+            refused: None,
+        }];
         grant.visits.handover = None;
     });
 }
@@ -115,6 +127,40 @@ fn a_visit_lapses_ten_minutes_after_its_last_guest() {
     assert_eq!(step(&rig), None);
     rig.pass(20_000);
     assert_eq!(step(&rig), Some(Move::Leave));
+}
+
+#[test]
+fn an_invitation_runs_out_after_a_day_of_writes_whatever_the_visitor_says() {
+    let mut rig = Rig::new();
+    let visitor =
+        Visitor { gateway: THERE, since: 7, is_invited: true, is_present: true, refused: None };
+    change_visits(&mut rig, |grant| grant.visits.visitors = vec![visitor]);
+    let write_after = |rig: &mut Rig, hours: u64| {
+        rig.now = rig.now + std::time::Duration::from_secs(hours * 3600);
+        rig.pass(5000);
+        assert_eq!(step(rig), None, "its guest may be the one that is running");
+        let tag = rig.begin(write(0, 1));
+        rig.save();
+        assert_eq!(rig.answer(tag), DONE);
+        step(rig).filter(|it| matches!(it, Move::Dismiss { .. }))
+    };
+    assert_eq!(write_after(&mut rig, 23), None);
+    for is_present in [false, true] {
+        change_visits(&mut rig, |grant| grant.visits.visitors[0].is_present = is_present);
+    }
+    assert_eq!(write_after(&mut rig, 2), Some(Move::Dismiss { gateway: THERE, since: 7 }));
+    change_visits(&mut rig, |grant| grant.visits.visitors[0].since = 9);
+    assert_eq!(write_after(&mut rig, 23), None);
+}
+
+/// The owner would not answer its reads, and a guest must not wait for ever.
+#[test]
+fn a_new_guest_on_a_host_that_was_not_invited_back_asks_for_the_volume() {
+    let mut rig = destination();
+    change_visits(&mut rig, |grant| grant.visits.visitors[0].is_invited = false);
+    assert_eq!(step(&rig), None);
+    rig.begin(read(0));
+    assert!(rig.relayed.is_empty() && matches!(step(&rig), Some(Move::Ask(_))));
 }
 
 #[test]

@@ -165,7 +165,13 @@ fn a_handover_waits_for_a_write_that_the_next_process_must_finish() {
     rig.change_grant(|grant| {
         let to = GatewayId(2);
         grant.visits.serial += 1;
-        grant.visits.visitors = vec![Visitor { gateway: to, is_present: true, refused: None }];
+        grant.visits.visitors = vec![Visitor {
+            gateway: to,
+            since: 0,
+            is_invited: true,
+            is_present: true,
+            refused: None,
+        }];
         grant.visits.handover =
             Some(Handover { to, reason: Reason::Arrival, asker: Some(Asker(9)) });
     });

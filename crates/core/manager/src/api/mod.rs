@@ -304,6 +304,8 @@ pub struct VolumeInfo {
 pub struct VisitorInfo {
     pub gateway: String,
     pub uri: String,
+    /// If not, it is only the last owner. It can read nothing, and have the volume back only until that is written.
+    pub invited: bool,
     /// Guests can connect.
     pub ready: bool,
     pub clients: u32,

@@ -1,6 +1,6 @@
 //! Visitors and handovers. docs/design/migration.md explains them.
 //!
-//! Invariant: a move applies only to the state that its gateway saw, and a visitor gets the volume
+//! Invariant: a move applies only to the state that its gateway saw, or a dismissal to the visit, and a visitor gets the volume
 //! only by taking it after the owner has yielded.
 
 use holdfast_block::VolumeId;
@@ -62,15 +62,24 @@ pub fn invite<'a>(
         let why = format!("{name} is not attached anywhere, so there is nothing to migrate from");
         return Err(ErrorKind::Conflict.because(why + "; attach it instead"));
     };
-    let is_renewed = *serial.get_or_insert(volume.visits.serial) < volume.visits.serial;
-    if owner.gateway == gateway || (is_renewed && volume.visits.visitor(gateway).is_some()) {
+    let first_serial = *serial.get_or_insert(volume.visits.serial);
+    let is_done = match volume.visits.visitor(gateway) {
+        Some(visitor) => visitor.is_invited && visitor.since > first_serial,
+        None => {
+            owner.gateway == gateway
+                && (volume.visits.is_owner_invited || volume.visits.visitors.is_empty())
+        }
+    };
+    if is_done {
         return Ok(Step::Done(volume));
     }
     let mut volume = volume.clone();
-    let Visits { serial, visitors, handover, .. } = &mut volume.visits;
-    *serial += 1;
-    if let Some(known) = visitors.iter_mut().find(|it| it.gateway == gateway) {
-        known.refused = None;
+    let Visits { serial, visitors, handover, is_owner_invited, .. } = &mut volume.visits;
+    (*serial, *is_owner_invited) = (*serial + 1, owner.gateway == gateway);
+    if *is_owner_invited {
+        return Ok(Step::Edit(layers::save(map, volume)));
+    } else if let Some(known) = visitors.iter_mut().find(|it| it.gateway == gateway) {
+        (known.since, known.is_invited, known.refused) = (*serial, true, None);
         return Ok(Step::Edit(layers::save(map, volume)));
     }
     checks::check_room_at(map, gateway)?;
@@ -83,11 +92,11 @@ pub fn invite<'a>(
             ))
         })?);
     }
-    visitors.push(newcomer(gateway));
+    visitors.push(newcomer(gateway, *serial, true));
     Ok(Step::Edit(layers::save(map, volume)))
 }
 
-/// A migration's source leaves by itself only if it is honest.
+/// At once, and not when the owner finds that they have stayed too long.
 pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>, Error> {
     let volume = lookup::volume(map, name)?;
     if volume.visits.visitors.is_empty() {
@@ -97,8 +106,8 @@ pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>
     Ok(Step::Edit(layers::save(map, VolumeRecord { visits, ..volume.clone() })))
 }
 
-fn newcomer(gateway: GatewayId) -> Visitor {
-    Visitor { gateway, is_present: false, refused: None }
+fn newcomer(gateway: GatewayId, since: u64, is_invited: bool) -> Visitor {
+    Visitor { gateway, since, is_invited, is_present: false, refused: None }
 }
 
 pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
@@ -108,7 +117,7 @@ pub fn apply(map: &Mirror, id: VolumeId, proposal: Proposal) -> Option<Edit> {
 /// `None` if the move is out of date, or not this gateway's to make.
 pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<VolumeRecord> {
     let Attachment { gateway: owner, releasing } = volume.attachment?;
-    if serial != volume.visits.serial {
+    if serial != volume.visits.serial && !matches!(step, Move::Dismiss { .. }) {
         return None;
     }
     let mut volume = volume.clone();
@@ -119,10 +128,14 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
     let place = |gateway| visitors.iter().position(|it| it.gateway == gateway);
     match (step, handover.take()) {
         (Move::Present | Move::Absent, None) => {
-            let place = place(by)?;
+            let place = place(by).filter(|&it| visitors[it].is_invited)?;
             visitors[place].is_present = step == Move::Present;
         }
         (Move::Leave, None) => drop(visitors.remove(place(by)?)),
+        (Move::Dismiss { gateway, since }, pending) if by == owner && !was_yielded => {
+            visitors.remove(place(gateway).filter(|&it| visitors[it].since == since)?);
+            *handover = pending.filter(|it| it.to != gateway);
+        }
         (Move::Vacant, None) if by == owner => *is_vacant = true,
         (Move::RemoteClients(any), None) if by == owner => *has_remote_clients = any,
         (Move::NewWriter(joined), _) if by == owner && joined < *serial => {
@@ -154,11 +167,13 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
 fn hand_over(volume: &mut VolumeRecord, Handover { to, reason, .. }: Handover) -> Option<()> {
     volume.generation += 1;
     let former = volume.attachment.replace(Attachment { gateway: to, releasing: false })?;
+    let (since, is_invited) =
+        (volume.visits.serial, std::mem::take(&mut volume.visits.is_owner_invited));
     let Visits { visitors, handover, is_yielded, terms, has_remote_clients, .. } =
         &mut volume.visits;
     (*handover, *is_yielded, *has_remote_clients) = (None, false, false);
     visitors.retain(|it| it.gateway != to);
-    visitors.push(newcomer(former.gateway));
+    visitors.push(newcomer(former.gateway, since, is_invited));
     let next = if reason == Reason::Return { terms.previous? } else { volume.generation };
     terms.previous = Some(std::mem::replace(&mut terms.current, next));
     Some(())
@@ -172,6 +187,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> Vec<VisitorInfo> {
         Some(VisitorInfo {
             gateway: gateway.info.name.clone(),
             uri: gateway.info.uri(&spec.name),
+            invited: visitor.is_invited,
             ready: report.is_some_and(|report| report.visits_serial == visits.serial),
             clients: report.map_or(0, |report| report.clients),
             awaits_handover: visits.handover.is_some_and(|it| it.to == visitor.gateway),

@@ -15,7 +15,8 @@ impl Mirror {
         };
         let to_read_parent = |it: &Source, clone, clone_shape| {
             let shape = self.volumes.get(&it.volume).map_or(it.shape, |it| it.history.shape);
-            to_read(it, Right::Parent { layers: it.layers.clone(), shape, clone, clone_shape })
+            let (layers, size_bytes) = (it.layers.clone(), it.size_bytes);
+            to_read(it, Right::Parent { layers, size_bytes, shape, clone, clone_shape })
         };
         let Some(volume) = self.volumes.get(&spec.id) else {
             let Some((own, parents)) = grant.backing.sources.split_first() else { return vec![] };

@@ -65,8 +65,8 @@ impl Client {
             None => volume.uri.clone().filter(|_| volume.gateway.as_deref() == Some(here)),
         };
         // A hypervisor cannot invite itself. It uses the invitation that an administrator gave it.
-        let is_invited =
-            self.is_hypervisor() && volume.visitors.iter().any(|it| it.gateway == here);
+        let is_invited = self.is_hypervisor()
+            && volume.visitors.iter().any(|it| it.gateway == here && it.invited);
         let volume = if is_invited { volume } else { self.ask_invite(name, here)? };
         let volume = self.watch(volume, timeout, |now| uri(now).is_some())?;
         uri(&volume).ok_or_else(|| {

@@ -7,7 +7,9 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{Block, BlockSet, Checksum, Content, Layers, ObjectKey, Padding, Time};
+use holdfast_block::{
+    BLOCK_BYTES, Block, BlockSet, Checksum, Content, Layers, ObjectKey, Padding, Time,
+};
 use holdfast_map::{Claim, GatewayId, LaneId};
 use holdfast_wire::peer::{Fence, Holder};
 use holdfast_wire::stream::{Closure, Merge, Read, Reply, StreamId, WINDOW_BLOCKS, Write};
@@ -60,6 +62,8 @@ pub enum Right {
     SealedLayers {
         shape: u64,
         permitted: u64,
+        /// Where the snapshot ends. A clone that has grown asks for more.
+        size_bytes: u64,
         attest: bool,
     },
 }
@@ -252,6 +256,11 @@ impl Reads {
         if let Some(loss) = cx.route.record.loss_of(read.stream.volume) {
             let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));
             lost.for_each(|block| *block = Block::given_up(epoch));
+        }
+        if let Right::SealedLayers { size_bytes, .. } = read.right {
+            let first = read.read.extent.object.volume_block(read.read.extent.first);
+            let within = (size_bytes / BLOCK_BYTES as u64).saturating_sub(first);
+            blocks.iter_mut().skip(within as usize).for_each(|block| *block = Block::ABSENT);
         }
         // An export may ask where any snapshot has blocks. Checksums would let it test guesses.
         if matches!(read.right, Right::SealedLayers { .. }) && !read.read.with_data {

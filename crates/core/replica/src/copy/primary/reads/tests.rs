@@ -39,7 +39,7 @@ impl Rig {
         let read = GuestRead::new(
             lane,
             stream,
-            Right::SealedLayers { shape: 0, permitted: 0, attest: false },
+            Right::SealedLayers { shape: 0, permitted: 0, size_bytes: u64::MAX, attest: false },
             read,
         );
         rig.with(|reads, cx, judges, _| reads.add(cx, judges, read));

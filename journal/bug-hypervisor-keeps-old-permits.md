@@ -33,7 +33,8 @@ at the next attach. A clone whose gateway reaches no manager, just when another 
 
 **What is left.** The command does not wait for the groups, so a permit outlasts it by a moment. A former clone's host can read the same
 unchanged snapshot until that is deleted. A host that is flattening a clone writes beneath that clone's snapshots, and servers cannot check what.
-A visitor stays one until it leaves or is dismissed. Those three were fixed later: [the flattening](bug-flattening-host-changes-snapshots.md).
+A visitor stays one until it leaves or is dismissed. Those three were fixed later: [the parent](bug-former-clones-host-reads-on.md),
+[the flattening](bug-flattening-host-changes-snapshots.md) and [the visitor](bug-visitor-stays-until-dismissed.md).
 
 **Tests.** `old_permits::` in `testing/fuzz`, and `map_rebuild::a_detach_that_only_a_fence_remembers_is_kept`. The planted bugs are
 `detach-ends-no-permit`, `ended-stream-stays-open`, `unexport-ends-no-permit`, `former-clone-reads-on`, `flattening-never-ends`,

@@ -63,7 +63,15 @@ pub enum Right {
     /// To read the sealed layers beneath a clone. It outlasts `shape`, unless the snapshot that is
     /// deleted has been cloned: managers then end all such permits, and renew those still needed.
     /// It is good only with a [`Pass`](crate::Pass) from the clone, which was in `clone_shape`.
-    Parent { layers: Layers, size_bytes: u64, shape: u64, clone: VolumeId, clone_shape: u64 },
+    /// Attestations cost a server much, so only a clone that `is_flattening` gets them.
+    Parent {
+        layers: Layers,
+        size_bytes: u64,
+        shape: u64,
+        clone: VolumeId,
+        clone_shape: u64,
+        is_flattening: bool,
+    },
     /// To read a snapshot until the volume's shape changes, and see where others differ from it.
     Export { layers: Layers, shape: u64 },
 }

@@ -213,3 +213,26 @@ fn a_flattened_clones_host_cannot_go_on_reading_the_parents_snapshot() {
         assert!(scene.claim_to_be_done());
     }
 }
+
+/// Each parent is asked about every object, even beyond its own end.
+#[test]
+fn a_clone_is_flattened_through_parents_of_different_sizes() {
+    let mut it = Intruder::new();
+    let image = it.cluster.create("image", HONEST);
+    it.honest_guest_writes(image, 1);
+    it.snapshot("image@a");
+    let middle = it.clone_to("image@a", "middle", HONEST);
+    let last = 2 * VOLUME_BYTES;
+    it.order(api::Request::Resize { name: "middle".into(), size_bytes: last + BLOCK_BYTES as u64 });
+    let data = vec![2; 512].into();
+    it.honest_guest_does(middle, guest::Request::Write { offset: last, data, fua: true });
+    it.snapshot("middle@a");
+    let clone = it.clone_to("middle@a", "clone", HONEST);
+    it.order(api::Request::Flatten { name: "clone".into() });
+    let shown = it.cluster.call(api::Request::Show { name: "clone".into() });
+    assert!(matches!(shown, Ok(api::Response::Volume(clone)) if clone.parents.is_empty()));
+    for (offset, byte) in [(0, 1), (VOLUME_BYTES, 0), (last, 2)] {
+        let answer = it.honest_guest_does(clone, guest::Request::Read { offset, length: 512 });
+        assert!(answer == Answer::Data(vec![byte; 512].into()));
+    }
+}

@@ -84,7 +84,7 @@ impl Intruder {
         answer
     }
 
-    fn honest_guest_writes(&mut self, volume: VolumeId, byte: u8) {
+    pub(super) fn honest_guest_writes(&mut self, volume: VolumeId, byte: u8) {
         let data = vec![byte; BLOCK_BYTES].into();
         self.honest_guest_does(volume, guest::Request::Write { offset: 0, data, fua: true });
     }

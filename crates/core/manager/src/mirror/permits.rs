@@ -13,23 +13,29 @@ impl Mirror {
             let (volume, groups) = (source.volume, source.groups.clone());
             Permit { gateway, volume, groups, right, peers: Vec::new(), map_version }
         };
-        let to_read_parent = |it: &Source, clone, clone_shape| {
+        let to_read_parent = |it: &Source, (clone, clone_shape), is_flattening| {
             let shape = self.volumes.get(&it.volume).map_or(it.shape, |it| it.history.shape);
             let (layers, size_bytes) = (it.layers.clone(), it.size_bytes);
-            to_read(it, Right::Parent { layers, size_bytes, shape, clone, clone_shape })
+            to_read(
+                it,
+                Right::Parent { layers, size_bytes, shape, clone, clone_shape, is_flattening },
+            )
         };
         let Some(volume) = self.volumes.get(&spec.id) else {
             let Some((own, parents)) = grant.backing.sources.split_first() else { return vec![] };
             let export = Right::Export { layers: own.layers.clone(), shape: own.shape };
             return [to_read(own, export)]
                 .into_iter()
-                .chain(parents.iter().map(|it| to_read_parent(it, own.volume, own.shape)))
+                .chain(parents.iter().map(|it| to_read_parent(it, (own.volume, own.shape), false)))
                 .collect();
         };
         // Reads that began before the grant stopped naming the parents may still need them.
         let parents = volume.history.parents.iter().filter(|_| grant.visiting.is_none());
-        let mut permits: Vec<_> =
-            parents.map(|it| to_read_parent(it, spec.id, volume.history.shape)).collect();
+        let mut permits: Vec<_> = parents
+            .map(|it| {
+                to_read_parent(it, (spec.id, volume.history.shape), volume.history.flattening)
+            })
+            .collect();
         let (right, peers) = match grant.visiting {
             Some(owner) => (Right::Visit, vec![owner.gateway]),
             None => {

@@ -12,8 +12,13 @@ because the clock may have been behind at the start. `rotate --all` renews expir
 **What it cost.** A process that started with its clock behind accepts expired credentials for up to a week after the clock is put right.
 If it is a manager, the tokens that it signs meanwhile may seem expired to the others. The review pointed that out.
 
-**What is left.** A process that *starts* while its clock is ahead believes it, and refuses its peers until the clock is put right. It has
-nothing else to go by. `known_bug_a_process_that_starts_while_its_clock_is_ahead_refuses_its_peers` shows it, and is expected to fail.
+**A process that started while its clock was ahead** still believed it, and refused its peers. That is the likely case, since a power cut both resets
+clocks and restarts everything. Each process now notes the date in `state/`, and at a start takes whatever lies more than a month beyond that for a jump.
+It also notes since when it has doubted its clock, so that restarts do not put off the week. A month is how long `status` warns of a credential's end.
+`a_process_that_starts_while_its_clock_is_ahead_does_not_refuse_its_peers` catches the planted bug `start-believes-any-clock`.
+
+The price is that a process which really was stopped for over a month accepts, for up to a week, a credential that ran out after that month. Revocation
+is not affected. No fix is possible for the very first start, at which a true date and a false one look alike.
 
 **Tests.** `a_jump_forward_is_believed_only_once_it_has_lasted`, with the planted bug `expiry-follows-a-clocks-jump`; and the end of
 `security::credentials::the_api…` for the rotation.

@@ -11,6 +11,7 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 use std::{fs, io};
 
+use crate::clock::{self, Memory};
 use crate::{Certificate, Credential, Error, Serial, Trust, write_private};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -20,18 +21,24 @@ pub struct Keyring {
     changes: AtomicU64,
     credential_file: PathBuf,
     revoked_file: PathBuf,
+    clock_file: PathBuf,
     keeper: OnceLock<Thread>,
 }
 
 impl Keyring {
-    /// `state` is the directory that remembers revocations.
+    /// `state` is the directory that remembers revocations, and the date.
     pub fn open(credential_file: &Path, state: &Path) -> Result<Arc<Self>, Error> {
-        // From now on a jump in the time of day is noticed.
-        crate::clock::steady_time();
         let own = Credential::load(credential_file)?;
         let revoked_file = state.join(format!("{}.revoked", own.certificate.identity));
         let revoked = read_revoked(&revoked_file)?;
+        // From now on a jump in the time of day is noticed.
+        let clock_file = revoked_file.with_extension("clock");
+        save_clock(
+            &clock_file,
+            &mut fs::read_to_string(&clock_file).ok().and_then(|it| Memory::parse(&it)),
+        );
         Ok(Arc::new(Self {
+            clock_file,
             trust: Mutex::new(Arc::new(Trust { own, revoked })),
             changes: AtomicU64::new(0),
             credential_file: credential_file.into(),
@@ -80,8 +87,10 @@ impl Keyring {
             self.save_revoked()?
         };
         let (keyring, mut complaint, mut seen) = (Arc::downgrade(self), None, Vec::new());
+        let mut date = Some(clock::remember(None));
         let keep = move || {
             while let Some(keyring) = keyring.upgrade() {
+                save_clock(&keyring.clock_file, &mut date);
                 let mut outcome = keyring.reload(&mut seen);
                 if keyring.trust().revoked.len() > saved {
                     outcome = keyring.save_revoked().map(|count| saved = count).and(outcome);
@@ -126,6 +135,14 @@ impl Keyring {
 
     fn lock(&self) -> MutexGuard<'_, Arc<Trust>> {
         self.trust.lock().expect("no panic under this lock")
+    }
+}
+
+/// A user who cannot write there has only the machine's clock to go by at the next start.
+fn save_clock(path: &Path, saved: &mut Option<Memory>) {
+    let memory = clock::remember(*saved);
+    if saved.replace(memory) != Some(memory) {
+        write_private(path, &memory.text()).ok();
     }
 }
 

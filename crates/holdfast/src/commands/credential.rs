@@ -1,7 +1,8 @@
 //! `holdfast credential` and `holdfast audit`.
 //!
 //! Invariant: nothing is revoked by surprise. A credential that a running process still uses goes
-//! only when it is named, and the caller's own never does.
+//! only when it is named or forced, and the caller's own never does. What this authority did not issue
+//! is a thief's: it holds up nothing, replaces nothing and is never renewed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -79,6 +80,10 @@ pub struct Revoke {
     /// All that have been replaced, earlier authorities included. Refused while one is in use.
     #[arg(long, group = "which")]
     superseded: bool,
+    /// Revoke those even while they are in use, as when a key has been stolen. A process that lacks its
+    /// new file is cut off until it has it.
+    #[arg(long, conflicts_with = "named")]
+    force: bool,
 }
 
 #[derive(Args)]
@@ -100,6 +105,8 @@ pub struct Audit {
 struct Listed {
     #[serde(flatten)]
     certificate: Certificate,
+    /// This machine has the authority, which has no record of it.
+    forged: bool,
     in_use: bool,
     replaced: bool,
     revoked: bool,
@@ -146,6 +153,7 @@ impl Rotate {
         let asked = is_sweeping.then(|| Client::new(cluster).credentials()).transpose()?;
         let known = asked.map(|it| it.found).unwrap_or_default();
         let mut chosen = survey(authority.issued()?, &known);
+        chosen.retain(|it| !it.forged);
         chosen.retain(|it| match is_sweeping {
             true => !it.replaced && !it.revoked,
             false => !it.replaced && self.identities.contains(&it.certificate.identity),
@@ -193,17 +201,17 @@ impl Revoke {
             serials.extend(cluster.authority()?.predecessors());
             let replaced = all.iter().filter(|it| it.replaced && !it.expired);
             serials.extend(replaced.map(|it| it.certificate.serial));
-            if let Some(failure) = failures.first() {
+            if let Some(failure) = failures.first().filter(|_| !self.force) {
                 bail!("what is in use is not known while a manager is away ({failure})");
             }
-            let late = known.in_use.iter().filter(|it| is_hit(&serials, it));
-            let late: Vec<_> = late.map(|it| it.identity.to_string()).collect();
+            let is_late =
+                |it: &&Listed| it.in_use && !it.forged && is_hit(&serials, &it.certificate);
+            let late = all.iter().filter(is_late).map(|it| it.certificate.identity.to_string());
+            let late: Vec<_> = late.collect();
             ensure!(
-                late.is_empty(),
-                "still in use by {}; copy their new files. If a thief may be keeping one in use, revoke by \
-                 serial number instead: {}",
-                late.join(", "),
-                Vec::from_iter(serials.iter().map(Serial::to_string)).join(" ")
+                late.is_empty() || self.force,
+                "still in use by {}; copy their new files. If a thief may be keeping one in use, add --force",
+                late.join(", ")
             );
         }
         let own = cluster.operators_keyring()?.certificate();
@@ -256,6 +264,7 @@ fn list(cluster: &ClusterFile, json: bool) -> Result<()> {
     let rows = all.iter().map(|it| {
         let Certificate { identity, serial, authority, expires, .. } = &it.certificate;
         let flags = [
+            (it.forged, "not issued here"),
             (it.in_use, "in use"),
             (it.replaced, "replaced"),
             (it.revoked, "revoked"),
@@ -283,17 +292,21 @@ fn issued(cluster: &ClusterFile) -> Result<Vec<Certificate>> {
 }
 
 fn survey(issued: Vec<Certificate>, known: &Credentials) -> Vec<Listed> {
-    let all = issued.into_iter().chain(known.in_use.iter().cloned());
-    let all: BTreeMap<_, _> = all.map(|it| ((it.identity.clone(), it.serial), it)).collect();
-    let newest: BTreeMap<_, _> = all.keys().cloned().collect();
+    let issued = BTreeSet::from_iter(issued);
+    let is_forged = |it: &Certificate| !issued.is_empty() && !issued.contains(it);
+    let mut all = Vec::from_iter(BTreeSet::from_iter(issued.iter().chain(&known.in_use).cloned()));
+    all.sort_by_key(|it| (it.identity.clone(), it.serial));
+    let genuine = all.iter().filter(|it| !is_forged(it));
+    let newest: BTreeMap<_, _> = genuine.map(|it| (it.identity.clone(), it.serial)).collect();
     let describe = |it: Certificate| Listed {
+        forged: is_forged(&it),
         in_use: known.in_use.contains(&it),
-        replaced: newest[&it.identity] != it.serial,
+        replaced: !is_forged(&it) && newest[&it.identity] != it.serial,
         revoked: known.revoked.contains(&it.serial) || known.revoked.contains(&it.authority),
         expired: it.has_expired(),
         certificate: it,
     };
-    all.into_values().map(describe).collect()
+    all.into_iter().map(describe).collect()
 }
 
 fn date(unix_time: u64) -> String {

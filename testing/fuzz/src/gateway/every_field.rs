@@ -1,6 +1,7 @@
 //! Gives each field of each message that a lane can send extreme and false values, one at a time.
 //!
-//! It edits the encoded message at every byte, so a field that is added later is covered too.
+//! It edits the encoded message at every byte, so a field that is added later is covered too. Nothing may
+//! panic, the heap must stay within [`MOST_HEAP_BYTES`], and another tenant must still be served.
 
 use holdfast_block::{Checksum, Extent, LayerId, Layers, ObjectKey, Padding};
 use holdfast_map::{Asker, Handover, Move, Reason, SavedReceipt};
@@ -10,9 +11,12 @@ use holdfast_wire::stream::{Merge, Read, Write};
 use holdfast_wire::traffic::{Traffic, VolumeTraffic};
 
 use super::attacks::false_resend;
+use super::flattening::Scene;
 use super::*;
 
 const EXTREMES: [u64; 8] = [0, 1, 2, 255, 65_535, u32::MAX as u64, 1 << 56, u64::MAX];
+/// At any instant, for three shards with their drives, a manager, etcd and the honest gateway together.
+const MOST_HEAP_BYTES: usize = 32 << 20;
 const OPEN: Request = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
 
 /// With `value` in place of the number that begins at this byte. `None` once there is no such byte.
@@ -30,7 +34,10 @@ fn edited(mut message: Message, at: usize, value: u64) -> Option<Option<Message>
 
 /// `honest` makes a message that would be obeyed. Afterwards another tenant must still be served.
 fn try_every_field(honest: impl Fn(&mut Intruder) -> (Endpoint, Message)) {
-    let mut it = Intruder::new();
+    try_every_field_of(Intruder::new(), honest);
+}
+
+fn try_every_field_of(mut it: Intruder, honest: impl Fn(&mut Intruder) -> (Endpoint, Message)) {
     let data = Bytes::from(vec![5; BLOCK_BYTES]);
     let write = guest::Request::Write { offset: 0, data: data.clone(), fua: true };
     it.victim_does(write.clone());
@@ -50,6 +57,9 @@ fn try_every_field(honest: impl Fn(&mut Intruder) -> (Endpoint, Message)) {
         assert!(it.victim_does(read) == Answer::Data(data.clone()));
         it.victim_does(write.clone());
         it.check_manager();
+        let peak = crate::ALLOCATOR.max_allocated();
+        println!("{peak}");
+        assert!(peak <= MOST_HEAP_BYTES, "{value} has taken the heap to {peak} bytes");
     }
 }
 
@@ -78,7 +88,8 @@ impl Intruder {
     fn fresh(&mut self, request: impl Fn(Epoch, Extent) -> Request) -> (Endpoint, Message) {
         let signed = self.own_permit();
         let Permit { volume, ref groups, .. } = signed.permit;
-        let (claim, number) = (Claim { generation: 1, start: 1 }, self.written.len() as u64 + 1);
+        let Right::Attachment { generation, .. } = signed.permit.right else { unreachable!() };
+        let (claim, number) = (Claim { generation, start: 1 }, self.written.len() as u64 + 1);
         let stream = StreamId { group: groups[0], volume, claim, number };
         self.written.insert(stream, 0);
         self.request(stream, OPEN, Some(Box::new(signed.clone())), false);
@@ -138,11 +149,42 @@ fn of_a_sealed_read() {
 }
 
 #[test]
+fn of_a_clones_requests() {
+    let scene = || Scene::new(Intruder::new());
+    for first in [0, 1] {
+        let mut scene = scene();
+        assert!(scene.copy((0, 0)));
+        let copy = scene.short_copy(first);
+        try_every_field_of(scene.it, |it| {
+            it.fresh(|epoch, _| Request::Write(Write { epoch, ..copy.clone() }))
+        });
+    }
+    for is_for_the_parent in [false, true] {
+        let Scene { it, own, to_parent, .. } = scene();
+        try_every_field_of(it, |it| {
+            let pass = it.new_pass(&to_parent, &own).expect("it has the clone");
+            let signed = if is_for_the_parent { &to_parent } else { &own };
+            let (group, volume) = (signed.permit.groups[0], signed.permit.volume);
+            let read = read(super::old_permits::first_block(volume, 1));
+            let request = match is_for_the_parent {
+                true => {
+                    Request::ReadSealed { read, shape: 0, attest: true, pass: Some(pass.into()) }
+                }
+                false => Request::Countersign { challenge: pass.challenge, shape: 0 },
+            };
+            let stream = StreamId { group, volume, claim: Claim::default(), number: 1 };
+            it.to_primary(signed.clone(), stream, request)
+        });
+    }
+}
+
+#[test]
 fn of_relays_and_pings() {
     for body in [
         Body::Question(Question::Read { offset: 0, length: 512 }),
         Body::Question(Question::Status { offset: 0, length: 512 }),
         Body::Answer(relay::Answer::Data { bytes: vec![1].into(), checksum: Checksum(1) }),
+        Body::Question(Question::Flush),
         Body::Answer(relay::Answer::Spans(vec![(512, true)])),
     ] {
         try_every_field(|it| {
@@ -167,10 +209,20 @@ fn of_what_managers_are_told() {
         let (nonce, gateway) = (it.cluster.etcd.revision, gateway_info(HOSTILE));
         (MANAGER, Message::ToManager(ToManager::StartLane { nonce, gateway, receipt: it.receipt }))
     });
+    let to = lane_of(HOSTILE).gateway;
+    for step in [
+        Move::Ask(Handover { to, reason: Reason::Arrival, asker: Some(Asker(1)) }),
+        Move::NewWriter(1),
+        Move::RemoteClients(true),
+        Move::Dismiss { gateway: to, since: 2 },
+    ] {
+        of_a_report_with(step);
+    }
+}
+
+fn of_a_report_with(step: Move) {
     try_every_field(|it| {
         let own = it.own_permit().permit.volume;
-        let to = lane_of(HOSTILE).gateway;
-        let ask = Move::Ask(Handover { to, reason: Reason::Arrival, asker: Some(Asker(1)) });
         let report = |volume| VolumeReport {
             volume,
             generation: 1,
@@ -178,9 +230,9 @@ fn of_what_managers_are_told() {
             state: VolumeState::Failed("why".into()),
             clients: 1,
             vacated_below: LayerId(0),
-            parents: Parents::Needed,
+            parents: Parents::Copied(Default::default()),
             visits_serial: 2,
-            step: Some(ask),
+            step: Some(step),
         };
         let (commit_p99, stalled_for) = (Some(Duration::ZERO), Some(Duration::ZERO));
         let busiest = vec![VolumeTraffic {

@@ -16,7 +16,7 @@ pub(super) struct Scene {
     clone: VolumeId,
     neighbour: VolumeId,
     pub own: Signed,
-    to_parent: Signed,
+    pub to_parent: Signed,
     parent: Source,
     /// The latest of each of the clone's groups.
     receipts: BTreeMap<GroupId, CopyReceipt>,
@@ -68,7 +68,15 @@ impl Scene {
         Write { extent, payload, parent_relation, proof, ..self.it.writing(self.clone, 0) }
     }
 
-    pub fn true_copy(&mut self, place @ (index, _): (u32, u16)) -> Write {
+    /// Of the block with 1s or of the hole after it, with a proof that is short.
+    pub fn short_copy(&mut self, first: u16) -> Write {
+        let whole = self.whole(0);
+        let said =
+            self.attestation(0, Read { extent: Extent { count: 2, ..whole.extent }, ..whole });
+        self.write((0, first), (first == 0).then_some(1), said)
+    }
+
+    fn true_copy(&mut self, place @ (index, _): (u32, u16)) -> Write {
         let said = self.attestation(index as usize, self.whole(index));
         self.write(place, (index == 0).then_some(1), said)
     }
@@ -85,7 +93,7 @@ impl Scene {
         true
     }
 
-    fn copy(&mut self, place: (u32, u16)) -> bool {
+    pub fn copy(&mut self, place: (u32, u16)) -> bool {
         let write = self.true_copy(place);
         self.send(write)
     }

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use holdfast_campaign::{Cluster, Role, shell};
+use holdfast_runtime::ClusterFile;
 
-use super::intruder::{Intruder, shard_of};
+use super::intruder::{Intruder, MANAGER, shard_of};
 use super::{await_audit, soon};
 use crate::support::{json, loaded, refused, spec, spec_with};
 
@@ -108,6 +109,58 @@ fn a_server_ends_dead_credentials_connections_and_remembers_without_managers() -
     await_answer(&mut honest, true)?;
     assert!(!Intruder::new(&cluster, "stolen")?.is_heard_by(server)?);
     cluster.start(&cluster.out_of_action())?;
+    cluster.finish()
+}
+
+/// The thief has a copy of the whole folder, and keeps connections open with all that he can.
+#[test]
+fn whoever_has_stolen_the_authority_cannot_put_off_its_revocation() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("credential issue hypervisor spare")?;
+    let loot = tempfile::tempdir()?;
+    let mut copy = Command::new("cp");
+    copy.arg("-r")
+        .args(["authority", "credentials", "cluster.toml"].map(|it| cluster.dir().join(it)));
+    shell::run(copy.arg(loot.path()))?;
+    let his_file = loot.path().join("cluster.toml");
+    let connected = |name: &str| {
+        let mut thief = Intruder::of(&ClusterFile::load(&his_file)?, name)?;
+        soon("a connection", || Ok(thief.is_heard_by(MANAGER)?.then_some(())))?;
+        anyhow::Ok(thief)
+    };
+    let is_cut_off = |thief: &mut Intruder| {
+        soon("the thief's end", || Ok((!thief.is_heard_by(MANAGER)?).then_some(())))
+    };
+    let mut invented = connected("invented")?;
+    let renewed = cluster.run("credential rotate --authority")?;
+    assert!(renewed.contains("spare") && !renewed.contains("invented"), "{renewed}");
+
+    // One that is genuine cannot be told from a host that still lacks its new file.
+    let mut genuine = connected("spare")?;
+    let revoke = || cluster.command("credential revoke --superseded");
+    soon("the others' new files", || Ok(refused(&mut revoke(), "use by hypervisor-spare; ").ok()))?;
+    cluster.run("credential revoke --superseded --force")?;
+    is_cut_off(&mut invented)?;
+    is_cut_off(&mut genuine)?;
+    assert!(Intruder::new(&cluster, "spare")?.is_heard_by(MANAGER)?);
+    cluster.finish()
+}
+
+/// Its serial number is the highest, but it does not make the real one count as replaced.
+#[test]
+fn a_forged_credential_replaces_none() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    cluster.run("credential issue hypervisor spare")?;
+    let loot = tempfile::tempdir()?;
+    let mut copy = Command::new("cp");
+    copy.arg("-r").args(["authority", "cluster.toml"].map(|it| cluster.dir().join(it)));
+    shell::run(copy.arg(loot.path()))?;
+    cluster.run("credential rotate --authority")?;
+    let mut thief = Intruder::of(&ClusterFile::load(&loot.path().join("cluster.toml"))?, "spare")?;
+    soon("a connection", || Ok(thief.is_heard_by(MANAGER)?.then_some(())))?;
+    soon("the revocation", || Ok(cluster.run("credential revoke --superseded").ok()))?;
+    soon("the thief's end", || Ok((!thief.is_heard_by(MANAGER)?).then_some(())))?;
+    assert!(Intruder::new(&cluster, "spare")?.is_heard_by(MANAGER)?);
     cluster.finish()
 }
 

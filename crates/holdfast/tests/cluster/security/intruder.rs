@@ -38,9 +38,17 @@ impl Intruder {
     }
 
     pub fn posing_as(cluster: &Cluster, hypervisor: &str, endpoint: Endpoint) -> Result<Self> {
-        let file = file_of(cluster)?;
+        Self::with(&file_of(cluster)?, hypervisor, endpoint)
+    }
+
+    /// With a credential from beside this cluster file.
+    pub fn of(file: &ClusterFile, hypervisor: &str) -> Result<Self> {
+        Self::with(file, hypervisor, Endpoint::Lane(lane_of(hypervisor)))
+    }
+
+    fn with(file: &ClusterFile, hypervisor: &str, endpoint: Endpoint) -> Result<Self> {
         let keyring = file.keyring(Role::Hypervisor, hypervisor)?;
-        Ok(Self { reactor: Reactor::new(endpoint, &file, &keyring, None)?, pings: 0 })
+        Ok(Self { reactor: Reactor::new(endpoint, file, &keyring, None)?, pings: 0 })
     }
 
     /// Sends the messages and a ping. Gives all that came before the pong, or `None` if the

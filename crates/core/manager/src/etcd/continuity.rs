@@ -31,6 +31,10 @@ impl Continuity {
         }
     }
 
+    pub fn acted_on(&self) -> Option<MapVersion> {
+        self.acted_on
+    }
+
     pub fn act_on(&mut self, mirror: &Mirror) {
         self.acted_on = mirror.version().or(self.acted_on);
     }

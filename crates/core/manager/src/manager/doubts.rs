@@ -44,6 +44,8 @@ pub struct Confirmation {
     pub revision: Revision,
     /// The drives that did not confirm it, and have not been heard since.
     unheard: BTreeSet<DriveId>,
+    /// Those of them that had been heard before etcd's last silence.
+    heard_before: BTreeSet<DriveId>,
     /// Since when nothing but the confirmation has been lacking.
     awaited_since: Option<Time>,
     /// Versions that the mirror lacked when they were lately shown to it, with when and by whom.
@@ -178,6 +180,11 @@ impl Manager {
     pub(super) fn seek_confirmation(&mut self, now: Time) {
         let since = self.confirmation.awaited_since.or(Some(now));
         self.confirmation.awaited_since = since.filter(|_| self.session.awaits_confirmation(now));
+        if self.session.has_map() && self.was_silence_harmless() {
+            self.session.forget_silence();
+            let Confirmation { unheard, heard_before, .. } = &mut self.confirmation;
+            unheard.retain(|drive| !heard_before.contains(drive));
+        }
         if self.session.has_map() || now < self.confirmation.count_at {
             return;
         }
@@ -185,7 +192,7 @@ impl Manager {
         self.confirmation.count_at = now + COUNT_PERIOD_PER_DRIVE * drives as u32;
         self.confirmation.enrolments.retain(|_, (at, ..)| now - *at < ENROLMENT_LIFE);
         if self.session.awaits_confirmation(now)
-            && self.tally(now).is_read_quorum()
+            && (self.was_silence_harmless() || self.tally(now).is_read_quorum())
             && !self.is_disputed(now)
         {
             self.confirm(now);
@@ -219,8 +226,9 @@ impl Manager {
         self.session.confirm(&self.map);
         let heard = self.heard(now);
         let unheard = self.map.drives.keys().copied().filter(|it| !heard.contains_key(it));
-        (self.confirmation.revision, self.confirmation.unheard) =
-            (self.map.revision, unheard.collect());
+        let unheard = BTreeSet::from_iter(unheard);
+        self.confirmation.heard_before = &unheard - &self.confirmation.unheard;
+        (self.confirmation.revision, self.confirmation.unheard) = (self.map.revision, unheard);
         // What was learned under another map says nothing about this one.
         self.fleet.served_in.clear();
         self.announcements.forget();

@@ -20,6 +20,7 @@ mod rebuild;
 mod room;
 mod scale;
 mod server;
+mod silences;
 mod snapshots;
 mod standbys;
 mod status;

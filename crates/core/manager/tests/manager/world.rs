@@ -36,6 +36,8 @@ pub struct ManagerNode {
     pub answers_lost: u32,
     /// The servers that it cannot hear.
     pub deaf_to: BTreeSet<usize>,
+    /// The other managers get no testimony from it.
+    pub is_mute: bool,
 }
 
 pub struct World {
@@ -69,6 +71,7 @@ impl ManagerNode {
             fork: None,
             answers_lost: 0,
             deaf_to: BTreeSet::new(),
+            is_mute: false,
         }
     }
 
@@ -159,6 +162,9 @@ impl World {
                 }
             }
         }
+        if self.ticks.is_multiple_of(50) {
+            self.exchange_testimonies();
+        }
         // All plan before any is heard by etcd, so that they collide.
         self.managers.iter_mut().for_each(|node| node.core.advance(self.now));
         for number in 0..self.managers.len() {
@@ -188,6 +194,24 @@ impl World {
                     core.handle_message(self.now, from, Message::Pong { sent });
                 }
                 _ => {}
+            }
+        }
+    }
+
+    /// From now on the managers ask each other for their testimonies, twice a second.
+    pub fn introduce_managers(&mut self) {
+        for (own, node) in self.managers.iter_mut().enumerate() {
+            node.core.expect_testimonies((0..3).filter(|&other| other != own));
+        }
+        self.run(1);
+    }
+
+    fn exchange_testimonies(&mut self) {
+        for from in 0..self.managers.len() {
+            let node = &self.managers[from];
+            let Some(testimony) = node.core.testimony().filter(|_| !node.is_mute) else { continue };
+            for node in &mut self.managers {
+                node.core.handle_testimony(self.now, from, self.now, testimony);
             }
         }
     }

@@ -200,6 +200,11 @@ impl Client {
         Ok(self.send(self.managers[0], &Call::get("ready"), timeout)?.map(|IgnoredAny| ()))
     }
 
+    /// Likewise. `None` if it gives none, for whatever reason.
+    pub fn testimony(&self, timeout: Duration) -> Option<holdfast_manager::api::Testimony> {
+        self.send(self.managers[0], &Call::get("testimony"), timeout).ok()?.ok()
+    }
+
     /// Gives the failures of the managers that did not do it. An error if none did.
     pub fn confirm_map(&self) -> Result<Vec<Error>, Error> {
         Ok(self.ask_all::<IgnoredAny>(&Call::post("map/confirm", &()))?.failures)

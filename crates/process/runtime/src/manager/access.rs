@@ -48,6 +48,7 @@ impl Caller {
             Role::Admin => true,
             Role::ReadOnly => reads || path == "/v1/tokens",
             Role::Hypervisor if reads && (is_one_volume || path == "/v1/volumes") => true,
+            Role::Manager if reads && path == "/v1/testimony" => true,
             _ => reads && ["/v1/ready", "/v1/revision"].contains(&path),
         }
     }

@@ -22,6 +22,13 @@ pub enum Input {
         asked: Time,
         state: api::PeerState,
     },
+    /// Likewise, from the manager at that position in the cluster file.
+    Testimony {
+        from: usize,
+        asked: Time,
+        testimony: api::Testimony,
+    },
+    Testify(oneshot::Sender<Option<api::Testimony>>),
     /// With the revision that its caller saw.
     Call(api::Request, Option<etcd::Revision>, Reply),
     /// Answered with what hinders the manager, if anything.

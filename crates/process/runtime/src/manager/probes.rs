@@ -39,9 +39,18 @@ pub async fn follow_manager(
         if kept.0 != keyring.changes() {
             kept = connect();
         }
-        let client = kept.1.clone();
+        let (client, core) = (kept.1.clone(), core.clone());
         async move {
-            match spawn_blocking(move || client.readiness(PATIENCE)).await {
+            let asked = now();
+            let ask = move || {
+                let readiness = client.readiness(PATIENCE);
+                (readiness.is_ok().then(|| client.testimony(PATIENCE)).flatten(), readiness)
+            };
+            let answers = spawn_blocking(ask).await;
+            if let Ok((Some(testimony), _)) = answers {
+                core.send(Input::Testimony { from: index, asked, testimony }).await;
+            }
+            match answers.map(|(_, readiness)| readiness) {
                 Ok(Ok(Ok(()))) => PeerState::ready(),
                 Ok(Ok(Err(refusal))) => PeerCondition::NotReady.because(refusal.message),
                 Ok(Err(silence)) => PeerCondition::Silent.because(silence.message),
@@ -49,7 +58,7 @@ pub async fn follow_manager(
             }
         }
     };
-    follow(Peer::Manager(index), probe, core).await;
+    follow(Peer::Manager(index), probe, core.clone()).await;
 }
 
 /// `client` knows only that member.

@@ -1,0 +1,69 @@
+//! Going on after etcd has been silent, on the word of the other managers.
+//!
+//! During a silence another manager may have changed the map, and etcd may have lost that again. But
+//! nothing is done on a change's word unless some manager has acted on it, and each remembers the
+//! newest version that it has acted on for as long as it runs.
+//!
+//! Invariant: a silence counts as harmless only if every other manager has run since before it began,
+//! has been asked since it ended, and has acted on nothing that the map lacks.
+
+use std::collections::BTreeMap;
+
+use holdfast_block::Time;
+use holdfast_map::{MapVersion, WriterId};
+
+use super::Manager;
+use crate::api::Testimony;
+use crate::mirror::shuffle;
+
+/// By the other managers' positions in the cluster file. `None` if it is not known who they are.
+#[derive(Default)]
+pub struct Testimonies(Option<BTreeMap<usize, Option<Heard>>>);
+
+struct Heard {
+    testimony: Testimony,
+    asked: Time,
+    /// When this very process was first heard.
+    known_since: Time,
+}
+
+impl Manager {
+    /// Names all the other managers. [`Self::expect_peers`] does this too.
+    pub fn expect_testimonies(&mut self, others: impl Iterator<Item = usize>) {
+        self.testimonies = Testimonies(Some(others.map(|index| (index, None)).collect()));
+    }
+
+    /// A manager that refuses its map has evidence that its testimony would not show.
+    pub fn testimony(&self) -> Option<Testimony> {
+        let acted_on = self.session.acted_on().map(|it| (it.revision, it.writer.0));
+        self.session
+            .refusal()
+            .is_none()
+            .then_some(Testimony { process: shuffle(self.entropy, 1), acted_on })
+    }
+
+    /// What another manager answered, to a question that was sent at `asked`.
+    pub fn handle_testimony(&mut self, now: Time, from: usize, asked: Time, testimony: Testimony) {
+        if let Some(heard) = self.testimonies.0.as_mut().and_then(|all| all.get_mut(&from)) {
+            let same = heard.as_ref().filter(|it| it.testimony.process == testimony.process);
+            let known_since = same.map_or(now, |it| it.known_since);
+            *heard = Some(Heard { testimony, asked, known_since });
+        }
+    }
+
+    pub(super) fn was_silence_harmless(&self) -> bool {
+        let (Some(silence), Some(all)) = (self.session.silence(), &self.testimonies.0) else {
+            return false;
+        };
+        let is_in_map = |(revision, writer)| {
+            self.map.versions.contains(MapVersion { revision, writer: WriterId(writer) })
+        };
+        all.values().all(|heard| {
+            heard.as_ref().is_some_and(|Heard { testimony, asked, known_since }| {
+                *known_since <= silence.start
+                    && *asked >= silence.end
+                    && testimony.acted_on.is_none_or(is_in_map)
+            })
+        })
+    }
+}

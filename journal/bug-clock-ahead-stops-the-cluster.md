@@ -18,7 +18,7 @@ It also notes since when it has doubted its clock, so that restarts do not put o
 `a_process_that_starts_while_its_clock_is_ahead_does_not_refuse_its_peers` catches the planted bug `start-believes-any-clock`.
 
 The price is that a process which really was stopped for over a month accepts, for up to a week, a credential that ran out after that month. Revocation
-is not affected. No fix is possible for the very first start, at which a true date and a false one look alike.
+is not affected, and a date that is behind refuses nobody, since every credential is valid from 1975. No fix is possible for the very first start, at which a true date and a false one look alike.
 
 **Tests.** `a_jump_forward_is_believed_only_once_it_has_lasted`, with the planted bug `expiry-follows-a-clocks-jump`; and the end of
 `security::credentials::the_api…` for the rotation.

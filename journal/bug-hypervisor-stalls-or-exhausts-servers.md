@@ -17,8 +17,8 @@ busy volumes can reach any such limit. So the transport first stops reading from
 **What it cost.** A gateway with over 128 MiB of uncollected answers at one shard waits on all its lanes there. Speed was not measured.
 
 **Tests.** `hostile_lanes` in `runtime`, and `old_permits::more_lanes_get_a_gateway_no_more_reads_at_once`. `every_field::` in `testing/fuzz` puts
-extreme and false numbers at every byte of each message that a lane sends to a core, and checks that a neighbour is still served. It does not
-measure memory, and the coverage-guided fuzzers have not been run since these changes. The planted bugs are `lanes-send-frames-of-any-size`, `memory-budget-for-each-lane` and `read-window-for-each-lane`.
+extreme and false numbers at every byte of each message that a lane sends to a core, and checks that a neighbour is still served. It also holds
+the heap of that whole small cluster to 8 MiB at every instant. The planted bugs are `lanes-send-frames-of-any-size`, `memory-budget-for-each-lane` and `read-window-for-each-lane`.
 
 **The original script**, `hypervisor-stalls-or-exhausts-servers`: kept in the last 3 runs of 3, and in none broken. The script encodes the protocol by hand, so it was run from a copy whose encoding had been brought up to date. Runs in which that copy could not yet decode a later change to the protocol were "not reached", and are not counted. In
 the first run a server grew by 146 MB, and the longest commit was 0.05 s.

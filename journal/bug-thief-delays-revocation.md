@@ -14,4 +14,7 @@ may also have genuine credentials, which nobody can tell from a host that still 
 **Tests.** `whoever_has_stolen_the_authority_cannot_put_off_its_revocation` and `a_forged_credential_replaces_none`, with real processes. The
 second catches the planted bug `forged-credentials-count`.
 
-**The cost.** None.
+**The review** pointed out that an authority which was restored from a backup lacks the record of genuine credentials too. So both commands name what they
+take for forged, and `rotate` fails after it has renewed the rest.
+
+**The cost.** In that case those credentials have to be issued again by name.

@@ -14,6 +14,8 @@ it knows whether the source of a failed migration may still need the volume back
 **What we decided against.** A limit of time alone leaves the source ten minutes in which to take the volume. And a visitor can claim a guest for ever,
 which nobody can check, so an invitation needs an end too.
 
+**The review** asked whether an owner that has restarted forgets that it has written. It assumes that it has, which `restarted-owner-gives-back` guards.
+
 **Tests.** `visitors::` in `testing/fuzz` catches the planted bugs `idle-visitor-stays`, `source-reads-on` and `source-takes-the-volume-back`.
 `moving::an_invitation_runs_out…` catches `invitation-never-runs-out`.
 

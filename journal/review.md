@@ -413,3 +413,16 @@ The same reviewer read four more changes, and ran none of them.
 
 `surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bug-returning-copies-erased-despite-lost-block.md) also demands that
 a group serves. The bug now switches off both checks. Its test is unchanged.
+
+## Tests that changed with the fixes for hostile hypervisors
+
+A reviewer who had not written them found each as strict as before.
+
+| Test | Change |
+|---|---|
+| `the_right_to_write_beneath_a_seal_ends_with_the_flattening` | It replays a true copy, since a false one is now refused anyway. The refusal no longer ends the stream. |
+| `flattening_spares_the_guests_writes…` | The groups save once more, because empty objects now need a receipt. |
+| `a_parent_is_kept_until_no_gateway…` | Its gateway shows real receipts. |
+| The tests of a parent's permit in `old_permits` and `security::hostile` | They show a pass. |
+| The gateway's tests of migrations | Their visitors are invited. |
+| The simulator | It no longer excuses a flattening that does not end. A clone's lost block is excused if an ancestor's same block has been. |

@@ -19,6 +19,9 @@ use serde::Serialize;
 
 use crate::listing::{print, print_json, print_table};
 
+const STRANGERS: &str = "of whose credentials this authority has no record. They are a thief's, unless \
+    its folder was restored from a backup. In that case give them new ones with `holdfast credential issue`";
+
 #[derive(Subcommand)]
 pub enum Credential {
     /// Sign credentials, and print where each was written. It needs the authority, not a cluster.
@@ -153,7 +156,7 @@ impl Rotate {
         let asked = is_sweeping.then(|| Client::new(cluster).credentials()).transpose()?;
         let known = asked.map(|it| it.found).unwrap_or_default();
         let mut chosen = survey(authority.issued()?, &known);
-        chosen.retain(|it| !it.forged);
+        let strangers = names_of(chosen.extract_if(.., |it| it.forged));
         chosen.retain(|it| match is_sweeping {
             true => !it.replaced && !it.revoked,
             false => !it.replaced && self.identities.contains(&it.certificate.identity),
@@ -174,6 +177,7 @@ impl Rotate {
             "Copy each to its machine, in any order. The old ones work until you run `holdfast \
              credential revoke --superseded`."
         );
+        ensure!(strangers.is_empty(), "not renewed: {strangers}, {STRANGERS}");
         Ok(())
     }
 }
@@ -216,8 +220,13 @@ impl Revoke {
         }
         let own = cluster.operators_keyring()?.certificate();
         ensure!(!is_hit(&serials, &own), "that would lock you out; use another administrator's");
+        let strangers =
+            names_of(all.into_iter().filter(|it| it.forged && is_hit(&serials, &it.certificate)));
         let serials: Vec<_> = serials.difference(&known.revoked).copied().collect();
         client.revoke(&serials)?;
+        if !strangers.is_empty() {
+            eprintln!("Cut off: {strangers}, {STRANGERS}.");
+        }
         eprintln!("Revoked {} for ever.", serials.len());
         Ok(())
     }
@@ -307,6 +316,10 @@ fn survey(issued: Vec<Certificate>, known: &Credentials) -> Vec<Listed> {
         certificate: it,
     };
     all.into_iter().map(describe).collect()
+}
+
+fn names_of(credentials: impl Iterator<Item = Listed>) -> String {
+    Vec::from_iter(credentials.map(|it| it.certificate.identity.to_string())).join(", ")
 }
 
 fn date(unix_time: u64) -> String {

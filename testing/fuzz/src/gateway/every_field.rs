@@ -16,7 +16,8 @@ use super::*;
 
 const EXTREMES: [u64; 8] = [0, 1, 2, 255, 65_535, u32::MAX as u64, 1 << 56, u64::MAX];
 /// At any instant, for three shards with their drives, a manager, etcd and the honest gateway together.
-const MOST_HEAP_BYTES: usize = 32 << 20;
+/// They need 3 MiB with honest messages. It is the whole process's, and nextest gives each test its own.
+const MOST_HEAP_BYTES: usize = 8 << 20;
 const OPEN: Request = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
 
 /// With `value` in place of the number that begins at this byte. `None` once there is no such byte.
@@ -40,12 +41,14 @@ fn try_every_field(honest: impl Fn(&mut Intruder) -> (Endpoint, Message)) {
 fn try_every_field_of(mut it: Intruder, honest: impl Fn(&mut Intruder) -> (Endpoint, Message)) {
     let data = Bytes::from(vec![5; BLOCK_BYTES]);
     let write = guest::Request::Write { offset: 0, data: data.clone(), fua: true };
-    it.victim_does(write.clone());
     let Ok(api::Response::Volume(victim)) =
         it.cluster.call(api::Request::Show { name: "victim".into() })
     else {
         panic!("it exists")
     };
+    it.cluster.lane.disconnect(VICTIM);
+    it.cluster.lane.connect(VICTIM, victim.id, Origin::Local(GuestId(1))).unwrap();
+    it.victim_does(write.clone());
     for value in EXTREMES.into_iter().chain([victim.id.0, lane_of(HONEST).gateway.0]) {
         for at in 0.. {
             let (to, message) = honest(&mut it);
@@ -58,7 +61,6 @@ fn try_every_field_of(mut it: Intruder, honest: impl Fn(&mut Intruder) -> (Endpo
         it.victim_does(write.clone());
         it.check_manager();
         let peak = crate::ALLOCATOR.max_allocated();
-        println!("{peak}");
         assert!(peak <= MOST_HEAP_BYTES, "{value} has taken the heap to {peak} bytes");
     }
 }
@@ -89,7 +91,8 @@ impl Intruder {
         let signed = self.own_permit();
         let Permit { volume, ref groups, .. } = signed.permit;
         let Right::Attachment { generation, .. } = signed.permit.right else { unreachable!() };
-        let (claim, number) = (Claim { generation, start: 1 }, self.written.len() as u64 + 1);
+        let (claim, number) =
+            (Claim { generation, start: 1 }, self.cluster.now.0 + self.written.len() as u64);
         let stream = StreamId { group: groups[0], volume, claim, number };
         self.written.insert(stream, 0);
         self.request(stream, OPEN, Some(Box::new(signed.clone())), false);

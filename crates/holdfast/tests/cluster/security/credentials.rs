@@ -132,8 +132,11 @@ fn whoever_has_stolen_the_authority_cannot_put_off_its_revocation() -> Result<()
         soon("the thief's end", || Ok((!thief.is_heard_by(MANAGER)?).then_some(())))
     };
     let mut invented = connected("invented")?;
-    let renewed = cluster.run("credential rotate --authority")?;
-    assert!(renewed.contains("spare") && !renewed.contains("invented"), "{renewed}");
+    refused(
+        &mut cluster.command("credential rotate --authority"),
+        "renewed: hypervisor-invented,",
+    )?;
+    assert!(!cluster.dir().join("credentials/hypervisor-invented.pem").exists());
 
     // One that is genuine cannot be told from a host that still lacks its new file.
     let mut genuine = connected("spare")?;

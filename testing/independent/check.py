@@ -13,16 +13,22 @@ from collections import Counter
 from contextlib import nullcontext
 from pathlib import Path
 
-import copy_stories  # noqa: F401 (importing a file adds its stories to STORIES)
+import advice_stories  # noqa: F401 (importing a file adds its stories to STORIES)
+import clock_stories  # noqa: F401
+import copy_stories  # noqa: F401
+import fork_stories  # noqa: F401
 import gateway_stories  # noqa: F401
+import limp_stories  # noqa: F401
 import map_stories  # noqa: F401
 import ownership_stories  # noqa: F401
+import redial_stories  # noqa: F401
+import space_stories  # noqa: F401
 import stories  # noqa: F401
 import trust_stories  # noqa: F401
 from cluster import Cluster, Stuck
 from faults import STORIES, NotReached, second_fault
 from judge import judge
-from network import Network
+from network import Network, unshare
 from network_stories import NETWORK_STORIES
 from open_bugs import OPEN_BUGS
 from operator_stories import accept_loss
@@ -68,11 +74,11 @@ def arguments():
     parser.add_argument(
         "--partitions",
         action="store_true",
-        help=f"add {', '.join(NETWORK_STORIES)}; run it as root under `unshare --net`",
+        help=f"add {', '.join(NETWORK_STORIES)}; it implies --unshare",
     )
+    parser.add_argument("--unshare", action="store_true", help="use a private network and mounts; needs root")
     options = parser.parse_args()
-    if options.partitions:
-        STORIES.update(NETWORK_STORIES)
+    options.partitions |= bool(set(options.stories) & set(NETWORK_STORIES))
     if unknown := set(options.stories) - set(STORIES):
         parser.error(f"no such story: {', '.join(unknown)}")
     if alone := [name for name in options.stories if hasattr(STORIES[name], "options")]:
@@ -81,7 +87,8 @@ def arguments():
         parser.set_defaults(once=True, **STORIES[alone[0]].options)
         return parser.parse_args()
     shared = [name for name, story in STORIES.items() if not hasattr(story, "options")]
-    options.stories = options.stories or [name for name in shared if name not in OPEN_BUGS]
+    left_out = [*OPEN_BUGS, *([] if options.partitions else NETWORK_STORIES)]
+    options.stories = options.stories or [name for name in shared if name not in left_out]
     return options
 
 
@@ -96,6 +103,7 @@ def play(world, name, story, with_second_fault=False):
             story(world)
     except NotReached as reason:
         print(f"not reached: {name}: {reason}")
+    world.check_memory()
     if not getattr(story, "options", {}).get("ends_stalled"):
         world.settle()
 
@@ -145,6 +153,8 @@ def report(record, violations):
 
 def main():
     options = arguments()
+    if (options.partitions or options.unshare) and not unshare():
+        return print("not reached: this needs root")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = Path(tempfile.mkdtemp(prefix="check-", dir=options.dir))
     shape = ["--racks", options.racks, "--servers-per-rack", options.servers]

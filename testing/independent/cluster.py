@@ -1,5 +1,6 @@
 """A local cluster, handled only through the `holdfast` command, signals and its files."""
 
+import http.client
 import json
 import os
 import random
@@ -11,6 +12,7 @@ import subprocess
 import threading
 import time
 from collections import Counter
+from contextlib import closing, suppress
 from pathlib import Path
 
 PATIENCE = int(os.environ.get("PATIENCE", 120))  # Seconds to wait for anything that should happen by itself.
@@ -46,6 +48,7 @@ class Cluster:
         self.folder = Path(folder) / "cluster"
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
         self.sync_methods, self._editing = sync_methods, threading.Lock()
+        self.environment = {**os.environ, "HOLDFAST_CLUSTER": str(self.folder / "cluster.toml")}
         # An address of its own, since other checks may be running. All of 127/8 is loopback.
         self.nbd_address = ".".join(map(str, [127, *(os.getpid() + (1 << 23)).to_bytes(3, "big")])), 10809
         wrapper = Path(folder) / "gateway.sh"
@@ -66,11 +69,10 @@ class Cluster:
     def note(self, text):
         print(f"{time.monotonic():.3f} {text}", file=self.diary)
 
-    def spawn(self, *words, **pipes):
-        command = ["holdfast", *map(str, words)]
-        environment = {**os.environ, "HOLDFAST_CLUSTER": str(self.folder / "cluster.toml")}
+    def spawn(self, *words, through=(), **pipes):
+        command = [*through, "holdfast", *map(str, words)]
         pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE) | pipes
-        return subprocess.Popen(command, env=environment, text=True, **pipes)
+        return subprocess.Popen(command, env=self.environment, text=True, **pipes)
 
     def run(self, *words):
         start, process = time.monotonic(), self.spawn(*words)
@@ -105,6 +107,16 @@ class Cluster:
     def json(self, *words):
         return json.loads(self.insist(*words, "--json").stdout)
 
+    def ask(self, manager, method, path, body=None, credential="admin-root"):
+        """Calls one manager's API. Returns the HTTP status, or 0 if there was no answer, and the body."""
+        context = tls_context(*[self.folder / "credentials" / f"{credential}.pem"] if credential else [])
+        connection = http.client.HTTPSConnection(self.layout[manager]["addresses"][1], context=context, timeout=20)
+        with suppress(OSError, http.client.HTTPException), closing(connection):
+            connection.request(method, path, body and json.dumps(body), {"content-type": "application/json"})
+            answer = connection.getresponse()
+            return answer.status, answer.read()
+        return 0, b""
+
     def named(self, role, rack=None):
         return [n for n, p in self.layout.items() if p["role"] == role and rack in (None, p["rack"])]
 
@@ -113,6 +125,15 @@ class Cluster:
 
     def pids(self):
         return {process["name"]: process["pid"] for process in self.json("local", "ps")}
+
+    def peak_memory(self):
+        """In bytes, for each of Holdfast's processes that is running."""
+        peaks = {}
+        for name, pid in self.pids().items():
+            with suppress(OSError):
+                for kib in re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text()):
+                    peaks[name] = int(kib) << 10
+        return {name: peak for name, peak in peaks.items() if name not in self.named("etcd")}
 
     def signal(self, number, *names):
         pids = self.pids()

@@ -15,6 +15,7 @@ from faults import (
     confirm_if_asked,
     cut_rack_by_rack,
     damage,
+    destroy,
     extra_volume,
     fill,
     frozen,
@@ -24,6 +25,7 @@ from faults import (
     replace_with_blank_drives,
     require,
     restart_gateway,
+    says,
     set_faults,
     shuffled,
     slowed,
@@ -32,8 +34,9 @@ from faults import (
     story_alone,
     take_image,
 )
+from guest import Machine
 from record import BLOCK
-from workload import MIB, Shape, cover, request, spread
+from workload import DENSE, MIB, Shape, cover, request, spread
 
 
 @contextmanager
@@ -44,10 +47,6 @@ def cold_volume(w, size):
         copies = shuffled(w, list(holders(w, writes[0])))
         require(len(copies) == 3, f"the first block is on {copies}")
         yield guest, writes, copies
-
-
-def says(w, words):
-    return words in w.cluster.run("status").stdout
 
 
 @story_alone(light_load=True, servers=1, sync_method="barrier", set=["server.heartbeat=1s"])
@@ -382,24 +381,16 @@ def storm(w, ending=lambda: None):
 @story
 def storm_and_death(w):
     """Whatever state a storm has left, no saved write is on one drive alone."""
-
-    def destroy():
-        w.cut(server := any_server(w))
-        replace_with_blank_drives(w, server)
-
-    storm(w, destroy)
+    storm(w, lambda: destroy(w, any_server(w)))
 
 
 @story_alone()
 def storm_and_two_deaths(w):
     """A write may have been on those two drives alone. So reads may fail from then on, but never be wrong."""
 
-    def destroy():
+    def lose_two():
         w.record.loss_accepted = time.monotonic()
-        dead = [any_server(w, rack) for rack in shuffled(w, w.cluster.racks)[:2]]
-        w.cut(*dead)
-        for server in dead:
-            replace_with_blank_drives(w, server)
+        destroy(w, *[any_server(w, rack) for rack in shuffled(w, w.cluster.racks)[:2]])
         w.cluster.start()
         for _ in range(8):
             time.sleep(2)
@@ -407,7 +398,7 @@ def storm_and_two_deaths(w):
             w.cluster.run("trust-survivor", "--all", "--yes")
         obey_until_served(w, "accept-loss", or_confirm=True)
 
-    storm(w, destroy)
+    storm(w, lose_two)
 
 
 @story
@@ -464,3 +455,85 @@ def trim_on_full_drives(w):
             wait_until(lambda: not any(drive["full"] for drive in cluster.status()["drives"]), "room")
             time.sleep(3)
         fill(w, filler)
+
+
+@story_alone(light_load=True)
+def two_dead_drives_at_once(w):
+    """One copy goes out, and both counted copies die just as their witness begins."""
+    with cold_volume(w, 24 * MIB) as (guest, _, (out, *dead)):
+        with slowed(w, w.cluster.named("server"), 100_000):
+            w.cut(out)
+            w.complete(guest.volume, spread("write", 24 * MIB), [request("flush")])
+            destroy(w, *dead)
+        w.cluster.start()
+        obey_until_served(w, "trust-survivor")
+
+
+@story_alone(light_load=True)
+def two_dead_drives_and_a_new_witness(w):
+    """A witness is replaced for pausing. Both counted copies die before the new one has fetched all that it had."""
+    w.cluster.must("balancer", "pause")
+    with cold_volume(w, 96 * MIB) as (guest, _, (out, *dead)):
+        w.cut(out)
+        time.sleep(2)
+        witnesses = [server for server in holders(w, fill(w, guest)[0]) if server not in dead]
+        require(len(witnesses) == 1, f"the block's witnesses are {witnesses}")
+        with slowed(w, w.cluster.named("server"), 200_000):
+            with frozen(w, *witnesses):
+                w.complete(guest.volume, [request("write", 0, BLOCK)], [request("flush")])
+            destroy(w, *dead)
+        w.cluster.start()
+        obey_until_served(w, "trust-survivor")
+
+
+@story_alone(light_load=True, servers=1, drive_size="64M", ends_stalled=True)
+def trusted_young_image(w):
+    """An operator trusts an image that lacks one saved write. The drives that have it return, and must say so."""
+    cluster, (trusted, *away) = w.cluster, w.cluster.named("server")
+    (drive,) = cluster.drives(trusted)
+    for volume in list(w.guests):  # Old data is fair here, so nothing is recorded.
+        w.stop_guest(volume)
+    w.new_volume("v", DENSE.size, w.host)
+    with Machine(w, w.host, "v") as machine, machine.queue() as queue:
+        w.do("a first write", queue.submit, [request("write", 0, BLOCK, fua=True)])
+        time.sleep(3)
+        with frozen(w, trusted, *away):
+            cluster.copy(drive, f"{drive}.old")
+        w.do("a second write", queue.submit, [last := request("write", 0, BLOCK, fua=True)])
+        w.cut_site()
+    cluster.copy(f"{drive}.old", drive)
+    start_all_but(w, *away)
+
+    def is_restarted():
+        confirm_if_asked(w)
+        return not cluster.run("trust-survivor", "--all", "--yes").returncode
+
+    require(comes_true(is_restarted, 60), "the image was not trusted")
+    time.sleep(5)
+    cluster.start()
+    with Machine(w, w.host, "v") as machine, machine.queue() as queue:
+        w.spawn(queue.submit, [read := request("read", 0, BLOCK)])
+        is_told = lambda: read.values == [last.id] or cluster.status()["groups_with_newer_copy"]
+        if not comes_true(is_told, 30):
+            w.complain("1", "a returning drive's newer write was given up in silence")
+
+
+@story
+def staggered_cut_and_dead_drives(w):
+    """Racks go dark in quick succession, perhaps with slow drives, and one server returns blank or not at all."""
+    cluster = w.cluster
+    with slowed(w, cluster.named("server"), w.random.choice([0, 0, 10_000, 40_000])):
+        longest = w.random.choice([0.1, 0.5, 1.5, 5])
+        for rack in shuffled(w, cluster.racks):
+            w.cut("--rack", rack) if w.chance(0.3) else w.cut(*cluster.named("server", rack))
+            time.sleep(w.random.uniform(0, longest))
+    if w.chance():
+        w.cut_site()
+    replace_with_blank_drives(w, dead := any_server(w))
+    absent = [dead] * w.chance()
+    if w.chance():  # Power also returns rack by rack.
+        for rack in shuffled(w, cluster.racks):
+            w.spawn(cluster.start, *[n for n, p in cluster.layout.items() if p["rack"] == rack and n not in absent])
+            w.dwell(4)
+    start_all_but(w, *absent)
+    w.expect_service(f"after a staggered cut that {dead}'s drives did not survive")

@@ -1,8 +1,11 @@
 """Stories about the order of a guest's requests, its flushes, and its snapshots and backups."""
 
+import os
+import subprocess
+import threading
 import time
-from contextlib import suppress
-from signal import SIGHUP, SIGTERM
+from contextlib import ExitStack, suppress
+from signal import SIGCONT, SIGHUP, SIGSTOP, SIGTERM
 
 import snapshots
 from cluster import wait_until
@@ -12,13 +15,14 @@ from faults import (
     faulty,
     fill,
     frozen,
+    retain_dir,
     saving_nothing,
     shuffled,
     story,
     story_alone,
 )
 from guest import Machine
-from ownership_stories import boot, boot_after, finish, new_machine, run
+from ownership_stories import arrive, boot, boot_after, finish, new_machine, run
 from record import BLOCK
 from workload import DENSE, MIB, request, spread
 
@@ -46,7 +50,7 @@ def ring_order(w):
 
 
 @story
-def half_written(w):
+def half_written(w, first=lambda: None):
     """A gateway dies with halves of writes done. A snapshot is taken before the guest has sent them again."""
     cluster, server = w.cluster, any_server(w)
     with extra_volume(w, w.new_name("v"), 32 * MIB) as guest:
@@ -54,6 +58,7 @@ def half_written(w):
         with machine.queue() as queue:
             w.do("a connection", queue.persist, lambda: None)
             queue.may_redial.clear()
+        first()
         # Without managers no group fails over, so the frozen server's halves stay where they are.
         with frozen(w, server, *cluster.named("manager")):
             sending = w.spawn(machine.submit, spanning_writes(32 * MIB))
@@ -68,7 +73,7 @@ def half_written(w):
 
 
 @story_alone(light_load=True, servers=1, drives=4, drive_size="64M")
-def half_refused(w):
+def half_refused(w, meanwhile=lambda: None):
     """Halves of a vhost-user guest's writes wait for room, while a snapshot is taken."""
     cluster = w.cluster
     cluster.must("balancer", "pause")
@@ -88,10 +93,37 @@ def half_refused(w):
         w.reached["writes that wait for room"] += sending.is_alive()
         taking = w.spawn(snapshots.take, w, guest.machine, "v@half")
         time.sleep(5)
+        meanwhile()
         cluster.insist("volume", "delete", "filler", "--force")
         w.wait_for(sending, "writes once there is room")
         w.wait_for(taking, "a snapshot once there is room")
         snapshots.read(w, "v@half", guest.shape)
+
+
+@story_alone(**half_refused.options)
+def half_refused_and_a_restart(w):
+    """The same, and the gateway is killed while the snapshot waits."""
+    half_refused(w, lambda: (w.cluster.kill("gateway1"), w.cluster.start(), time.sleep(5)))
+
+
+@story_alone(light_load=True, unshare=True)
+def half_written_without_memory(w):
+    """`half-written`, on a host whose shared memory fills up once the volume is open."""
+    folder = retain_dir(w, "gateway1")
+
+    def fill_memory():
+        with suppress(OSError), open(folder / "filler", "wb", buffering=0) as file:
+            while True:
+                file.write(bytes(BLOCK))
+
+    w.cut("gateway1")
+    folder.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32M,mode=700", "tmpfs", folder], check=True)
+    w.cluster.start()
+    half_written(w, fill_memory)
+    w.cluster.kill("gateway1")
+    subprocess.run(["umount", "--lazy", folder], check=True)
+    w.cut("gateway1")
 
 
 @story
@@ -238,3 +270,59 @@ def flush_to_hung_drives(w):
             for _ in range(20):
                 w.probe("flush").join(0.2)
                 time.sleep(0.1)
+
+
+@story_alone(light_load=True, sync_method="barrier")
+def flush_to_a_paused_gateway(w):
+    """Word that writes are saved lies in a frozen gateway's sockets. The servers go, and only then comes a flush."""
+    host, servers = w.other_hosts[0], w.cluster.named("server")
+    for frontend in ("nbd", "vhost", "nbd"):
+        machine = new_machine(w, host, frontend=frontend)
+        way = machine.ring() if frontend == "vhost" else None
+        for _ in range(20):
+            w.do("a flush", machine.submit, [request("flush")], way)
+        with ExitStack() as outage:
+            with faulty(w, servers, barrier_delay_micros=w.random.choice([40_000, 200_000])):
+                gateway = w.cluster.pids()[host.gateway]
+                w.do("a write", machine.submit, [request("write", 0, BLOCK)], way)
+                os.kill(gateway, SIGSTOP)
+                time.sleep(0.3)
+            outage.enter_context(frozen(w, *servers))
+            outage.enter_context(w.during(w.record.strict_outages))
+            flushing = w.spawn(machine.submit, [request("flush")], way)
+            time.sleep(0.05)
+            os.kill(gateway, SIGCONT)
+            flushing.join(1)
+        w.wait_for(flushing, "a flush once the servers are back")
+        finish(w, machine)
+        w.cluster.wait_healthy()
+
+
+@story_alone(light_load=True)
+def flush_after_a_freeze_by_any_way(w):
+    """Each kind of client flushes without a pause, with nothing to save, while all servers freeze."""
+    ways = ["nbd", "vhost", "write-through", "tcp", "visitor"]
+    machines = [new_machine(w, w.host, frontend=way.replace("visitor", "nbd")) for way in ways]
+    visitor = arrive(w, machines[-1], w.other_hosts[0])
+    is_over = threading.Event()
+
+    def flush(machine):
+        while not is_over.wait(0.003):
+            machine.submit([request("flush")], machine.ring() if machine.frontend == "vhost" else None)
+
+    threads = [w.spawn(flush, machine) for machine in [*machines[:-1], visitor]]
+    for _ in range(3):
+        time.sleep(2)
+        with frozen(w, *w.cluster.named("server")):
+            time.sleep(0.02)
+            with w.during(w.record.strict_outages):
+                for machine in [*machines[:3], visitor]:  # The flush that was under way holds up the thread.
+                    w.spawn(machine.submit, [request("flush")])
+                time.sleep(1.5)
+        w.cluster.wait_healthy()
+    is_over.set()
+    for thread in threads:
+        w.wait_for(thread, "flushes once the servers are back")
+    visitor.end()
+    for machine in machines:
+        finish(w, machine)

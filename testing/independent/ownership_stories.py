@@ -11,7 +11,7 @@ from contextlib import ExitStack, contextmanager, suppress
 
 import snapshots
 from cluster import GONE, QUICKLY
-from faults import any_server, comes_true, frozen, saving_nothing, shuffled, story, story_alone
+from faults import any_server, by_hand, comes_true, frozen, retain_dir, saving_nothing, shuffled, story, story_alone
 from guest import Machine
 from host import Host
 from record import BLOCK
@@ -223,6 +223,50 @@ def double_migration_later(w):
 
 
 @story
+def early_destination(w):
+    """A migration's destination is started, and opens the disk, before its source has."""
+    here, there = shuffled(w, w.other_hosts)
+    w.new_volume(volume := w.new_name("v"), DENSE.size, here)
+    w.cluster.insist("volume", "uri", volume, "--gateway", there.gateway)
+    destination = Machine(w, there, volume, program="incoming")
+    with destination.queue() as queue:
+        w.do("a connection", queue.persist, lambda: None)
+    time.sleep(2)
+    with boot(w, here, volume, ["blank"]) as source:
+        run(w, source, spread("write", DENSE.size), [request("flush")])
+        time.sleep(2)
+        run(w, destination.take_over_from(source), spread("write", DENSE.size))
+    finish(w, destination)
+
+
+@story
+def dismissed_visitor(w):
+    """A visit is ended while its gateway is frozen. That gateway wakes, hears no manager, and must read nothing."""
+    cluster, (here, there) = w.cluster, shuffled(w, w.other_hosts)
+    for ending in shuffled(w, [["dismiss"], ["detach", "--force"], ["attach", "--force", "--gateway", "gateway1"]]):
+        owner = new_machine(w, here)
+        visitor = arrive(w, owner, there)
+        run(w, visitor, spread("read", DENSE.size))
+        with frozen(w, there.gateway):
+            if ending != ["dismiss"]:
+                owner.end()
+            cluster.insist("volume", ending[0], owner.volume, *ending[1:])
+            if ending != ["dismiss"]:
+                host = here if "detach" in ending else w.host
+                cluster.insist("volume", "uri", owner.volume, "--gateway", host.gateway)
+                owner = boot_after(w, owner, host)
+            run(w, owner, writes := spread("write", DENSE.size), [request("flush")])
+            time.sleep(2)
+            cluster.kill(*cluster.named("manager"))
+        with visitor, visitor.queue() as queue:
+            w.spawn(queue.submit, reads := spread("read", DENSE.size)).join(3)
+        if any(read.values == [write.id] for read, write in zip(reads, writes)):
+            w.complain("ownership", f"a visitor read what was written after `volume {ending[0]}`")
+        cluster.start()
+        finish(w, owner)
+
+
+@story
 def detaches(w):
     """A detach is refused under an idle QEMU, even across a restart. One that succeeds has saved every write."""
     cluster, (here, there) = w.cluster, shuffled(w, w.other_hosts)
@@ -292,13 +336,8 @@ def twin_of(w, host):
     folder = w.cluster.folder / w.new_name("twin")
     folder.mkdir()
     options = ["--name", host.gateway, "--socket-dir", folder / "s", "--retain-dir", folder / "r", "--poll", "0s"]
-    with open(folder / "log", "w") as log:
-        process = w.cluster.spawn("gateway", *options, stdout=log, stderr=log)
-    try:
+    with by_hand(w, "gateway", *options) as process:
         yield Host(host.gateway, folder / "s"), process
-    finally:
-        process.kill()
-        process.wait()
 
 
 @story
@@ -349,22 +388,28 @@ def twin_comes_and_goes(w):
 
 
 @story_alone(sync_method="barrier")
-def lost_memory(w):
+def lost_memory(w, only_its_file=False):
     """Retained writes are removed while their gateway is down. Their guest must not be told that all is well."""
     cluster, host = w.cluster, w.other_hosts[0]
-    settings = (cluster.folder / "config" / f"{host.gateway}.toml").read_text()
-    old = new_machine(w, host)
+    old, folder = new_machine(w, host), retain_dir(w, host.gateway)
     with saving_nothing(w):
         run(w, old, spread("write", DENSE.size) + spread("write", DENSE.size, within=0))
         w.cut("--servers")
     cluster.kill(host.gateway)
     old.boot.deposed = time.monotonic()
-    cluster.erase(re.search(r'retain-dir = "(.*)"', settings)[1])
+    files = [path for path in folder.rglob("*") if path.is_file()]
+    cluster.erase(max(files, key=os.path.getsize) if only_its_file else folder)
     cluster.start()
     offer(w, host, old.volume)
     run(w, old, [request("flush")], [request("read", offset, MIB) for offset in range(0, DENSE.size, MIB)])
     old.end()
     finish(w, boot_after(w, old, host))
+
+
+@story_alone(sync_method="barrier")
+def lost_file(w):
+    """The same, but only that volume's file of them is removed."""
+    lost_memory(w, only_its_file=True)
 
 
 @story_alone(light_load=True, sync_method="barrier", set=["gateway.lanes=16"])

@@ -1,31 +1,32 @@
 """Stories about credentials, and about clients that send nonsense."""
 
-import http.client
-import json
-import re
+import shutil
 import socket
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 from cluster import tls_context
-from faults import copy_etcd, erase_etcd, insist_on_rebuild, story
+from faults import (
+    by_hand,
+    copy_etcd,
+    erase_etcd,
+    extra_volume,
+    fill,
+    insist_on_rebuild,
+    shuffled,
+    start_all_but,
+    story,
+    story_alone,
+)
 from nbd_client import Connection
-from ownership_stories import finish, new_machine
+from ownership_stories import boot_after, finish, new_machine
 from record import BLOCK
-from workload import DENSE, MIB
+from workload import DENSE, MIB, request, spread
 
 
 def call(w, credential, method, path, body=None):
     """Asks every manager, and returns whether any did as it was asked."""
-    managers = re.findall(r'http = "(.*)"', (w.cluster.folder / "cluster.toml").read_text())
-    context = tls_context(*[w.cluster.folder / "credentials" / f"{credential}.pem"] if credential else [])
-    for manager in managers:
-        with suppress(OSError, http.client.HTTPException):
-            connection = http.client.HTTPSConnection(manager, context=context, timeout=20)
-            connection.request(method, path, body and json.dumps(body), {"content-type": "application/json"})
-            if connection.getresponse().status < 300:
-                return True
-    return False
+    return any(0 < w.cluster.ask(name, method, path, body, credential)[0] < 300 for name in w.cluster.named("manager"))
 
 
 def opens(w, volume, tls):
@@ -105,3 +106,120 @@ def bad_requests(w):
             if not client.receive({})[1]:
                 w.complain("trust", f"a {kind} of {length} bytes at {offset} succeeded")
     finish(w, machine)
+
+
+@story_alone(light_load=True)
+def revocation_in_the_dark(w):
+    """Some servers are dark while credentials are revoked. The map is lost, and those servers return first."""
+    cluster, servers = w.cluster, shuffled(w, w.cluster.named("server"))
+    count = w.random.randint(1, len(servers) - 2)
+    stale, fresh = servers[:count], servers[count:]
+    cluster.must("credential", "issue", "admin", "thief")
+    cluster.must("credential", "issue", "nbd-client", "thief", "--volume", "idle")
+    works = {
+        "admin-thief": lambda: call(w, "admin-thief", "GET", "/v1/volumes"),
+        "nbd-client-thief": lambda: opens(w, "idle", cluster.nbd_tls("thief")),
+    }
+    if not all(attempt() for attempt in works.values()):
+        w.complain("trust", "a new credential does not work")
+    restore = copy_etcd(w)
+    w.cut(*stale)
+    w.dwell(4)
+    revoked = [name for name in works if not cluster.run("credential", "revoke", name).returncode]
+    w.reached["revocations"] += len(revoked)
+    w.cut_site()
+    restore() if w.chance() else erase_etcd(w)
+    cluster.erase(cluster.folder / "state")
+    for absent in (fresh, []):
+        start_all_but(w, *absent)
+        cluster.run("map", "rebuild", "--yes") if absent else insist_on_rebuild(w)
+        for _ in range(10):
+            for name in revoked:
+                if works[name]():
+                    return w.complain("trust", f"{name} was revoked, and works again without {absent}")
+            time.sleep(0.5)
+
+
+@story_alone(light_load=True)
+def revoked_hypervisor(w):
+    """Its guest must be cut off, and stay so when the servers have restarted under a rebuilt map."""
+    cluster, (here, there) = w.cluster, w.other_hosts
+    old = new_machine(w, here)
+    old.load()
+    old.boot.deposed = time.monotonic()
+    cluster.must("credential", "revoke", f"hypervisor-{here.gateway}")
+    time.sleep(3)
+    old.boot.barred = time.monotonic()
+    w.spawn(old.submit, spread("read", DENSE.size) + spread("write", DENSE.size)).join(2)
+    w.cut_site(sparing=[here.gateway])
+    erase_etcd(w)
+    cluster.erase(cluster.folder / "state")
+    cluster.start()
+    insist_on_rebuild(w)
+    w.spawn(old.submit, spread("read", DENSE.size) + spread("write", DENSE.size)).join(5)
+    old.end()
+    cluster.insist("volume", "attach", old.volume, "--force", "--gateway", there.gateway)
+    finish(w, boot_after(w, old, there))
+
+
+@story
+def expiry_and_limits(w):
+    """A credential runs out, and a volume is held to its limit."""
+    cluster, name = w.cluster, w.new_name("brief")
+    cluster.must("credential", "issue", "admin", name, "--valid-for", "3s")
+    end = time.monotonic() + 3
+    with extra_volume(w, w.new_name("v"), DENSE.size) as guest:
+        cluster.insist("volume", "limit", guest.volume, "--iops", 100)
+        time.sleep(3)
+        start = time.monotonic()
+        w.complete(guest.volume, [request("write", n * BLOCK, BLOCK) for n in range(400)])
+        if time.monotonic() - start < 3.5:
+            w.complain("trust", f"400 writes took {time.monotonic() - start:.1f} s at a limit of 100 a second")
+    time.sleep(max(0, end + 11 - time.monotonic()))
+    if call(w, f"admin-{name}", "GET", "/v1/volumes"):
+        w.complain("trust", f"admin-{name} has expired, and works")
+
+
+@story
+def hostile_hypervisor(w):
+    """With only its own credential, it asks for another's volume, starts under another's name, and sends noise."""
+    cluster, credential = w.cluster, "hypervisor-gateway2"
+    for path, body in [("attach", {"gateway": "gateway2", "force": True}), ("invite", {"gateway": "gateway2"})]:
+        if call(w, credential, "POST", f"/v1/volumes/steady/{path}", body):
+            w.complain("trust", f"a hypervisor could {path} itself")
+    if not any("gateway2" in entry["who"] for entry in cluster.json("audit", "--refusals")):
+        w.complain("trust", "the audit log lacks a hypervisor's refusals")
+
+    folder, stolen = cluster.folder.parent / w.new_name("impostor"), cluster.folder / f"credentials/{credential}.pem"
+    (folder / "credentials").mkdir(parents=True)
+    shutil.copy(cluster.folder / "cluster.toml", folder)
+    shutil.copy(stolen, folder / "credentials/hypervisor-gateway1.pem")
+    cluster.kill("gateway1")  # A true twin would now be given its volumes.
+    options = ["--name", "gateway1", "--socket-dir", folder / "s", "--retain-dir", folder / "r"]
+    with by_hand(w, "--cluster", folder / "cluster.toml", "gateway", *options):
+        time.sleep(6)
+        if list(folder.glob("s/*.sock")):
+            w.complain("trust", "a hypervisor was given volumes under another's name")
+    cluster.start()
+
+    for name in [*cluster.named("server"), *cluster.named("manager")] * 4:
+        address, port = cluster.layout[name]["addresses"][0].split(":")
+        with suppress(OSError), socket.create_connection((address, port), 2) as link:
+            link = tls_context(stolen).wrap_socket(link) if w.chance() else link
+            link.sendall(w.random.choice([b"\xff" * MIB, bytes(MIB), w.random.randbytes(MIB)]))
+    w.expect_service("beside a hostile hypervisor")
+
+
+@story_alone(light_load=True)
+def deaf_client(w):
+    """A client asks for much on many connections, and reads no reply. Its neighbours must not pay for that."""
+    with extra_volume(w, "deaf", 32 * MIB) as guest, ExitStack() as connections:
+        fill(w, guest)
+        with suppress(OSError):
+            for _ in range(24):
+                client = connections.enter_context(Connection(guest.machine.process.dial("deaf.sock"), "deaf"))
+                for handle in range(4):
+                    client.send(handle, "read", 0, 32 * MIB)
+        time.sleep(20)
+        w.expect_service("beside a client that reads no replies")
+        connections.close()

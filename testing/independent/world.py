@@ -15,6 +15,8 @@ from record import NEVER, Record
 from tenant import Tenant
 from workload import DENSE, MIB, Shape, cover, request, spread
 
+MOST_MEMORY = 1 << 30  # For one process. With these small drives, each should need a small part of that.
+
 
 def describe(volume):
     return f"{volume['name']}: {volume['size_bytes']} bytes, {volume['limits']['iops']} iops"
@@ -163,6 +165,11 @@ class World:
         probe = self.probe("write", "flush", "read")
         wait_until(lambda: not probe.is_alive(), f"guests to be served {when}")
         wait_until(lambda: not self.cluster.json("status")["groups"]["not_serving"], f"all groups {when}")
+
+    def check_memory(self):
+        for name, peak in self.cluster.peak_memory().items():
+            if peak > MOST_MEMORY:
+                self.complain("memory", f"{name} has used {peak // MIB} MiB")
 
     def settle(self):
         """Ends a round: all must be healthy, and everything is listed and read back."""

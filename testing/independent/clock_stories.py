@@ -4,7 +4,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from faults import any_server, shuffled, story_alone
+from faults import any_server, require, shuffled, story_alone
 
 YEAR = 365 * 86400
 
@@ -68,6 +68,7 @@ def clock_jumps(w):
         w.cluster.start()
         w.expect_service("with wrong clocks")
         w.cluster.wait_healthy()
+    require(len(w.cluster.count_in_logs(r"(?m)^\d{4}(?=-)")) > 1, "the logs show no jump")
 
 
 @story_alone(light_load=True)
@@ -79,6 +80,7 @@ def start_with_a_wrong_clock(w):
         set_clock(w, any_server(w, rack), error)
     w.spawn(w.cluster.start)
     time.sleep(10)
+    w.reached["drives that a wrong clock kept out"] += sum(d["condition"] != "up" for d in w.cluster.status()["drives"])
     for name in clocked(w):  # As NTP would. Nothing is restarted.
         set_clock(w, name, 0)
     w.cluster.wait_healthy()

@@ -6,6 +6,7 @@ Their blocks are cold: written once, and then left alone. A guest that keeps rew
 import os
 import time
 from contextlib import contextmanager
+from signal import SIGKILL
 
 import snapshots
 from cluster import PATIENCE, wait_until
@@ -486,36 +487,34 @@ def two_dead_drives_and_a_new_witness(w):
         obey_until_served(w, "trust-survivor")
 
 
-@story_alone(light_load=True, servers=1, drive_size="64M", ends_stalled=True)
+@story_alone(light_load=True, drive_size="64M", ends_stalled=True)
 def trusted_young_image(w):
     """An operator trusts an image that lacks one saved write. The drives that have it return, and must say so."""
-    cluster, (trusted, *away) = w.cluster, w.cluster.named("server")
-    (drive,) = cluster.drives(trusted)
+    cluster = w.cluster
     for volume in list(w.guests):  # Old data is fair here, so nothing is recorded.
         w.stop_guest(volume)
     w.new_volume("v", DENSE.size, w.host)
-    with Machine(w, w.host, "v") as machine, machine.queue() as queue:
-        w.do("a first write", queue.submit, [request("write", 0, BLOCK, fua=True)])
-        time.sleep(3)
-        with frozen(w, trusted, *away):
-            cluster.copy(drive, f"{drive}.old")
-        w.do("a second write", queue.submit, [last := request("write", 0, BLOCK, fua=True)])
-        w.cut_site()
+
+    def send(*batch):
+        with Machine(w, w.host, "v") as machine, machine.queue() as queue:
+            queue.submit(batch)
+
+    w.do("a first write", send, first := request("write", 0, BLOCK, fua=True))
+    time.sleep(3)
+    trusted, *away = shuffled(w, list(holders(w, first)))
+    (drive,) = cluster.drives(trusted)
+    with frozen(w, *cluster.named("server")):
+        cluster.copy(drive, f"{drive}.old")
+    w.do("a second write", send, request("write", 0, BLOCK, fua=True))
+    w.cut_site()
     cluster.copy(f"{drive}.old", drive)
     start_all_but(w, *away)
-
-    def is_restarted():
-        confirm_if_asked(w)
-        return not cluster.run("trust-survivor", "--all", "--yes").returncode
-
-    require(comes_true(is_restarted, 60), "the image was not trusted")
-    time.sleep(5)
+    sending = w.spawn(send, read := request("read", 0, BLOCK), request("write", BLOCK, BLOCK, fua=True))
+    wait_until(lambda: cluster.run("trust-survivor", "--all", "--yes") and not sending.is_alive(), "the image to serve")
+    require(read.values == [first.id], "the image did not go on by itself")
     cluster.start()
-    with Machine(w, w.host, "v") as machine, machine.queue() as queue:
-        w.spawn(queue.submit, [read := request("read", 0, BLOCK)])
-        is_told = lambda: read.values == [last.id] or cluster.status()["groups_with_newer_copy"]
-        if not comes_true(is_told, 30):
-            w.complain("1", "a returning drive's newer write was given up in silence")
+    if not comes_true(lambda: cluster.status()["groups_with_newer_copy"], 30):
+        w.complain("1", "a returning drive's newer write was given up in silence")
 
 
 @story
@@ -537,3 +536,26 @@ def staggered_cut_and_dead_drives(w):
             w.dwell(4)
     start_all_but(w, *absent)
     w.expect_service(f"after a staggered cut that {dead}'s drives did not survive")
+
+
+@story_alone(light_load=True, drives=2)
+def staggered_cut_in_a_move(w):
+    """Copies are moving between two drives of one server as the racks go dark. That server does not return."""
+    cluster = w.cluster
+    cluster.must("balancer", "pause")
+    cluster.must("drain", "--server", "server4", "--wait", "--timeout", f"{PATIENCE}s")  # The rest of its rack
+    for drive in cluster.drives("server1") * 2:
+        moves, pids = (lambda: cluster.count_in_logs("JoinerCounted").total()), cluster.pids()
+        with slowed(w, cluster.named("server"), 40_000):
+            before = moves()
+            cluster.must("drain", "--drive", f"server1:{drive}")
+            require(comes_true(lambda: moves() > before, 20), "nothing moves")
+            for server in cluster.named("server", "rack2"):  # At once, while the group counts four copies.
+                os.kill(pids[server], SIGKILL)
+            time.sleep(2)
+            w.cut("--servers")
+        start_all_but(w, "server1")
+        w.expect_service("after a staggered cut in a move, without server1")
+        cluster.start()
+        cluster.insist("drain", "--drive", f"server1:{drive}", "--cancel")
+        cluster.wait_healthy()

@@ -37,8 +37,8 @@ def forked_etcd(w, is_shared=False):
         if not is_shared:
             text = (folder / "cluster.toml").read_text()
             (folder / "fork.toml").write_text(re.sub("endpoints = .*", f'endpoints = ["https://{new_client}"]', text))
-            options = ["--index", 2, "--urgent-grace", "2s"]
-            stack.enter_context(by_hand(w, "--cluster", folder / "fork.toml", "manager", *options, through=through))
+            manager = "--cluster", folder / "fork.toml", "manager", "--index", 2, "--urgent-grace", "10m"
+            stack.enter_context(by_hand(w, *manager, through=through))
         is_ready = lambda: cluster.ask("manager3", "GET", "/v1/volumes")[0] == 200
         w.reached["forks that a manager served"] += comes_true(is_ready, 20)
         yield
@@ -105,7 +105,7 @@ def shared_fork(w):
 
 @story_alone(light_load=True, partitions=True, racks=6, servers=1, drives=2, set=["manager.urgent-grace=10m"])
 def split_fork(w):
-    """The network is split as well, so that each side of the fork reaches half of the drives."""
+    """The network is split as well, so that each side reaches half of the drives. No lone survivor goes on."""
 
     @contextmanager
     def fork():

@@ -116,14 +116,18 @@ def half_written_without_memory(w):
             while True:
                 file.write(bytes(BLOCK))
 
-    w.cut("gateway1")
-    folder.mkdir(exist_ok=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32M,mode=700", "tmpfs", folder], check=True)
-    w.cluster.start()
+    def reboot_with(*command):
+        """Guests start only afterwards, since one that is older than the gateway's memory is rightly barred."""
+        w.host.lose_power()
+        w.cluster.kill("gateway1")
+        subprocess.run([*command, folder], check=True)
+        w.cluster.start()
+        time.sleep(5)
+        w.host.regain_power()
+
+    reboot_with("mount", "-t", "tmpfs", "-o", "size=32M,mode=700", "tmpfs")
     half_written(w, fill_memory)
-    w.cluster.kill("gateway1")
-    subprocess.run(["umount", "--lazy", folder], check=True)
-    w.cut("gateway1")
+    reboot_with("umount", "--lazy")
 
 
 @story

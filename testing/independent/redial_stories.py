@@ -38,10 +38,13 @@ def tcp_rollback(w):
     """A disk is rolled back by force under a TCP client, which then reconnects."""
     old = new_machine(w, w.host, frontend="tcp", program="tool")
     name = outdate(w, old)
-    if w.chance():
+    if restarts := w.chance():
         w.cluster.kill("gateway1")
         w.cluster.start()
     roll_back_by_force(w, old, name)
+    if not restarts:  # Something else breaks its connection.
+        with old.queue() as queue:
+            queue.close()
     try_for_a_while(w, old)
     finish(w, boot(w, w.host, old.volume, ["snapshot", name]))
 

@@ -8,11 +8,13 @@ from contextlib import ExitStack, suppress
 from cluster import tls_context
 from faults import (
     by_hand,
+    comes_true,
     copy_etcd,
     erase_etcd,
     extra_volume,
     fill,
     insist_on_rebuild,
+    require,
     shuffled,
     start_all_but,
     story,
@@ -112,7 +114,7 @@ def bad_requests(w):
 def revocation_in_the_dark(w):
     """Some servers are dark while credentials are revoked. The map is lost, and those servers return first."""
     cluster, servers = w.cluster, shuffled(w, w.cluster.named("server"))
-    count = w.random.randint(1, len(servers) - 2)
+    count = w.random.choice([1, 2, 2, 3])
     stale, fresh = servers[:count], servers[count:]
     cluster.must("credential", "issue", "admin", "thief")
     cluster.must("credential", "issue", "nbd-client", "thief", "--volume", "idle")
@@ -124,20 +126,17 @@ def revocation_in_the_dark(w):
         w.complain("trust", "a new credential does not work")
     restore = copy_etcd(w)
     w.cut(*stale)
-    w.dwell(4)
+    time.sleep(w.random.uniform(0, 6))
     revoked = [name for name in works if not cluster.run("credential", "revoke", name).returncode]
-    w.reached["revocations"] += len(revoked)
+    require(revoked, f"nothing was revoked without {stale}")
     w.cut_site()
     restore() if w.chance() else erase_etcd(w)
     cluster.erase(cluster.folder / "state")
     for absent in (fresh, []):
         start_all_but(w, *absent)
         cluster.run("map", "rebuild", "--yes") if absent else insist_on_rebuild(w)
-        for _ in range(10):
-            for name in revoked:
-                if works[name]():
-                    return w.complain("trust", f"{name} was revoked, and works again without {absent}")
-            time.sleep(0.5)
+        if comes_true(lambda: any(works[name]() for name in revoked), 8):
+            return w.complain("trust", f"one of {revoked} was revoked, and works again without {absent}")
 
 
 @story_alone(light_load=True)

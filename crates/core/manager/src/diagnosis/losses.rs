@@ -14,22 +14,29 @@ use crate::fleet::View;
 pub fn examine(view: View, status: &mut Status) {
     let bays = || view.reports().flat_map(|(_, report)| &report.drives);
     let mut by_volume = BTreeMap::<_, (BTreeSet<_>, BTreeSet<_>)>::new();
-    for loss in bays().flat_map(|bay| &bay.losses) {
+    for (bay, loss) in bays().flat_map(|bay| bay.losses.iter().map(move |loss| (bay, loss))) {
         if let Some(volume) = view.map.volumes.get(&loss.volume) {
-            let (offsets, groups) = by_volume.entry(&volume.spec.name).or_default();
+            let (offsets, unasked) = by_volume.entry(&volume.spec.name).or_default();
             offsets.insert(loss.block.saturating_mul(BLOCK_BYTES as u64));
-            groups.insert(loss.group);
+            unasked.extend(erasure::unasked(view, bay, loss.group));
         }
     }
-    for (volume, (offsets, groups)) in by_volume {
+    for (volume, (offsets, unasked)) in by_volume {
         let offsets: Vec<_> = offsets.into_iter().collect();
         let at = some("offset", &offsets);
-        let groups = groups.iter().filter_map(|id| view.map.groups.get(id));
-        let missed: BTreeSet<_> = groups.flat_map(|group| erasure::missed(view, group)).collect();
-        if missed.is_empty() {
+        let missed: Vec<_> = unasked.iter().copied().filter(|&drive| !view.is_up(drive)).collect();
+        if unasked.is_empty() {
             status.critical(
                 format!("Volume {volume} has no good copy of the 4K at {at}."),
                 "Reading there gives an error. Write there again, from a backup if you have one.",
+            );
+        } else if missed.is_empty() {
+            status.critical(
+                format!("Volume {volume} cannot read the 4K at {at}, but not every drive has been asked."),
+                format!(
+                    "Leave that data alone. If this lasts, check the network around {}.",
+                    name(view, unasked)
+                ),
             );
         } else {
             status.critical(

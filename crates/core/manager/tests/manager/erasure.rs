@@ -36,6 +36,24 @@ fn an_old_copy_is_kept_until_it_has_been_asked_for_a_lost_block() {
 }
 
 #[test]
+fn nobody_is_told_to_overwrite_a_block_that_a_running_drive_has_not_been_asked_for() {
+    let mut world = World::healthy(4, 8, 1);
+    let (volume, drive) =
+        (world.volume(0, create("db", 1 << 30, 1)).id, world.servers[0].bays[0].drive);
+    let holder = world.servers[1].bays[0].drive;
+    let group = world.groups().into_iter().find(|it| it.counts(holder)).unwrap().id;
+    world.servers[1].bays[0].losses.push(Loss { group, volume, block: 3 });
+    world.script.needs = vec![drive];
+    world.run(3);
+    let status = world.status(0);
+    assert_says(&status, "not every drive has been asked");
+    assert!(status.problems.iter().all(|problem| !problem.remedy.contains("backup")));
+    world.script.needs.clear();
+    world.run(3);
+    assert_says(&world.status(0), "has no good copy");
+}
+
+#[test]
 fn an_old_copy_is_given_up_by_its_removal_and_not_by_a_drain() {
     let (mut world, drive) = missing_a_block();
     let place = Place { kind: PlaceKind::Server, name: "server0".to_owned() };

@@ -26,12 +26,37 @@ It also objected to an old image that had brought back a copy which was rightly 
 1,526 fresh seeds that all had hardships found nothing. In one seed of the suite, the operator repeated an attach to a gateway whose first start waited for
 stalled groups, and never did what status said. That was a known fault of the simulator, and the operator now does.
 
+## A second narrowing
+
+| | Before | Now |
+|---|---|---|
+| A block stays lost | Two harmed drives of the group | The same, and at some time no unharmed voter |
+| `accept-loss` is needed | Two harmed drives | Three, or two that were saving without a witness |
+| An error in an exposed group | Any block, until the calm ends | Once the cluster is healthy, only a block that turns out to be lost |
+| An error after a loss | Allowed in a snapshot of a rewritten block, and again in each later storm | In neither, unless a drive is harmed again |
+| A harmed drive goes offline | For any reason | The drive's counters must show the failed write, flush or read that it names. A wiped drive or an old image may not fail at all. |
+| ENOSPC on full drives | Any request, and any trim once any volume had a snapshot or its group was exposed | No read or flush, and a trim only over a snapshot of its own volume, a parent or an accepted loss |
+
+A drive that names an error which it really had needs no excuse. So `drive-failed` now counts only drives that blame damage to their own records. That left
+room under its cap, which is unchanged, to put paging back beside damage.
+
+Seeds with hardships now also have an operator who obeys `status` at once, and commands that race. The `attrition` profile destroys drives in the
+middle of a storm, where `disaster` strikes a cluster at rest and the plots strike at chosen steps. Its first 400 seeds found
+[advice to overwrite a good block](bug-status-says-to-overwrite-before-asking.md).
+
+The search of every drive makes one new exception. A drive that is dark when its copy is moved away erases that copy on its return, whatever has
+happened since. If three other drives have been harmed meanwhile, it may have been the last to hold a block. We met that once in 1,500 seeds of `attrition`.
+
+## Failures that were the simulator's own
+
+| What failed | Why | Now |
+|---|---|---|
+| A call was refused (`loss`) | The last copy's drive went offline between `status` and `trust-survivor`. | A refusal is allowed if a drive has failed since that status. |
+| The managers do not answer (`lostmap`) | A forced detach waited 2 s by a clock that ran fast, and the story wanted 2 s of true time. | It allows for the seed's skew. |
+| A refused volume harms its groups (`churn`) | Timers that were ten times too short dropped a copy for one straggling write. | That part runs with the shipped timers. Its check is the same. |
+
 ## What is not done
 
 - No storm runs the balancer of a large cluster, which moves groups in circles in about one such seed of 300.
-- Paging is still kept from seeds that spoil blocks. We tried it in a few, and `mixed_faults` failed. No seed of the 600 that we ran again
-  failed, but harmed drives went offline in 5.3% of them, which is over that excuse's cap. We took it out, since we would not raise a cap. Without it the
-  figure is 67 seeds of 1,500, where the test allows 81, so paging is at most a part of the cause.
-- The operator still gives one command at a time.
-- A harmed drive may still go offline for any reason, and a full drive may refuse a trim over a snapshot.
-- A snapshot of a rewritten block may still give an error without failing the run.
+- During a storm, any block of an exposed group may still give an error.
+- When a drive says that both copies of a record are damaged, we check only that some of its blocks were spoiled, and not which.

@@ -39,11 +39,26 @@ impl Opened {
 
     /// Whether damage to this block would cost the group data, and leave the drive able to start.
     pub fn would_miss(original: &SimDrive, block: u64, group: GroupId) -> bool {
-        let mut image = original.image().clone();
+        Self::misses(original.image().clone(), block, group)
+    }
+
+    /// The same, even if the power goes first.
+    pub fn would_surely_miss(original: &SimDrive, block: u64, group: GroupId) -> bool {
+        let durable = original.volatile().image_keeping(|_| false);
+        durable.block(block) == original.image().block(block)
+            && Self::would_miss(original, block, group)
+            && Self::misses(durable, block, group)
+    }
+
+    fn misses(mut image: Image, block: u64, group: GroupId) -> bool {
+        let lost = |image: &Image| {
+            let contents =
+                Self::of(image.clone(), Vec::new()).and_then(|mut it| it.contents(group));
+            contents.map_or(0, |it| it.values().filter(|held| **held == Held::Lost).count())
+        };
+        let before = lost(&image);
         image.set_block(block, &[0xEE; BLOCK_BYTES]);
-        Self::of(image, Vec::new())
-            .and_then(|mut it| it.contents(group))
-            .is_ok_and(|contents| contents.values().any(|held| *held == Held::Lost))
+        lost(&image) > before
     }
 
     pub fn of(image: Image, unreadable: Vec<u64>) -> Result<Self, String> {

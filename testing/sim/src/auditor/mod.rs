@@ -102,6 +102,14 @@ impl Auditor {
         }
     }
 
+    pub fn records(&self) -> Vec<GroupRecord> {
+        self.records.values().cloned().collect()
+    }
+
+    pub fn record(&self, group: GroupId) -> &GroupRecord {
+        &self.records[&group]
+    }
+
     /// How often the group that has changed most has changed whom it counts, other than for a move.
     pub fn most_member_changes(&self) -> u32 {
         self.member_changes.values().copied().max().unwrap_or(0)

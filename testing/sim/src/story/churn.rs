@@ -7,7 +7,7 @@ use holdfast_block::OBJECT_BYTES;
 use holdfast_drive::sim::Image;
 use holdfast_manager::LIMP_WINDOW;
 use holdfast_manager::api::{Attach, NewVolume, Request, VolumeInfo, VolumeState};
-use holdfast_replica::route_rows;
+use holdfast_replica::{Timing, route_rows};
 use holdfast_store::Store;
 
 use crate::Failure;
@@ -80,6 +80,7 @@ impl World<'_> {
 
     /// One drive is smaller than the others, so it runs out first, as a follower too.
     fn overcrowd(&mut self) -> Result<(), Failure> {
+        self.restart_with_shipped_timers()?;
         let slot = self.dice.below(self.slots.len());
         self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
         self.swap_image(slot, Image::blank(self.scenario.topology.drive_blocks / 2), millis(1));
@@ -115,6 +116,14 @@ impl World<'_> {
         self.calm()?;
         self.tally.add("judged", "a-refused-volume-started-later", 1);
         self.check_metadata()
+    }
+
+    /// Shorter ones rightly drop a copy for one straggling write, which would be blamed on a refused volume.
+    fn restart_with_shipped_timers(&mut self) -> Result<(), Failure> {
+        let (timers, shipped) = (&mut self.scenario.timers.shard, Timing::default());
+        (timers.heartbeat, timers.silence) = (shipped.heartbeat, shipped.silence);
+        self.machines_of(Role::Server).into_iter().for_each(|id| self.cut_for(id, millis(1)));
+        self.await_health()
     }
 
     /// A drive that was slow in a storm can be left out for it some seconds after the storm.

@@ -23,10 +23,13 @@ impl World<'_> {
         answer: &Result<Response, Error>,
     ) -> Result<bool, Failure> {
         let losses = self.nemesis.lost_map.losses();
+        // A manager's clock may run fast.
+        let whole_wait =
+            LONGEST_WAIT_FOR_SAVING * 1000 / (1000 + self.scenario.physics.skew as u32);
         let unsaved = &mut self.nemesis.lost_map.unsaved_detaches;
         let attached = match (request, answer) {
             (Request::Detach { name, force: true }, Ok(_)) => {
-                if self.now - asked_at >= LONGEST_WAIT_FOR_SAVING {
+                if self.now - asked_at >= whole_wait {
                     unsaved.insert(name.clone(), losses);
                 }
                 None

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use holdfast_drive::sim::{Image, Sector, SimConfig, SimDrive};
+use holdfast_drive::sim::{Counters, Image, Sector, SimConfig, SimDrive};
 use holdfast_gateway::SimulatedHost;
 use holdfast_map::{Endpoint, GatewayId, LaneId, ManagerId, ServerId, ShardId};
 
@@ -55,6 +55,8 @@ pub struct Slot {
     pub drive: SimDrive,
     /// An earlier image, to roll back to.
     pub snapshot: Option<Image>,
+    /// What had gone wrong with it by the last calm.
+    pub counters_at_calm: Counters,
 }
 
 impl World<'_> {
@@ -126,7 +128,12 @@ impl World<'_> {
             let is_large = self.scenario.profile == Profile::Reshape && self.dice.chance(0.3);
             let drive =
                 SimDrive::new(self.scenario.topology.drive_blocks << u8::from(is_large), config);
-            self.slots.push(Slot { pid, drive, snapshot: None });
+            self.slots.push(Slot {
+                pid,
+                drive,
+                snapshot: None,
+                counters_at_calm: Counters::default(),
+            });
         }
         self.processes[pid].slots = first..self.slots.len();
     }

@@ -19,6 +19,7 @@ use rustc_hash::FxHashMap;
 
 use crate::auditor::Auditor;
 use crate::dice::Dice;
+use crate::errands::{Answer, ErrandId, Errands};
 use crate::excuses::Excuses;
 use crate::guest::{Archive, Disk};
 use crate::nemesis::{Nemesis, Undo};
@@ -43,6 +44,7 @@ pub enum Event {
     /// The guests may send a little more.
     Pace,
     Undo(Undo),
+    Errand(ErrandId),
 }
 
 pub struct World<'a> {
@@ -64,8 +66,10 @@ pub struct World<'a> {
     pub nemesis: Nemesis,
     pub auditor: Auditor,
     pub excuses: Excuses,
-    /// The answer to the operator's one call.
-    pub response: Option<(api::CallId, Result<api::Response, api::Error>)>,
+    /// The one call that the story waits for, and its answer.
+    pub awaited_call: Option<api::CallId>,
+    pub response: Option<Answer>,
+    pub errands: Errands,
     pub tally: Tally,
     pub trace: Option<Trace<'a>>,
     pub digest: u64,
@@ -97,7 +101,9 @@ impl<'a> World<'a> {
             nemesis: Nemesis::default(),
             auditor: Auditor::default(),
             excuses: Excuses::default(),
+            awaited_call: None,
             response: None,
+            errands: Errands::default(),
             tally: Tally::watching(),
             trace,
             digest: 0,
@@ -173,6 +179,7 @@ impl<'a> World<'a> {
             Event::Etcd(event) => self.handle_etcd(event),
             Event::Pace => self.pace_guests(),
             Event::Undo(undo) => self.undo(undo),
+            Event::Errand(id) => self.run_errand(id),
         }
         if self.events == MAX_EVENTS && self.scenario.profile != Profile::Endurance {
             self.fail("the run does not end", format!("{MAX_EVENTS} events"));

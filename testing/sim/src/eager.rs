@@ -1,0 +1,91 @@
+//! An operator who keeps reading `status` through a storm, and does what it says at once.
+//!
+//! Invariant: whatever this operator is told to do loses nothing that some drive still holds. They
+//! do not wait to see whether a silent drive is dead, except before they give up data.
+
+use holdfast_manager::api::{Problem, Request, Response, Status, TrustSurvivors};
+
+use crate::dice::{micros, millis};
+use crate::errands::{Answer, Purpose};
+use crate::remains::Remains;
+use crate::world::World;
+
+impl World<'_> {
+    pub fn call_eager_operator(&mut self) {
+        if self.scenario.hardships.eager_operator && !self.nemesis.is_status_watched {
+            self.nemesis.is_status_watched = true;
+            let pause = self.dice.span(millis(5), millis(500));
+            self.send_errand(pause, Request::Status { fresh: true }, None, Purpose::Advice);
+        }
+    }
+
+    pub(crate) fn follow_advice(&mut self, answer: Answer) {
+        self.nemesis.is_status_watched = false;
+        if self.nemesis.is_over() {
+            return;
+        }
+        self.call_eager_operator();
+        let Ok(Response::Status(status)) = answer else { return };
+        // Both commands warn of what they cannot see: a drive, or an etcd, that has gone back.
+        if !self.nemesis.may_have_an_old_image && !status.groups_with_survivor.is_empty() {
+            let groups = status.groups_with_survivor.clone();
+            self.obey("trust-survivor-at-once", Request::TrustSurvivors(TrustSurvivors { groups }));
+        }
+        let says = |words| status.problems.iter().any(|it| it.remedy.contains(words));
+        if !self.scenario.loses_map && says("holdfast map confirm") {
+            self.obey("map-confirm-at-once", Request::ConfirmMap);
+        }
+        for problem in &status.problems {
+            self.judge_advice_to_accept_a_loss(&status, problem);
+            self.judge_advice_to_overwrite(&status, problem);
+        }
+    }
+
+    fn obey(&mut self, deed: &'static str, request: Request) {
+        self.tally.add("operator", deed, 1);
+        let delay = self.dice.span(micros(100), millis(1000));
+        self.send_errand(delay, request, None, Purpose::Stray);
+    }
+
+    /// If all the drives that it says to bring back have been destroyed, its data must be gone for good.
+    fn judge_advice_to_accept_a_loss(&mut self, status: &Status, problem: &Problem) {
+        let Problem { what, remedy, .. } = problem;
+        if !remedy.contains("If the data is gone for good") || !remedy.starts_with("Bring back") {
+            return;
+        }
+        let drives = Remains::of(self).drives();
+        let is_list_cut_short = remedy.contains(" more.");
+        if is_list_cut_short || drives.iter().any(|drive| remedy.contains(&drive.to_string())) {
+            return;
+        }
+        self.tally.add("judged", "advice-to-accept-a-loss", 1);
+        let words: Vec<_> = what.split([' ', ',', ':']).collect();
+        let named = status.stalled_groups.iter().filter(|it| words.contains(&&*it.to_string()));
+        if let Some(group) = named.copied().find(|&it| !self.excuses.accepted_loss(it, false)) {
+            self.fail("status advises a needless loss", format!("{group}: {problem}"));
+        }
+    }
+
+    fn judge_advice_to_overwrite(&mut self, status: &Status, problem: &Problem) {
+        if !problem.remedy.contains("Write there again") {
+            return;
+        }
+        self.tally.add("judged", "advice-to-overwrite", 1);
+        let remains = Remains::of(self);
+        for (drive, (_, object, index, _)) in self.needless_losses(&remains) {
+            let offset = object.volume_block(index) * holdfast_checker::BLOCK;
+            let names = self.disks.iter().filter(|it| it.info.id == object.volume);
+            let is_named = names.map(|it| &it.info.name).any(|name| {
+                problem.what.starts_with(&format!("Volume {name} "))
+                    && status
+                        .lost_blocks
+                        .iter()
+                        .any(|it| (&it.volume, it.offset_bytes) == (name, offset))
+            });
+            if is_named {
+                let details = format!("{drive} has offset {offset}: {problem}");
+                return self.fail("status says to overwrite a block that a drive holds", details);
+            }
+        }
+    }
+}

@@ -51,7 +51,7 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
         _ => (None, &[][..]),
     };
     let may_return = |&drive: &DriveId| match view.condition(drive) {
-        DriveCondition::Up => unheard.contains(&drive),
+        DriveCondition::Up => unheard.contains(&drive) || has_yet_to_answer(view, group, drive),
         DriveCondition::Starting | DriveCondition::Hung => true,
         DriveCondition::Failed => restart_may_cure(view, drive),
         DriveCondition::Silent | DriveCondition::Replaced => false,
@@ -65,6 +65,19 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
     let awaited =
         group.counted().chain(witnesses).chain(members).find(may_return).map(Doubt::Awaits);
     Some(awaited.or(survivor.map(Doubt::Survivor)).unwrap_or(Doubt::Lost))
+}
+
+/// Whether it is an old copy that runs, and the group said why it stalls without having heard from it.
+/// A stall names as missing only the drives that writes wait for.
+fn has_yet_to_answer(view: View, group: &GroupRecord, drive: DriveId) -> bool {
+    let Some(Stall::TooFewVotes { voters, outdated, .. }) = view.stall(group.id) else {
+        return false;
+    };
+    let is_old_copy = group.member(drive).is_some_and(|it| it.was_counted) && !group.awaits(drive);
+    is_old_copy
+        && voters.is_empty()
+        && !outdated.contains(&drive)
+        && view.copy(group, drive) != Some(&CopyState::LeftAlone)
 }
 
 /// Whether the drive failed while it was open, as after one failed flush. All that it had saved is

@@ -276,8 +276,15 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
 fn bring_back(view: View, groups: &[GroupId]) -> String {
     let mut drives = BTreeSet::<DriveId>::new();
     for id in groups {
-        let members = view.map.groups[id].members.iter().map(|member| member.drive);
-        drives.extend(members.filter(|&drive| !view.is_up(drive)));
+        let group = &view.map.groups[id];
+        let members = group.members.iter().map(|member| member.drive);
+        // Nobody should give up a stalled group's data while one of its witnesses is only switched off.
+        let witnesses = group.pure_standbys().filter(|&drive| group.may_hold_blocks(drive));
+        let witnesses = witnesses.filter(|_| !view.is_serving(group));
+        drives.extend(members.chain(witnesses).filter(|&drive| !view.is_up(drive)));
+        if let Some(Doubt::Awaits(drive)) = loss::doubt(view, group) {
+            drives.insert(drive);
+        }
         if let Some(Stall::TooFewVotes { missing, .. } | Stall::NoSecondCopy { missing, .. }) =
             view.stall(*id)
         {

@@ -311,6 +311,37 @@ fn an_old_copy_and_a_witness_are_trusted_and_no_loss_is_advised() {
     assert_eq!((group.trusted, group.lost), (group.witnesses().next(), None));
 }
 
+/// The group last said why it stalls before its old copy was back.
+#[test]
+fn no_loss_is_accepted_before_an_old_copy_that_runs_has_been_heard() {
+    let mut world = World::healthy(4, 8, 1);
+    leave_an_old_copy_and_a_witness(&mut world);
+    let group = world.groups().remove(0);
+    let (old_copy, missing) = (group.members[2].drive, group.counted().collect());
+    let stall = Stall::TooFewVotes { voters: vec![], outdated: vec![], missing };
+    world.script.uncounted_say = Some(CopyState::Stalled(stall));
+    world.run(3);
+    assert!(!world.status(0).stalled_groups.contains(&group.id), "a loss is advised");
+    let refusal = world.call(0, Request::AcceptLoss(accept(&[group.id]))).unwrap_err();
+    assert!(refusal.message.contains(&format!("drive {old_copy} of")), "{refusal}");
+}
+
+#[test]
+fn a_witness_that_is_off_is_named_before_a_loss_is_advised() {
+    let mut world = World::healthy(4, 8, 1);
+    leave_an_old_copy_and_a_witness(&mut world);
+    let group = world.groups().remove(0);
+    let (outdated, missing) = (vec![group.members[2].drive], group.counted().collect());
+    let stall = Stall::TooFewVotes { voters: vec![], outdated, missing };
+    world.script.uncounted_say = Some(CopyState::Stalled(stall));
+    let witness = group.witnesses().next().unwrap();
+    world.servers.iter_mut().find(|it| it.bays[0].drive == witness).unwrap().up = false;
+    world.run(10);
+    let status = world.status(0);
+    let advice = status.problems.iter().find(|it| it.what.contains("too few copies")).unwrap();
+    assert!(advice.remedy.contains(&witness.to_string()), "{advice}");
+}
+
 #[test]
 fn silent_copies_are_written_off_after_the_grace_and_no_sooner() {
     let mut world = World::healthy(4, 8, 1);

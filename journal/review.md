@@ -413,3 +413,13 @@ The same reviewer read four more changes, and ran none of them.
 
 `surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bug-returning-copies-erased-despite-lost-block.md) also demands that
 a group serves. The bug now switches off both checks. Its test is unchanged.
+
+## The simulator's second narrowing
+
+Someone who did not write [those changes](simulating-a-real-site.md#a-second-narrowing) read them, and ran nothing. The narrower excuses are sound.
+
+| Change | Verdict |
+|---|---|
+| A drive that was let go while dark need not have kept a block | It counted harmed drives in the whole cluster, which was **too wide**. It now counts the group's own. |
+| A forced detach's wait allows for a fast clock | Looser, but the old check demanded what no clock can promise. |
+| `churn` overcrowds its drives under the shipped timers | The same check. The old one blamed a refused volume for a copy that was rightly dropped. |

@@ -42,10 +42,11 @@ room under its cap, which is unchanged, to put paging back beside damage.
 
 Seeds with hardships now also have an operator who obeys `status` at once, and commands that race. The `attrition` profile destroys drives in the
 middle of a storm, where `disaster` strikes a cluster at rest and the plots strike at chosen steps. Its first 400 seeds found
-[advice to overwrite a good block](bug-status-says-to-overwrite-before-asking.md).
+[advice to overwrite a good block](bug-status-says-to-overwrite-before-asking.md), and the next found
+[advice to accept a needless loss](bug-status-advises-a-loss-before-hearing-every-drive.md).
 
 The search of every drive makes one new exception. A drive that is dark when its copy is moved away erases that copy on its return, whatever has
-happened since. If three other drives have been harmed meanwhile, it may have been the last to hold a block. We met that once in 1,500 seeds of `attrition`.
+happened since. If three of that group's drives have been harmed meanwhile, it may have been the last to hold a block. We met that once in 1,500 seeds of `attrition`.
 
 ## Failures that were the simulator's own
 

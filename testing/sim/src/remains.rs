@@ -18,6 +18,8 @@ pub struct Remains {
     drives: Vec<(Image, Vec<u64>)>,
     harmed: BTreeSet<DriveId>,
     records: Vec<GroupRecord>,
+    /// The groups of which three drives have been harmed.
+    thrice_harmed: BTreeSet<GroupId>,
     /// What the drive that has just been destroyed held, of the groups that counted it.
     last_held: Vec<Write>,
 }
@@ -30,7 +32,10 @@ impl Remains {
         let remains = |slot: &Slot| (slot.drive.image().clone(), slot.drive.unreadable().collect());
         let drives = world.slots.iter().map(remains).collect();
         let (harmed, records) = (world.nemesis.harmed.clone(), world.auditor.records());
-        Self { drives, harmed, records, last_held: Vec::new() }
+        let groups = records.iter().map(|it| it.id);
+        let thrice_harmed =
+            groups.filter(|&it| world.excuses.harmed_drives_of(it) >= COPIES).collect();
+        Self { drives, harmed, records, thrice_harmed, last_held: Vec::new() }
     }
 
     /// A successor's marker names no write. What the destroyed drive held shows which one was lost.
@@ -60,7 +65,7 @@ impl Remains {
     /// A drive that was dark when its copy moved erases it on its return. The group had three others by then.
     fn was_let_go(&self, drive: DriveId, group: GroupId) -> bool {
         let lists = |it: &GroupRecord| it.id == group && it.lists(drive);
-        self.harmed.len() >= COPIES && !self.records.iter().any(lists)
+        self.thrice_harmed.contains(&group) && !self.records.iter().any(lists)
     }
 
     /// Of the drives that can still be read.

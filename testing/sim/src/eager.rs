@@ -59,9 +59,12 @@ impl World<'_> {
             return;
         }
         self.tally.add("judged", "advice-to-accept-a-loss", 1);
+        let has_old_image = self.nemesis.operator_knows_of_old_image;
         let words: Vec<_> = what.split([' ', ',', ':']).collect();
         let named = status.stalled_groups.iter().filter(|it| words.contains(&&*it.to_string()));
-        if let Some(group) = named.copied().find(|&it| !self.excuses.accepted_loss(it, false)) {
+        if let Some(group) =
+            named.copied().find(|&it| !self.excuses.accepted_loss(it, has_old_image))
+        {
             self.fail("status advises a needless loss", format!("{group}: {problem}"));
         }
     }

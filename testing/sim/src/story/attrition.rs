@@ -1,7 +1,7 @@
 //! Two or three drives are destroyed or lose blocks, one after another, in a storm of long outages.
 //!
-//! Invariant: the harm is of kinds that are always noticed, so no answer may be wrong, and nothing may
-//! be lost that was still on some drive after the last of it.
+//! Invariant: but for one old image, the harm is of kinds that are always noticed. So no answer may be
+//! wrong, and nothing may be lost that was still on some drive after the last of it.
 
 use holdfast_drive::Drive;
 use holdfast_drive::sim::Image;
@@ -25,13 +25,23 @@ impl World<'_> {
         self.nemesis.guests_rest = false;
         self.perhaps_change_snapshots()?;
         let (mut victims, mut remains) = (Vec::new(), Remains::of(self));
-        for _ in 0..self.dice.pick(&[2, 2, 2, 3]) {
+        let harms = self.dice.pick(&[2, 2, 2, 3]);
+        let old_image_at = self.dice.chance(0.3).then(|| self.dice.below(harms));
+        self.nemesis.may_have_an_old_image = old_image_at.is_some();
+        for harm in 0..harms {
+            if old_image_at == Some(harm) {
+                self.await_a_bad_moment()?;
+                (0..self.slots.len()).for_each(|slot| self.take_snapshot(slot));
+            }
             if victims.is_empty() || self.dice.chance(0.7) {
                 self.await_a_bad_moment()?;
             }
             let Some(slot) = self.pick_victim(&victims) else { break };
             victims.push(slot);
-            remains = self.wear_out(slot);
+            remains = match old_image_at == Some(harm) {
+                true => self.take_back(slot),
+                false => self.wear_out(slot),
+            };
         }
         self.wait_out_storm()?;
         self.nemesis.remains = Some(remains);
@@ -79,6 +89,19 @@ impl World<'_> {
         };
         let slots: Vec<_> = (0..self.slots.len()).filter(is_fit).collect();
         (!slots.is_empty()).then(|| self.dice.pick(&slots))
+    }
+
+    /// The protocol allows for one old image. The operator knows of it, and trusts no survivor.
+    fn take_back(&mut self, slot: usize) -> Remains {
+        let drive = self.drive_kept_in(slot).expect("it was picked for that");
+        trace!(self, "nemesis", "RESTORES {drive} in slot{slot}");
+        self.tally.add("fault", "old-image-restored", 1);
+        self.list_as_harmed(slot, drive);
+        self.nemesis.operator_knows_of_old_image = true;
+        let image = self.slots[slot].snapshot.take().expect("one was taken of every drive");
+        let span = self.dice.span(millis(1), millis(5000));
+        self.swap_image(slot, image, span);
+        Remains::of(self)
     }
 
     fn wear_out(&mut self, slot: usize) -> Remains {

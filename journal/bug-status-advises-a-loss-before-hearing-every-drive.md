@@ -14,3 +14,5 @@ stalled group also names every standby that has been its witness, and the drive 
 `loss-advised-before-old-copy-is-heard` and `witness-that-is-off-goes-unnamed`. The simulator's eager operator checks every such piece of advice.
 
 **The cost.** An old copy that runs but is cut off from its group holds up `accept-loss` until it is reached or stopped. The refusal names it.
+
+**The review** was by reading, and found no flaw.

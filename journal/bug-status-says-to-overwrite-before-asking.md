@@ -14,3 +14,5 @@ Otherwise `status` says that not every drive has been asked, and to leave the da
 the simulator's eager operator checks each such piece of advice against the drives. The three seeds that had failed, of 1,180, then passed.
 
 **The cost.** None.
+
+**The review** was by reading, and found no flaw in the rule. While a copy has new damage it lists its own drive as unasked, so `status` may name that one too.

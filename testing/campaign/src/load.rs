@@ -12,9 +12,6 @@ use holdfast_verify::{Activity, Guest, Recorder, Workload, record};
 
 use crate::{Cluster, PATIENCE};
 
-/// Added to promise 5's delays, for a machine so busy that a heartbeat waits in a socket.
-const SLACK: Duration = Duration::from_millis(500);
-
 /// The histories of volumes that come and go, or lie at rest.
 #[derive(Clone, Default)]
 pub(crate) struct Annals(Arc<Mutex<Vec<Recorder>>>);
@@ -107,7 +104,7 @@ impl Load {
     pub fn judge(&self, cluster: &Cluster) -> Result<Verdict> {
         let histories: Vec<_> =
             self.guests.iter().map(Guest::history).chain(self.annals.histories()).collect();
-        let verdict = record::judge(&histories, &Limits::default().with_slack(SLACK));
+        let verdict = record::judge(&histories, &Limits::default());
         let path = cluster.dir().join("history");
         if !verdict.is_clean() {
             record::save(&path, &histories)?;

@@ -297,10 +297,17 @@ fn no_write_succeeds_in_an_outage() {
 }
 
 #[test]
-fn a_flush_succeeds_in_an_outage_only_until_there_is_reason_to_doubt() {
-    for (stuck_write, allowed_ms) in [(false, 1000), (true, 50)] {
+fn a_flush_succeeds_in_an_outage_only_while_the_last_word_is_in_flight() {
+    let part = || Scope::Extents(vec![Extent { offset: 0, length: 4096 }]);
+    let cases = [
+        (Scope::Volume, false, 2),
+        (Scope::Volume, true, 2),
+        (part(), false, 1000),
+        (part(), true, 50),
+    ];
+    for (scope, stuck_write, allowed_ms) in cases {
         let mut s = Script::new();
-        s.history.outage_began(s.now, Scope::Volume);
+        s.history.outage_began(s.now, scope);
         if stuck_write {
             s.start_write();
         }

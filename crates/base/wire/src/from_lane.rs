@@ -76,6 +76,6 @@ fn is_short(request: &Request) -> bool {
         Request::Read { read: Read { below, .. }, .. }
         | Request::ReadSealed { read: Read { below, .. }, .. } => are_few(below),
         Request::Write(Write { merge, .. }) => merge.as_ref().is_none_or(|it| are_few(&it.below)),
-        Request::Open { .. } | Request::Locate { .. } => true,
+        Request::Open { .. } | Request::Locate { .. } | Request::Check { .. } => true,
     }
 }

@@ -68,6 +68,11 @@ pub enum Request {
         /// hear it, one of them takes over for the lane's sake.
         unheard_for: Duration,
     },
+    /// Asks, for a flush, whether the group's copies are still there. It needs an open stream.
+    Check {
+        epoch: Epoch,
+        id: u64,
+    },
 }
 
 /// Each block comes from the highest layer that has it, among the extent's own and `below`.
@@ -166,9 +171,14 @@ pub enum Reply {
     /// The stream is over, and what it had not reported durable may be lost.
     Closed(Closure),
     Located(Box<Route>),
+    /// Every copy that writes wait for has answered the primary since the `Check` arrived.
+    Checked {
+        epoch: Epoch,
+        id: u64,
+    },
 }
 
-/// Sent unasked: every copy starts a barrier as soon as it can, so there is no flush message.
+/// Sent unasked: every copy starts a barrier as soon as it can, so no message asks for one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub epoch: Epoch,

@@ -1,7 +1,7 @@
 //! When a flush may succeed, and what it may cost.
 
 use std::collections::{HashMap, HashSet};
-use std::thread::sleep;
+use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -11,7 +11,7 @@ use holdfast_verify::Activity;
 
 use crate::support::{BLOCK, MIB, connect, loaded, noise, save, spec};
 
-/// Well beyond the second for which a flush with nothing to save may go on succeeding.
+/// Well beyond the time in which servers and gateways give each other up.
 const OUTAGE: Duration = Duration::from_secs(4);
 
 /// Takes out each pair of servers in turn, so that the one left is primary of some groups and
@@ -48,28 +48,71 @@ fn nothing_succeeds_with_two_of_three_copies_frozen() -> Result<()> {
     two_of_three(|cluster, pair| cluster.freeze(pair))
 }
 
+/// Whether a flush on a new connection succeeds within three seconds of `strike`.
+fn flush_succeeds_after(uri: &str, strike: impl FnOnce() -> Result<()>) -> Result<bool> {
+    let mut disk = connect(uri)?;
+    (0..100).try_for_each(|_| save(&mut disk, &noise(1, BLOCK)))?;
+    strike()?;
+    let flush = spawn(move || disk.flush().is_ok());
+    sleep(Duration::from_secs(3));
+    Ok(flush.is_finished() && flush.join().is_ok_and(|succeeded| succeeded))
+}
+
+#[test]
+fn the_first_flush_after_two_copies_freeze_waits() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let uri = cluster.volume("disk", "--size 16M")?;
+    for pair in [["server1", "server2"], ["server2", "server3"], ["server3", "server1"]] {
+        let pair = [cluster.process(pair[0])?, cluster.process(pair[1])?];
+        assert!(!flush_succeeds_after(&uri, || cluster.freeze_at_once(&pair))?);
+        cluster.thaw_at_once(&pair)?;
+        cluster.wait_healthy()?;
+    }
+    cluster.finish()
+}
+
+#[test]
+fn a_flush_waits_once_idle_drives_have_hung_for_a_second() -> Result<()> {
+    let cluster = Cluster::up(spec())?;
+    let (uri, drives) = (cluster.volume("disk", "--size 16M")?, cluster.drive_paths()?);
+    let set_all = |faults| drives.iter().try_for_each(|drive| sim::set_faults(drive, faults));
+    assert!(!flush_succeeds_after(&uri, || {
+        // By then the last writes have settled, so nothing else asks anything of the drives.
+        sleep(Duration::from_secs(2));
+        set_all(sim::Faults::hung())?;
+        sleep(Duration::from_secs(1));
+        Ok(())
+    })?);
+    set_all(sim::Faults::default())?;
+    cluster.wait_healthy()?;
+    connect(&uri)?.flush()?;
+    cluster.finish()
+}
+
 #[test]
 fn clean_flushes_cause_no_drive_io() -> Result<()> {
     let cluster = Cluster::up(spec())?;
     let mut disk = connect(&cluster.volume("disk", "--size 64M")?)?;
     let drives = cluster.drive_paths()?;
-    let requests = || -> Result<u64> {
-        let each = drives.iter().map(|path| sim::counters(path));
-        Ok(each.map(|it| it.map(|it| it.reads + it.writes + it.barriers)).sum::<Result<_, _>>()?)
+    let count = |which: fn(sim::Counters) -> u64| -> Result<u64> {
+        Ok(drives.iter().map(|path| sim::counters(path).map(which)).sum::<Result<_, _>>()?)
     };
-    let at_first = requests()?;
+    let (writes, reads) = (|| count(|it| it.writes + it.barriers), || count(|it| it.reads));
+    let at_first = writes()?;
     save(&mut disk, &noise(1, 16 * MIB))?;
-    assert!(requests()? > at_first, "the counters must be seen to move");
+    assert!(writes()? > at_first, "the counters must be seen to move");
 
     // Checkpoints and scrubs come and go by themselves. But if flushes cost anything, even in
-    // batches, there is never a long spell of flushing with no I/O at all.
+    // batches, there is never a long spell of flushing with no I/O but the probes of idle drives.
     eventually("two seconds of flushes without drive I/O", || {
-        let (before, start, mut flushes) = (requests()?, Instant::now(), 0);
+        let (start, before, mut flushes) = (Instant::now(), (writes()?, reads()?), 0);
         while flushes < 2000 || start.elapsed() < Duration::from_secs(2) {
             disk.flush()?;
             flushes += 1;
         }
-        Ok((requests()? == before).then_some(()))
+        let after = (writes()?, reads()?);
+        let probes = (start.elapsed().as_millis() as u64 / 200 + 1) * drives.len() as u64;
+        Ok((after.0 == before.0 && after.1 - before.1 <= probes).then_some(()))
     })?;
     cluster.finish()
 }

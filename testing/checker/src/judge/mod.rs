@@ -17,25 +17,34 @@ use std::time::Duration;
 use crate::history::Outcome;
 use crate::{History, Promise, Request, Verdict, Violation};
 
-/// How long a flush with nothing new to save may go on succeeding once too few copies are
-/// reachable. The defaults are the promised figures; add slack where clocks or schedulers need it.
+/// How long after too few copies are reachable a flush may still be sent and succeed. The defaults
+/// are the promised figures; add slack where clocks or schedulers need it.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Counted from the start of the outage.
+    /// A message's time in flight: the copies' last word may be on its way as they go.
+    pub in_flight: Duration,
+    /// If only some of the volume's groups are out, which the flush need not have asked.
     pub silence: Duration,
-    /// Counted from the sending of a write that is still unanswered.
+    /// The same, counted from the sending of a write to them that is still unanswered.
     pub unanswered: Duration,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { silence: Duration::from_secs(1), unanswered: Duration::from_millis(50) }
+        let [in_flight, silence, unanswered] = [2, 1000, 50].map(Duration::from_millis);
+        Self { in_flight, silence, unanswered }
     }
 }
 
 impl Limits {
     pub fn with_slack(self, slack: Duration) -> Self {
-        Self { silence: self.silence + slack, unanswered: self.unanswered + slack }
+        self.map(|limit| limit + slack)
+    }
+
+    pub fn map(self, change: impl Fn(Duration) -> Duration) -> Self {
+        let [in_flight, silence, unanswered] =
+            [self.in_flight, self.silence, self.unanswered].map(change);
+        Self { in_flight, silence, unanswered }
     }
 }
 

@@ -1,14 +1,14 @@
 //! Promise 5: what may succeed while too few copies are reachable.
 //!
-//! Invariant: no write sent during an outage succeeds before it ends. Nor does a flush, except
-//! while the gateway cannot yet have reason to doubt. Whether such an early flush had something
-//! to save cannot be seen from outside; if it did and lied, promise 1 shows it after a cut.
+//! Invariant: no write sent during an outage succeeds before it ends. Nor does a flush, beyond
+//! a message's time in flight. If only a part of the volume is out, the gateway may take a moment
+//! to doubt it; if a flush then lies about a write to that part, promise 1 shows it after a cut.
 
 use std::collections::VecDeque;
 
 use super::{Finding, Limits};
 use crate::history::{Moment, Op, Step};
-use crate::{History, Promise, Request, Verdict};
+use crate::{History, Promise, Request, Scope, Verdict};
 
 pub(super) fn judge(history: &History, limits: &Limits, verdict: &mut Verdict) {
     if history.outages.is_empty() {
@@ -31,6 +31,9 @@ pub(super) fn judge(history: &History, limits: &Limits, verdict: &mut Verdict) {
                     stuck_writes.push_back((op, sending.0, history.end_of_sending(op, sending)));
                     true
                 }
+                Request::Flush if matches!(outage.scope, Scope::Volume) => {
+                    op.sent.time().saturating_sub(began) > limits.in_flight
+                }
                 Request::Flush => {
                     while stuck_writes.front().is_some_and(|&(.., end)| end < op.sent.step) {
                         stuck_writes.pop_front();
@@ -38,7 +41,8 @@ pub(super) fn judge(history: &History, limits: &Limits, verdict: &mut Verdict) {
                     let since = |time| op.sent.time().saturating_sub(time);
                     since(began) > limits.silence
                         || stuck_writes.front().is_some_and(|(write, sent, _)| {
-                            history.guest(write) == history.guest(op)
+                            // In a migration one guest is two processes, on two gateways.
+                            write.connection == op.connection
                                 && since(sent.time()) > limits.unanswered
                         })
                 }

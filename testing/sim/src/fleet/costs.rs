@@ -24,6 +24,8 @@ pub struct Costs {
     pub seconds: f64,
     /// Pings, challenges and their answers.
     pub heartbeats: Count,
+    /// What flushes ask of primaries, and primaries of their followers, with the answers.
+    pub checks: Count,
     /// Reads, writes, acknowledgements, and idle groups' confirmations.
     pub replication: Count,
     /// Polls, promises, syncs and catching up.
@@ -47,9 +49,10 @@ pub struct Costs {
 }
 
 impl Costs {
-    pub fn kinds(&self) -> [(&'static str, Count); 6] {
+    pub fn kinds(&self) -> [(&'static str, Count); 7] {
         [
             ("heartbeats", self.heartbeats),
+            ("checks", self.checks),
             ("replication", self.replication),
             ("peering", self.peering),
             ("searching", self.searching),
@@ -75,6 +78,7 @@ impl Costs {
             | Message::LivenessProof { .. } => &mut self.heartbeats,
             Message::ToPrimary(it) => match it.request {
                 Request::Open { .. } | Request::Locate { .. } => &mut self.searching,
+                Request::Check { .. } => &mut self.checks,
                 _ => &mut self.replication,
             },
             Message::ToLane(it) => match it.reply {
@@ -82,10 +86,14 @@ impl Costs {
                 | Reply::OpenedForReading { .. }
                 | Reply::Closed(_)
                 | Reply::Located(_) => &mut self.searching,
+                Reply::Checked { .. } => &mut self.checks,
                 _ => &mut self.replication,
             },
             Message::Peer(it) => match it.body {
                 Body::Order { order: Order::Follow(_), .. } => &mut self.peering,
+                Body::Order { order: Order::Check { .. }, .. } | Body::Checked { .. } => {
+                    &mut self.checks
+                }
                 Body::Order { .. } | Body::Ack { .. } => &mut self.replication,
                 _ => &mut self.peering,
             },

@@ -13,6 +13,7 @@ use holdfast_wire::stream::{Merge, ParentRelation, Request, WINDOW_BLOCKS, Write
 use super::Channel;
 use super::piece::{Ack, Contents, overlap};
 use super::window::Window;
+use super::word::Word;
 use crate::Origin;
 use crate::context::{Context, Rare};
 use crate::retention::{Kept, Recovered};
@@ -53,6 +54,9 @@ pub struct Writes {
     moved_at: Time,
     /// What primaries are told of the volume.
     pub is_heavy: bool,
+    /// A guest has been told of a write since the last flush arrived.
+    pub is_written: bool,
+    pub word: Word,
 }
 
 /// The primary said something that cannot be squared with what the lane has seen.
@@ -82,6 +86,7 @@ impl Unsaved {
 impl Writes {
     pub fn inherit(&mut self, Recovered { extent, contents, kept }: Recovered) {
         self.push(extent, contents, None, Debt::Durability(kept));
+        self.is_written = true;
     }
 
     fn push(&mut self, extent: Extent, contents: Contents, merge: Option<Box<Merge>>, debt: Debt) {
@@ -93,9 +98,12 @@ impl Writes {
     pub fn rewind(&mut self) {
         self.queue.retain(|write| write.merge.is_none());
         self.window.reopen(self.unheld_blocks);
+        self.word.forget_check();
         *self = Self {
             queue: std::mem::take(&mut self.queue),
             is_heavy: self.is_heavy,
+            is_written: self.is_written,
+            word: std::mem::take(&mut self.word),
             window: std::mem::take(&mut self.window),
             ..Self::default()
         };
@@ -228,6 +236,8 @@ impl Writes {
             self.window_blocks -= blocks;
             cx.lateness.note_durable(cx.now - write.sent_at);
             outstanding.shares.writes.note_done(cx.now, write.sent_at, blocks);
+            self.word.note_saved(cx.next_number(), write.sent_at);
+            self.is_written |= matches!(write.debt, Debt::Answer(_, ack) if ack != Ack::CopyUp);
             Self::settle(cx, outstanding, write.debt);
         }
         self.sent -= count;
@@ -235,7 +245,7 @@ impl Writes {
 
         // A write that is durable by the time it is reported held is thus never copied at all.
         while self.held < self.sent && self.queue[self.held].number <= held {
-            Self::acknowledge(cx, outstanding, &mut self.queue[self.held]);
+            self.is_written |= Self::acknowledge(cx, outstanding, &mut self.queue[self.held]);
             self.held += 1;
         }
         assert!(self.held <= self.sent && self.sent <= self.queue.len());
@@ -261,8 +271,9 @@ impl Writes {
         }
     }
 
-    fn acknowledge(cx: &mut Context, outstanding: &mut Outstanding, write: &mut Unsaved) {
-        let Debt::Answer(request, Ack::WhenHeld(guest)) = write.debt else { return };
+    /// Returns whether it did.
+    fn acknowledge(cx: &mut Context, outstanding: &mut Outstanding, write: &mut Unsaved) -> bool {
+        let Debt::Answer(request, Ack::WhenHeld(guest)) = write.debt else { return false };
         match outstanding.retention.keep(cx, guest, write.extent, &write.contents) {
             Some(kept) => {
                 write.debt = Debt::Durability(kept);
@@ -271,6 +282,7 @@ impl Writes {
             // For good: retained later, it would be replayed over the writes that follow it.
             None => write.debt = Debt::Answer(request, Ack::WhenDurable),
         }
+        matches!(write.debt, Debt::Durability(_))
     }
 
     /// Fails a write that the primary refused, and returns where it would have gone. It was never
@@ -305,6 +317,12 @@ impl Writes {
             overlap(write.extent, extent)
                 && !(position < self.held && write.may_be_shown_to(reader))
         })
+    }
+
+    /// When the newest write that a flush would have to wait for was last sent.
+    pub fn newest_retained_sent_at(&self) -> Option<Time> {
+        let is_retained = |write: &&Unsaved| matches!(write.debt, Debt::Durability(_));
+        self.queue.range(..self.held).rfind(is_retained).map(|write| write.sent_at)
     }
 
     /// Since when writes have been waiting without any of them getting further.

@@ -1,16 +1,17 @@
 //! Flushes that cannot be answered yet.
 //!
 //! Invariant: a flush reads state and consumes none. It is answered once every write acknowledged
-//! before it is durable, and every group has given a recent sign of serving.
+//! before it is durable, the groups that took writes since the last flush have sent fresh word, and
+//! every other group has given a recent sign of serving. If none took any, one is asked all the same.
 
 use std::collections::VecDeque;
 
-use holdfast_block::Time;
+use smallvec::SmallVec;
 
 use super::requests::Caller;
 use crate::context::{Context, Rare};
 use crate::retention::{Mark, Retention};
-use crate::stream::Stream;
+use crate::stream::{Arrival, Stream};
 use crate::{Answer, Error};
 
 /// What a waiting flush is charged.
@@ -19,47 +20,76 @@ const FLUSH_BYTES: usize = 256;
 struct Flush {
     caller: Caller,
     needs: Mark,
-    asked_at: Time,
+    arrival: Arrival,
+    /// The positions of the streams that it needs fresh word on.
+    stripes: SmallVec<[usize; 4]>,
 }
 
 /// In order of arrival. A later flush needs all that an earlier one does, so only the first is
 /// ever looked at.
 #[derive(Default)]
-pub struct Flushes(VecDeque<Flush>);
+pub struct Flushes {
+    queue: VecDeque<Flush>,
+    /// Where the last flush turned. A clean one does the same, so that they can share a check.
+    last_stripe: usize,
+}
 
 impl Flushes {
-    pub fn push(&mut self, cx: &mut Context, caller: Caller, retention: &Retention) {
+    pub fn push(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        retention: &Retention,
+        streams: &mut [Stream],
+    ) {
         let needs = retention.mark();
-        assert!(self.0.back().is_none_or(|last| last.needs <= needs), "a later flush needs less");
-        self.0.push_back(Flush { caller, needs, asked_at: cx.now });
+        assert!(
+            self.queue.back().is_none_or(|last| last.needs <= needs),
+            "a later flush needs less"
+        );
+        let arrival = Arrival { number: cx.next_number(), at: cx.now };
+        let mut stripes: SmallVec<[usize; 4]> =
+            (0..streams.len()).filter(|&stripe| streams[stripe].take_written()).collect();
+        // An export has no groups, and nothing to save.
+        if stripes.is_empty() && !streams.is_empty() {
+            stripes.push(self.last_stripe);
+        }
+        for &stripe in &stripes {
+            streams[stripe].seek_word(cx, arrival);
+            self.last_stripe = stripe;
+        }
+        self.queue.push_back(Flush { caller, needs, arrival, stripes });
     }
 
     pub fn answer_ready(&mut self, cx: &mut Context, retention: &Retention, streams: &[Stream]) {
-        while let Some(flush) = self.0.front()
+        while let Some(flush) = self.queue.front()
             && retention.has_released(flush.needs)
         {
-            let vouched = streams.iter().all(|stream| stream.vouches_for(cx, flush.asked_at));
+            let vouched = streams.iter().all(|stream| stream.vouches_for(cx, flush.arrival.at));
             if !vouched {
                 return cx.rare.count(Rare::FlushDoubted);
             }
+            if !flush.stripes.iter().all(|&stripe| streams[stripe].has_word_for(flush.arrival)) {
+                return;
+            }
             flush.caller.answer(cx, Ok(Answer::Done));
-            self.0.pop_front();
+            self.queue.pop_front();
         }
     }
 
     pub fn fail_all(&mut self, cx: &mut Context, error: Error) {
-        self.0.drain(..).for_each(|flush| flush.caller.answer(cx, Err(error)));
+        self.queue.drain(..).for_each(|flush| flush.caller.answer(cx, Err(error)));
     }
 
     pub fn count(&self) -> usize {
-        self.0.len()
+        self.queue.len()
     }
 
     pub fn used_bytes(&self) -> usize {
-        self.0.len() * FLUSH_BYTES
+        self.queue.len() * FLUSH_BYTES
     }
 
     pub fn shrink(&mut self) {
-        self.0.shrink_to_fit();
+        self.queue.shrink_to_fit();
     }
 }

@@ -32,7 +32,7 @@ fn no_flush_consumes_the_work_of_another() {
 }
 
 #[test]
-fn a_clean_flush_sends_nothing_and_needs_no_manager() {
+fn a_clean_flush_checks_one_group_and_needs_no_manager() {
     let mut rig = Rig::new();
     rig.managers_up = false;
     let messages = rig.messages;
@@ -40,7 +40,92 @@ fn a_clean_flush_sends_nothing_and_needs_no_manager() {
         rig.pass(333);
         assert_eq!(rig.ask(Request::Flush), DONE);
     }
+    assert_eq!((rig.messages - messages, checks(&rig)), (100, [100, 0]));
+}
+
+fn checks(rig: &Rig) -> [u64; 2] {
+    rig.groups.each_ref().map(|group| group.checks)
+}
+
+#[test]
+fn a_flush_that_waits_for_its_own_writes_sends_nothing() {
+    let mut rig = Rig::new();
+    assert_eq!((rig.ask(write(0, 1)), rig.ask(write(FAR, 2))), (DONE, DONE));
+    rig.pass(2);
+    let messages = rig.messages;
+    let flushes = [(); 3].map(|()| rig.begin(Request::Flush));
+    rig.pass(10);
+    rig.save();
+    assert_eq!(flushes.map(|flush| rig.answer(flush)), [DONE; 3]);
     assert_eq!(rig.messages, messages);
+}
+
+#[test]
+fn a_flush_needs_fresh_word_from_each_group_that_took_writes_or_else_from_one() {
+    // The blocks that are written and saved, and the group whose followers then go.
+    for (blocks, gone) in [(&[][..], 0), (&[0], 0), (&[FAR], 1), (&[0, FAR], 0), (&[0, FAR], 1)] {
+        for fua in [false, true] {
+            let mut rig = Rig::new();
+            assert_eq!(rig.ask(Request::Flush), DONE);
+            for block in blocks {
+                rig.begin(Request::Zero { offset: block * BLOCK, length: 4096, fua });
+            }
+            rig.save();
+            rig.groups[gone].is_alone = true;
+            let flush = rig.begin(Request::Flush);
+            rig.pass(10_000);
+            assert_eq!(rig.answer(flush), None);
+            rig.groups[gone].is_alone = false;
+            rig.pass(20_000);
+            assert_eq!(rig.answer(flush), DONE);
+        }
+    }
+}
+
+#[test]
+fn flushes_that_wait_together_share_a_check_that_was_sent_after_them_all() {
+    let mut rig = Rig::new();
+    let first = [(); 50].map(|()| rig.submit_as(CLIENT, Request::Flush));
+    rig.collect();
+    rig.groups[0].step();
+    let later = [(); 50].map(|()| {
+        rig.collect();
+        rig.submit_as(CLIENT, Request::Flush)
+    });
+    rig.groups[0].frozen = true;
+    assert_eq!(first.map(|flush| rig.answer(flush)), [DONE; 50]);
+    assert!(later.iter().all(|&flush| rig.answer(flush).is_none()));
+    rig.groups[0].frozen = false;
+    assert_eq!(later.map(|flush| rig.answer(flush)), [DONE; 50]);
+    assert_eq!(checks(&rig), [2, 0]);
+}
+
+#[test]
+fn a_report_that_lay_in_a_socket_during_a_pause_is_not_fresh() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.groups[0].save();
+    rig.groups[0].is_alone = true;
+    rig.now = rig.now + Duration::from_millis(3);
+    // The gateway wakes, and happens to read its guest's socket first.
+    let flush = rig.submit_as(CLIENT, Request::Flush);
+    assert!(rig.deliver(0));
+    rig.pass(1000);
+    assert_eq!(rig.answer(flush), None);
+    rig.groups[0].is_alone = false;
+    rig.pass(5000);
+    assert_eq!(rig.answer(flush), DONE);
+}
+
+#[test]
+fn a_check_that_is_lost_with_its_primary_goes_to_the_next() {
+    let mut rig = Rig::new();
+    rig.groups[0].frozen = true;
+    let flush = rig.begin(Request::Flush);
+    rig.groups[0].fail_over();
+    rig.groups[0].frozen = false;
+    rig.pass(50);
+    assert_eq!(rig.answer(flush), DONE);
 }
 
 #[test]

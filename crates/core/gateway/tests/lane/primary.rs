@@ -42,6 +42,9 @@ pub struct Primary {
     pub volatile: VecDeque<Write>,
     progress: Progress,
     pub reads: u64,
+    pub checks: u64,
+    /// Its followers have gone, and it has yet to notice.
+    pub is_alone: bool,
 }
 
 fn blocks_of(write: &Write) -> impl Iterator<Item = (u64, Content)> {
@@ -97,6 +100,8 @@ impl Primary {
             volatile: VecDeque::new(),
             progress: no_progress(epoch),
             reads: 0,
+            checks: 0,
+            is_alone: false,
         }
     }
 
@@ -135,6 +140,12 @@ impl Primary {
             Request::Read { read, .. } => {
                 let reply = self.answer(&read);
                 self.reply(reply);
+            }
+            Request::Check { epoch, id } => {
+                self.checks += 1;
+                if !self.is_alone {
+                    self.reply(Reply::Checked { epoch, id });
+                }
             }
             Request::Locate { .. } => unreachable!("the rig answers these"),
         }

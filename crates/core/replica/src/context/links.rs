@@ -130,7 +130,7 @@ impl Links {
     pub fn note_received(&mut self, now: Time, shard: ShardId, body: &Body, timing: &Timing) {
         let echo = match body {
             Body::Ack { ack, .. } => ack.echo.map(Time),
-            Body::Answer { .. } | Body::Pulled { .. } => None,
+            Body::Answer { .. } | Body::Pulled { .. } | Body::Checked { .. } => None,
             _ => return,
         };
         self.handle_answer(now, shard, echo, timing);

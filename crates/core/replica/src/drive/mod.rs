@@ -9,6 +9,7 @@ mod copies;
 mod description;
 mod enrolment;
 mod open;
+mod pulse;
 mod recover;
 mod scrub;
 mod stability;
@@ -111,7 +112,10 @@ impl Drive {
         match &self.stage {
             Stage::Recovering(it) => it.is_computing().then(|| now + LOOK_AT_RECOVERY_EVERY),
             Stage::Blank => Some(now + LOOK_AT_RECOVERY_EVERY),
-            _ => self.store()?.wake_at(),
+            Stage::Open(it) => {
+                it.store().wake_at().into_iter().chain([it.pulse.wake_at(now)]).min()
+            }
+            Stage::Formatting(_) | Stage::Failed { .. } => None,
         }
     }
 
@@ -158,7 +162,7 @@ impl Drive {
                 None => return false,
                 Some(Ok(store)) => metadata::check_format(&store).map(|()| {
                     tracing::info!(slot = self.slot, drive = %store.identity().drive, "drive recovered");
-                    Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store)))
+                    Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store, self.blocks)))
                 }),
                 Some(Err(OpenError::Blank | OpenError::HalfFormatted)) if !self.has_turn => {
                     Ok(Stage::Blank)
@@ -234,7 +238,7 @@ impl Drive {
             let activity = self.activity();
             self.logged.log(&self.slot, activity);
         }
-        let request = request?;
+        let Some(request) = request else { return self.open()?.pulse.poll_probe(now) };
         if let Stage::Open(open) = &mut self.stage {
             count(open.counters(), &request.operation);
         }
@@ -248,6 +252,7 @@ impl Drive {
     /// This thread did not run for `span`, so completions may be waiting unread.
     pub fn excuse(&mut self, span: Duration) {
         self.in_flight.iter_mut().for_each(|(_, sent)| *sent = *sent + span);
+        self.open().into_iter().for_each(|open| open.pulse.excuse(span));
     }
 
     /// Runs timers, and says whether any of them is close.

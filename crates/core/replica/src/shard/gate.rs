@@ -17,7 +17,7 @@ use Denial::Forbidden;
 
 pub fn admit(key: &PermitKey, lane: LaneId, message: &mut ToPrimary) -> Result<(), Denial> {
     let ToPrimary { stream, request, permit, .. } = message;
-    if let Request::Write(_) | Request::Read { .. } = request {
+    if let Request::Write(_) | Request::Read { .. } | Request::Check { .. } = request {
         return Ok(());
     }
     let permit = genuine(key, lane, permit.as_deref()).map_err(Forbidden)?;

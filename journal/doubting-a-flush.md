@@ -1,5 +1,7 @@
 # When a flush that needs no message must stall
 
+[Since then](bug-flush-succeeds-without-copies.md) every flush has come to need fresh word from the copies. What follows now applies only to the groups that it does not ask.
+
 ## The problem
 
 Most flushes find nothing unsaved, and a fleet sends up to 8 million a second, so they must cost no message. Yet promise 5 says that

@@ -4,7 +4,7 @@
 //! error. Faults may cost a guest time, and nothing else.
 
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use holdfast_checker::{History, Limits, OutageId, Verdict};

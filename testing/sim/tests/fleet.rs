@@ -30,7 +30,14 @@ fn a_fleet_is_quiet_when_idle_and_keeps_its_promises_through_cuts() {
     assert_eq!(report.staggered_cut.groups_waiting, 0);
 
     let stretch = |name| stretches.iter().find(|costs| costs.name == name).unwrap();
-    let for_each_drive = |costs: &Costs| costs.total().messages as f64 / costs.seconds / 60.0;
+    let for_each_drive = |costs: &Costs| {
+        (costs.total().messages - costs.checks.messages) as f64 / costs.seconds / 60.0
+    };
+    // A clean flush asks one primary, which asks two followers. Nothing else sends a check.
+    assert_eq!(stretch("idle").checks.messages, 0);
+    let flushing = stretch("flushing");
+    let for_each_flush = flushing.checks.messages as f64 / flushing.flushes as f64;
+    assert!((2.0..6.05).contains(&for_each_flush), "{flushing:?}");
     assert!(for_each_drive(stretch("idle")) < 40.0, "{:?}", stretch("idle"));
     assert!(for_each_drive(stretch("flushing")) < 300.0, "{:?}", stretch("flushing"));
     assert_eq!(stretch("idle").etcd_transactions + stretch("working").etcd_transactions, 0);

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use holdfast_campaign::{Cluster, Drives, PATIENCE, Spec, eventually};
 use holdfast_drive::sim;
+use holdfast_nbd::client::Uri;
 use holdfast_verify::Activity;
 
 use crate::support::{BLOCK, MIB, connect, loaded, noise, save, spec};
@@ -49,7 +50,7 @@ fn nothing_succeeds_with_two_of_three_copies_frozen() -> Result<()> {
 }
 
 /// Whether a flush on a new connection succeeds within three seconds of `strike`.
-fn flush_succeeds_after(uri: &str, strike: impl FnOnce() -> Result<()>) -> Result<bool> {
+fn flush_succeeds_after(uri: &Uri, strike: impl FnOnce() -> Result<()>) -> Result<bool> {
     let mut disk = connect(uri)?;
     (0..100).try_for_each(|_| save(&mut disk, &noise(1, BLOCK)))?;
     strike()?;

@@ -22,6 +22,8 @@ pub struct Count {
 pub struct Costs {
     pub name: &'static str,
     pub seconds: f64,
+    /// That guests sent.
+    pub flushes: u64,
     /// Pings, challenges and their answers.
     pub heartbeats: Count,
     /// What flushes ask of primaries, and primaries of their followers, with the answers.

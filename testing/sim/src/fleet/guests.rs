@@ -18,7 +18,7 @@ const OBJECT_BYTES: u64 = 1 << 20;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mood {
     Resting,
-    /// Flushes with nothing to save. A few a second cost as many messages as one every 5 ms.
+    /// Flushes with nothing to save. Each costs a check, and there are only a few a second.
     Flushing,
     /// Those, and some reads and commits.
     Working,
@@ -39,6 +39,8 @@ pub struct Guest {
     /// From each write until its flush was answered, while committing.
     pub commit_waits: Vec<Duration>,
     pub errors: u64,
+    /// Sent in the present stretch.
+    pub flushes: u64,
     client: ClientId,
     connection: ConnectionId,
     unanswered: Option<(OpId, Request, Time)>,
@@ -63,6 +65,7 @@ impl Guest {
             longest_wait: Duration::ZERO,
             commit_waits: Vec::new(),
             errors: 0,
+            flushes: 0,
             client,
             unanswered: None,
             dirty_since: None,
@@ -109,6 +112,7 @@ impl Guest {
             }
             _ => volume::Request::Flush,
         };
+        self.flushes += u64::from(request == Request::Flush);
         self.unanswered = Some((op, request, now));
         lane.submit(now, self.client, 0, translated);
         None

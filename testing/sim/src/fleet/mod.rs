@@ -170,6 +170,7 @@ impl<'a> Story<'a> {
             std::mem::take(&mut guest.longest_wait).max(now - guest.waiting_since().unwrap_or(now))
         };
         let longest_wait = self.guests().map(wait).max().unwrap_or_default();
+        self.world.costs.flushes = self.guests().map(|it| std::mem::take(&mut it.flushes)).sum();
         let (seconds, connections) = ((now - began).as_secs_f64(), self.world.connections.len());
         let is_gateways = |&&(_, higher): &&(Pid, Pid)| self.world.processes[higher].rack.is_none();
         let gateway_connections = self.world.connections.keys().filter(is_gateways).count();

@@ -7,6 +7,7 @@ use crate::context::fixture::{A, B, C, Fixture, INSTANT, record};
 use crate::context::{Found, Purpose};
 use crate::copy::member::Damage;
 use crate::copy::primary::cataloguer::Cataloguer;
+use crate::copy::primary::checks::Checks;
 use crate::copy::primary::need::{Need, Survey};
 
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
@@ -517,4 +518,30 @@ fn beside_a_witness_an_unsaved_claim_opens_nothing_before_the_first_operation_is
     assert!(!fences.is_durable(&rig.sequencer, volume));
     rig.save();
     assert!(fences.is_durable(&rig.sequencer, volume));
+}
+
+#[test]
+fn a_check_is_answered_by_a_round_that_began_after_it_and_that_every_awaited_copy_has_answered() {
+    use holdfast_map::{GatewayId, LaneId};
+    use holdfast_wire::stream::StreamId;
+
+    let (mut rig, mut checks) = (Rig::new(&[A, B]), Checks::default());
+    let add = |checks: &mut Checks, volume| {
+        let (group, claim) = (holdfast_block::GroupId(0), Default::default());
+        let stream = StreamId { group, volume: VolumeId(volume), claim, number: 1 };
+        checks.add(LaneId { gateway: GatewayId(1), index: 0 }, stream, 1);
+    };
+    // Returns who is asked, and how many checks are answered.
+    let mut hear = |checks: &mut Checks, answers: &[(DriveId, u64)]| {
+        answers.iter().for_each(|&(drive, round)| checks.handle_answer(drive, round));
+        checks.advance(&mut rig.it.cx(), &rig.sequencer);
+        (rig.it.addressed(), rig.it.shared.post.outgoing.drain(..).count())
+    };
+    add(&mut checks, 1);
+    assert_eq!(hear(&mut checks, &[]), (vec![A, B], 0));
+    (2..5).for_each(|volume| add(&mut checks, volume));
+    assert_eq!(hear(&mut checks, &[(A, 1), (A, 1), (C, 1)]), (vec![], 0));
+    assert_eq!(hear(&mut checks, &[(B, 1)]), (vec![A, B], 1));
+    assert_eq!(hear(&mut checks, &[(A, 2), (B, 1)]), (vec![], 0));
+    assert_eq!(hear(&mut checks, &[(B, 2)]), (vec![], 3));
 }

@@ -92,7 +92,10 @@ impl Pulse {
         self.probes.retain(|&(tag, _)| tag != completion.tag);
         self.writes.retain(|&(tag, _)| tag != completion.tag);
         if completion.result.is_ok() {
-            (self.probe_at, self.owed_since) = (now + PROBE_AFTER, None);
+            self.owed_since = None;
+            if !is_probe && self.probes.is_empty() {
+                self.probe_at = now + PROBE_AFTER;
+            }
         } else if is_probe {
             // A drive that has been pulled out fails everything, but this may be one bad sector.
             self.blocks.rotate_left(1);

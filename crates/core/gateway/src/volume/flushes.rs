@@ -47,7 +47,8 @@ impl Flushes {
             self.queue.back().is_none_or(|last| last.needs <= needs),
             "a later flush needs less"
         );
-        let arrival = Arrival { number: cx.next_number(), at: cx.now };
+        let is_relayed = matches!(caller, Caller::Visitor(_));
+        let arrival = Arrival { number: cx.next_number(), at: cx.now, is_relayed };
         let mut stripes: SmallVec<[usize; 4]> =
             (0..streams.len()).filter(|&stripe| streams[stripe].take_written()).collect();
         // An export has no groups, and nothing to save.

@@ -30,8 +30,8 @@ pub struct Pulse {
     next_tag: u64,
     /// Likewise for the store's writes of `blocks`, including those that are held.
     writes: Vec<(u64, u64)>,
-    /// Writes that wait for probes.
-    held: VecDeque<Request>,
+    /// Writes that wait for probes, and since when.
+    held: VecDeque<(Request, Time)>,
 }
 
 impl Pulse {
@@ -48,9 +48,13 @@ impl Pulse {
     }
 
     /// The next of the store's requests that may go to the drive.
-    pub fn pass_on(&mut self, mut from_store: impl FnMut() -> Option<Request>) -> Option<Request> {
-        if let Some(free) = self.held.iter().position(|it| !self.is_probed(it)) {
-            return self.held.remove(free);
+    pub fn pass_on(
+        &mut self,
+        now: Time,
+        mut from_store: impl FnMut() -> Option<Request>,
+    ) -> Option<Request> {
+        if let Some(free) = self.held.iter().position(|(it, _)| !self.is_probed(it)) {
+            return self.held.remove(free).map(|(request, _)| request);
         }
         loop {
             let request = from_store()?;
@@ -64,7 +68,7 @@ impl Pulse {
             if !self.is_probed(&request) {
                 return Some(request);
             }
-            self.held.push_back(request);
+            self.held.push_back((request, now));
         }
     }
 
@@ -79,7 +83,9 @@ impl Pulse {
         self.probe_at = now + PROBE_AFTER;
         self.owed_since.get_or_insert(now);
         let is_free = |block: &u64| self.writes.iter().all(|(_, written)| written != block);
-        let block = self.blocks.into_iter().find(is_free);
+        // A bad sector can take many seconds to fail.
+        let probes_of = |block: &u64| self.probes.iter().filter(|it| it.1 == *block).count();
+        let block = self.blocks.into_iter().filter(is_free).min_by_key(probes_of);
         let (tag, block) = (self.next_tag, block.filter(|_| self.probes.len() < MOST_PROBES)?);
         self.next_tag += 1;
         self.probes.push((tag, block));
@@ -89,22 +95,28 @@ impl Pulse {
     /// Returns the completion unless it is a probe's.
     pub fn handle_completion(&mut self, now: Time, completion: Completion) -> Option<Completion> {
         let is_probe = completion.tag >= FIRST_TAG;
-        self.probes.retain(|&(tag, _)| tag != completion.tag);
+        let probe = self.probes.extract_if(.., |(tag, _)| *tag == completion.tag).next();
         self.writes.retain(|&(tag, _)| tag != completion.tag);
         if completion.result.is_ok() {
             self.owed_since = None;
             if !is_probe && self.probes.is_empty() {
                 self.probe_at = now + PROBE_AFTER;
             }
-        } else if is_probe {
+        } else if let Some((_, failed)) = probe {
             // A drive that has been pulled out fails everything, but this may be one bad sector.
-            self.blocks.rotate_left(1);
+            self.blocks.sort_by_key(|&block| block == failed);
         }
         (!is_probe).then_some(completion)
     }
 
     pub fn excuse(&mut self, span: Duration) {
         self.owed_since = self.owed_since.map(|since| since + span);
+        self.held.iter_mut().for_each(|(_, since)| *since = *since + span);
+    }
+
+    /// How long a probe has kept a write waiting, which counts as the drive's doing.
+    pub fn held_for(&self, now: Time) -> Duration {
+        self.held.front().map_or(Duration::ZERO, |&(_, since)| now - since)
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
@@ -149,8 +161,9 @@ mod tests {
                 while let Some(completion) = drive.poll(*now) {
                     *to_store += usize::from(pulse.handle_completion(*now, completion).is_some());
                 }
-                while let Some(request) =
-                    pulse.pass_on(|| from_store.pop_front()).or_else(|| pulse.poll_probe(*now))
+                while let Some(request) = pulse
+                    .pass_on(*now, || from_store.pop_front())
+                    .or_else(|| pulse.poll_probe(*now))
                 {
                     drive.submit(*now, request);
                 }
@@ -184,6 +197,20 @@ mod tests {
         rig.drive.set_faults(Faults::slow(Duration::from_millis(1500)));
         rig.pass(2000);
         assert!((0..10_000).all(|_| !rig.pass(1)));
+    }
+
+    #[test]
+    fn a_sector_that_never_answers_is_passed_over_until_it_must_be_written() {
+        let mut rig = Rig::new();
+        rig.now = rig.now + PROBE_AFTER;
+        let Request { operation, .. } = rig.pulse.poll_probe(rig.now).unwrap();
+        let block = operation.range().start;
+        assert!((0..5000).all(|_| !rig.pass(1)));
+        assert_eq!(rig.pulse.probes.iter().filter(|it| it.1 == block).count(), 1);
+        let operation = Operation::Write { block, buffer: Buffer::zeroed(1), fua: false };
+        rig.from_store.push_back(Request { tag: 0, operation });
+        rig.pass(2001);
+        assert_eq!(rig.pulse.held_for(rig.now), Duration::from_secs(2));
     }
 
     /// The simulated drive panics at an overlap.

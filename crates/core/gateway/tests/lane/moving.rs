@@ -233,3 +233,21 @@ fn a_disk_that_is_plugged_into_a_migrated_guest_is_not_arriving() {
     rig.submit_as(client, write(0, 1));
     assert!(matches!(step(&rig), Some(Move::Ask(Handover { reason: Reason::Vacancy, .. }))));
 }
+
+/// The clock is read before the sockets are, so after a pause this flush would seem to follow the write closely.
+#[test]
+fn a_relayed_flush_goes_by_no_report_that_may_have_lain_in_a_socket() {
+    let mut rig = Rig::new();
+    ask_for_volume(&mut rig, Reason::Arrival);
+    change_visits(&mut rig, |grant| grant.visits.handover = None);
+    change_visits(&mut rig, |grant| grant.visits.visitors[0].is_present = false);
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.groups[0].is_alone = true;
+    let id = QuestionId { volume: VOLUME, start: 1, number: 1, joined: None };
+    relay_from(&mut rig, THERE, id, Body::Question(Question::Flush));
+    rig.save();
+    assert!(rig.relayed.is_empty());
+    rig.groups[0].is_alone = false;
+    rig.pass(5000);
+    assert_eq!(rig.relayed.len(), 1);
+}

@@ -31,6 +31,7 @@ mod map_rebuild;
 mod mirror;
 mod peers;
 pub mod synthetic;
+mod twins;
 
 pub use config::Config;
 pub use diagnosis::some;

@@ -93,7 +93,7 @@ impl Drain {
     pub fn run(self, cluster: Option<&Path>) -> Result<()> {
         let (client, place) = (Client::new(&ClusterFile::find(cluster)?), self.target.place());
         if self.cancel {
-            eprintln!("Back in service: {}.", client.undrain(&place)?);
+            eprintln!("No longer drained: {}.", client.undrain(&place)?);
             return Ok(());
         }
         let place = client.drain(&place)?;
@@ -125,7 +125,10 @@ impl Maintenance {
                 eprintln!("No group relies on {place} for the next {}.", format_duration(length));
             }
             Self::End { target } => {
-                eprintln!("Back in service: {}.", client.end_maintenance(&target.place())?);
+                eprintln!(
+                    "No longer in maintenance: {}.",
+                    client.end_maintenance(&target.place())?
+                );
             }
         }
         Ok(())

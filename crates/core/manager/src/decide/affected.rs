@@ -44,7 +44,7 @@ pub fn dismiss<'a>(map: &'a Mirror, name: &str) -> Result<Step<&'a VolumeRecord>
 }
 
 /// Each group that the volume reads from, with the volume whose blocks it reads there.
-fn stripes(volume: &VolumeRecord) -> impl Iterator<Item = (VolumeId, GroupId)> {
+pub fn stripes(volume: &VolumeRecord) -> impl Iterator<Item = (VolumeId, GroupId)> {
     let parents = &volume.history.parents[..];
     let parents = parents.iter().map(|parent| (parent.volume, &parent.groups));
     let owners = parents.chain([(volume.spec.id, &volume.spec.groups)]);

@@ -1,7 +1,8 @@
 //! Draining, removing and servicing drives, servers and racks.
 //!
-//! Invariant: a drain is refused unless what stays can hold three copies of everything, nothing is
-//! removed while a group relies on it, and only one rack at a time has anything in maintenance.
+//! Invariant: a drain of working drives is refused unless what stays can hold three copies of
+//! everything, nothing is removed while a group relies on it, and only one rack at a time has anything
+//! in maintenance. A call that ends a drain or a maintenance leaves none on any drive of its place.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,11 +13,13 @@ use super::balance::{self, FULLEST};
 use super::rebuild::racks;
 use super::{Step, erasure};
 use crate::COPIES;
-use crate::api::{Error, ErrorKind, Place, PlaceKind};
+use crate::api::{DriveCondition, Error, ErrorKind, Place, PlaceKind};
 use crate::fleet::View;
 use crate::mirror::{Edit, Limper, Mirror, Notices, Record, Scope, Window};
 
 const LONGEST_MAINTENANCE: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A manager that has only just started has yet to hear from drives that are well.
+const DEAD_AFTER: Duration = Duration::from_secs(1);
 
 type Outcome = Result<Step<Place>, Error>;
 
@@ -32,6 +35,7 @@ pub fn drain(view: View, place: &Place) -> Outcome {
 /// have been switched off a moment ago, and still look fit to be given copies.
 pub fn undrain(view: View, place: &Place) -> Outcome {
     let (map, scope) = (view.map, find(view, place)?);
+    check_no_wider_notice(map, &scope, map.notices.draining.iter(), "being drained")?;
     Ok(change(map, &scope, |notices| {
         notices.draining.retain(|other| !includes(map, &scope, other));
         forget_limps(map, &scope, notices);
@@ -76,6 +80,7 @@ pub fn start_maintenance(view: View, place: &Place, window: Window) -> Outcome {
 
 pub fn end_maintenance(view: View, place: &Place) -> Outcome {
     let (map, scope) = (view.map, find(view, place)?);
+    check_no_wider_notice(map, &scope, map.notices.maintenance.keys(), "in maintenance")?;
     Ok(change(map, &scope, |notices| {
         notices.maintenance.retain(|other, _| !includes(map, &scope, other));
     }))
@@ -116,6 +121,22 @@ fn includes(map: &Mirror, outer: &Scope, inner: &Scope) -> bool {
     map.drives_in(inner).all(|drive| map.covers(outer, drive))
 }
 
+fn check_no_wider_notice<'a>(
+    map: &Mirror,
+    scope: &Scope,
+    mut notices: impl Iterator<Item = &'a Scope>,
+    state: &str,
+) -> Result<(), Error> {
+    let overlaps = |other: &Scope| map.drives_in(scope).any(|drive| map.covers(other, drive));
+    let Some(wider) = notices.find(|it| overlaps(it) && !includes(map, scope, it)) else {
+        return Ok(());
+    };
+    let (place, wider) = (scope.place(), wider.place());
+    Err(ErrorKind::Conflict.because(format!(
+        "{place} is {state} as a part of {wider}, so nothing has changed; end that for all of {wider}"
+    )))
+}
+
 pub fn find(view: View, place: &Place) -> Result<Scope, Error> {
     let name = &place.name;
     let scope = match place.kind {
@@ -141,12 +162,20 @@ fn find_drive(view: View, name: &str) -> Option<DriveId> {
 }
 
 /// Even an empty drive may be needed: it may be all that its rack has to rebuild onto.
+///
+/// What is dead is rebuilt in any case, as far as there is room, and draining it only ends the wait.
+/// So that is refused only if three racks could not be had even with those that are merely silent.
 fn check_room_elsewhere(view: View, scope: &Scope) -> Result<(), Error> {
     let (map, mut capacities) = (view.map, BTreeMap::<&str, f64>::new());
     let leaves = |drive| map.is_leaving(drive) || map.covers(scope, drive);
+    let is_dead = map
+        .drives_in(scope)
+        .all(|drive| !view.is_up(drive) && view.absent_for(drive) >= DEAD_AFTER);
     for (&drive, record) in &map.drives {
         // One that is away may turn out to have been replaced by another that is draining.
-        if view.is_up(drive) && !leaves(drive) {
+        let may_return =
+            is_dead && map.load(drive) > 0 && view.condition(drive) == DriveCondition::Silent;
+        if (view.is_up(drive) || may_return) && !leaves(drive) {
             *capacities.entry(&record.rack).or_default() += record.capacity_blocks as f64;
         }
     }
@@ -160,7 +189,7 @@ fn check_room_elsewhere(view: View, scope: &Scope) -> Result<(), Error> {
     }
     let one_copy = balance::group_sizes(view).iter().sum::<f64>();
     let levels = balance::levels(&capacities, one_copy * COPIES as f64, one_copy);
-    match levels.into_iter().find(|&(_, level)| level > FULLEST) {
+    match levels.into_iter().find(|&(_, level)| level > FULLEST && !is_dead) {
         Some((rack, level)) => {
             refuse(format!("the drives of rack {rack} would be {:.0}% full", level * 100.0))
         }

@@ -45,7 +45,18 @@ impl<'a> Outages<'a> {
     }
 }
 
+/// Whether groups may be waiting for dark racks, and could go on in others if one were drained.
+pub fn would_a_drain_help(view: View) -> bool {
+    let staying = view.map.drives.keys().filter(|&&drive| !view.map.is_leaving(drive));
+    let racks = |is_up| {
+        let drives = staying.clone().filter(|&&drive| view.is_up(drive) == is_up);
+        BTreeSet::from_iter(drives.map(|&drive| view.map.rack(drive)))
+    };
+    racks(true).len() >= 2 && dark_racks(view).intersection(&racks(false)).count() >= 2
+}
+
 /// A rack of one server is left out, because its silence may just as well be that server's death.
+/// So is one that holds no copies: it has been retired or rebuilt, and says nothing of the site.
 fn dark_racks<'a>(view: View<'a>) -> BTreeSet<&'a str> {
     let mut racks = BTreeMap::<_, Vec<_>>::new();
     for (&drive, record) in &view.map.drives {
@@ -53,6 +64,7 @@ fn dark_racks<'a>(view: View<'a>) -> BTreeSet<&'a str> {
     }
     racks.retain(|_, drives| {
         drives.iter().any(|&(_, server)| server != drives[0].1)
+            && drives.iter().any(|&(drive, _)| view.map.load(drive) > 0)
             && !drives.iter().any(|&(drive, _)| view.is_up(drive))
     });
     racks.into_keys().collect()

@@ -11,6 +11,7 @@ use super::some;
 use crate::Config;
 use crate::api::{DriveCondition, DriveStatus, Duty, Status};
 use crate::fleet::View;
+use crate::twins::Found;
 
 pub fn examine(view: View, config: &Config, status: &mut Status) {
     let mut listed = BTreeSet::new();
@@ -42,6 +43,16 @@ pub fn examine(view: View, config: &Config, status: &mut Status) {
                 status.drives.push(row(bay.drive, &report.server, &bay.slot, condition, Some(bay)));
             }
         }
+    }
+    for Found { name, drives: [one, other], .. } in view.fleet.twins.all(view.now) {
+        status.critical(
+            format!(
+                "Two servers are running under the name {name}, and keep cutting each other off. \
+                 One has drive {one}, and the other has drive {other}."
+            ),
+            "Stop the newer one, and give it a name and a credential of its own. `holdfast drive \
+             inspect` shows a drive's id.",
+        );
     }
     status.drives.sort_by_cached_key(|d| (d.rack.clone(), d.server.clone(), d.slot.clone()));
     explain(config, status);

@@ -11,7 +11,7 @@ use crate::COPIES;
 use crate::api::{DriveCondition, GroupCounts, Status};
 use crate::decide::loss::{self, Doubt};
 use crate::decide::placement::Placer;
-use crate::decide::{affected, erasure, rebuild};
+use crate::decide::{affected, erasure, outages, rebuild};
 use crate::fleet::View;
 
 /// The worst first.
@@ -216,9 +216,15 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::NoSecondCopy => status.critical(
             stalled("the data is safe, and may be read, but there is no second copy to write to"),
             format!(
-                "{} Or add a drive in a rack other than the survivor's. Racks that have lost power \
-                 are waited for; if they will not return, `holdfast drain` ends the wait.",
-                bring_back()
+                "{} Or add a drive in a rack other than the survivor's.{}",
+                bring_back(),
+                match outages::would_a_drain_help(view) {
+                    true => {
+                        " Racks that have lost power are waited for; if they will not return, \
+                         `holdfast drain` ends the wait."
+                    }
+                    false => "",
+                }
             ),
         ),
         Verdict::NeedsManager => status.critical(

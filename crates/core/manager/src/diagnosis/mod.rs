@@ -12,6 +12,7 @@ mod limps;
 mod losses;
 mod notices;
 mod old_maps;
+mod waits;
 
 use holdfast_map::GroupRecord;
 use std::collections::{BTreeMap, BTreeSet};
@@ -65,6 +66,7 @@ pub fn status(
     let settled = current && examine_growth(view, &need, &mut status);
     list_gateways(view, &mut status);
     examine_volumes(view, &mut status);
+    waits::examine(view, &mut status);
     disagreements::examine(view, &mut status);
     losses::examine(view, &mut status);
     losses::examine_newer_copies(view, &mut status);

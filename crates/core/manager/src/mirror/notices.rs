@@ -71,10 +71,11 @@ impl Mirror {
     pub fn duty(&self, drive: DriveId) -> Duty {
         if self.notices.removed.contains(&drive) {
             Duty::Removed
+        } else if self.is_leaving(drive) {
+            // Maintenance says to wait for it, but a drain says that it is not coming back.
+            Duty::Draining
         } else if self.is_in_maintenance(drive) {
             Duty::Maintenance
-        } else if self.is_leaving(drive) {
-            Duty::Draining
         } else if self.is_limping(drive) {
             Duty::Limping
         } else {

@@ -5,7 +5,7 @@ use holdfast_manager::api::{Duty, ErrorKind, Maintenance, Place, PlaceKind, Requ
 use holdfast_wire::control::DriveState;
 
 use crate::server::{DRIVE_BLOCKS, Server};
-use crate::world::{GRACE_S, World, assert_says};
+use crate::world::{GRACE_S, World, assert_notes, assert_says};
 
 fn place(kind: PlaceKind, name: &str) -> Place {
     Place { kind, name: name.to_owned() }
@@ -302,8 +302,7 @@ fn a_drain_does_not_wait_out_the_grace_period_of_a_new_drive_that_vanishes() {
 }
 
 #[test]
-#[should_panic(expected = "status asks for drives that the drain does not need")]
-fn known_bug_status_asks_for_drives_while_a_drain_waits_for_a_stand_in() {
+fn status_does_not_ask_for_drives_while_a_drain_waits_for_a_stand_in() {
     let mut world = World::healthy(4, 4, 2);
     world.script.primaries_stand_in = true;
     world.run(2);
@@ -311,6 +310,7 @@ fn known_bug_status_asks_for_drives_while_a_drain_waits_for_a_stand_in() {
     world.run(60);
     let waiting = world.status(0);
     assert!(waiting.drains[0].copies_left > 0);
+    assert_notes(&waiting, "cannot reach the usual primary");
 
     world.script.primaries_stand_in = false;
     world.run(60);
@@ -319,4 +319,60 @@ fn known_bug_status_asks_for_drives_while_a_drain_waits_for_a_stand_in() {
         !waiting.problems.iter().any(|it| it.remedy.contains("Add drives")),
         "status asks for drives that the drain does not need"
     );
+}
+
+#[test]
+fn a_server_that_died_in_maintenance_is_drained_without_waiting_for_the_window() {
+    let mut world = World::healthy(4, 8, 1);
+    world.call(0, maintenance(server("server0"), 86_400, 1)).unwrap();
+    world.run(3);
+    world.call(0, Request::Drain { place: server("server0") }).unwrap();
+    world.run(10);
+    assert_notes(&world.status(0), "until a maintenance has ended");
+    world.servers[0].up = false;
+    world.run_until_healthy(GRACE_S / 2);
+    world.call(0, Request::Remove { place: server("server0") }).unwrap();
+}
+
+#[test]
+fn a_racks_maintenance_or_drain_cannot_seem_to_end_for_one_of_its_servers() {
+    let mut world = World::healthy(4, 8, 1);
+    let rack = || place(PlaceKind::Rack, "rack0");
+    let ends: [fn(Place) -> Request; 2] =
+        [|place| Request::EndMaintenance { place }, |place| Request::Undrain { place }];
+    for (start, end) in
+        [maintenance(rack(), 600, 1), Request::Drain { place: rack() }].into_iter().zip(ends)
+    {
+        world.call(0, start).unwrap();
+        let refusal = world.call(0, end(server("server0"))).unwrap_err();
+        assert!(refusal.message.contains("as a part of rack rack0"), "{refusal}");
+        world.call(0, end(server("server1"))).unwrap();
+        world.call(0, end(rack())).unwrap();
+        assert!(world.status(0).drives.iter().all(|it| it.duty == Duty::InService));
+    }
+}
+
+#[test]
+fn the_drain_that_status_advises_for_dark_racks_is_accepted() {
+    for (racks, fullness) in [(4, 0.1), (6, 0.7)] {
+        let mut world = World::healthy(racks, racks * 2, 1);
+        world.fill(fullness);
+        world.run_until_balanced(300);
+        [0, 1, racks, racks + 1].into_iter().for_each(|server| world.servers[server].up = false);
+        world.run(5);
+        assert_says(&world.status(0), "`holdfast drain` ends the wait");
+        world.call(0, Request::Drain { place: place(PlaceKind::Rack, "rack0") }).unwrap();
+        world.run(20);
+        assert_eq!(world.status(0).groups.not_serving, 0);
+    }
+}
+
+#[test]
+fn status_advises_no_drain_if_no_rack_is_left_for_a_second_copy() {
+    let mut world = World::healthy(3, 6, 1);
+    [0, 1, 3, 4].into_iter().for_each(|server| world.servers[server].up = false);
+    world.run(5);
+    let status = world.status(0);
+    assert_says(&status, "no second copy");
+    assert!(!status.problems.iter().any(|it| it.remedy.contains("holdfast drain")));
 }

@@ -1,10 +1,13 @@
+use std::time::Duration;
+
 use holdfast_block::DriveId;
+use holdfast_manager::Config;
 use holdfast_manager::api::{Place, PlaceKind, Request};
 use holdfast_map::RackId;
 use holdfast_wire::control::{CopyState, DriveState};
 
 use crate::server::Bay;
-use crate::world::{GRACE_S, World, assert_says};
+use crate::world::{GRACE_S, ManagerNode, World, assert_says};
 
 fn members(world: &World) -> Vec<Vec<DriveId>> {
     world.groups().iter().map(|group| group.members.iter().map(|m| m.drive).collect()).collect()
@@ -110,6 +113,23 @@ fn draining_a_dark_rack_ends_the_wait_for_it() {
     let place = Place { kind: PlaceKind::Rack, name: "rack0".into() };
     world.call(0, Request::Drain { place }).unwrap();
     world.run(10);
+    assert_eq!(world.status(0).groups.not_serving, 0);
+}
+
+#[test]
+fn a_rack_that_has_been_retired_does_not_count_as_dark() {
+    let mut world = World::healthy(6, 12, 1);
+    let config = Config { urgent_grace: Duration::from_secs(2), ..Config::default() };
+    world.managers.fill_with(|| ManagerNode::with(world.now, config.clone()));
+    world.run(2);
+    let place = Place { kind: PlaceKind::Rack, name: "rack5".into() };
+    world.call(0, Request::Drain { place: place.clone() }).unwrap();
+    world.run(120);
+    world.call(0, Request::Remove { place }).unwrap();
+    world.servers.iter_mut().enumerate().for_each(|(number, it)| it.up = number % 6 < 3);
+    world.run(8);
+    assert!(world.status(0).groups.not_serving > 0, "two dark racks are waited for");
+    world.run(15);
     assert_eq!(world.status(0).groups.not_serving, 0);
 }
 

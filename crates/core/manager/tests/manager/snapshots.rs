@@ -7,7 +7,7 @@ use holdfast_wire::control::{self, LaneReport, LayerMerge, Parents, ToManager, V
 
 use crate::server::DRIVE_BLOCKS;
 use crate::volumes::{attach, grants, lane, refusal, start};
-use crate::world::{World, create};
+use crate::world::{World, assert_notes, create};
 
 const SIZE: u64 = 1 << 30;
 
@@ -264,8 +264,7 @@ fn a_filling_drive_has_its_volumes_layers_merged_but_an_idle_one_does_not() {
 
 /// Its gateway keeps reporting, but has not left the snapshot's layer after a quarter of an hour.
 #[test]
-#[should_panic(expected = "status says nothing of the snapshot")]
-fn known_bug_status_is_silent_about_a_snapshot_that_stays_pending() {
+fn status_names_a_snapshot_that_stays_pending() {
     let mut world = world_with("db");
     start(&mut world, 0, "a", 1);
     let db = world.volume(0, attach("a", false));
@@ -283,4 +282,9 @@ fn known_bug_status_is_silent_about_a_snapshot_that_stays_pending() {
         said.any(|it| it.contains("db@a") || it.contains("snapshot")),
         "status says nothing of the snapshot"
     );
+    assert_notes(&status, "gateway a to save what was written before: snapshot db@a");
+
+    world.servers.iter_mut().for_each(|server| server.up = false);
+    report(&mut world, &db, 1, Parents::Needed);
+    assert_notes(&world.status(0), "Waiting for enough drives to save a change: volume db");
 }

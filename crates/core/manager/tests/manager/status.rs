@@ -1,14 +1,19 @@
 use std::time::Duration;
 
-use holdfast_block::{GroupId, Time};
+use holdfast_block::{DriveId, GroupId, Time};
 use holdfast_manager::api::{
-    EtcdDatabase, LostBlock, Peer, PeerCondition, PeerState, Request, Response, ScrubRound,
+    DriveCondition, EtcdDatabase, LostBlock, Peer, PeerCondition, PeerState, Request, Response,
+    ScrubRound,
 };
 use holdfast_manager::etcd;
+use holdfast_map::Endpoint;
 use holdfast_wire::Node;
-use holdfast_wire::control::Loss;
+use holdfast_wire::control::{LaneReport, Loss, ToManager};
+use holdfast_wire::traffic::{Traffic, VolumeTraffic};
 
-use crate::world::{ManagerNode, World, assert_says, create};
+use crate::server::{Bay, Server};
+use crate::volumes::{attach, lane, start};
+use crate::world::{ManagerNode, World, assert_notes, assert_says, create};
 
 #[test]
 fn health_is_not_judged_from_reports_older_than_the_question() {
@@ -120,4 +125,56 @@ fn a_long_load_is_not_begun_again_while_it_makes_progress() {
         assert_eq!(core.poll_etcd(), None);
         assert_says(&core.status(now), &format!("reading the map, and has {step} MiB"));
     }
+}
+
+#[test]
+fn a_guest_that_gets_no_answers_is_named_although_every_group_serves() {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "a", 1);
+    world.volume(0, create("db", 1 << 30, 1));
+    let volume = world.volume(0, attach("a", false)).id;
+    let status_after = |world: &mut World, seconds| {
+        let (per_second, stalled_for) = (Default::default(), Some(Duration::from_secs(seconds)));
+        let busiest = vec![VolumeTraffic { volume, per_second, commit_p99: None, stalled_for }];
+        let report = LaneReport {
+            traffic: Traffic { busiest, ..Traffic::default() },
+            ..LaneReport::default()
+        };
+        world.tell(0, Endpoint::Lane(lane("a")), ToManager::LaneReport(report));
+        world.managers[0].core.status(world.now)
+    };
+    world.run(2);
+    let status = status_after(&mut world, 2);
+    assert_eq!(status.problems, []);
+    assert_notes(&status, "gateway a to take up a change: volume db");
+    let status = status_after(&mut world, 20);
+    assert_says(&status, "volume db get no answers: their groups serve, but not through gateway a");
+
+    world.call(0, Request::Detach { name: "db".into(), force: false }).unwrap();
+    assert_notes(&status_after(&mut world, 20), "before a detach: volume db");
+    world.servers.iter_mut().for_each(|server| server.up = false);
+    world.run(4);
+    assert_says(&status_after(&mut world, 20), "get no answers: a group is not serving");
+}
+
+#[test]
+fn two_servers_under_one_name_are_named_and_neither_passes_for_a_replacement() {
+    let mut world = World::healthy(4, 4, 1);
+    let is_named = |world: &World| {
+        let problems = world.managers[0].core.status(world.now).problems;
+        problems.iter().any(|it| it.what.contains("Two servers are running under the name server0"))
+    };
+    let mut twin = Server::new(0, 0, 1);
+    twin.bays[0] = Bay::blank(DriveId(99));
+    let report = ToManager::Report(twin.report(&Default::default(), &world.script));
+    let hear_twin = |world: &mut World| world.tell(0, Endpoint::Shard(twin.id), report.clone());
+    hear_twin(&mut world);
+    assert!(!is_named(&world), "the drive may have been replaced");
+    world.run(1);
+    hear_twin(&mut world);
+    assert!(is_named(&world));
+    let drives = world.managers[0].core.status(world.now).drives;
+    assert!(drives.iter().all(|it| it.condition != DriveCondition::Replaced));
+    world.run(35);
+    assert!(!is_named(&world));
 }

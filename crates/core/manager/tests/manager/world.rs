@@ -306,3 +306,12 @@ pub fn assert_says(status: &Status, words: &str) {
     let said = status.problems.iter().any(|p| p.what.contains(words) || p.remedy.contains(words));
     assert!(said, "no {words:?} in {:#?}", status.problems);
 }
+
+#[track_caller]
+pub fn assert_notes(status: &Status, words: &str) {
+    assert!(
+        status.notes.iter().any(|it| it.contains(words)),
+        "no {words:?} in {:#?}",
+        status.notes
+    );
+}

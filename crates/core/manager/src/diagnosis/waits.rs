@@ -1,0 +1,117 @@
+//! Names the guests and the commands that are waiting, and what each waits for.
+//!
+//! Invariant: it goes by who says that it waits, and not by a list of known faults. So a wait is named
+//! even when every group and drive is well. A command's wait is a note, since most last a moment.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use holdfast_block::GroupId;
+use holdfast_map::RateLimits;
+use holdfast_wire::catalog::Subject;
+
+use super::some;
+use crate::api::{Status, VolumeState};
+use crate::decide::{affected, lookup, volumes};
+use crate::fleet::View;
+use crate::mirror::VolumeRecord;
+
+/// Far longer than any failover.
+const LONG: Duration = Duration::from_secs(10);
+
+pub fn examine(view: View, status: &mut Status) {
+    examine_guests(view, status);
+    let mut waits = BTreeMap::<_, Vec<_>>::new();
+    for volume in view.map.volumes_by_name() {
+        let (name, history) = (&volume.spec.name, &volume.history);
+        for snapshot in history.snapshots.iter().rev().take_while(|it| !history.is_ready(it)) {
+            let cause = match &history.sealing {
+                Some(sealing) if snapshot.top() < history.vacated_below => {
+                    format!("{} to seal what was written before", some("group", &sealing.groups))
+                }
+                _ => format!("{} to save what was written before", gateway(view, volume)),
+            };
+            waits.entry(("snapshot", cause)).or_default().push(format!("{name}@{}", snapshot.name));
+        }
+        for cause in awaited_by_commands(view, volume) {
+            waits.entry(("volume", cause)).or_default().push(name.clone());
+        }
+    }
+    for intent in view.map.intents.values() {
+        let cause = || ("volume", "enough drives to save its creation".to_owned());
+        intent
+            .promise
+            .iter()
+            .for_each(|it| waits.entry(cause()).or_default().push(it.name.clone()));
+    }
+    let notes = waits
+        .iter()
+        .map(|((noun, cause), names)| format!("Waiting for {cause}: {}.", some(noun, names)));
+    status.notes.extend(notes.take(super::MOST_PROBLEMS));
+}
+
+fn awaited_by_commands(view: View, volume: &VolumeRecord) -> impl Iterator<Item = String> {
+    let gateway = || gateway(view, volume);
+    let of_gateway = match volumes::state(view, volume) {
+        (VolumeState::Detaching, Some(report)) if report.clients > 0 => {
+            Some(format!("the guests on {} to stop, before a detach", gateway()))
+        }
+        (VolumeState::Detaching, _) => {
+            Some(format!("{} to save the last writes, before a detach", gateway()))
+        }
+        (VolumeState::Waiting, _) => Some(format!("{} to reach every group's primary", gateway())),
+        (VolumeState::Unconfirmed, _) => Some(format!("{} to take up a change", gateway())),
+        _ => None,
+    };
+    let is_locked = view.map.lock_on(Subject::Volume(volume.spec.id)).is_some();
+    let of_drives = is_locked.then(|| "enough drives to save a change".to_owned());
+    of_gateway.into_iter().chain(of_drives).chain(awaited_by_handover(view, volume))
+}
+
+fn awaited_by_handover(view: View, volume: &VolumeRecord) -> Option<String> {
+    let taker = &view.map.gateways.get(&volume.visits.handover?.to)?.info.name;
+    Some(match volume.visits.is_yielded {
+        true => format!("gateway {taker} to take over, in a migration"),
+        false => format!("{} to hand over to gateway {taker}", gateway(view, volume)),
+    })
+}
+
+fn examine_guests(view: View, status: &mut Status) {
+    let traffic = view.traffic().flat_map(|traffic| &traffic.busiest);
+    let stalled = traffic.filter(|it| it.stalled_for >= Some(LONG));
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
+    for volume in stalled.filter_map(|it| view.map.volumes.get(&it.volume)) {
+        by_cause.entry(why_guests_wait(view, volume)).or_default().push(&volume.spec.name);
+    }
+    for ((cause, remedy), mut names) in by_cause {
+        names.sort();
+        names.dedup();
+        status.critical(
+            format!("The guests of {} get no answers: {cause}.", some("volume", &names)),
+            remedy,
+        );
+    }
+}
+
+fn why_guests_wait(view: View, volume: &VolumeRecord) -> (String, &'static str) {
+    let groups = Vec::from_iter(affected::stripes(volume).map(|(_, group)| group));
+    let is_stalled = |id: &GroupId| view.map.groups.get(id).is_none_or(|it| !view.is_serving(it));
+    if groups.iter().any(is_stalled) {
+        ("a group is not serving".to_owned(), "See what is said of the groups.")
+    } else if let Some(awaited) = awaited_by_handover(view, volume) {
+        (format!("they wait for {awaited}"), "Check that both gateways reach the managers.")
+    } else if view.lacks_headroom(&volume.spec.groups) {
+        let remedy = "Add drives, or delete volumes or snapshots.";
+        ("a drive is nearly full, so their writes may be waiting for room".to_owned(), remedy)
+    } else {
+        let remedy = match volume.spec.limits == RateLimits::default() {
+            true => "Check that hypervisor's network, and read its gateway's log.",
+            false => "Check that hypervisor's network, its gateway's log, and the volumes' limits.",
+        };
+        (format!("their groups serve, but not through {}", gateway(view, volume)), remedy)
+    }
+}
+
+fn gateway(view: View, volume: &VolumeRecord) -> String {
+    format!("gateway {}", lookup::gateway_name(view.map, volume))
+}

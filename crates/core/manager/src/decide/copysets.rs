@@ -77,7 +77,9 @@ pub struct Copysets {
     servers: FxHashMap<DriveId, ServerId>,
     /// How many copysets span each two servers, the lower first.
     between_servers: FxHashMap<(ServerId, ServerId), usize>,
-    /// Somewhat more than span the average two.
+    /// Likewise, how many groups.
+    groups_between_servers: FxHashMap<(ServerId, ServerId), usize>,
+    /// Somewhat more copysets than span the average two.
     most_between_servers: usize,
     /// How many a cluster of this size is founded with.
     pub usual_count: usize,
@@ -104,6 +106,7 @@ impl Copysets {
             by_drive: FxHashMap::default(),
             servers,
             between_servers: FxHashMap::default(),
+            groups_between_servers: FxHashMap::default(),
             most_between_servers: (usual_count * COPIES).div_ceil(pairs_of_servers) + 1,
             usual_count,
             usual_groups: groups.div_ceil(usual_count).max(1),
@@ -154,35 +157,54 @@ impl Copysets {
         self.between_servers_of(a, b) < self.most_between_servers
     }
 
+    /// Whether a group can go that way without two servers sharing more groups than their copysets
+    /// would usually hold. Copysets grow, and a rebuild makes them between any servers.
+    pub fn may_share_another_group(&self, from: Copyset, to: Copyset) -> bool {
+        let (before, most) = (self.pairs_of(from), self.most_between_servers * self.usual_groups);
+        self.pairs_of(to)
+            .into_iter()
+            .filter(|pair| !before.contains(pair))
+            .flatten()
+            .all(|pair| self.groups_between_servers.get(&pair).is_none_or(|&groups| groups < most))
+    }
+
+    fn pairs_of(&self, Copyset([a, b, c]): Copyset) -> [Option<(ServerId, ServerId)>; COPIES] {
+        [(a, b), (a, c), (b, c)].map(|(a, b)| self.servers_of(a, b))
+    }
+
     fn servers_of(&self, a: DriveId, b: DriveId) -> Option<(ServerId, ServerId)> {
         let (&a, &b) = (self.servers.get(&a)?, self.servers.get(&b)?);
         Some((a.min(b), a.max(b)))
     }
 
-    fn count_between_servers(&mut self, Copyset([a, b, c]): Copyset, change: fn(usize) -> usize) {
-        for pair in
-            [(a, b), (a, c), (b, c)].map(|(a, b)| self.servers_of(a, b)).into_iter().flatten()
-        {
-            let count = self.between_servers.entry(pair).or_default();
-            *count = change(*count);
+    fn count_between_servers(&mut self, set: Copyset, copysets: bool, change: fn(usize) -> usize) {
+        for pair in self.pairs_of(set).into_iter().flatten() {
+            let groups = self.groups_between_servers.entry(pair).or_default();
+            *groups = change(*groups);
+            if copysets {
+                let count = self.between_servers.entry(pair).or_default();
+                *count = change(*count);
+            }
         }
     }
 
     pub fn add(&mut self, group: GroupId, set: Copyset) {
         let groups = self.groups.entry(set).or_default();
         groups.push(group);
-        if groups.len() == 1 {
+        let is_first = groups.len() == 1;
+        self.count_between_servers(set, is_first, |count| count + 1);
+        if is_first {
             set.drives().for_each(|drive| self.by_drive.entry(drive).or_default().push(set));
-            self.count_between_servers(set, |count| count + 1);
         }
     }
 
     pub fn remove(&mut self, group: GroupId, set: Copyset) {
         let groups = self.groups.get_mut(&set).expect("the group is listed under it");
         groups.retain(|&other| other != group);
-        if groups.is_empty() {
+        let was_last = groups.is_empty();
+        self.count_between_servers(set, was_last, |count| count - 1);
+        if was_last {
             self.groups.remove(&set);
-            self.count_between_servers(set, |count| count - 1);
             for drive in set.drives() {
                 self.by_drive.entry(drive).or_default().retain(|&other| other != set);
             }

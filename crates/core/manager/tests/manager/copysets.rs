@@ -260,8 +260,7 @@ fn three_servers_that_are_added_together_get_other_partners_too() {
 /// Eight drives, which are balanced by copysets as a large cluster's are, hold a few heavy groups among
 /// many light ones. Nothing changes, so no group has cause to come back to a copyset again and again.
 #[test]
-#[should_panic(expected = "the balancer moves a group in circles")]
-fn known_bug_the_balancer_of_a_large_cluster_moves_groups_in_circles() {
+fn the_balancer_of_a_large_cluster_moves_no_group_in_circles() {
     const UNIT_BLOCKS: u64 = 1250;
     let mut most_arrivals = 0;
     for sizes in [
@@ -286,6 +285,33 @@ fn known_bug_the_balancer_of_a_large_cluster_moves_groups_in_circles() {
         most_arrivals < 10,
         "the balancer moves a group in circles: {most_arrivals} times round"
     );
+}
+
+/// Few drives and lumpy groups leave some drive out of tolerance for good, and so the balancer always
+/// has a reason to look for a move. Half of the fleets have first had a drive replaced.
+#[test]
+fn a_calm_cluster_stops_moving_whatever_its_groups_hold() {
+    for seed in 0..60u64 {
+        let lot =
+            |salt: u64| twox_hash::XxHash3_64::oneshot_with_seed(seed << 32, &salt.to_le_bytes());
+        let (racks, servers) = [(4, 8), (3, 9), (5, 10), (4, 12), (6, 14)][seed as usize % 5];
+        let mut fleet = Fleet::new(racks, servers, 1, [0, 0, 1 << 30][seed as usize % 3]);
+        let (unit, one_in) = (300 + lot(1000) % 2000, 2 + lot(1001) % 8);
+        let units = |id| {
+            if lot(id).is_multiple_of(one_in) {
+                10 + (lot(id) >> 32) % 15
+            } else {
+                (lot(id) >> 32) % 4
+            }
+        };
+        fleet.world.script.sizes =
+            (0..200).map(|id| (GroupId(id as u32), units(id) * unit)).collect();
+        println!("seed {seed}");
+        if seed % 2 == 0 && racks > 3 {
+            fleet.fail_drives([0].into_iter(), 0);
+        }
+        fleet.settle();
+    }
 }
 
 /// The dark drives are more than a rack and a tenth of the others, but no group has two of them.

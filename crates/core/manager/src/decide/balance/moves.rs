@@ -1,7 +1,8 @@
 //! Chooses which copies move, and where to.
 //!
 //! Invariant: unless its drive is draining, a copy goes only from a drive above its target to one
-//! below, one of the two being out of tolerance, and leaves them closer than they were.
+//! below, one of the two being out of tolerance, and leaves them closer than they were. A move for
+//! data lowers the drives' total strain, and a move for groups does not raise it.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +20,8 @@ const SLIGHT: f64 = 1.0 / 400.0;
 /// A move must close this many times the gap that would just break even, so that growing groups do
 /// not move to and fro.
 const MARGIN: f64 = 1.25;
+/// Less relief than this may be an error of rounding.
+const ROUNDING: f64 = 1e-6;
 
 /// One round's moves. A drive takes one copy at most, so the order of the takers holds throughout.
 pub struct Round<'a, 'b> {
@@ -63,6 +66,13 @@ pub fn even_out(scales: &mut Scales, measure: Measure) -> Vec<GroupRecord> {
         }
     }
     round.groups
+}
+
+/// By how much the strain falls if so many blocks go from each giver to a taker.
+fn relief(blocks: f64, givers: &[Pan], takers: &[Pan]) -> f64 {
+    let changes =
+        givers.iter().map(|pan| (pan, -blocks)).chain(takers.iter().map(|pan| (pan, blocks)));
+    changes.map(|(pan, added)| pan.strain(0.0) - pan.strain(added)).sum()
 }
 
 impl<'a, 'b> Round<'a, 'b> {
@@ -187,8 +197,10 @@ impl<'a, 'b> Round<'a, 'b> {
         if !is_worthwhile {
             return None;
         }
+        // Moves for groups shift data within the tolerance, so a smaller gap alone is no progress.
         if measure == Measure::Blocks {
-            return (!self.is_light(group)).then_some(size * (gap - break_even));
+            let is_progress = relief(size, givers, takers) > ROUNDING;
+            return (is_progress && !self.is_light(group)).then_some(size * (gap - break_even));
         }
         // It must not undo what moving data has done.
         let can_bear = |pan: &Pan, sign: f64| {

@@ -4,9 +4,15 @@
 //! every time. So here a group goes to a copyset that exists, even if all its three copies have to
 //! move for that. They move one after another.
 //!
-//! Invariant: once the cluster has all the copysets that it may, one is made only for a drive that has
-//! fewer than its share of them, or that is overfull. None is dissolved that a drive needs for its share,
-//! and no move makes a drive overfull. So making and dissolving never undo each other.
+//! Invariant: every transfer lowers one of these, and raises none that comes before it. So a cluster
+//! whose data does not change stops moving.
+//!
+//! 1. The groups on overfull drives. No transfer makes a drive overfull, or gives to one that is.
+//! 2. The copysets that drives lack of their shares. Only this and the first can justify a new copyset
+//!    once the cluster has all that it may.
+//! 3. The copysets beyond that limit, and then the sizes of those that are being dissolved.
+//! 4. The strain on drives whose data is out of tolerance.
+//! 5. The unevenness of the drives' numbers of groups.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -377,7 +383,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         judge: impl Fn(&GroupRecord, &[Pan], &[Pan], usize) -> Option<f64>,
     ) -> Option<Transfer> {
         let (scales, mut best) = (&*self.round.scales, None::<Transfer>);
-        for (from, to) in ways.into_iter().filter(|(from, to)| from != to) {
+        for (from, to) in ways.into_iter().filter(|&(from, to)| self.is_allowed(from, to)) {
             let givers: Vec<_> = from.without(to).map(|drive| *self.pan(drive)).collect();
             let takers: Vec<_> = to.without(from).map(|drive| *self.pan(drive)).collect();
             let groups = self.copysets.groups(from);
@@ -394,6 +400,22 @@ impl<'a, 'b> Planner<'a, 'b> {
             }
         }
         best
+    }
+
+    /// Whether a group can go that way without undoing what has been done for the copysets.
+    fn is_allowed(&self, from: Copyset, to: Copyset) -> bool {
+        let is_last = self.copysets.groups(from).len() == 1;
+        let is_first = self.copysets.groups(to).is_empty();
+        let falls_short = |drive| {
+            !(is_first && to.contains(drive))
+                && self.copysets.on(drive).len() <= self.share_of_copysets(drive)
+        };
+        let is_urgent = || from.without(to).any(|drive| is_overfull(self.pan(drive), 0.0));
+        from != to
+            && !self.surplus.contains(&to)
+            && (!is_last || !from.drives().any(falls_short) || is_urgent())
+            // A copyset that is being dissolved may have nowhere else to go.
+            && (self.surplus.contains(&from) || self.copysets.may_share_another_group(from, to))
     }
 
     fn is_free(&self, pan: &Pan) -> bool {

@@ -80,6 +80,12 @@ impl Pan<'_> {
         }
     }
 
+    /// How bad it would be with so many blocks more. It is 0 within the tolerance.
+    pub fn strain(&self, added_blocks: f64) -> f64 {
+        let off_by = (self.excess(Measure::Blocks) + added_blocks).abs();
+        (off_by - self.tolerance(Measure::Blocks)).max(0.0).powi(2) / self.capacity
+    }
+
     pub fn has_room_for(&self, blocks: f64) -> bool {
         blocks <= self.room
     }

@@ -15,6 +15,6 @@ Writing the order down showed two more ways round, which we did not see happen. 
 made again. And a move that meant to make a copyset could land on one that was being dissolved. Both are now ruled out.
 
 **Tests.** `copysets::the_balancer_of_a_large_cluster_moves_no_group_in_circles`, and `a_calm_cluster_stops_moving_whatever_its_groups_hold`, which settles 60 lumpy
-clusters. Both catch the planted bug `any-narrower-gap-is-progress`.
+clusters, and settled 1,200 when it was written. Both catch the planted bug `any-narrower-gap-is-progress`.
 
 **The cost.** A drive that is out of tolerance stays so if every move that would help it pushes others further out.

@@ -18,3 +18,5 @@ made again. And a move that meant to make a copyset could land on one that was b
 clusters, and settled 1,200 when it was written. Both catch the planted bug `any-narrower-gap-is-progress`.
 
 **The cost.** A drive that is out of tolerance stays so if every move that would help it pushes others further out.
+
+**The review** found nothing. Strain is a second guard against moves that overshoot, so the planted bug `moves-overshoot` now switches off both. Its test is unchanged.

@@ -23,3 +23,5 @@ control plane too.
 
 **The cost.** A server that is being drained, and is rebooted in maintenance meanwhile, has its copies rebuilt after 10 s instead of moved. If the drain of a dark rack
 is accepted and the rack returns, its copies may have nowhere to go. `status` then says so, and `drain --cancel` ends it.
+
+**The review** found that a manager took a drive for dead after one second, when not every running server need have reported. It now waits for three.

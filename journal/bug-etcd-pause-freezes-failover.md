@@ -28,3 +28,5 @@ manager, and one manager alone could then no longer run the cluster.
 
 **The cost.** One more small request between each two managers every 1.5 s. Without a read quorum, a manager resumes up to that long after etcd does.
 A manager must be in the others' cluster files before it is started.
+
+**The scripts** were each kept in 3 runs of 3. **The review** tried restarts, two silences, a transaction whose sender never saw it, and a rebuild into another etcd, and found nothing.

@@ -20,3 +20,6 @@ of its requests is answered, so a guest that gets answers from some groups and n
 `status::two_servers_under_one_name_are_named_and_neither_passes_for_a_replacement`, with the planted bugs `waits-go-unnamed` and `twin-passes-for-a-replacement`.
 
 **The cost.** `status` passes over the volumes once more.
+
+**The review** asked whether a hostile hypervisor could keep the cluster from being healthy by claiming a stall. It can raise the problem only for its own volumes,
+as it already could by calling one failed, and `healthy` does not depend on it.

@@ -19,7 +19,7 @@ use crate::mirror::{Edit, Limper, Mirror, Notices, Record, Scope, Window};
 
 const LONGEST_MAINTENANCE: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A manager that has only just started has yet to hear from drives that are well.
-const DEAD_AFTER: Duration = Duration::from_secs(1);
+const DEAD_AFTER: Duration = Duration::from_secs(3);
 
 type Outcome = Result<Step<Place>, Error>;
 

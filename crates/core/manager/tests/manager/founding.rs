@@ -1,6 +1,7 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use holdfast_block::DriveId;
+use holdfast_manager::api::Response;
 
 use crate::server::Server;
 use crate::world::{World, assert_says, create};
@@ -82,12 +83,19 @@ fn a_large_fleet_is_filled_evenly() {
     world.script.nobody_reports = true;
     world.managers.truncate(1);
     let mut shares = BTreeMap::<DriveId, usize>::new();
+    // Each change waits for a round of noting by thousands of drives, which calls made together share.
+    let gibibytes = |number: u64| 50 + number * 7919 % 451;
+    let mut calls = VecDeque::new();
     for number in 0..40_000 {
-        let gibibytes = 50 + number * 7919 % 451;
-        let volume = world.volume(0, create(&format!("v{number}"), gibibytes << 30, number));
+        if calls.is_empty() {
+            let request = |it| create(&format!("v{it}"), gibibytes(it) << 30, it);
+            calls.extend((number..number + 20).map(|it| world.ask(0, request(it))));
+        }
+        let answer = world.answer_soon(calls.pop_front().unwrap());
+        let Ok(Response::Volume(volume)) = answer else { panic!("{answer:?}") };
         assert_eq!(BTreeSet::from_iter(&volume.groups).len(), 4);
         for drive in volume.groups.iter().flat_map(|id| groups[id.0 as usize].counted()) {
-            *shares.entry(drive).or_default() += gibibytes as usize;
+            *shares.entry(drive).or_default() += gibibytes(number) as usize;
         }
     }
     let fullest = span(&shares).1 as f64 * 3600.0 / shares.values().sum::<usize>() as f64;

@@ -165,7 +165,7 @@ fn two_servers_under_one_name_are_named_and_neither_passes_for_a_replacement() {
         problems.iter().any(|it| it.what.contains("Two servers are running under the name server0"))
     };
     let mut twin = Server::new(0, 0, 1);
-    twin.bays[0] = Bay::blank(DriveId(99));
+    twin.bays[0] = Bay { known_starts: Some(1), ..Bay::blank(DriveId(99)) };
     let report = ToManager::Report(twin.report(&Default::default(), &world.script));
     let hear_twin = |world: &mut World| world.tell(0, Endpoint::Shard(twin.id), report.clone());
     hear_twin(&mut world);

@@ -426,3 +426,12 @@ A reviewer who had not written them found each as strict as before.
 | The tests of a parent's permit in `old_permits` and `security::hostile` | They show a pass. |
 | The gateway's tests of migrations | Their visitors are invited. |
 | The simulator | It no longer excuses a flattening that does not end. A clone's lost block is excused if an ancestor's same block has been. |
+## The simulator's second narrowing
+
+Someone who did not write [those changes](simulating-a-real-site.md#a-second-narrowing) read them, and ran nothing. The narrower excuses are sound.
+
+| Change | Verdict |
+|---|---|
+| A drive that was let go while dark need not have kept a block | It counted harmed drives in the whole cluster, which was **too wide**. It now counts the group's own. |
+| A forced detach's wait allows for a fast clock | Looser, but the old check demanded what no clock can promise. |
+| `churn` overcrowds its drives under the shipped timers | The same check. The old one blamed a refused volume for a copy that was rightly dropped. |

@@ -38,11 +38,10 @@ impl Volume {
 
     pub(super) fn resume_flattening(&mut self, cx: &mut Context) {
         match &mut self.flattening {
-            Some(copying) => {
+            Some(copying) if copying.is_paused => {
+                copying.is_paused = false;
                 // The copy may have been refused for an old permit.
-                if std::mem::take(&mut copying.is_paused) {
-                    self.streams.iter_mut().for_each(|stream| stream.show_new_permit(cx));
-                }
+                self.streams.iter_mut().for_each(|stream| stream.show_new_permit(cx));
             }
             None if self.grant.backing.flatten
                 && self.copied.is_none()
@@ -51,7 +50,7 @@ impl Volume {
                 cx.rare.count(Rare::FlatteningBegun);
                 self.flattening = Some(Copying::default());
             }
-            None => {}
+            _ => {}
         }
     }
 

@@ -427,15 +427,13 @@ fn more_lanes_get_a_gateway_no_more_reads_at_once() {
 
 #[test]
 fn a_former_clones_host_cannot_go_on_reading_the_parents_snapshot() {
-    let by_export = |it: &mut Intruder| {
-        it.order(api::Request::Unexport { snapshot: named("clone@a") });
-    };
-    let endings: [(bool, &dyn Fn(&mut Intruder)); 3] = [
-        (false, &|it| it.detach("clone")),
-        (false, &|it| it.attach("clone", HONEST)),
-        (true, &by_export),
-    ];
-    for (is_export, end) in endings {
+    let how = Attach { gateway: Some(HONEST.into()), force: true, cache: None };
+    for ending in [
+        api::Request::Detach { name: "clone".into(), force: true },
+        api::Request::Attach { name: "clone".into(), how },
+        api::Request::Unexport { snapshot: named("clone@a") },
+    ] {
+        let is_export = matches!(ending, api::Request::Unexport { .. });
         let mut it = Intruder::new();
         let image = it.cluster.create("image", HONEST);
         it.honest_guest_writes(image, 1);
@@ -454,7 +452,7 @@ fn a_former_clones_host_cannot_go_on_reading_the_parents_snapshot() {
         tomorrows.set_at += 86_400_000_000_000;
         let hoarded = it.countersigned(&own, tomorrows).expect("the clone cannot tell");
 
-        end(&mut it);
+        it.order(ending);
         it.cluster.run_until(Pass::LIFE, |_| false);
         assert!(it.new_pass(&parent, &own).is_err(), "its clone still vouches for it");
         let other = it.permits[0].clone();

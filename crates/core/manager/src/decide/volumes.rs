@@ -200,21 +200,30 @@ pub fn detach<'a>(view: View<'a>, name: &str, force: bool, began: &mut Option<u6
     if *began.get_or_insert(volume.visits.terms.first) != volume.visits.terms.first {
         return Ok(Step::Done(volume));
     }
-    let mut new = volume.clone();
-    match &mut new.attachment {
-        _ if force => new = detached(volume),
-        Some(Attachment { releasing: releasing @ false, .. }) => {
-            visits::check_unvisited(view, volume)?;
-            *releasing = true;
-            new.visits.serial += 1;
-        }
-        _ => {}
+    if force {
+        return Ok(detach_by_force(view.map, volume));
     }
-    Ok(match layers::change(view.map, volume, new) {
-        // It must not wait for the groups, since it comes before the delete that makes them room.
-        Step::Edit(edit) if force => Step::Edit(edit.saved(Saving::Afterwards)),
-        step => step,
-    })
+    let mut new = volume.clone();
+    if let Some(Attachment { releasing: releasing @ false, .. }) = &mut new.attachment {
+        visits::check_unvisited(view, volume)?;
+        *releasing = true;
+        new.visits.serial += 1;
+    }
+    Ok(layers::change(view.map, volume, new))
+}
+
+/// It must not wait for the groups, since it comes before the delete that makes them room. Nor may it
+/// cancel a change that does wait for them: if etcd is a copy from the middle of that change, a guest
+/// may depend on it already. So the volume is detached both as it is and as it will be.
+fn detach_by_force<'a>(map: &Mirror, volume: &'a VolumeRecord) -> Step<&'a VolumeRecord> {
+    let coming = map.volume_to_be(volume.spec.id);
+    let is_held = |it: &VolumeRecord| detached(it) != *it;
+    if !is_held(volume) && !coming.as_ref().is_some_and(is_held) {
+        return Step::Done(volume);
+    }
+    let amended = coming.map(|it| map.amend_intent(layers::with_tasks(Some(&it), detached(&it))));
+    let edit = layers::save(map, detached(volume)).saved(Saving::Afterwards);
+    Step::Edit(edit.and(amended.unwrap_or_default()))
 }
 
 pub fn detached(volume: &VolumeRecord) -> VolumeRecord {

@@ -216,6 +216,7 @@ impl Manager {
     }
 
     fn confirm(&mut self, now: Time) {
+        self.release_answers(now);
         self.session.confirm(&self.map);
         let heard = self.heard(now);
         let unheard = self.map.drives.keys().copied().filter(|it| !heard.contains_key(it));

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::layout::{Parts, locate};
 use super::records::{Saving, decode, encode};
-use super::{Edit, Key, Mirror, PurgeRecord, Record, Write};
+use super::{Edit, Key, Mirror, PurgeRecord, Record, VolumeRecord, Write};
 use crate::etcd::{Change, Revision};
 
 /// How many groups must have an entry, if it has that many to choose from.
@@ -98,12 +98,14 @@ impl Mirror {
         let (mut direct, mut intents) = (Edit::default(), BTreeMap::<Subject, Intent>::new());
         let (mut afterwards, mut are_all_new) = (BTreeMap::new(), true);
         let mut cancelled = BTreeSet::new();
+        let amended = BTreeSet::from_iter(edit.keys().filter(|it| matches!(it, Key::Intent(_))));
         for write in edit.0 {
-            let Some(subject) = write.key.subject() else {
+            let subject = write.key.subject().filter(|&it| !amended.contains(&Key::Intent(it)));
+            let Some(subject) = subject else {
                 direct.0.push(write);
                 continue;
             };
-            // Nobody has been told of a change that is only an intent, so it can be cancelled.
+            // No caller has been told of a change that is only an intent, so it can be cancelled.
             match self.lock_on(subject) {
                 Some(lock) if write.saving != Saving::Afterwards => return Err(lock),
                 Some(_) => cancelled.extend(self.tied_to(subject).skip(1)),
@@ -139,6 +141,25 @@ impl Mirror {
         let direct = cancelled.into_iter().map(|it| self.cancel(it)).fold(direct, Edit::and);
         let intents = intents.into_values().chain(afterwards.into_values());
         Ok(intents.fold(direct, |edit, it| edit.and(self.put(Record::Intent(Box::new(it))))))
+    }
+
+    /// The volume as its intent will leave it, unless that is part of the making of a clone.
+    pub fn volume_to_be(&self, id: VolumeId) -> Option<VolumeRecord> {
+        let intent = self.intents.get(&Subject::Volume(id)).filter(|it| it.with.is_empty())?;
+        let [(key, changes)] = &intent.writes[..] else { return None };
+        match self.record_after(*key, changes).filter(|_| intent.is_lock())? {
+            Record::Volume(volume) => Some(*volume),
+            _ => None,
+        }
+    }
+
+    /// Has the volume's intent end in this record instead. The rest of the edit then takes effect at
+    /// once, in spite of the lock, and must leave the volume's snapshots as they are.
+    pub fn amend_intent(&self, volume: VolumeRecord) -> Edit {
+        let subject = Subject::Volume(volume.spec.id);
+        let writes = self.put(Record::Volume(Box::new(volume))).0;
+        let writes = writes.into_iter().map(|it| (it.key, it.changes)).collect();
+        self.put(Record::Intent(Box::new(Intent { writes, ..Intent::blank(subject) })))
     }
 
     /// Some groups may have saved the intent's entry already, so a newer one must take its place. A

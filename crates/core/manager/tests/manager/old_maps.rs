@@ -12,7 +12,8 @@ use crate::etcd::Etcd;
 use crate::intents::{assert_waits, snapshot};
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::server::Bay;
-use crate::volumes::{attach, lane, start};
+use crate::snapshots::{clone, run};
+use crate::volumes::{attach, grants, lane, start};
 use crate::world::{ManagerNode, World, assert_says, create};
 
 const UNCONFIRMED: &str = "until the drives have confirmed";
@@ -458,11 +459,9 @@ fn known_bug_both_sides_of_a_live_fork_change_one_volume() {
     );
 }
 
-/// Drives note an intent, but hear of its end only within a second. So nothing shows that this one
-/// was reported as done, and may no longer be cancelled.
+/// The copy has the snapshot's intent, and not the transaction that ended it.
 #[test]
-#[should_panic(expected = "a command that succeeded was undone")]
-fn known_bug_a_forced_detach_cancels_a_finished_change_in_a_copy_from_its_middle() {
+fn a_forced_detach_cancels_no_finished_change_in_a_copy_from_its_middle() {
     let mut world = World::healthy(3, 3, 1);
     start(&mut world, 0, "a", 1);
     let groups = world.volume(0, create("db", 1 << 30, 1)).groups;
@@ -486,6 +485,57 @@ fn known_bug_a_forced_detach_cancels_a_finished_change_in_a_copy_from_its_middle
     let is_undone =
         is_detached && world.volume(0, Request::Show { name: "db".into() }).snapshots == 0;
     assert!(!is_undone, "a command that succeeded was undone");
+}
+
+/// Gives a copy of etcd that has the call's intent. The drives note that, and nothing afterwards.
+fn copy_from_the_middle(world: &mut World, request: Request) -> (u64, Etcd) {
+    world.run(2);
+    world.script.nobody_reports = true;
+    let (saved, call) = (world.catalogs.entries.clone(), world.ask(0, request));
+    while world.catalogs.entries == saved {
+        world.tick();
+    }
+    assert!(world.etcd.entries.keys().any(|key| key.contains("volume-intents")));
+    (call, world.etcd.clone())
+}
+
+/// In that copy, a delete of its parent would cancel the clone.
+#[test]
+fn no_copy_from_the_middle_of_a_command_that_succeeded_is_confirmed() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", 1 << 30, 1));
+    run(&mut world, [snapshot("gold")]);
+    let (call, old) = copy_from_the_middle(&mut world, clone("db@gold", "copy"));
+    world.answer(call).unwrap();
+
+    (world.etcd, world.script.nobody_reports) = (old, false);
+    restart_managers(&mut world);
+    world.run(3);
+    assert_all_refuse(&mut world, REBUILD);
+}
+
+/// The guest has been moved to a new layer, and the drives that took its writes there are dark.
+#[test]
+fn a_forced_detach_keeps_a_change_that_a_guest_may_depend_on() {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "a", 1);
+    let groups = world.volume(0, create("db", 1 << 30, 1)).groups;
+    world.volume(0, attach("a", false));
+    let (call, old) = copy_from_the_middle(&mut world, snapshot("first"));
+    set_up(&mut world, |_| false);
+    assert_eq!(world.answer(call).unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(grants(&mut world, "a")[0].volume.layer.0, 1);
+
+    (world.etcd, world.script.nobody_reports) = (old, false);
+    world.catalogs.deaf_groups.extend(groups);
+    set_up(&mut world, |_| true);
+    restart_managers(&mut world);
+    world.run(2);
+    assert_eq!(world.volume(0, Request::Detach { name: "db".into(), force: true }).gateway, None);
+    world.catalogs.deaf_groups.clear();
+    world.run(2);
+    let found = world.volume(0, Request::Show { name: "db".into() });
+    assert_eq!((found.snapshots, found.gateway), (1, None));
 }
 
 /// The operator's word is kept only in the managers' memory.

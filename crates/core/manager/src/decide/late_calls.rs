@@ -68,6 +68,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
             notices::find(view, place).map(|it| map.duties_around(&it)).unwrap_or_default()
         }
         Request::PauseBalancer { .. } => vec![Topic::Balancer],
+        Request::ConfirmMap => vec![Topic::Return],
         // Nothing undoes these, so they are never too late.
         Request::Scrub | Request::Revoke { .. } => Vec::new(),
         // These make no edit.
@@ -80,8 +81,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         | Request::ShowRevision
         | Request::Activity
         | Request::RebuildMap(_)
-        | Request::ShowMapRebuild
-        | Request::ConfirmMap => Vec::new(),
+        | Request::ShowMapRebuild => Vec::new(),
     }
 }
 

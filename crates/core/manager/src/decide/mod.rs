@@ -8,6 +8,7 @@ pub mod balance;
 mod checks;
 pub mod clones;
 pub mod copysets;
+pub mod elections;
 pub mod erasure;
 pub mod founding;
 pub mod late_calls;

@@ -5,7 +5,6 @@
 //! primary never is. A copy that is still being made gives way to guests who need its room, unless
 //! the group has only one whole copy. One that was ever counted stays until three others are.
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
@@ -35,17 +34,11 @@ pub struct Batch<'a> {
     placer: Option<Placer<'a>>,
     standbys: Candidates<'a>,
     outages: Outages<'a>,
-    has_write_quorum: OnceCell<bool>,
 }
 
 impl<'a> Batch<'a> {
     pub fn new(view: View<'a>) -> Self {
-        Self {
-            placer: None,
-            standbys: Candidates::new(view),
-            outages: Outages::new(view),
-            has_write_quorum: OnceCell::new(),
-        }
+        Self { placer: None, standbys: Candidates::new(view), outages: Outages::new(view) }
     }
 }
 
@@ -54,7 +47,7 @@ pub fn review<'a>(
     view: View<'a>,
     config: &Config,
     group: &GroupRecord,
-    Batch { placer, standbys, outages, has_write_quorum }: &mut Batch<'a>,
+    Batch { placer, standbys, outages }: &mut Batch<'a>,
 ) -> Option<GroupRecord> {
     let mut next = group.clone();
     let (gone, kept): (Vec<Member>, Vec<Member>) = group
@@ -72,10 +65,7 @@ pub fn review<'a>(
         // Both ends of the move may be needed now, so it goes on as a rebuild.
         next.moving = None;
     } else {
-        // Drives count by their copies, so a few could otherwise grow into a quorum by themselves.
-        if *has_write_quorum.get_or_init(|| view.has_write_quorum()) {
-            add_member(view, &mut next, (&gone, &kept), placer);
-        }
+        add_member(view, &mut next, (&gone, &kept), placer);
         standbys.replace_silent(config, &mut next, group);
     }
     erasure::enforce(view, group, &mut next);

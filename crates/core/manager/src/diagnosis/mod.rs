@@ -22,7 +22,7 @@ use holdfast_wire::control;
 
 pub use self::control_plane::{etcd_is_crowded, why_not_current};
 pub use self::limps::describe as describe_limper;
-pub use self::old_maps::{held_back, no_write_quorum, refused, unconfirmed};
+pub use self::old_maps::{held_back, no_read_quorum, no_write_quorum, refused, unconfirmed};
 use crate::api::{GatewayStatus, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;

@@ -4,7 +4,6 @@ use holdfast_block::GroupId;
 
 use super::some;
 use crate::api::{Problem, Severity};
-use crate::decide::quorum::Tally;
 use crate::mirror::Refusal;
 
 pub fn refused(refusal: &Refusal) -> Problem {
@@ -16,20 +15,23 @@ const START_OR_CONFIRM: &str = "Start the servers. If they are gone for good, ru
     confirm`. Guests can then read old data if etcd has been restored from a copy, or if it later is \
     and those servers return.";
 
-pub fn unconfirmed(tally: &Tally) -> Problem {
-    let (present, possible) =
-        (tally.present_copies(), tally.present_copies() + tally.absent_copies());
+pub fn unconfirmed(percent_heard: u128) -> Problem {
     waits_for_drives(format!(
         "This manager changes nothing until the drives have confirmed that the map is current. The \
-         drives that have answered hold {present} of {possible} copies. More than half are \
-         needed, and nearly all outside any one dark rack."
+         drives that have answered have {percent_heard}% of the votes, and more than half are needed."
     ))
 }
 
 pub fn no_write_quorum() -> Problem {
     let what = "So few drives are running that the others could later confirm a map from before now. \
-                No volume can be changed, no gateway can start, no copy is rebuilt, and no group goes \
-                on from a single copy.";
+                No volume can be changed, no gateway can start, and no group goes on from a single \
+                copy.";
+    waits_for_drives(what.to_owned())
+}
+
+pub fn no_read_quorum() -> Problem {
+    let what = "The drives that are running have no more than half of the votes, so no volume can be \
+                changed. The others could be changing it under another etcd.";
     waits_for_drives(what.to_owned())
 }
 

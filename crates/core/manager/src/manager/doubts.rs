@@ -15,10 +15,10 @@ use holdfast_wire::control::{DriveState, Enrolment, Report};
 use super::tasks::TASK_LIFE;
 use super::{Job, Manager};
 use crate::api::{Error, ErrorKind, Problem};
-use crate::decide::quorum::Tally;
+use crate::decide::quorum::{self, Quorum};
 use crate::diagnosis;
 use crate::etcd::Revision;
-use crate::mirror::Refusal;
+use crate::mirror::{Refusal, Topic};
 
 /// A drive that still wants to enrol asks again long before this.
 const ENROLMENT_LIFE: Duration = Duration::from_secs(2);
@@ -185,7 +185,7 @@ impl Manager {
         self.confirmation.count_at = now + COUNT_PERIOD_PER_DRIVE * drives as u32;
         self.confirmation.enrolments.retain(|_, (at, ..)| now - *at < ENROLMENT_LIFE);
         if self.session.awaits_confirmation(now)
-            && self.tally(now).is_read_quorum()
+            && self.has_heard_a_read_quorum(now)
             && !self.is_disputed(now)
         {
             self.confirm(now);
@@ -193,8 +193,21 @@ impl Manager {
     }
 
     /// For when too many drives are gone for good. It overrules silence, but never a drive's word.
-    pub(super) fn confirm_for_operator(&mut self, now: Time) -> Result<(), Error> {
+    /// `seen` is the revision that the operator was shown. Gives the drives that are to be given up.
+    pub(super) fn confirm_for_operator(
+        &mut self,
+        now: Time,
+        seen: Option<Revision>,
+    ) -> Result<BTreeSet<DriveId>, Error> {
+        let mut silent = BTreeSet::new();
         if self.session.awaits_confirmation(now) && !self.is_disputed(now) {
+            let is_of_another_map =
+                |seen| !(self.map.last_change(&Topic::Return)..=self.map.revision).contains(&seen);
+            if seen.is_some_and(is_of_another_map) {
+                return Err(ErrorKind::Outdated.because(
+                    "this is not the map that the command was given for. Look again, and repeat it if it is still wanted",
+                ));
+            }
             let awaited_for = self.confirmation.awaited_since.map_or(Duration::ZERO, |it| now - it);
             if awaited_for < LISTENING_BEFORE_OVERRULING {
                 return Err(ErrorKind::Unavailable.because(
@@ -203,16 +216,15 @@ impl Manager {
             }
             tracing::warn!("an operator has confirmed the map in the place of the drives");
             self.confirm(now);
-            self.fleet.given_up.extend(&self.confirmation.unheard);
+            silent = self.confirmation.unheard.clone();
         }
         if let Some(why) = self.hindrance(now) {
             return Err(ErrorKind::Unavailable.because(why));
         }
         let view = self.view(now);
         let drives = self.map.drives.keys().copied();
-        let silent = drives.filter(|&it| view.absent_for(it) >= LISTENING_BEFORE_OVERRULING);
-        self.fleet.given_up.extend(Vec::from_iter(silent));
-        Ok(())
+        silent.extend(drives.filter(|&it| view.absent_for(it) >= LISTENING_BEFORE_OVERRULING));
+        Ok(silent)
     }
 
     fn confirm(&mut self, now: Time) {
@@ -246,9 +258,9 @@ impl Manager {
         !self.heard(now).into_values().all(|known| self.contains(known))
     }
 
-    fn tally(&self, now: Time) -> Tally {
+    fn has_heard_a_read_quorum(&self, now: Time) -> bool {
         let heard = self.heard(now);
-        Tally::of(self.view(now), |drive| heard.contains_key(&drive))
+        quorum::is_met(self.view(now), Quorum::Read, |drive| heard.contains_key(&drive))
     }
 
     /// Why the mirror is not known to be current, when it is not.
@@ -256,7 +268,9 @@ impl Manager {
         match self.session.refusal() {
             Some(refusal) => diagnosis::refused(refusal),
             None if self.session.awaits_confirmation(now) => {
-                diagnosis::unconfirmed(&self.tally(now))
+                let heard = self.heard(now);
+                let tallies = quorum::tallies(self.view(now), |drive| heard.contains_key(&drive));
+                diagnosis::unconfirmed(tallies.map(|it| it.percent_present()).min().unwrap_or(0))
             }
             None => diagnosis::why_not_current(self.view(now), self.session.loaded_bytes()),
         }

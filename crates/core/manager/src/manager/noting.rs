@@ -1,11 +1,12 @@
-//! Having a write quorum of drives note the version of the map that ordered a change.
+//! Having a quorum of drives note the version of the map that ordered a change.
 //!
 //! An entry is saved in only a few groups, which a read quorum need not include. Without this, the
 //! other drives could later confirm a map that lacks the change. Unlike an announcement it needs no
 //! transaction, and says nothing of a drive's routes.
 //!
-//! Invariant: a revision counts as noted only once a write quorum of drives has durably stored a
-//! version of this map that is at least as new. No map that lacks it can then be confirmed.
+//! Invariant: a revision counts as noted by a quorum only once that many drives have durably stored a
+//! version of this map that is at least as new. No map that lacks it can then be confirmed. And those
+//! drives obey no map that lacks it, so if they are a read quorum, no fork can have anything noted.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,31 +17,48 @@ use holdfast_map::{MapVersion, ServerId};
 use super::Manager;
 use super::tasks::TASK_LIFE;
 use crate::api::{CallId, ErrorKind, Response};
-use crate::decide::quorum;
+use crate::decide::quorum::{self, Quorum};
 use crate::etcd::Revision;
 use crate::mirror::shuffle;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-/// With more drives than this, one server in [`SAMPLED`] is nearly always a write quorum. The others
-/// are asked only if that has not been enough.
+/// With more drives than this, one server in [`SPARED`] can nearly always be done without. Those are
+/// asked only if the others have not been enough.
 const MOST_ASKED_AT_FIRST: usize = 1024;
-const SAMPLED: u64 = 4;
+const SPARED: u64 = 3;
 
 #[derive(Default)]
 pub struct Noting {
     /// The newest that each drive has made durable.
     by_drive: BTreeMap<DriveId, Revision>,
-    /// The newest that a write quorum has.
-    pub complete: Revision,
-    /// The newest that anything waits for.
-    wanted: Revision,
-    /// What was wanted when the drives were last asked.
-    asked: Revision,
+    /// By [`Quorum`].
+    marks: [Marks; 2],
     asked_at: Time,
     counted_at: Time,
     has_news: bool,
     /// Answers to calls, each with its deadline and the revision that must be noted first.
     pub answers: VecDeque<(Time, Revision, (CallId, Response))>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Marks {
+    /// The newest that such a quorum has.
+    complete: Revision,
+    /// The newest that anything waits for.
+    wanted: Revision,
+    /// What was wanted when the drives were last asked.
+    asked: Revision,
+}
+
+impl Noting {
+    pub fn has(&self, revision: Revision, quorum: Quorum) -> bool {
+        revision <= self.marks[quorum as usize].complete
+    }
+
+    /// The newest that is still waited for.
+    fn awaited(&self) -> Option<Revision> {
+        self.marks.iter().filter(|it| it.wanted > it.complete).map(|it| it.wanted).max()
+    }
 }
 
 impl Manager {
@@ -53,7 +71,7 @@ impl Manager {
         let why = "the change has been made, but too few drives have noted it for it to outlast a \
                    loss of etcd. Repeat the command when more are running; see `holdfast status`";
         for (deadline, revision, (id, response)) in std::mem::take(&mut self.noting.answers) {
-            if self.session.has_map() && revision <= self.noting.complete {
+            if self.session.has_map() && self.noting.has(revision, Quorum::Write) {
                 self.responses.push_back((id, Ok(response)));
             } else if self.session.has_map() && now < deadline {
                 self.noting.answers.push_back((deadline, revision, (id, response)));
@@ -68,18 +86,20 @@ impl Manager {
         if self.map.versions.contains(version) {
             let noted = self.noting.by_drive.entry(drive).or_default();
             *noted = version.revision.max(*noted);
-            self.noting.has_news |= version.revision > self.noting.complete;
+            self.noting.has_news |=
+                self.noting.marks.iter().any(|it| version.revision > it.complete);
         }
     }
 
     /// Whether the revision has been noted. If not, the drives are asked to note it.
-    pub(super) fn seek_note_of(&mut self, revision: Revision) -> bool {
-        self.noting.wanted = self.noting.wanted.max(revision);
-        revision <= self.noting.complete
+    pub(super) fn seek_note_of(&mut self, revision: Revision, quorum: Quorum) -> bool {
+        let marks = &mut self.noting.marks[quorum as usize];
+        marks.wanted = marks.wanted.max(revision);
+        self.noting.has(revision, quorum)
     }
 
     pub(super) fn noting_wake_at(&self) -> Option<Time> {
-        let is_waiting = self.session.has_map() && self.noting.wanted > self.noting.complete;
+        let is_waiting = self.session.has_map() && self.noting.awaited().is_some();
         let count_at = self.noting.has_news.then(|| self.noting.counted_at + self.count_period());
         is_waiting.then(|| count_at.into_iter().fold(self.next_round_at(), Time::min))
     }
@@ -92,7 +112,7 @@ impl Manager {
     /// Whether the last round has not been enough for what was wanted then. So one round is under way
     /// at a time, and all that is wanted meanwhile shares the next.
     fn is_asking_again(&self) -> bool {
-        self.noting.complete < self.noting.asked
+        self.noting.marks.iter().any(|it| it.complete < it.asked)
     }
 
     /// Says whether more has been noted.
@@ -102,33 +122,39 @@ impl Manager {
         }
         // Drives can also complete a quorum by being found to have failed, which no answer shows.
         let must_count = self.noting.has_news || self.is_asking_again();
-        let newest = must_count.then(|| self.newest_noted(now)).flatten();
-        self.noting.complete = newest.unwrap_or(self.noting.complete);
+        let mut is_more_noted = false;
+        for quorum in [Quorum::Read, Quorum::Write].into_iter().filter(|_| must_count) {
+            if let Some(newest) = self.newest_noted(now, quorum) {
+                (self.noting.marks[quorum as usize].complete, is_more_noted) = (newest, true);
+            }
+        }
         (self.noting.counted_at, self.noting.has_news) = (now, false);
-        if self.noting.wanted > self.noting.complete && now >= self.next_round_at() {
+        if let Some(wanted) = self.noting.awaited().filter(|_| now >= self.next_round_at()) {
             let asks_all = self.is_asking_again() || self.map.drives.len() <= MOST_ASKED_AT_FIRST;
-            (self.noting.asked, self.noting.asked_at) = (self.noting.wanted, now);
+            self.noting.marks.iter_mut().for_each(|it| it.asked = it.wanted);
+            self.noting.asked_at = now;
             let is_asked =
-                |server: ServerId| asks_all || shuffle(server.0, now.0).is_multiple_of(SAMPLED);
+                |server: ServerId| asks_all || !shuffle(server.0, now.0).is_multiple_of(SPARED);
             for (&id, drive) in self.map.drives.iter().filter(|it| is_asked(it.1.shard.server)) {
-                let has_noted = self.noting.by_drive.get(&id) >= Some(&self.noting.wanted);
-                if !has_noted && self.map.load(id) > 0 {
+                let has_noted = self.noting.by_drive.get(&id) >= Some(&wanted);
+                if !has_noted && !self.map.notices.removed.contains(&id) {
                     self.orders.entry(drive.shard).or_default().must_note.insert(id);
                 }
             }
         }
-        newest.is_some()
+        is_more_noted
     }
 
     /// `None` if it is no newer than at the last count.
-    fn newest_noted(&self, now: Time) -> Option<Revision> {
-        let Noting { by_drive, complete, wanted, .. } = &self.noting;
+    fn newest_noted(&self, now: Time, quorum: Quorum) -> Option<Revision> {
+        let by_drive = &self.noting.by_drive;
+        let Marks { complete, wanted, .. } = &self.noting.marks[quorum as usize];
         let mut revisions: Vec<_> =
             by_drive.values().chain([wanted]).filter(|&it| it > complete).collect();
         revisions.sort_unstable();
         revisions.dedup();
         let noted = revisions.partition_point(|&revision| {
-            quorum::can_announce(self.view(now), |drive| by_drive.get(&drive) >= Some(revision))
+            quorum::is_met(self.view(now), quorum, |drive| by_drive.get(&drive) >= Some(revision))
         });
         revisions[..noted].last().map(|&&it| it)
     }

@@ -1,9 +1,9 @@
 //! Getting intents saved on the drives, and then making them take effect.
 //!
 //! Invariant: an intent takes effect only once a quorum of groups have reported its very version
-//! durable, and its entry is sent only once a write quorum of drives has [noted](super::noting) that
-//! version. So every map that can be confirmed follows every entry on the drives, and of two entries
-//! the higher version is truly the later.
+//! durable, and its entry is sent only once a quorum of drives has [noted](super::noting) that version.
+//! So every map that can be confirmed follows every entry on the drives, only one side of a fork saves
+//! any volume, and of two entries the higher version is truly the later.
 //!
 //! The manager whose task waits for an intent sees to it at once. Every manager looks for intents that
 //! linger, so none depends on the manager that made it.
@@ -15,6 +15,7 @@ use holdfast_block::{GroupId, Time};
 use holdfast_wire::catalog::{Saved, Subject};
 
 use super::{Job, Manager, Task};
+use crate::decide::quorum::Quorum;
 use crate::etcd::Revision;
 use crate::mirror::{Edit, Key, Locked, Parcel, SAVED_IN};
 
@@ -57,6 +58,16 @@ struct Save {
 impl Save {
     fn is_saved(&self) -> bool {
         self.quorum.is_some_and(|quorum| self.saved_in.len() >= quorum)
+    }
+}
+
+/// Which must note the subject's intents. Two write quorums need not meet, so they will do only for
+/// records that must be changed while half of the drives are dark. A rebuild of the map gathers the
+/// revocations of both sides of a fork, and drives and gateways describe themselves again.
+fn quorum_for(subject: Subject) -> Quorum {
+    match matches!(subject, Subject::Volume(_)) || Key::Electorate.subject() == Some(subject) {
+        true => Quorum::Read,
+        false => Quorum::Write,
     }
 }
 
@@ -133,8 +144,10 @@ impl Manager {
             }
         }
         if self.advance_noting(now) {
-            let is_ready = |save: &Save| save.is_held && save.version <= self.noting.complete;
-            let ready = self.saves.under_way.iter().filter(|(_, it)| is_ready(it));
+            let is_ready = |subject, save: &Save| {
+                save.is_held && self.noting.has(save.version, quorum_for(subject))
+            };
+            let ready = self.saves.under_way.iter().filter(|&(&subject, it)| is_ready(subject, it));
             for subject in Vec::from_iter(ready.map(|(&subject, _)| subject)) {
                 self.next_round(now, subject);
             }
@@ -182,7 +195,7 @@ impl Manager {
         if !is_wanted || self.map.intent_version(subject) != Some(save.version) {
             return;
         }
-        save.is_held = !self.seek_note_of(save.version);
+        save.is_held = !self.seek_note_of(save.version, quorum_for(subject));
         if !save.is_held
             && let Some(parcel) = self.map.parcel(subject)
         {
@@ -203,7 +216,7 @@ impl Manager {
     /// To the same first few groups each time if they serve, so that old versions are replaced.
     fn send_parcel(&mut self, now: Time, Parcel { entry, groups, .. }: Parcel, save: &Save) {
         assert!(
-            entry.version <= self.noting.complete,
+            self.noting.has(entry.version, quorum_for(entry.subject)),
             "a map without this entry could be confirmed"
         );
         let view = self.view(now);

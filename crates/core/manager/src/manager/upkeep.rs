@@ -15,7 +15,7 @@ use crate::api::{DriveCondition, Duty};
 use crate::decide::balance::{self, Need};
 use crate::decide::founding::Founder;
 use crate::decide::standbys::Candidates;
-use crate::decide::{erasure, limps, notices, rebuild};
+use crate::decide::{elections, erasure, limps, notices, rebuild};
 use crate::etcd::Priority;
 use crate::fleet::View;
 use crate::mirror::{Edit, Mirror, Record};
@@ -37,6 +37,7 @@ pub struct Upkeep {
     /// The group whose standbys are looked at next, and when.
     next_standbys: (GroupId, Time),
     limps_at: Time,
+    election_at: Time,
     survey_at: Time,
     drive_added_at: Time,
     /// Once begun, founding goes on until there are enough groups.
@@ -54,6 +55,7 @@ impl Upkeep {
             review_at: now,
             next_standbys: (GroupId(0), now),
             limps_at: now,
+            election_at: now,
             survey_at: now,
             drive_added_at: now,
             founding: false,
@@ -91,14 +93,21 @@ impl Manager {
         if batch.is_empty() && !self.upkeep.founding && !self.failovers.is_in_full_swing(now) {
             batch.extend(self.survey(now));
         }
-        // Like new members, new groups would help a few drives to become a quorum by themselves.
-        if batch.is_empty() && self.upkeep.founding && self.has_write_quorum(now) {
-            batch = self.plan_founding(now);
+        if batch.is_empty() && self.upkeep.founding {
+            // The first groups wait for an electorate that has their drives.
+            let is_first = self.map.groups.is_empty();
+            let election = is_first.then(|| elections::review(self.view(now), &self.config));
+            batch = election.flatten().map_or_else(|| self.plan_founding(now), |it| vec![it]);
         }
         if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
             batch = self.plan_standbys(now);
             let view = View { now, map: &self.map, fleet: &self.fleet, since: None };
             batch.extend(self.upkeep.absorptions.plan(view));
+        }
+        if now >= self.upkeep.election_at && !self.map.groups.is_empty() {
+            self.upkeep.election_at = now + REVIEW_PERIOD.max(self.count_period() * 50);
+            batch.extend(elections::review(self.view(now), &self.config));
+            batch.extend(elections::give_up(self.view(now), &BTreeSet::new()));
         }
         let mut batch: Vec<_> = batch.into_iter().flat_map(|it| self.map.write_ahead(it)).collect();
         batch.extend(self.plan_refreshes());

@@ -67,6 +67,9 @@ impl Recovered {
                 *needed.entry(drive).or_default() += 1;
             }
         }
+        if !self.found.has_quorum {
+            silent.iter().for_each(|&drive| _ = needed.entry(drive).or_default());
+        }
         let describe = |(drive, groups)| {
             let record = self.drive(drive)?.clone();
             let (rack, server, slot) = (record.rack, record.server, record.slot);
@@ -90,6 +93,13 @@ impl Recovered {
                 "Too few copies of {} have answered to prove that they have every saved write.",
                 names(&self.doubtful)
             ));
+        }
+        if !self.found.has_quorum {
+            doubts.push(
+                "The drives that have answered have no more than half of the votes, so the others may \
+                 have gone on without them."
+                    .to_owned(),
+            );
         }
         if self.damaged.len() >= quorum(stripes.min(self.found.groups.len())) {
             doubts

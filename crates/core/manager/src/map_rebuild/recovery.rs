@@ -23,8 +23,8 @@ use crate::diagnosis::some;
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
-    DriveRecord, Intent, Key, LaneStart, MOST_COUNTED, PurgeRecord, Record, Scope, VolumeRecord,
-    find_unsound, read_entry,
+    DriveRecord, Electorate, Intent, Key, LaneStart, MOST_COUNTED, PurgeRecord, Record, Scope,
+    VolumeRecord, find_unsound, read_entry,
 };
 
 /// More than can have been committed to etcd without any drive noting them.
@@ -70,9 +70,11 @@ impl Recovered {
         };
         it.take_entries(survey);
         let old_images = it.take_drives(view, survey);
-        it.found = FoundGroups::new(&survey.drives, &old_images);
+        let electorate = it.electorate().cloned().unwrap_or_default();
+        it.found = FoundGroups::new(&survey.drives, &old_images, &electorate);
         it.take_volumes(survey);
         it.take_groups(view);
+        it.take_electorate();
         it.drop_stray_notices();
         it.take_revocations(view, survey);
         it.take_counters(view);
@@ -141,6 +143,26 @@ impl Recovered {
             Record::Drive(_, drive) => Some(drive),
             _ => None,
         }
+    }
+
+    pub(super) fn electorate(&self) -> Option<&Electorate> {
+        match self.records.get(&Key::Electorate)? {
+            Record::Electorate(electorate) => Some(electorate),
+            _ => None,
+        }
+    }
+
+    /// The first one is saved only just after the first groups serve. If none is found, nothing shows
+    /// who is a quorum unless every drive is here.
+    fn take_electorate(&mut self) {
+        if self.electorate().is_some() {
+            return;
+        }
+        self.found.has_quorum = self.silent_drives().is_empty();
+        let drives = self.heard.iter().chain(self.found.absent.keys()).filter_map(|&id| {
+            self.drive(id).map(|it| (id, it.shard.server, RackId::named(&it.rack)))
+        });
+        self.put(Record::Electorate(Electorate::of(drives)));
     }
 
     fn take_entries(&mut self, survey: &mut Survey) {

@@ -153,8 +153,7 @@ impl Survey {
         if !self.unasked.is_empty() || !self.asked.is_empty() {
             return;
         }
-        let (found, quiet) =
-            (FoundGroups::new(&self.drives, &BTreeSet::new()), view.now - self.last_news);
+        let (found, quiet) = (FoundGroups::provisional(&self.drives), view.now - self.last_news);
         let is_everyone_here = found.absent.is_empty() && view.listened_for() >= ROLL_CALL / 2;
         let is_enough =
             found.are_all_certain() && found.holes().next().is_none() && !is_any_opening;

@@ -25,6 +25,8 @@ pub enum Topic {
     /// Its drain, its maintenance or its removal.
     Duty(Scope),
     Balancer,
+    /// A drive that had been given up came back.
+    Return,
 }
 
 /// Each that concerns a snapshot names its top layer.
@@ -71,7 +73,7 @@ impl Mirror {
             Topic::Volume(id, _) => self.modified(Key::Volume(id)),
             Topic::Name(_) => Revision::MAX,
             Topic::Group(id) => self.modified(Key::Group(id)),
-            Topic::Duty(_) | Topic::Balancer => self.modified(Key::Notices),
+            Topic::Duty(_) | Topic::Balancer | Topic::Return => self.modified(Key::Notices),
         };
         let known = self.changes.since_then.get(topic).copied();
         known.unwrap_or(of_its_record.min(self.changes.loaded_at))
@@ -172,5 +174,6 @@ fn notices_changed(old: &Notices, new: &Notices) -> Vec<Topic> {
     let scopes = old.draining.symmetric_difference(&new.draining).chain(windows).cloned();
     let removals = old.removed.symmetric_difference(&new.removed).copied().map(Scope::Drive);
     let balancer = (old.balancer_paused != new.balancer_paused).then_some(Topic::Balancer);
-    scopes.chain(removals).map(Topic::Duty).chain(balancer).collect()
+    let returns = (!old.given_up.is_subset(&new.given_up)).then_some(Topic::Return);
+    scopes.chain(removals).map(Topic::Duty).chain(balancer).chain(returns).collect()
 }

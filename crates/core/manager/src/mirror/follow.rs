@@ -228,6 +228,7 @@ impl Mirror {
             Record::BalanceRound(round) => self.balance_round = round,
             Record::Revoked(serials) => self.revoked = serials,
             Record::Unclaimed(ids) => self.unclaimed = ids,
+            Record::Electorate(electorate) => self.electorate = electorate,
             Record::Announcement => self.news.announcement = true,
             Record::Intent(intent) => self.insert_intent(*intent),
         }
@@ -256,11 +257,6 @@ impl Mirror {
         if old.is_some_and(|old| old.history_from != group.history_from) {
             self.news.losses_accepted.push(id);
         }
-        for member in old.iter().filter(|old| old.is_new()).flat_map(|old| &old.members) {
-            self.new_groups_by_drive.remove(&(member.drive, id));
-        }
-        let newcomers = group.members.iter().filter(|_| group.is_new());
-        self.new_groups_by_drive.extend(newcomers.map(|member| (member.drive, id)));
         let members = old.iter().flat_map(|old| &old.members);
         for member in members.filter(|member| group.member(member.drive).is_none()) {
             self.groups_by_drive.entry(member.drive).or_default().remove(&id);

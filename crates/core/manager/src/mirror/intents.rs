@@ -260,6 +260,12 @@ impl Mirror {
     }
 
     pub(super) fn insert_intent(&mut self, intent: Intent) {
+        if let [(Key::Electorate, changes)] = &intent.writes[..]
+            && intent.is_lock()
+            && let Some(Record::Electorate(next)) = self.record_after(Key::Electorate, changes)
+        {
+            self.next_electorate = Some(next);
+        }
         if let Some(spec) = &intent.promise {
             self.promised_names.insert(spec.name.clone(), spec.id);
             for &group in &spec.groups {
@@ -273,6 +279,7 @@ impl Mirror {
     pub(super) fn remove_intent(&mut self, subject: Subject, version: Revision) {
         let Some(intent) = self.intents.remove(&subject) else { return };
         self.news.intents_ended.push((subject, version));
+        self.next_electorate.take_if(|_| Key::Electorate.subject() == Some(subject));
         let Some(spec) = intent.promise else { return };
         // A reload can show the name promised again, to a volume that was taken in first.
         if self.promised_names.get(&spec.name) == Some(&spec.id) {

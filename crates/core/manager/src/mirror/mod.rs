@@ -4,6 +4,7 @@
 //! [`Edit`] planned from it either finds the same records in etcd or does nothing.
 
 mod changes;
+mod electorate;
 mod follow;
 mod grants;
 mod history;
@@ -29,6 +30,7 @@ use holdfast_wire::notice::Serial;
 use holdfast_wire::peer::Gap;
 
 pub use changes::{Aspect, Topic};
+pub use electorate::{Electorate, Voter};
 pub use follow::{News, Refusal};
 pub use history::{History, PendingLayerTask, Snapshot, SnapshotId};
 pub use intents::{Intent, Locked, Parcel, SAVED_IN, quorum, read_entry};
@@ -61,14 +63,16 @@ pub struct Mirror {
     pub revoked: BTreeSet<Serial>,
     pub unclaimed: BTreeSet<VolumeId>,
     pub intents: BTreeMap<Subject, Intent>,
+    /// Empty until just before the first groups are founded.
+    pub electorate: Electorate,
+    /// The one that an intent is about to put in its place.
+    pub next_electorate: Option<Electorate>,
 
     modified: BTreeMap<Key, Revision>,
     changes: changes::Changes,
     page_names: BTreeMap<VolumeId, layout::PageNames>,
     summaries: Vec<summaries::Summary>,
     groups_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
-    /// Those of them that have never served.
-    new_groups_by_drive: BTreeSet<(DriveId, GroupId)>,
     /// The groups that name each drive as a standby.
     standbys_by_drive: BTreeMap<DriveId, BTreeSet<GroupId>>,
     volumes_by_name: BTreeMap<String, VolumeId>,
@@ -169,6 +173,7 @@ impl Mirror {
             Key::BalanceRound => Record::BalanceRound(self.balance_round),
             Key::Revoked => Record::Revoked(self.revoked.clone()),
             Key::Unclaimed => Record::Unclaimed(self.unclaimed.clone()),
+            Key::Electorate => Record::Electorate(self.electorate.clone()),
             Key::Announcement => Record::Announcement,
             Key::Intent(subject) => Record::Intent(Box::new(self.intents[&subject].clone())),
         })
@@ -213,16 +218,6 @@ impl Mirror {
 
     pub fn load(&self, drive: DriveId) -> usize {
         self.groups_by_drive.get(&drive).map_or(0, BTreeSet::len)
-    }
-
-    pub fn has_new_groups(&self) -> bool {
-        !self.new_groups_by_drive.is_empty()
-    }
-
-    /// Without the groups that have never served.
-    pub fn former_load(&self, drive: DriveId) -> usize {
-        let new = self.new_groups_by_drive.range((drive, GroupId(0))..=(drive, GroupId(u32::MAX)));
-        self.load(drive) - new.count()
     }
 
     pub fn standby_load(&self, drive: DriveId) -> usize {

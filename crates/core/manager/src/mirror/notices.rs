@@ -17,6 +17,8 @@ pub struct Notices {
     pub maintenance: BTreeMap<Scope, Window>,
     /// By id, so that a server's or a rack's name can be used again.
     pub removed: BTreeSet<DriveId>,
+    /// Silent drives that an operator has said not to wait for. Each is struck out when it returns.
+    pub given_up: BTreeSet<DriveId>,
     pub balancer_paused: bool,
     pub limps: BTreeMap<Limper, Limp>,
 }

@@ -15,10 +15,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::{History, Intent, Notices, SnapshotId};
+use super::{Electorate, History, Intent, Notices, SnapshotId};
 
 const PREFIX: &str = "holdfast/";
-pub const FORMAT: u8 = 8;
+pub const FORMAT: u8 = 9;
 /// In the place of the format, it marks a map that is being rebuilt.
 pub const UNFINISHED: u8 = 0;
 
@@ -40,6 +40,7 @@ pub enum Key {
     Revoked,
     Unclaimed,
     Announcement,
+    Electorate,
     Intent(Subject),
 }
 
@@ -82,6 +83,7 @@ pub enum Record {
     /// change before this one, or 0 if there was none.
     Writer(WriterId, u64),
     Intent(Box<Intent>),
+    Electorate(Electorate),
 }
 
 /// Never deleted: `starts` must outlive any old image of the drive.
@@ -196,7 +198,7 @@ impl GatewayRecord {
 impl Key {
     pub fn saving(self) -> Saving {
         match self {
-            Self::Volume(_) | Self::Purge(_) | Self::Gateway(_) => Saving::First,
+            Self::Volume(_) | Self::Purge(_) | Self::Gateway(_) | Self::Electorate => Saving::First,
             Self::Drive(_) | Self::Notices | Self::Revoked | Self::ScrubRound => Saving::Afterwards,
             Self::Group(_) | Self::Announcement | Self::Intent(_) => Saving::Never,
             Self::RevisionBase | Self::Horizon | Self::Writer(_) => Saving::Never,
@@ -235,6 +237,7 @@ impl Key {
             ("balance-round", "") => Self::BalanceRound,
             ("revoked", "") => Self::Revoked,
             ("unclaimed", "") => Self::Unclaimed,
+            ("electorate", "") => Self::Electorate,
             ("announcement", "") => Self::Announcement,
             ("volume-intents", id) => Self::Intent(Subject::Volume(id.parse().ok()?)),
             ("intents", hash) => Self::Intent(Subject::Record(u64::from_str_radix(hash, 16).ok()?)),
@@ -260,6 +263,7 @@ impl fmt::Display for Key {
             Self::BalanceRound => write!(f, "{PREFIX}balance-round"),
             Self::Revoked => write!(f, "{PREFIX}revoked"),
             Self::Unclaimed => write!(f, "{PREFIX}unclaimed"),
+            Self::Electorate => write!(f, "{PREFIX}electorate"),
             Self::Announcement => write!(f, "{PREFIX}announcement"),
             Self::Intent(Subject::Volume(id)) => write!(f, "{PREFIX}volume-intents/{id}"),
             Self::Intent(Subject::Record(hash)) => write!(f, "{PREFIX}intents/{hash:x}"),
@@ -284,6 +288,7 @@ impl Record {
             Self::BalanceRound(_) => Key::BalanceRound,
             Self::Revoked(_) => Key::Revoked,
             Self::Unclaimed(_) => Key::Unclaimed,
+            Self::Electorate(_) => Key::Electorate,
             Self::Announcement => Key::Announcement,
             Self::Intent(intent) => Key::Intent(intent.subject),
         }

@@ -33,6 +33,7 @@ fn is_sound(record: &Record, keys: &BTreeSet<Key>) -> bool {
         Record::Purge(_, purge) => all_exist(&purge.groups, keys),
         Record::ScrubRound(round) | Record::BalanceRound(round) => *round < MOST_COUNTED,
         Record::RevisionBase(revision) | Record::Horizon(revision) => *revision < MOST_COUNTED,
+        Record::Electorate(electorate) => electorate.announcement < MOST_COUNTED,
         Record::Writer(..) | Record::LastVolume(_) | Record::Notices(_) | Record::Revoked(_) => {
             true
         }

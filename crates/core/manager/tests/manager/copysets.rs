@@ -290,8 +290,7 @@ fn known_bug_the_balancer_of_a_large_cluster_moves_groups_in_circles() {
 
 /// The dark drives are more than a rack and a tenth of the others, but no group has two of them.
 #[test]
-#[should_panic(expected = "the managers wait for drives that no group needs")]
-fn known_bug_restarted_managers_wait_for_drives_that_no_group_needs() {
+fn restarted_managers_do_not_wait_for_drives_that_no_group_needs() {
     let mut fleet = Fleet::new(15, 60, 1, 0);
     fleet.settle();
     let mut spared = BTreeSet::new();

@@ -436,8 +436,7 @@ fn a_late_transaction_does_not_make_an_old_map_current() {
 
 /// Each side of the fork reaches half of the drives, and either half is a write quorum.
 #[test]
-#[should_panic(expected = "a command that succeeded was undone")]
-fn known_bug_both_sides_of_a_live_fork_change_one_volume() {
+fn the_sides_of_a_live_fork_cannot_both_change_one_volume() {
     let mut world = World::healthy(6, 6, 1);
     world.volume(0, create("db", 1 << 30, 1));
     world.run(2);
@@ -538,10 +537,8 @@ fn a_forced_detach_keeps_a_change_that_a_guest_may_depend_on() {
     assert_eq!((found.snapshots, found.gateway), (1, None));
 }
 
-/// The operator's word is kept only in the managers' memory.
 #[test]
-#[should_panic(expected = "the managers ask for the operator's word again")]
-fn known_bug_map_confirm_is_forgotten_when_the_managers_restart() {
+fn map_confirm_is_remembered_when_the_managers_restart() {
     let mut world = World::healthy(3, 3, 1);
     set_up(&mut world, |server| server == 0);
     restart_managers(&mut world);

@@ -39,13 +39,19 @@ pub fn run(bytes: &[u8]) {
     });
     cluster.etcd = Etcd { revision: 1, ..Etcd::default() };
     cluster.run_until(Duration::from_millis(600), |_| false);
-    cluster.manager.rebuild_map(cluster.now, RebuildMap { apply: true, accept_missing: true });
+    cluster
+        .manager
+        .rebuild_map(cluster.now, RebuildMap { apply: true, accept_missing: true, agreed: None });
     let has_ended = |it: &mut Cluster| {
         !matches!(it.manager.map_rebuild().state, State::Surveying | State::Writing)
     };
     cluster.run_until(Duration::from_secs(120), has_ended);
     let state = cluster.manager.map_rebuild().state;
-    assert!(state == State::Done || (state == State::Refused && !bytes.is_empty()), "{state:?}");
+    // A drive whose description was damaged can refute the new map, and the rebuild must then say so.
+    let is_refuted =
+        state == State::Interrupted && cluster.manager.hindrance(cluster.now).is_some();
+    let may_fail = !bytes.is_empty() && (state == State::Refused || is_refuted);
+    assert!(state == State::Done || may_fail, "{state:?}");
 
     // Until the drives have confirmed the new map, every change would be turned away unread.
     cluster.run_until(Duration::from_secs(5), |it| it.manager.status(it.now).healthy);

@@ -78,7 +78,7 @@ fn join(fragments: &[&Fragment]) -> Option<Entry> {
     (bytes.len() == length as usize).then(|| Entry { subject, version, bytes: bytes.into() })
 }
 
-/// A manager's question to a drive. It changes nothing, so even a drive that has not enrolled
+/// A manager's question to a drive. It changes nothing that is stored, so even a drive that has not enrolled
 /// answers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inquiry {

@@ -65,7 +65,7 @@ impl Map {
 impl Rebuild {
     fn run(self, client: &Client) -> Result<()> {
         eprintln!("Asking the drives what they hold.");
-        let survey = self.ask(client, false)?;
+        let survey = self.ask(client, None)?;
         self.show(&survey)?;
         if survey.state != State::Surveyed {
             return conclude(&survey);
@@ -74,7 +74,7 @@ impl Rebuild {
             self.yes || is_agreed()?,
             "nothing was changed; give --yes to go on without asking"
         );
-        let rebuild = self.ask(client, true)?;
+        let rebuild = self.ask(client, survey.findings.as_ref())?;
         // The drives are asked again if the answer took more than a moment.
         if rebuild.findings != survey.findings && !self.json {
             self.show(&rebuild)?;
@@ -82,9 +82,11 @@ impl Rebuild {
         conclude(&rebuild)
     }
 
-    fn ask(&self, client: &Client, apply: bool) -> Result<MapRebuild> {
+    /// Only surveys, unless there are findings that have been agreed to.
+    fn ask(&self, client: &Client, agreed: Option<&Findings>) -> Result<MapRebuild> {
+        let (apply, agreed) = (agreed.is_some(), agreed.map(|it| it.digest));
         let (request, mut shown_at) =
-            (RebuildMap { apply, accept_missing: self.accept_missing }, Instant::now());
+            (RebuildMap { apply, accept_missing: self.accept_missing, agreed }, Instant::now());
         Ok(client.rebuild_map(request, |rebuild| {
             if shown_at.elapsed() >= PROGRESS_EVERY {
                 shown_at = Instant::now();

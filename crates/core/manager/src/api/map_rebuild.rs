@@ -14,6 +14,9 @@ pub struct RebuildMap {
     pub apply: bool,
     /// Go on even though [`Findings::doubts`] is not empty.
     pub accept_missing: bool,
+    /// The [`Findings::digest`] of the survey whose doubts are accepted. Any other doubts are not, so
+    /// a request that is repeated late does no harm.
+    pub agreed: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -63,6 +66,8 @@ pub struct Findings {
     pub doubts: Vec<String>,
     /// What was found but cannot be put back as it was.
     pub unrecoverable: Vec<String>,
+    /// Differs between surveys that found other drives or other doubts, or have a rebuild between them.
+    pub digest: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

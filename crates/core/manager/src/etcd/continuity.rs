@@ -83,7 +83,13 @@ impl Continuity {
         }
         let mut found = Mirror::default();
         found.reload(revision, &entries)?;
-        self.check(&found, refusal)?;
+        // A rebuild leaves out a group of which no drive holds anything. Whoever still knows of one will
+        // say so again.
+        let is_rebuilt = found.revision_base > mirror.revision;
+        let is_answered = |it: &&Refusal| {
+            is_rebuilt && matches!(it, Refusal::Config { group, .. } if found.config(*group) == 0)
+        };
+        self.check(&found, refusal.filter(|it| !is_answered(it)))?;
         *mirror = found;
         self.idle_writers.clear();
         Ok(true)

@@ -158,10 +158,15 @@ impl Manager {
             },
             Stage::Surveyed { at } => self.decide(now, at),
             Stage::Writing(refill, survey) => self.go_on_writing(now, refill, survey),
-            Stage::Loading { since }
-                if is_map_good || now - since > PATIENCE || self.awaits_drives(now) =>
-            {
+            Stage::Loading { .. } if is_map_good || self.awaits_drives(now) => {
                 Stage::Ended(State::Done, String::new())
+            }
+            Stage::Loading { since } if now - since > PATIENCE => {
+                let why = self.why_not_current(now).what;
+                Stage::Ended(
+                    State::Interrupted,
+                    format!("the new map is not in use. {}", why.trim_end_matches('.')),
+                )
             }
             stage => stage,
         };
@@ -200,9 +205,15 @@ impl Manager {
 
     fn objection_to(&self, recovered: &Recovered) -> Option<String> {
         let MapRebuilds { request, findings, .. } = &self.map_rebuilds;
-        let has_doubts = findings.as_ref().is_some_and(|it| !it.doubts.is_empty());
-        let why = "too few drives have answered to be sure";
-        recovered.fault().or((has_doubts && !request.accept_missing).then(|| why.to_owned()))
+        let doubtful = findings.as_ref().filter(|it| !it.doubts.is_empty());
+        let why = doubtful.and_then(|found| match request.agreed {
+            _ if !request.accept_missing => Some("too few drives have answered to be sure"),
+            Some(agreed) if agreed != found.digest => {
+                Some("the drives no longer give the answers that were agreed to")
+            }
+            _ => None,
+        });
+        recovered.fault().or(why.map(str::to_owned))
     }
 
     /// The survey that ended at `at` found enough.
@@ -211,6 +222,8 @@ impl Manager {
         match (self.map_rebuilds.request.apply, now - at < SURVEY_LIFE) {
             (true, true) if is_refused => {
                 tracing::warn!("replacing the map in etcd with one rebuilt from the drives");
+                let MapRebuilds { request, findings, .. } = &mut self.map_rebuilds;
+                request.agreed = request.agreed.or(findings.as_ref().map(|it| it.digest));
                 let refill = Box::new(Refill::new(self.draw_nonce()));
                 self.go_on_writing(now, refill, None)
             }

@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use holdfast_block::{DriveId, GroupId};
+use twox_hash::XxHash3_64;
 
 use super::Recovered;
 use crate::Config;
 use crate::api::{Findings, FoundVolume, NeededDrive};
 use crate::decide::volumes;
 use crate::diagnosis::some;
-use crate::mirror::{Key, Record, VolumeRecord, quorum};
+use crate::mirror::{Key, REBUILD_MARGIN, Record, VolumeRecord, quorum};
 
 const MOST_LISTED: usize = 100;
 
@@ -28,7 +29,12 @@ impl Recovered {
             size_bytes: volume.spec.size_bytes,
             snapshots: volume.history.snapshots.len(),
         };
+        let doubts = self.doubts(stripes);
+        let summary = (&self.heard, &self.doubtful, &self.damaged, &doubts, &self.losses);
+        let summary = postcard::to_extend(&summary, Vec::new()).expect("it is plain data");
         Findings {
+            digest: XxHash3_64::oneshot_with_seed(self.highest_revision / REBUILD_MARGIN, &summary)
+                as u32,
             drives: self.heard.len(),
             absent_drives: self.found.absent.len(),
             groups: count(|key| matches!(key, Key::Group(_))),
@@ -43,7 +49,7 @@ impl Recovered {
             },
             first_volumes: volumes.iter().take(MOST_LISTED).map(describe).collect(),
             needed_drives: self.needed_drives(),
-            doubts: self.doubts(stripes),
+            doubts,
             unrecoverable: shortened(self.losses.iter().cloned().chain(self.broken_links())),
         }
     }

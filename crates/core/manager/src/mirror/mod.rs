@@ -41,7 +41,7 @@ pub use records::{
     TenureRecord, UNFINISHED, VolumeRecord,
 };
 pub use soundness::{MOST_COUNTED, MOST_GROUPS, find_unsound};
-pub use versions::{LastChanges, successor_of};
+pub use versions::{LastChanges, REBUILD_MARGIN, successor_of};
 
 use crate::etcd::{Change, Revision};
 

@@ -16,7 +16,7 @@ const FORGOTTEN_AT_ONCE: usize = 32;
 /// More than all managers have in use at one time.
 const MOST_SENT: usize = 32;
 /// More revisions than can have been made without any surveyed drive hearing of them.
-const REBUILD_MARGIN: Revision = 1 << 32;
+pub const REBUILD_MARGIN: Revision = 1 << 32;
 
 #[derive(Default)]
 pub struct Versions {

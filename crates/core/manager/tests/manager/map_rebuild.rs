@@ -1,6 +1,6 @@
 //! The rules of a rebuild, each by itself. The simulator runs it against real drives.
 
-use holdfast_block::{DriveId, VolumeId};
+use holdfast_block::{DriveId, GroupId, VolumeId};
 use holdfast_manager::api::{
     MapRebuild, MapRebuildState as State, Place, PlaceKind, RebuildMap, Request, Response,
     SnapshotName,
@@ -19,7 +19,7 @@ use crate::volumes::{attach, lane, start};
 use crate::world::{ManagerNode, World, assert_says, create};
 
 const SIZE: u64 = 1 << 30;
-pub const APPLY: RebuildMap = RebuildMap { apply: true, accept_missing: false };
+pub const APPLY: RebuildMap = RebuildMap { apply: true, accept_missing: false, agreed: None };
 
 pub fn lose_etcd_and_managers(world: &mut World) {
     world.run(1);
@@ -577,4 +577,69 @@ fn a_lost_catalog_block_is_reported_and_given_up_only_once_its_records_are_saved
     lose_etcd_and_managers(&mut world);
     assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
     assert_eq!(names(&mut world), ["db"]);
+}
+
+/// A group is founded just as etcd is lost, and only a standby hears of it.
+fn with_a_route_that_no_drive_holds() -> World {
+    let mut world = World::healthy(3, 4, 1);
+    world.script.standbys_report = true;
+    world.volume(0, create("db", SIZE, 1));
+    world.run(2);
+    let (id, standby) = (GroupId(world.groups().len() as u32), world.servers[3].bays[0].drive);
+    let mut routes = world.servers[3].routes.values();
+    let mut route = routes.find(|it| it.record.standbys.contains(&standby)).unwrap().clone();
+    route.record.id = id;
+    world.servers[3].routes.insert(id, route);
+    // The managers refuse the map for that reason, and keep it in mind whatever etcd holds later.
+    world.run(2);
+    assert_says(&world.status(0), "but etcd has 0");
+    world
+}
+
+#[test]
+fn managers_accept_a_rebuilt_map_without_a_group_that_only_a_standby_had_heard_of() {
+    let mut world = with_a_route_that_no_drive_holds();
+    world.servers[3].routes.pop_last();
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.run(2);
+    (0..3).for_each(|manager| assert!(world.status(manager).map_current));
+}
+
+#[test]
+fn a_rebuild_whose_map_is_refused_does_not_report_success() {
+    let mut world = with_a_route_that_no_drive_holds();
+    let mut state = step(&mut world, 0, APPLY).state;
+    while matches!(state, State::Surveying | State::Writing) {
+        // The drives never confirm it.
+        world.script.nobody_reports |= world.etcd.entries.contains_key("holdfast/horizon");
+        world.managers[0].cut_from_etcd |=
+            world.managers[0].core.map_rebuild().detail.contains("loading");
+        world.tick();
+        state = world.managers[0].core.map_rebuild().state;
+    }
+    assert_eq!(state, State::Interrupted);
+}
+
+/// The operator agrees to go on without one drive of a group. Then another stops, or the same request
+/// arrives again after the next loss of etcd.
+#[test]
+fn a_rebuild_accepts_only_the_doubts_that_were_agreed_to() {
+    let mut world = World::healthy(3, 6, 1);
+    world.volume(0, create("db", SIZE, 1));
+    lose_etcd_and_managers(&mut world);
+    set_up(&mut world, |server| server < 3);
+    let accepting = RebuildMap { accept_missing: true, ..APPLY };
+    let shown = rebuild(&mut world, 0, RebuildMap { apply: false, ..accepting }).findings.unwrap();
+    let agreed = RebuildMap { agreed: Some(shown.digest), ..accepting };
+    set_up(&mut world, |server| server < 2);
+    world.run(6);
+    assert_eq!(rebuild(&mut world, 0, agreed).state, State::Refused);
+
+    set_up(&mut world, |server| server < 3);
+    assert_eq!(rebuild(&mut world, 0, agreed).state, State::Done);
+    set_up(&mut world, |_| true);
+    world.run_until_healthy(20);
+    lose_etcd_and_managers(&mut world);
+    set_up(&mut world, |server| server < 3);
+    assert_eq!(rebuild(&mut world, 0, agreed).state, State::Refused);
 }

@@ -1,16 +1,17 @@
 //! A drive obeys no manager whose map lacks what the drive has seen.
 
-use holdfast_block::{DriveId, Epoch, Time};
+use holdfast_block::{DriveId, Epoch, GroupId, Time};
 use holdfast_drive::sim::SimDrive;
 use holdfast_map::{Endpoint, KnownVersions, Proposal};
 use holdfast_map::{GroupRecord, MapVersion, RackId, Route, Site, VersionVector, WriterId};
 use holdfast_replica::Shard;
+use holdfast_wire::catalog::{Inquiry, Question};
 use holdfast_wire::control::ToManager;
 use holdfast_wire::control::{FromManager, Orders};
 use holdfast_wire::peer::{Body, Envelope};
 use holdfast_wire::{Message, Node};
 
-use crate::scrub::{GROUP, MANAGER, enrol, first_route, trimmed_drive};
+use crate::scrub::{GROUP, MANAGER, enrol, enrol_with, first_route, trimmed_drive};
 use crate::{BLOCKS, new_shard, run};
 
 /// A later config of the drive's group, which leaves the drive out.
@@ -124,4 +125,25 @@ fn a_version_is_said_to_be_noted_only_once_it_is_durable() {
         noted(&mut shard),
         Some(KnownVersions { newest, obeyed, announcement: 0, groups: 5 })
     );
+}
+
+/// The group has just been founded, and none but this standby has heard of it.
+#[test]
+fn a_drive_that_is_surveyed_keeps_no_route_that_it_does_not_describe() {
+    let (mut shard, mut drives, mut now) = (new_shard(), [trimmed_drive()], Time(0));
+    let mut founded = eviction();
+    (founded.record.id, founded.record.standbys) = (GroupId(GROUP.0 + 1), vec![DriveId(1)]);
+    founded.sites.push(first_route().sites[1]);
+    shard.add_drive("trimmed".into(), BLOCKS, Default::default());
+    for _ in 0..3 {
+        run(&mut shard, &mut drives, &mut now);
+        enrol_with(&mut shard, now, &[first_route(), founded.clone()]);
+    }
+    assert_eq!(shard.report().drives[0].copies.len(), 2);
+
+    let inquiry = Inquiry { nonce: 1, drive: DriveId(1), question: Question::Copies };
+    shard.handle_message(now, MANAGER, Message::FromManager(FromManager::Inquiry(inquiry)));
+    run(&mut shard, &mut drives, &mut now);
+    let reported = Vec::from_iter(shard.report().drives[0].copies.iter().map(|it| it.group));
+    assert_eq!(reported, [GROUP]);
 }

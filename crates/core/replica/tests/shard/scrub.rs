@@ -57,10 +57,13 @@ pub fn first_route() -> Route {
 
 /// Answers as a manager would.
 pub fn enrol(shard: &mut Shard, now: Time) {
+    enrol_with(shard, now, &[first_route()]);
+}
+
+pub fn enrol_with(shard: &mut Shard, now: Time, routes: &[Route]) {
     while let Some(outgoing) = shard.poll_message() {
         if let Message::ToManager(ToManager::Enrol(it)) = outgoing.message {
-            let (nonce, drive, starts, routes) =
-                (it.nonce, it.drive, it.starts, vec![first_route()]);
+            let (nonce, drive, starts, routes) = (it.nonce, it.drive, it.starts, routes.to_vec());
             let answer = FromManager::Enrolled {
                 nonce,
                 drive,

@@ -202,7 +202,10 @@ impl Client {
 
     /// Gives the failures of the managers that did not do it. An error if none did.
     pub fn confirm_map(&self) -> Result<Vec<Error>, Error> {
-        Ok(self.ask_all::<IgnoredAny>(&Call::post("map/confirm", &()))?.failures)
+        // Only `status` shows the revision of a map that is not confirmed.
+        let statuses = self.ask_all::<Status>(&Call::get("status?fresh=false"))?.found;
+        let seen = statuses.iter().map(|it| it.revision).max();
+        Ok(self.ask_all::<IgnoredAny>(&Call { seen, ..Call::post("map/confirm", &()) })?.failures)
     }
 
     pub fn start_scrub(&self) -> Result<u64, Error> {

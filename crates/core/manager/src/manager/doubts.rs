@@ -4,26 +4,30 @@
 //! as soon as a single drive or gateway proves that it lacks a change. The mirror may merely be
 //! behind, so the map is accused only after etcd has been asked.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{GroupRecord, KnownVersions, LaneId, MapReceipt, MapVersion, ShardId};
+use holdfast_map::{Endpoint, GroupRecord, KnownVersions, LaneId, MapReceipt, MapVersion, ShardId};
+use holdfast_wire::Message;
 use holdfast_wire::catalog::Saved;
 use holdfast_wire::control::{DriveState, Enrolment, Report};
 
 use super::tasks::TASK_LIFE;
 use super::{Job, Manager};
 use crate::api::{Error, ErrorKind, Problem};
-use crate::decide::quorum::{self, Quorum};
+use crate::decide::quorum::{self, Quorum, Tally};
 use crate::diagnosis;
 use crate::etcd::Revision;
+use crate::fleet::View;
 use crate::mirror::{Refusal, Topic};
 
 /// A drive that still wants to enrol asks again long before this.
 const ENROLMENT_LIFE: Duration = Duration::from_secs(2);
 /// Long enough for every server that is running to have connected and reported.
 const LISTENING_BEFORE_OVERRULING: Duration = Duration::from_secs(5);
+const PING_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A count looks at every drive, so a large cluster has one less often.
 pub const COUNT_PERIOD_PER_DRIVE: Duration = Duration::from_micros(5);
 
@@ -37,9 +41,11 @@ pub enum Evidence {
 
 #[derive(Default)]
 pub struct Confirmation {
-    /// They count towards the confirmation, and are answered the moment that it is complete.
+    /// They are answered the moment that the confirmation is complete.
     enrolments: BTreeMap<DriveId, (Time, ShardId, Box<Enrolment>)>,
     count_at: Time,
+    /// When each shard was last asked for a report.
+    pinged: BTreeMap<ShardId, Time>,
     /// The map's, when it was last confirmed.
     pub revision: Revision,
     /// The drives that did not confirm it, and have not been heard since.
@@ -184,6 +190,9 @@ impl Manager {
         let drives = self.map.drives.len().max(self.confirmation.enrolments.len());
         self.confirmation.count_at = now + COUNT_PERIOD_PER_DRIVE * drives as u32;
         self.confirmation.enrolments.retain(|_, (at, ..)| now - *at < ENROLMENT_LIFE);
+        if self.session.awaits_confirmation(now) && !self.map.groups.is_empty() {
+            self.ask_for_reports(now);
+        }
         if self.session.awaits_confirmation(now)
             && self.has_heard_a_read_quorum(now)
             && !self.is_disputed(now)
@@ -248,9 +257,7 @@ impl Manager {
     fn heard(&self, now: Time) -> BTreeMap<DriveId, KnownVersions> {
         let enrolments = self.confirmation.enrolments.values();
         let enrolling = enrolments.map(|(.., it)| (it.drive, it.map_versions));
-        let bays = self.view(now).reports().flat_map(|(_, report)| &report.drives);
-        let open = bays.filter(|bay| !matches!(bay.state, DriveState::Failed(_)));
-        enrolling.chain(open.filter_map(|bay| Some((bay.drive?, bay.map_versions)))).collect()
+        enrolling.chain(open_drives(self.view(now))).collect()
     }
 
     /// Whether some drive has seen a version that the mirror lacks, if only for the moment.
@@ -258,9 +265,32 @@ impl Manager {
         !self.heard(now).into_values().all(|known| self.contains(known))
     }
 
+    /// Only reports that were written after the map was read can confirm it. An earlier one may have lain
+    /// in a socket while its drives noted a change, and etcd lost that.
+    fn view_since_reading(&self, now: Time) -> View<'_> {
+        View { since: self.confirmation.awaited_since.or(Some(now)), ..self.view(now) }
+    }
+
+    /// A shard reports soon after it has answered a ping.
+    fn ask_for_reports(&mut self, now: Time) {
+        let pinged = &mut self.confirmation.pinged;
+        pinged.retain(|_, at| now - *at < PING_AGAIN_AFTER);
+        for shard in Vec::from_iter(self.view_since_reading(now).awaited_shards()) {
+            if let Entry::Vacant(entry) = self.confirmation.pinged.entry(shard) {
+                entry.insert(now);
+                self.send(Endpoint::Shard(shard), Message::ping(now));
+            }
+        }
+    }
+
+    fn tallies(&self, now: Time) -> Vec<Tally> {
+        let confirming = BTreeMap::from_iter(open_drives(self.view_since_reading(now)));
+        quorum::tallies(self.view(now), |drive| confirming.contains_key(&drive)).collect()
+    }
+
+    /// A map without groups needs none, or no blank drive could enrol in it.
     fn has_heard_a_read_quorum(&self, now: Time) -> bool {
-        let heard = self.heard(now);
-        quorum::is_met(self.view(now), Quorum::Read, |drive| heard.contains_key(&drive))
+        self.map.groups.is_empty() || self.tallies(now).iter().all(|it| it.is(Quorum::Read))
     }
 
     /// Why the mirror is not known to be current, when it is not.
@@ -268,13 +298,18 @@ impl Manager {
         match self.session.refusal() {
             Some(refusal) => diagnosis::refused(refusal),
             None if self.session.awaits_confirmation(now) => {
-                let heard = self.heard(now);
-                let tallies = quorum::tallies(self.view(now), |drive| heard.contains_key(&drive));
-                diagnosis::unconfirmed(tallies.map(|it| it.percent_present()).min().unwrap_or(0))
+                let least = self.tallies(now).iter().map(Tally::percent_present).min();
+                diagnosis::unconfirmed(least.unwrap_or(0))
             }
             None => diagnosis::why_not_current(self.view(now), self.session.loaded_bytes()),
         }
     }
+}
+
+fn open_drives(view: View) -> impl Iterator<Item = (DriveId, KnownVersions)> {
+    let bays = view.reports().flat_map(|(_, report)| &report.drives);
+    let open = bays.filter(|bay| !matches!(bay.state, DriveState::Failed(_)));
+    open.filter_map(|bay| Some((bay.drive?, bay.map_versions)))
 }
 
 pub fn drive_name(server: &str, slot: &str) -> String {

@@ -10,13 +10,13 @@ use crate::old_maps::{restart_managers, set_up};
 use crate::volumes::lane;
 use crate::world::{GRACE_S, World, assert_says, create};
 
-fn with_survivors_that_go_on(racks: usize, servers: usize, drives: u64) -> World {
+pub fn with_survivors_that_go_on(racks: usize, servers: usize, drives: u64) -> World {
     let mut world = World::healthy(racks, servers, drives);
     (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
     world
 }
 
-fn gone_on_alone(world: &World) -> Vec<GroupRecord> {
+pub fn gone_on_alone(world: &World) -> Vec<GroupRecord> {
     world.groups().into_iter().filter(|group| group.counted().count() == 1).collect()
 }
 
@@ -27,7 +27,7 @@ fn take_announcements(world: &mut World, takes_them: impl Fn(usize) -> bool) {
 }
 
 /// Asks once, and gives the answer if there is one within a tenth of a second.
-fn try_to_start(world: &mut World, nonce: u64) -> Option<u64> {
+pub fn try_to_start(world: &mut World, nonce: u64) -> Option<u64> {
     let gateway = GatewayInfo {
         name: "a".into(),
         host: 1,

@@ -307,7 +307,10 @@ fn groups_that_new_drives_founded_in_the_empty_etcd_do_not_displace_the_real_one
     lose_etcd_and_managers(&mut world);
     world.servers.iter_mut().for_each(|server| server.up = false);
     world.servers.extend((3..6).map(|number| Server::new(number, number % 3, 1)));
+    // The new groups have the old ones' numbers, but catalogs of their own.
+    let old_entries = std::mem::take(&mut world.catalogs.entries);
     world.run_until_healthy(20);
+    world.catalogs.entries = old_entries;
     // The old servers are heard, but what the managers tell them is of another map.
     world.servers.iter_mut().for_each(|server| server.up = true);
     world.run(3);

@@ -8,6 +8,7 @@ use holdfast_wire::Node;
 use holdfast_wire::catalog::Saved;
 use holdfast_wire::control::{DriveState, GatewayInfo, ToManager};
 
+use crate::announcements::try_to_start;
 use crate::etcd::Etcd;
 use crate::intents::{assert_waits, snapshot};
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
@@ -315,10 +316,43 @@ fn the_half_that_was_dark_cannot_confirm_the_map_that_it_remembers() {
     assert_that_the_others_cannot_confirm(&mut world);
 }
 
+/// Two racks of five can do nothing that the other three could undo, and three leave the other two behind.
 #[test]
-fn racks_that_were_dark_cannot_confirm_a_map_although_they_hold_most_copies() {
+fn racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change() {
     let mut world = World::healthy(5, 5, 3);
-    assert_that_the_others_cannot_confirm(&mut world);
+    world.volume(0, create("db", 1 << 30, 1));
+    world.run(2);
+    let (old, entries) = (world.etcd.clone(), world.catalogs.entries.clone());
+    set_up(&mut world, |server| server < 2);
+    assert_waits(&mut world, snapshot("first"));
+    assert_eq!(try_to_start(&mut world, 1), None);
+    assert!(world.catalogs.entries == entries);
+
+    world.servers[2].up = true;
+    world.call(0, snapshot("second")).unwrap();
+    (world.etcd, world.to_lanes) = (old, Vec::new());
+    restart_managers(&mut world);
+    set_up(&mut world, |server| server >= 3);
+    world.run(3);
+    assert_all_refuse(&mut world, UNCONFIRMED);
+}
+
+/// The manager was frozen, and finds the reports in its sockets.
+#[test]
+fn reports_from_before_the_map_was_read_do_not_confirm_it() {
+    let mut world = World::healthy(3, 3, 1);
+    let working = world.servers.iter().flat_map(|it| it.working()).collect();
+    let reports = world.servers.iter().map(|it| (it.id, it.report(&working, &world.script)));
+    let reports = Vec::from_iter(reports);
+    world.etcd = change_and_copy(&mut world);
+    set_up(&mut world, |_| false);
+    restart_managers(&mut world);
+    world.run(1);
+    for (shard, report) in reports {
+        world.tell(0, Endpoint::Shard(shard), ToManager::Report(report));
+    }
+    world.run(1);
+    assert_all_refuse(&mut world, UNCONFIRMED);
 }
 
 /// The four that run hold enough groups to save the change, but the five could confirm a map without it.

@@ -1,0 +1,172 @@
+//! Who has a vote does not depend on where the copies are, and changes only with a quorum's knowledge.
+
+use holdfast_manager::api::{ErrorKind, MapRebuildState as State, Request};
+use holdfast_map::Endpoint;
+use holdfast_wire::control::ToManager;
+
+use crate::announcements::{gone_on_alone, try_to_start, with_survivors_that_go_on};
+use crate::intents::{assert_waits, snapshot};
+use crate::map_rebuild::{APPLY, lose_etcd_and_managers, names, rebuild};
+use crate::old_maps::{restart_managers, set_up};
+use crate::server::Server;
+use crate::world::{GRACE_S, World, assert_says, create};
+
+const SIZE: u64 = 1 << 30;
+const UNCONFIRMED: &str = "until the drives have confirmed";
+
+fn with_a_volume(racks: usize, servers: usize) -> World {
+    let mut world = World::healthy(racks, servers, 1);
+    world.volume(0, create("db", SIZE, 1));
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    world
+}
+
+fn rebuild_without(world: &mut World, server: usize) {
+    world.servers[server].up = false;
+    world.run(GRACE_S + 20);
+    assert_eq!(world.load(world.servers[server].bays[0].drive), 0);
+}
+
+/// Their racks' other servers have been rebuilt onto them, and have come back empty.
+#[test]
+fn four_servers_of_six_go_on_although_the_other_two_hold_most_copies() {
+    let mut world = with_a_volume(3, 6);
+    for server in [3, 4] {
+        rebuild_without(&mut world, server);
+        world.servers[server].up = true;
+        world.run_until_healthy(10);
+    }
+    (world.script.slow_catch_up, world.script.survivors_go_on) = (true, true);
+    set_up(&mut world, |server| server > 1);
+    world.run(20);
+    let alone = gone_on_alone(&world);
+    assert!(alone.len() == world.groups().len() && alone.iter().all(|it| !it.unannounced));
+    world.call(0, snapshot("first")).unwrap();
+}
+
+#[test]
+fn a_dead_server_that_has_been_rebuilt_is_not_waited_for_beside_a_dark_rack() {
+    let mut world = with_a_volume(3, 6);
+    rebuild_without(&mut world, 4);
+    set_up(&mut world, |server| server % 3 != 0 && server != 4);
+    restart_managers(&mut world);
+    world.run(2);
+    world.call(0, snapshot("first")).unwrap();
+}
+
+/// Six are to be added to the three. Racks of their own make them a read quorum by themselves.
+fn add_six_servers(world: &mut World) {
+    world.servers.extend((3..9).map(|number| Server::new(number, number, 1)));
+}
+
+#[test]
+fn new_servers_are_no_quorum_until_the_old_ones_have_noted_them() {
+    let mut world = with_a_volume(3, 3);
+    world.servers[..2].iter_mut().for_each(|server| server.bays[0].notes_versions = false);
+    add_six_servers(&mut world);
+    world.run(5);
+    set_up(&mut world, |server| server >= 2);
+    assert_waits(&mut world, snapshot("first"));
+    assert_eq!(try_to_start(&mut world, 1), None);
+}
+
+/// The old servers take the copy's electorate for the present one, and the new ones have gone on.
+#[test]
+fn a_copy_from_the_middle_of_a_change_of_the_electorate_needs_both_to_confirm_it() {
+    let mut world = with_a_volume(3, 3);
+    world.run(2);
+    world.catalogs.deaf_groups.extend(world.groups().iter().map(|group| group.id));
+    add_six_servers(&mut world);
+    // Their enrolments are made together, so that one change takes them all in.
+    for server in 3..9 {
+        let (from, enrolment) = (world.servers[server].id, world.servers[server].enrolment(0));
+        world.tell(0, Endpoint::Shard(from), ToManager::Enrol(enrolment));
+    }
+    (0..5).for_each(|_| world.tick());
+    let working = world.servers.iter().flat_map(Server::working).collect();
+    for (manager, server) in (0..3).flat_map(|it| (3..9).map(move |server| (it, server))) {
+        let report = world.servers[server].report(&working, &world.script);
+        world.tell(manager, Endpoint::Shard(world.servers[server].id), ToManager::Report(report));
+    }
+    world.run(1);
+    restart_managers(&mut world);
+    set_up(&mut world, |server| server < 3);
+    world.run(3);
+    assert_says(&world.status(0), UNCONFIRMED);
+}
+
+/// The old servers hold every copy that they know of, but the others could have founded more groups.
+#[test]
+fn a_rebuild_needs_a_read_quorum_of_the_electorate_that_the_catalogs_hold() {
+    let mut world = with_a_volume(3, 3);
+    // So small that no group is founded on them.
+    add_six_servers(&mut world);
+    world.servers[3..].iter_mut().for_each(|server| server.bays[0].blocks = 1);
+    world.run(2);
+    assert!(world.servers[3..].iter().all(|server| world.load(server.bays[0].drive) == 0));
+    lose_etcd_and_managers(&mut world);
+    set_up(&mut world, |server| server < 4);
+    let refused = rebuild(&mut world, 0, APPLY);
+    assert_eq!(refused.state, State::Refused);
+    assert!(refused.findings.unwrap().needed_drives.iter().any(|it| it.server == "server8"));
+
+    world.servers[4].up = true;
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    assert_eq!(names(&mut world), ["db"]);
+}
+
+#[test]
+fn half_of_the_servers_change_no_volume_and_say_so() {
+    let mut world = with_a_volume(3, 6);
+    set_up(&mut world, |server| server < 3);
+    world.run(6);
+    assert_waits(&mut world, snapshot("first"));
+    assert_says(&world.status(0), "no volume can be changed");
+    world.call(0, Request::ConfirmMap).unwrap();
+    world.call(1, snapshot("second")).unwrap();
+}
+
+/// The first try was held up on its way, and the operator's second has long been overtaken.
+#[test]
+fn drives_that_were_given_up_are_waited_for_again_once_they_have_returned() {
+    let mut world = with_a_volume(3, 3);
+    set_up(&mut world, |server| server == 0);
+    world.run(6);
+    let seen = world.status(0).revision;
+    world.call_as_of(0, Request::ConfirmMap, seen).unwrap();
+    set_up(&mut world, |_| true);
+    world.run_until_healthy(10);
+
+    set_up(&mut world, |server| server == 0);
+    for restarts in [false, true] {
+        if restarts {
+            restart_managers(&mut world);
+        }
+        world.run(7);
+        let late = world.call_as_of(0, Request::ConfirmMap, seen).unwrap_err();
+        assert_eq!(late.kind, ErrorKind::Outdated);
+        assert_says(&world.status(0), "holdfast map confirm");
+    }
+}
+
+/// Each side has its own etcd and exactly half of the servers, and hears nothing of the other.
+#[test]
+#[should_panic(expected = "a group has gone on under both maps")]
+fn known_bug_both_halves_of_a_split_cluster_go_on_if_each_has_an_etcd() {
+    let mut world = with_survivors_that_go_on(6, 6, 1);
+    let fork = world.etcd.clone();
+    world.managers[2].fork = Some(fork);
+    world.managers[2].deaf_to = (0..3).collect();
+    world.managers[..2].iter_mut().for_each(|node| node.deaf_to = (3..6).collect());
+    let before = world.groups();
+    for half in [0..3, 3..6] {
+        set_up(&mut world, |server| half.contains(&server));
+        world.run(20);
+    }
+    let sides = before.iter().zip(world.groups()).zip(world.managers[2].core.groups());
+    let mut sides = sides.filter(|((old, a), b)| [a, b].iter().all(|it| it.config > old.config));
+    let have_parted = sides.any(|((_, a), b)| {
+        !a.unannounced && !b.unannounced && a.awaited().all(|drive| !b.awaits(drive))
+    });
+    assert!(!have_parted, "a group has gone on under both maps");
+}

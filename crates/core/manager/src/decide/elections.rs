@@ -1,9 +1,11 @@
 //! Keeping the [`Electorate`] in step with the cluster, and the list of drives that are given up.
 //!
-//! Invariant: a drive that holds a copy has a vote, or is about to get one. An empty drive has one
-//! while it runs, and loses it once it is gone or has been silent for as long as a rebuild waits.
+//! Invariant: only an operator changes the electorate without the knowledge of a read quorum. A drive
+//! that holds a copy has a vote, unless it has been given up. An empty drive has one while it is in
+//! service, and loses it once it is gone or has been silent for as long as a rebuild waits.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId};
 
@@ -13,20 +15,16 @@ use crate::fleet::View;
 use crate::mirror::{Edit, Electorate, Key, Notices, Record, Saving};
 
 /// Proposes a new electorate, if one is due and enough drives are running to put it in place.
-pub fn review(view: View, config: &Config) -> Option<Edit> {
+///
+/// Silence counts only for the `age` of the present one. Otherwise a manager that cannot hear some
+/// drive would vote it out as fast as the others vote it in.
+pub fn review(view: View, config: &Config, age: Duration) -> Option<Edit> {
     let map = view.map;
-    let voters = BTreeSet::from_iter(map.electorate.voters().map(|it| it.drive));
-    let may_return = |drive| !view.is_gone(drive) && view.absent_for(drive) < config.rebuild_grace;
-    let has_vote = |drive: DriveId| {
-        let is_wanted = view.is_up(drive) || (voters.contains(&drive) && may_return(drive));
-        map.load(drive) > 0 || (is_wanted && !map.notices.removed.contains(&drive))
-    };
-    let drives = map.drives.iter().filter(|(id, _)| has_vote(**id));
-    let mut next = Electorate::of(drives.map(|(&id, it)| (id, it.shard.server, map.rack_id(id))));
+    let is_overdue = |drive| view.absent_for(drive).min(age) >= config.rebuild_grace;
+    let next = elect(view, &map.notices.given_up, is_overdue);
     if next.racks == map.electorate.racks || map.next_electorate.is_some() {
         return None;
     }
-    next.announcement = map.modified(Key::Announcement);
     let is_up = |drive| view.is_up(drive);
     let can_be_noted = quorum::is_met(view, Quorum::Read, is_up)
         && Tally::new(&next, is_up, |drive| view.is_gone(drive)).is(Quorum::Read);
@@ -38,10 +36,37 @@ pub fn review(view: View, config: &Config) -> Option<Edit> {
     }
 }
 
+fn elect(
+    view: View,
+    given_up: &BTreeSet<DriveId>,
+    is_overdue: impl Fn(DriveId) -> bool,
+) -> Electorate {
+    let map = view.map;
+    let voters = BTreeSet::from_iter(map.electorate.voters().map(|it| it.drive));
+    let may_return = |drive| voters.contains(&drive) && !view.is_gone(drive) && !is_overdue(drive);
+    let is_in_service = |drive| !map.is_leaving(drive) && (view.is_up(drive) || may_return(drive));
+    let has_vote =
+        |drive| !given_up.contains(&drive) && (map.load(drive) > 0 || is_in_service(drive));
+    let drives = map.drives.iter().filter(|(id, _)| has_vote(**id));
+    let drives = drives.map(|(&id, it)| (id, it.shard.server, map.rack_id(id)));
+    Electorate { announcement: map.modified(Key::Announcement), ..Electorate::of(drives) }
+}
+
 /// Records the operator's word for these drives, and strikes out those that have returned.
+///
+/// They lose their votes at once, and get them back only as any new drive does. So the others always
+/// know if those drives have gone on, and a copy of etcd from now cannot be confirmed after that.
 pub fn give_up(view: View, drives: &BTreeSet<DriveId>) -> Option<Edit> {
-    let known = &view.map.notices;
+    let (map, known) = (view.map, &view.map.notices);
     let given_up = known.given_up.union(drives).copied().filter(|&it| !view.is_up(it)).collect();
-    let notices = (given_up != known.given_up).then(|| Notices { given_up, ..known.clone() })?;
-    Some(view.map.put(Record::Notices(notices)))
+    if given_up == known.given_up {
+        return None;
+    }
+    let election =
+        (!given_up.is_subset(&known.given_up)).then(|| elect(view, &given_up, |_| false));
+    let election = election.filter(|it| !it.racks.is_empty()).map(|it| {
+        map.put(Record::Electorate(it)).saved(Saving::Afterwards).and(map.guard(Key::Announcement))
+    });
+    let notices = map.put(Record::Notices(Notices { given_up, ..known.clone() }));
+    Some(notices.and(election.unwrap_or_default()))
 }

@@ -44,6 +44,9 @@ pub struct Confirmation {
     /// They are answered the moment that the confirmation is complete.
     enrolments: BTreeMap<DriveId, (Time, ShardId, Box<Enrolment>)>,
     count_at: Time,
+    /// When the map that is to be confirmed was read.
+    read_at: Option<Time>,
+    ping_at: Time,
     /// When each shard was last asked for a report.
     pinged: BTreeMap<ShardId, Time>,
     /// The map's, when it was last confirmed.
@@ -186,6 +189,15 @@ impl Manager {
     pub(super) fn seek_confirmation(&mut self, now: Time) {
         let since = self.confirmation.awaited_since.or(Some(now));
         self.confirmation.awaited_since = since.filter(|_| self.session.awaits_confirmation(now));
+        // A map without groups is confirmed by nobody, so its reading holds for whatever grows out of it.
+        let is_empty = self.session.is_usable(now) && self.map.groups.is_empty();
+        let read_at = self.confirmation.read_at.or(Some(now));
+        self.confirmation.read_at =
+            read_at.filter(|_| is_empty || self.session.awaits_confirmation(now));
+        if self.confirmation.read_at.is_some() && now >= self.confirmation.ping_at {
+            self.confirmation.ping_at = now + self.count_period();
+            self.ask_for_reports(now);
+        }
         if self.session.has_map() && self.was_silence_harmless() {
             self.session.forget_silence();
             let Confirmation { unheard, heard_before, .. } = &mut self.confirmation;
@@ -197,9 +209,6 @@ impl Manager {
         let drives = self.map.drives.len().max(self.confirmation.enrolments.len());
         self.confirmation.count_at = now + COUNT_PERIOD_PER_DRIVE * drives as u32;
         self.confirmation.enrolments.retain(|_, (at, ..)| now - *at < ENROLMENT_LIFE);
-        if self.session.awaits_confirmation(now) && !self.map.groups.is_empty() {
-            self.ask_for_reports(now);
-        }
         if self.session.awaits_confirmation(now)
             && (self.was_silence_harmless() || self.has_heard_a_read_quorum(now))
             && !self.is_disputed(now)
@@ -276,7 +285,7 @@ impl Manager {
     /// Only reports that were written after the map was read can confirm it. An earlier one may have lain
     /// in a socket while its drives noted a change, and etcd lost that.
     fn view_since_reading(&self, now: Time) -> View<'_> {
-        View { since: self.confirmation.awaited_since.or(Some(now)), ..self.view(now) }
+        View { since: self.confirmation.read_at.or(Some(now)), ..self.view(now) }
     }
 
     /// A shard reports soon after it has answered a ping.

@@ -16,9 +16,9 @@ use crate::decide::balance::{self, Need};
 use crate::decide::founding::Founder;
 use crate::decide::standbys::Candidates;
 use crate::decide::{elections, erasure, limps, notices, rebuild};
-use crate::etcd::Priority;
+use crate::etcd::{Priority, Revision};
 use crate::fleet::View;
-use crate::mirror::{Edit, Mirror, Record};
+use crate::mirror::{Edit, Key, Mirror, Record};
 
 const BATCH: usize = 480;
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
@@ -38,6 +38,8 @@ pub struct Upkeep {
     next_standbys: (GroupId, Time),
     limps_at: Time,
     election_at: Time,
+    /// The revision of the electorate, and when that was first seen.
+    elected: (Revision, Time),
     survey_at: Time,
     drive_added_at: Time,
     /// Once begun, founding goes on until there are enough groups.
@@ -56,6 +58,7 @@ impl Upkeep {
             next_standbys: (GroupId(0), now),
             limps_at: now,
             election_at: now,
+            elected: (0, now),
             survey_at: now,
             drive_added_at: now,
             founding: false,
@@ -96,7 +99,7 @@ impl Manager {
         if batch.is_empty() && self.upkeep.founding {
             // The first groups wait for an electorate that has their drives.
             let is_first = self.map.groups.is_empty();
-            let election = is_first.then(|| elections::review(self.view(now), &self.config));
+            let election = is_first.then(|| self.plan_election(now));
             batch = election.flatten().map_or_else(|| self.plan_founding(now), |it| vec![it]);
         }
         if batch.is_empty() && !self.failovers.is_in_full_swing(now) {
@@ -106,7 +109,7 @@ impl Manager {
         }
         if now >= self.upkeep.election_at && !self.map.groups.is_empty() {
             self.upkeep.election_at = now + REVIEW_PERIOD.max(self.count_period() * 50);
-            batch.extend(elections::review(self.view(now), &self.config));
+            batch.extend(self.plan_election(now));
             batch.extend(elections::give_up(self.view(now), &BTreeSet::new()));
         }
         let mut batch: Vec<_> = batch.into_iter().flat_map(|it| self.map.write_ahead(it)).collect();
@@ -132,6 +135,14 @@ impl Manager {
             }
         }
         batch
+    }
+
+    fn plan_election(&mut self, now: Time) -> Option<Edit> {
+        let revision = self.map.modified(Key::Electorate);
+        if self.upkeep.elected.0 != revision {
+            self.upkeep.elected = (revision, now);
+        }
+        elections::review(self.view(now), &self.config, now - self.upkeep.elected.1)
     }
 
     fn plan_limps(&mut self, now: Time) -> Option<Edit> {

@@ -1,6 +1,6 @@
 //! Who has a vote does not depend on where the copies are, and changes only with a quorum's knowledge.
 
-use holdfast_manager::api::{ErrorKind, MapRebuildState as State, Request};
+use holdfast_manager::api::{ErrorKind, MapRebuildState as State, Place, PlaceKind, Request};
 use holdfast_map::Endpoint;
 use holdfast_wire::control::ToManager;
 
@@ -147,6 +147,47 @@ fn drives_that_were_given_up_are_waited_for_again_once_they_have_returned() {
         assert_eq!(late.kind, ErrorKind::Outdated);
         assert_says(&world.status(0), "holdfast map confirm");
     }
+}
+
+/// A copy of etcd has the operator's word, and the drives that were given up return without the others.
+#[test]
+fn drives_that_were_given_up_cannot_go_on_behind_the_others_backs() {
+    let mut world = with_a_volume(6, 6);
+    set_up(&mut world, |server| server < 2);
+    world.run(6);
+    world.call(0, Request::ConfirmMap).unwrap();
+    world.run(2);
+    set_up(&mut world, |server| server >= 2);
+    world.run(6);
+    assert_waits(&mut world, snapshot("first"));
+
+    // The operator can change sides.
+    world.call(0, Request::ConfirmMap).unwrap();
+    world.call(0, snapshot("second")).unwrap();
+}
+
+fn server(number: usize) -> Place {
+    Place { kind: PlaceKind::Server, name: format!("server{number}") }
+}
+
+#[test]
+fn servers_that_have_been_drained_can_be_switched_off() {
+    let mut world = with_a_volume(3, 6);
+    (0..3).for_each(|it| drop(world.call(0, Request::Drain { place: server(it) }).unwrap()));
+    world.run(120);
+    set_up(&mut world, |server| server >= 3);
+    world.call(0, snapshot("first")).unwrap();
+}
+
+#[test]
+fn managers_that_disagree_about_an_empty_drive_do_not_fight_over_its_vote() {
+    let mut world = with_a_volume(3, 6);
+    rebuild_without(&mut world, 4);
+    (world.servers[4].up, world.managers[2].deaf_to) = (true, [4].into());
+    world.run(GRACE_S + 5);
+    let before = world.etcd.revision();
+    world.run(20);
+    assert!(world.etcd.revision() - before < 10);
 }
 
 /// Each side has its own etcd and exactly half of the servers, and hears nothing of the other.

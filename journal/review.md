@@ -413,3 +413,14 @@ The same reviewer read four more changes, and ran none of them.
 
 `surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bug-returning-copies-erased-despite-lost-block.md) also demands that
 a group serves. The bug now switches off both checks. Its test is unchanged.
+
+## The tests that changed with the electorate
+
+A reviewer who wrote none of them read these, and found each as strict as before.
+
+| Change | Why |
+|---|---|
+| The unit tests of `quorum.rs`, and `an_announcement_that_cannot_have_been_completed_leaves_no_doubt` | They state the thresholds, which are now majorities of servers. |
+| `racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change` | It replaces a test in which two racks of five went on. It shows that they cannot, and that three leave the other two unable to confirm. |
+| `groups_that_new_drives_founded_in_the_empty_etcd_do_not_displace_the_real_ones` | The stand-in kept both clusters' catalogs in one place. They are now apart. |
+| The fuzzer of catalogs | After damage, a rebuild whose map the manager refuses may now say so, where it used to report success. |

@@ -58,7 +58,8 @@ fn elect(
 /// know if those drives have gone on, and a copy of etcd from now cannot be confirmed after that.
 pub fn give_up(view: View, drives: &BTreeSet<DriveId>) -> Option<Edit> {
     let (map, known) = (view.map, &view.map.notices);
-    let given_up = known.given_up.union(drives).copied().filter(|&it| !view.is_up(it)).collect();
+    let given_up: BTreeSet<_> =
+        known.given_up.union(drives).copied().filter(|&it| !view.is_up(it)).collect();
     if given_up == known.given_up {
         return None;
     }

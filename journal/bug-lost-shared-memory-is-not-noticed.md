@@ -19,7 +19,7 @@ than the tenure is barred from every volume. The map remembers the last memory o
 | Bar whatever is older than the directory | After a real reboot, or a first installation, a QEMU that started before the gateway could never be given a volume. And a memory that is left and taken up again is older than the guests that used the other. |
 | Bar only QEMU | Any program that reconnects loses the same writes. |
 
-**What is left.** Removing only a volume's file of retained writes, and sparing the identity beside it, is still not noticed.
+The loss of only one volume's file of retained writes was [mended later](bug-lost-retained-file-is-not-noticed.md).
 
 **Tests.** `identity::a_guest_that_may_have_used_a_lost_memory_gets_errors` catches `lost-memory-unnoticed`. `tenures::a_tenure_ends` catches
 `lost-memory-taken-for-a-reboot`, and `an_emptied_directory_is_another_memory` catches `emptied-directory-keeps-its-identity`.

@@ -407,7 +407,7 @@ The same reviewer read four more changes, and ran none of them.
 | `362d32b`: a gateway without descriptors has a limit of six, not zero | As strict. It asserts that all six are taken, so nothing can be opened. |
 | `362d32b`: each tenant hangs up before its volume is deleted | As strict about its subject. The same blocks are written, purged and reused. It no longer deletes a volume under a connected client. |
 | `fd90f3e`: the fuzzer's input makes maps | An addition. Lists take the same bytes as before, so the corpus keeps its meaning, and maps share their bound. |
-| `610b739`: a local power cut spares the identity of a gateway's memory | No assertion changed, and retained writes are still removed. But it is **gentler than a real cut**: the gateway sees a restart, where a rebooted one must wait for a new tenure. No test with real processes cuts a hypervisor's power and takes that path. A client that outlives such a cut, as no real one can, is not told of its loss. |
+| `610b739`: a local power cut spares the identity of a gateway's memory | No assertion changed, and retained writes are still removed. But it is **gentler than a real cut**: the gateway sees a restart, where a rebooted one must wait for a new tenure. `a_hypervisor_that_has_really_rebooted_serves_all_that_was_saved` has since been added, and takes that path. A client that outlives such a cut, as no real one can, is not told of its loss. |
 
 ## A planted bug that a second guard hid
 

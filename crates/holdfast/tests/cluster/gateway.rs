@@ -83,6 +83,59 @@ fn it_stops_cleanly_and_an_early_guest_waits_for_its_successor() -> Result<()> {
 }
 
 #[test]
+fn a_volume_whose_retained_file_has_gone_fails_and_no_other_does() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let (uri, data) = (cluster.volume("disk", "--size 64M")?, noise(1, 4 * MIB));
+    let (mut disk, retained) = (connect(&uri)?, retain_dir(&cluster)?);
+    eventually("a retained write", || {
+        write_in_one_burst(&mut disk, &data)?;
+        Ok((retained_files(&retained)? == 1).then_some(()))
+    })?;
+    shell::script(r#"find "$1" -name '*.retained' -delete"#, [&retained])?;
+    let other = cluster.volume("other", "--size 64M")?;
+    write_in_one_burst(&mut connect(&other)?, &data)?;
+    cluster.kill(&GATEWAY)?;
+    cluster.start(&GATEWAY)?;
+    expect_at(&mut connect(&other)?, 0, &data)?;
+    assert!(connect(&uri)?.flush().is_err(), "a flush hides the loss");
+    eventually("the operator to be told", || {
+        Ok(cluster.run("volume show disk")?.contains("has been removed").then_some(()))
+    })?;
+    cluster.run("volume detach disk --force")?;
+    cluster.run("volume attach disk")?;
+    let mut restarted = std::process::Command::new("qemu-io");
+    shell::run(restarted.args(["-f", "raw", "-c", "write 0 4k", "-c", "flush", &uri.to_string()]))?;
+    cluster.finish()
+}
+
+/// `local power-cut` spares the memory's identity, so that to the managers the gateway has merely
+/// restarted. After a real cut it has another memory and another boot, and needs a new tenure.
+#[test]
+fn a_hypervisor_that_has_really_rebooted_serves_all_that_was_saved() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let uri = cluster.volume("disk", "--size 64M")?;
+    let (mut disk, mut running) = (connect(&uri)?, None);
+    for boot in [1, 2] {
+        let data = noise(boot, 4 * MIB);
+        save(&mut disk, &data)?;
+        disk.write(data.len() as u64, noise(0, MIB))?;
+        drop(running.take());
+        if boot == 1 { cluster.cut_power(&GATEWAY, boot) } else { cluster.cut_everything(boot) }?;
+        fs::remove_dir_all(retain_dir(&cluster)?)?;
+        // The hypervisor is up first, and so has to wait for a cluster that can record its start.
+        running = Some(replace_gateway(&mut cluster, &format!("--simulated-boot {boot}"))?);
+        for role in [Role::Etcd, Role::Manager, Role::Server] {
+            cluster.start(&cluster.having(role)?)?;
+        }
+        disk = eventually("the socket", || Ok(connect(&uri).ok()))?;
+        expect_at(&mut disk, 0, &data)?;
+    }
+    save(&mut disk, &noise(3, MIB))?;
+    cluster.run("snapshot create disk@after")?;
+    cluster.finish()
+}
+
+#[test]
 fn over_tcp_every_lane_is_reached_and_nothing_depends_on_the_gateways_memory() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;

@@ -136,10 +136,12 @@ fn is_needed(path: &Path) -> bool {
 }
 
 /// The identity stays, or the gateway would take this for a loss of its memory under running guests.
+/// But it must no longer list the files that go.
 fn empty(path: &Path) -> io::Result<()> {
     match fs::read_dir(path) {
         Ok(mut entries) => entries.try_for_each(|entry| empty(&entry?.path())),
         Err(_) if is_needed(path) => fs::remove_file(path),
+        Err(_) if path.exists() => fs::write(path, ""),
         Err(_) => Ok(()),
     }
 }

@@ -17,10 +17,11 @@ pub use simulated::SimulatedHost;
 pub const EVERY_VOLUME: &str = "@";
 
 pub trait Host: Send {
-    /// The volumes that have a region, on any lane.
+    /// The volumes that have a region, or have lost one, on any lane.
     fn regions(&self) -> Vec<VolumeId>;
 
-    /// The volume's region as it was left, or a new one of length zero.
+    /// The volume's region as it was left, or a new one of length zero. It fails if something else has
+    /// removed the region or cut it short, until [`Self::remove`] is called.
     fn open(&mut self, volume: VolumeId) -> io::Result<Box<dyn Region>>;
 
     fn remove(&mut self, volume: VolumeId);

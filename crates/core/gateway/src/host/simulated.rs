@@ -21,6 +21,7 @@ struct Machine {
     regions: BTreeMap<VolumeId, Vec<u8>>,
     barred: BTreeSet<(GuestId, String)>,
     residents: BTreeSet<Resident>,
+    lost_regions: BTreeSet<VolumeId>,
     ended: BTreeSet<GuestId>,
     programs: BTreeMap<GuestId, Program>,
     hot_plugged: BTreeSet<GuestId>,
@@ -105,6 +106,13 @@ impl SimulatedHost {
         (machine.regions, machine.barred, machine.residents) = Default::default();
     }
 
+    /// As when only this volume's file is removed.
+    pub fn lose_region(&self, volume: VolumeId) {
+        let mut machine = self.machine();
+        machine.regions.get_mut(&volume).expect("it has one").clear();
+        machine.lost_regions.insert(volume);
+    }
+
     pub fn used_bytes(&self) -> usize {
         self.machine().regions.values().map(Vec::len).sum()
     }
@@ -116,6 +124,9 @@ impl Host for SimulatedHost {
     }
 
     fn open(&mut self, volume: VolumeId) -> io::Result<Box<dyn Region>> {
+        if self.machine().lost_regions.contains(&volume) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
         self.machine().regions.entry(volume).or_default();
         Ok(Box::new(SimulatedRegion { host: self.clone(), volume }))
     }
@@ -124,6 +135,7 @@ impl Host for SimulatedHost {
         let mut machine = self.machine();
         machine.step();
         machine.regions.remove(&volume);
+        machine.lost_regions.remove(&volume);
     }
 
     fn bar(&mut self, guest: GuestId, name: &str) -> io::Result<()> {

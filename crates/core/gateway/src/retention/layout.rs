@@ -12,7 +12,7 @@ use crate::Region;
 
 /// The last byte is the format's version.
 pub const MAGIC: u64 = u64::from_le_bytes(*b"HFKEEP\0\0") | (FORMAT as u64) << 56;
-pub const FORMAT: u8 = 4;
+pub const FORMAT: u8 = 5;
 pub const CHUNK_SLOTS: usize = 15;
 pub const CHUNK_BYTES: usize = (CHUNK_SLOTS + 1) * BLOCK_BYTES;
 /// The label comes before the first chunk's descriptors. Other chunks leave that space unused.

@@ -304,15 +304,19 @@ fn known_bug_a_destination_that_starts_before_its_source_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "a flush hides the loss")]
-fn known_bug_the_loss_of_one_volumes_retained_file_is_not_noticed() {
+fn the_loss_of_one_volumes_retained_file_fails_that_volume() {
     let mut rig = Rig::new();
     assert_eq!(rig.ask(write(0, 1)), DONE);
     rig.groups[0].cut_power();
+    rig.host.lose_region(VOLUME);
+    for _ in 0..2 {
+        rig.kill();
+        assert_eq!(ask_anew(&mut rig, GUEST, Request::Flush), Some(Err(Error::Revoked)));
+    }
+    attach_anew(&mut rig, VOLUME);
     rig.kill();
-    rig.host.remove(VOLUME);
-    rig.kill();
-    assert!(ask_anew(&mut rig, GUEST, Request::Flush) != DONE, "a flush hides the loss");
+    assert_eq!(ask_anew(&mut rig, GUEST, Request::Flush), BARRED);
+    assert_eq!(ask_anew(&mut rig, NEWCOMER, read(0)), filled(0));
 }
 
 /// It was connected when the gateway died, and the delete, which is not forced, does not wait for it.

@@ -6,25 +6,41 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering, compiler_fence};
 
+use holdfast_block::VolumeId;
 use holdfast_gateway::Region;
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{FallocateFlags, fallocate};
+
+use super::ledger::Ledger;
 
 pub struct MappedRegion {
     file: File,
     /// As long as the file can ever become, so that it never has to move.
     map: MmapRaw,
     length: usize,
+    volume: VolumeId,
+    ledger: Arc<Ledger>,
 }
 
 impl MappedRegion {
     /// The caller holds the lock that keeps every other gateway away from `file`.
-    pub fn new(file: File, max_length: usize) -> io::Result<Self> {
+    pub fn new(
+        file: File,
+        max_length: usize,
+        volume: VolumeId,
+        ledger: Arc<Ledger>,
+    ) -> io::Result<Self> {
         let length = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
+        if length < ledger.length(volume) {
+            return Err(io::Error::other("it has been removed, or cut short"));
+        }
+        // The last process may have been killed between a change of length and its record.
+        ledger.record(volume, length)?;
         let map = MmapOptions::new().len(length.max(max_length)).map_raw(&file)?;
-        Ok(Self { file, map, length })
+        Ok(Self { file, map, length, volume, ledger })
     }
 
     fn pointer_to(&self, offset: usize, length: usize) -> *mut u8 {
@@ -45,7 +61,10 @@ impl Region for MappedRegion {
             let (start, added) = (self.length as u64, (length - self.length) as u64);
             fallocate(&self.file, FallocateFlags::KEEP_SIZE, start, added)?;
         }
+        self.ledger.record(self.volume, length.min(self.length))?;
         self.file.set_len(length as u64)?;
+        let undo = |_: &_| _ = self.file.set_len(self.length as u64);
+        self.ledger.record(self.volume, length).inspect_err(undo)?;
         self.length = length;
         Ok(())
     }

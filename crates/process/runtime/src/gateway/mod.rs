@@ -8,6 +8,7 @@ mod connection;
 mod directory;
 mod guest_process;
 mod lane_loop;
+mod ledger;
 mod mapped_region;
 mod no_descriptors;
 mod remote;

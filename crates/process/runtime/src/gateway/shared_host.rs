@@ -19,14 +19,15 @@ use holdfast_wire::control::Incarnation;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::io::Errno;
 
+use super::ledger::Ledger;
 use super::mapped_region::MappedRegion;
 use super::{GatewayError, guest_process, lock, make_own_dir};
 use crate::entropy;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// The files are `VOLUME.retained` and, empty, `MEMORY.identity`, `GUEST.NAME.barred` and
-/// `GUEST.(the rest of its note).resident`.
+/// The files are `VOLUME.retained`, `MEMORY.identity` with the [`Ledger`] and, empty,
+/// `GUEST.NAME.barred` and `GUEST.(the rest of its note).resident`.
 #[derive(Clone)]
 pub struct SharedHost {
     /// Only a process that looks for its files in the same place has the same.
@@ -36,6 +37,7 @@ pub struct SharedHost {
     max_region_bytes: usize,
     /// As they were when the process started.
     regions: Arc<[VolumeId]>,
+    ledger: Arc<Ledger>,
     /// A copy of what the directory has, since reading that could fail.
     residents: Arc<Mutex<BTreeSet<Resident>>>,
     _lock: Arc<File>,
@@ -77,6 +79,10 @@ fn resident_in(file: &str) -> Option<Resident> {
     })
 }
 
+fn identity_path(dir: &Path, memory: u64) -> PathBuf {
+    dir.join(format!("{memory}.identity"))
+}
+
 fn file_names(dir: &Path) -> io::Result<Vec<String>> {
     fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }
@@ -103,22 +109,27 @@ impl SharedHost {
         let device = dir.metadata().map_err(GatewayError::at(&dir))?.dev();
         let path = dir.canonicalize().map_err(GatewayError::at(&dir))?;
         let memory = names.iter().find_map(|name| name.strip_suffix(".identity")?.parse().ok());
+        let memory = memory.unwrap_or_else(entropy);
+        let identity = identity_path(&dir, memory);
+        let ledger = touch(&identity).and_then(|()| Ledger::open(&identity));
+        let ledger = Arc::new(ledger.map_err(GatewayError::at(&dir))?);
+        let regions: BTreeSet<_> = ids.map(VolumeId).chain(ledger.volumes()).collect();
         let host = Self {
             place: GatewayId::named(&format!("{device}:{}", path.display())).0,
             incarnation: Incarnation {
                 boot: GatewayId::named(boot.trim()).0,
-                memory: memory.unwrap_or_else(entropy),
+                memory,
                 uptime: guest_process::uptime(),
             },
             dir,
             max_region_bytes,
-            regions: ids.map(VolumeId).collect(),
+            regions: regions.into_iter().collect(),
+            ledger,
             residents: Arc::new(Mutex::new(
                 names.iter().filter_map(|it| resident_in(it)).collect(),
             )),
             _lock,
         };
-        touch(&host.identity_path()).map_err(GatewayError::at(&host.dir))?;
         host.forget_dead_guests();
         Ok(host)
     }
@@ -126,10 +137,6 @@ impl SharedHost {
     /// Leaves nothing behind unless it is still needed, as the directory's identity always is.
     pub fn close(self) {
         self.forget_dead_guests();
-    }
-
-    fn identity_path(&self) -> PathBuf {
-        self.dir.join(format!("{}.identity", self.incarnation.memory))
     }
 
     fn region_path(&self, volume: VolumeId) -> PathBuf {
@@ -165,12 +172,12 @@ impl Host for SharedHost {
         let path = self.region_path(volume);
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        Ok(Box::new(MappedRegion::new(file, self.max_region_bytes)?))
+        Ok(Box::new(MappedRegion::new(file, self.max_region_bytes, volume, self.ledger.clone())?))
     }
 
     fn remove(&mut self, volume: VolumeId) {
         let path = self.region_path(volume);
-        if let Err(error) = fs::remove_file(&path)
+        if let Err(error) = self.ledger.record(volume, 0).and_then(|()| fs::remove_file(&path))
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!("cannot remove {}: {error}", path.display());
@@ -203,7 +210,7 @@ impl Host for SharedHost {
             stored => stored.unwrap_or_else(|| touch(&path)),
         };
         // If the directory has been removed, the next process will trust none of these guests.
-        if self.identity_path().try_exists().unwrap_or(true) {
+        if identity_path(&self.dir, self.incarnation.memory).try_exists().unwrap_or(true) {
             stored?;
         }
         let mut notes = self.notes();
@@ -295,6 +302,32 @@ mod tests {
         assert_eq!(start_and_stop().0, memory);
         fs::remove_dir_all(dir).unwrap();
         assert_ne!(start_and_stop().0, memory);
+    }
+
+    #[test]
+    fn a_region_that_has_been_removed_or_cut_short_cannot_be_opened() {
+        for left in [None, Some(0), Some(4096)] {
+            let (root, [lost, other]) = (tempfile::tempdir().unwrap(), [3, 4].map(VolumeId));
+            let start = || SharedHost::open(root.path(), CLUSTER, 1 << 20).unwrap();
+            let mut host = start();
+            for (volume, length) in [(lost, 8192), (other, 8192), (other, 4096)] {
+                host.open(volume).unwrap().resize(length).unwrap();
+            }
+            let path = host.region_path(lost);
+            match left {
+                Some(length) => fs::write(path, vec![0; length]).unwrap(),
+                None => fs::remove_file(path).unwrap(),
+            }
+            for _ in 0..2 {
+                drop(host);
+                host = start();
+                assert_eq!(host.regions(), [lost, other]);
+                assert!(host.open(lost).is_err() && host.open(other).is_ok());
+            }
+            host.remove(lost);
+            drop(host);
+            assert_eq!(start().regions(), [other]);
+        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! Invariant: these are plain values. Managers keep them in etcd; servers and gateways only ever
 //! see the few [`Route`]s and [`Grant`]s that concern them.
 
+mod attachment;
 mod drops;
 mod endpoint;
 mod group;
@@ -15,6 +16,7 @@ mod visits;
 mod volume;
 mod witness;
 
+pub use attachment::AttachmentId;
 pub use drops::Dropped;
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, RackId, ServerId, ShardId};
 pub use group::{

@@ -8,7 +8,7 @@ use holdfast_block::{GroupId, LayerId, Layers, VolumeId};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{LaneId, Visits};
+use crate::{AttachmentId, LaneId, Visits};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeSpec {
@@ -79,6 +79,10 @@ pub struct Grant {
 }
 
 impl Grant {
+    pub fn attachment(&self) -> AttachmentId {
+        AttachmentId { volume: self.volume.id, generation: self.visits.terms.first }
+    }
+
     /// The owner is to finish what it has begun, and to begin no writes of its own.
     pub fn is_letting_go(&self) -> bool {
         self.releasing || self.visits.handover.is_some()

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, LayerId, Layers, Version, VolumeId};
 use holdfast_map::{
-    Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, VersionVector,
+    AttachmentId, Grant, KnownVersions, MapReceipt, Move, Proposal, Route, Signed, VersionVector,
 };
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -369,8 +369,9 @@ impl GatewayInfo {
     }
 
     /// Where guests connect to the volume or export of this name.
-    pub fn uri(&self, name: &str) -> String {
-        format!("nbd+unix:///{name}?socket={}/{name}.sock", self.socket_dir)
+    pub fn uri(&self, name: &str, attachment: AttachmentId) -> String {
+        let export = attachment.full_name(name);
+        format!("nbd+unix:///{export}?socket={}/{name}.sock", self.socket_dir)
     }
 }
 

@@ -145,7 +145,8 @@ pub enum Error {
     #[error("this gateway no longer serves the volume; see `holdfast volume show`")]
     Revoked,
     #[error(
-        "the volume was taken from this guest by force, and may have changed; restart the guest"
+        "the volume may have changed since this guest last had it; restart the guest, with the \
+         address that `holdfast volume uri` now prints"
     )]
     Barred,
     #[error("a guest on another host has the volume; stop this one")]

@@ -205,6 +205,52 @@ fn over_tcp_an_earlier_client_cannot_write_over_its_successor() -> Result<()> {
 }
 
 #[test]
+fn over_tcp_a_client_from_before_a_rollback_gets_errors_and_disturbs_nobody() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    let _gateway = replace_gateway(&mut cluster, &format!("--nbd-plain --nbd-listen {address}"))?;
+    let dial = |name: &str| connect(&format!("nbd://{address}/{name}").parse()?);
+    let old = cluster.volume("disk", "--size 8M")?.export;
+    cluster.run("snapshot create disk@blank")?;
+    let mut before = dial(&old)?;
+    save(&mut before, &noise(1, BLOCK))?;
+    cluster.run("snapshot rollback disk@blank --force")?;
+    let new: client::Uri = cluster.run("volume uri disk")?.trim().parse()?;
+    let mut after = dial(&new.export)?;
+    expect_at(&mut after, 0, &[0; BLOCK])?;
+    for name in [&old, "disk"] {
+        let read = dial(name)?.read(0, 512);
+        assert!(matches!(read, Err(client::Error::Failed(it)) if it.errno == Errno::Io));
+    }
+    expect_at(&mut after, 0, &[0; BLOCK])?;
+    cluster.finish()
+}
+
+/// Nothing tells the next gateway whether this process had finished with what it had open.
+#[test]
+fn a_program_whose_gateway_died_gets_new_disks_by_their_new_addresses_alone() -> Result<()> {
+    let mut cluster = Cluster::up(spec())?;
+    let make = |cluster: &Cluster| {
+        let volume = cluster.volume("disk", "--size 8M")?;
+        cluster.run("snapshot create disk@s")?;
+        anyhow::Ok([volume, cluster.run("volume uri disk@s")?.trim().parse()?])
+    };
+    let old = make(&cluster)?;
+    let _open = [connect(&old[0])?, connect(&old[1])?];
+    cluster.kill(&GATEWAY)?;
+    cluster.start(&GATEWAY)?;
+    cluster.run("volume delete disk --with-snapshots")?;
+    for ((new, mut old), bare) in make(&cluster)?.iter().zip(old).zip(["disk", "disk@s"]) {
+        expect_at(&mut connect(new)?, 0, &[0; BLOCK])?;
+        for name in [old.export.clone(), bare.to_owned()] {
+            old.export = name;
+            assert!(connect(&old)?.read(0, 512).is_err(), "{} is another disk", old.export);
+        }
+    }
+    cluster.finish()
+}
+
+#[test]
 fn a_log_that_is_blocked_closed_or_full_holds_up_no_guest() -> Result<()> {
     let mut cluster = Cluster::up(spec())?;
     cluster.kill(&GATEWAY)?;

@@ -6,6 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
+use holdfast_map::AttachmentId;
 use holdfast_nbd::client::{Address, Uri};
 
 /// QEMU has no value for "for ever". After a day it pauses the guest instead.
@@ -114,7 +115,9 @@ impl Disk {
             }
             Address::Tcp { host, port } => format!("name='{}' port='{port}'", escape_xml(host)),
         };
-        let (export, target) = (escape_xml(&uri.export), escape_xml(&self.target));
+        // A domain outlasts its volume's attachments.
+        let (name, _) = AttachmentId::split(&uri.export);
+        let (export, target) = (escape_xml(name), escape_xml(&self.target));
         let read_only = if self.read_only { "\n  <readonly/>" } else { "" };
         format!(
             "<disk type='network' device='disk'>

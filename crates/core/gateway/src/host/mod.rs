@@ -100,6 +100,8 @@ pub struct Resident {
     pub has_written: bool,
     /// It has closed the disk of its own accord, or a bar has taken this note's place.
     pub has_hung_up: bool,
+    /// It counts as having hung up, but nobody saw it go. So it may yet come back for the same disk.
+    pub may_return: bool,
 }
 
 /// Bytes in memory. The process can be killed between any two calls, or part way through `write`.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use holdfast_block::{Time, VolumeId};
-use holdfast_map::{Asker, Grant, Reason, Terms};
+use holdfast_map::{Asker, AttachmentId, Grant, Reason, Terms};
 
 use super::Lane;
 use crate::context::Rare;
@@ -61,9 +61,52 @@ impl Lane {
         owned.or_else(|| self.visits.get(&volume).map(|visit| &visit.grant))
     }
 
-    /// Fails unless the volume is attached here, or visited from here, and is not being let go.
+    pub fn attachment(&self, volume: VolumeId) -> Option<AttachmentId> {
+        self.grant_of(volume).map(Grant::attachment)
+    }
+
+    /// Whether the name that a client has asked for may mean another disk than this one to it. The
+    /// notes tell what a guest on this host has had. Over TCP only the name can.
+    pub fn is_misnamed(
+        &self,
+        volume: VolumeId,
+        origin: Origin,
+        named: Option<AttachmentId>,
+    ) -> bool {
+        let Some(grant) = self.grant_of(volume) else { return false };
+        let present = grant.attachment();
+        match (origin, named) {
+            (Origin::Remote, Some(named)) => named != present,
+            (Origin::Remote, None) => present.generation > 1,
+            (Origin::Local(_), Some(named)) if !grant.volume.is_export() => {
+                named.volume != volume || named.generation > present.generation
+            }
+            (Origin::Local(_), _) => false,
+        }
+    }
+
+    /// For a client that has asked for the volume by its bare name.
     pub fn connect(&mut self, id: ClientId, volume: VolumeId, origin: Origin) -> Result<(), Error> {
+        self.connect_named(id, volume, origin, None)
+    }
+
+    /// Fails unless the volume is attached here, or visited from here, and is not being let go.
+    pub fn connect_named(
+        &mut self,
+        id: ClientId,
+        volume: VolumeId,
+        origin: Origin,
+        named: Option<AttachmentId>,
+    ) -> Result<(), Error> {
         let grant = self.grant_of(volume).ok_or(Error::Revoked)?;
+        if self.is_misnamed(volume, origin, named) {
+            let name = grant.attachment().full_name(&grant.volume.name);
+            tracing::error!(
+                "a client that may have had another disk gets I/O errors; a new one must ask for {name}"
+            );
+            self.connect_for_errors(id, volume, origin);
+            return Ok(());
+        }
         if self.volumes.get(&volume).is_some_and(|it| grant.releasing && !self.is_in_use(it)) {
             return Err(Error::Releasing);
         }
@@ -72,7 +115,7 @@ impl Lane {
         let mut client =
             Client { volume, origin, barred: false, joined, has_written: false, state };
         if let Origin::Local(guest) = origin {
-            self.identify(&mut client, &grant, guest).map_err(|error| {
+            self.identify(&mut client, &grant, guest, named).map_err(|error| {
                 tracing::error!(volume = grant.volume.name, %error, "{}", Error::Unidentified);
                 Error::Unidentified
             })?;
@@ -87,14 +130,29 @@ impl Lane {
         Ok(())
     }
 
+    /// To turn it away would look like a restart, which QEMU waits out. It does not count as a user.
+    fn connect_for_errors(&mut self, id: ClientId, volume: VolumeId, origin: Origin) {
+        let state = ClientState::Ended;
+        let client = Client { volume, origin, barred: true, joined: 0, has_written: false, state };
+        assert!(self.clients.insert(id, client).is_none(), "{id:?} is already in use");
+    }
+
     /// Fills in what is known of a guest on this host.
-    fn identify(&mut self, client: &mut Client, grant: &Grant, guest: GuestId) -> io::Result<()> {
+    fn identify(
+        &mut self,
+        client: &mut Client,
+        grant: &Grant,
+        guest: GuestId,
+        named: Option<AttachmentId>,
+    ) -> io::Result<()> {
         let program = self.cx.host.program(guest)?;
         // A QEMU keeps `-incoming` for as long as it runs, but only the disks that it was started
         // with are arriving with it. Any other has been plugged in since.
         let is_arriving = program == Program::IncomingQemu
             && self.cx.host.was_started_with(guest, &grant.volume.name)?;
-        let Some(note) = self.residents.admit(&mut self.cx, grant, (guest, program))? else {
+        let is_exact = named == Some(grant.attachment());
+        let Some(note) = self.residents.admit(&mut self.cx, grant, (guest, program), is_exact)?
+        else {
             tracing::error!(volume = grant.volume.name, ?guest, "{}", Error::Barred);
             (client.barred, client.state) = (true, ClientState::Refused);
             return Ok(());

@@ -3,6 +3,7 @@
 //! Invariant: the host knows of all these too, so a guest that was connected when the gateway died
 //! is not taken for a new one, or for gone. A guest asks for its disk by name, and is given it only
 //! if that is still the disk that it had, and has not been out of this gateway's hands since.
+//! Only a program that may be doing one job after another can get a different disk, by its full name.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -47,6 +48,7 @@ fn first_note(cx: &Context, grant: &Grant, guest: GuestId) -> Resident {
         term: None,
         has_written: false,
         has_hung_up: false,
+        may_return: false,
     }
 }
 
@@ -98,30 +100,47 @@ impl Residents {
     }
 
     /// Notes a guest that is connecting. Returns `None` if it must be given nothing but errors.
+    /// `is_exact` says that it has asked for this very attachment.
     pub fn admit(
         &mut self,
         cx: &mut Context,
         grant: &Grant,
         (guest, program): (GuestId, Program),
+        is_exact: bool,
     ) -> io::Result<Option<Resident>> {
         let first = first_note(cx, grant, guest);
-        if self.bar_if_due(cx, grant, first) {
+        if self.bar_if_due(cx, grant, first, program, is_exact) {
             return Ok(None);
         }
         // Guests that cannot be seen share one id, so the next need not be the one that hung up.
         let is_same_guest = |it: &Resident| !it.has_hung_up || program != Program::Unseen;
-        let old = self.0.get(&(first.volume, guest)).map(|note| note.resident);
-        let resident = match old.filter(is_same_guest) {
+        let old = self.0.get(&(first.volume, guest));
+        // Nor need it be the one that was connected when the gateway died.
+        let is_owed = |Note { resident, presence }: &Note| {
+            resident.may_return || (!resident.has_hung_up && *presence != Presence::Seen)
+        };
+        let may_return = program == Program::Unseen && old.is_some_and(is_owed);
+        let resident = match old.map(|note| note.resident).filter(is_same_guest) {
             Some(old) if is_current(cx, grant, &old) => Resident { has_hung_up: false, ..old },
             old => Resident { term: old.and_then(|old| old.term), ..first },
         };
+        let resident = Resident { may_return, ..resident };
         self.put(cx, resident).map(|()| Some(resident))
     }
 
     /// Returns whether the guest is barred. Its notes then give way to the bar, which an operator
     /// can lift. The host is asked for them, because a name may pass to a volume of another lane.
-    fn bar_if_due(&mut self, cx: &mut Context, grant: &Grant, first: Resident) -> bool {
+    fn bar_if_due(
+        &mut self,
+        cx: &mut Context,
+        grant: &Grant,
+        first: Resident,
+        program: Program,
+        is_exact: bool,
+    ) -> bool {
         let (guest, name) = (first.guest, grant.volume.name.as_str());
+        // The bar that only the present attachment's full name gets past.
+        let unless_exact = format!("{name}~");
         let mut notes = cx.host.residents();
         notes.retain(|it| it.guest == guest);
         let is_unknown = cx.host.started_at(guest) < cx.tenure.unknown_before
@@ -134,20 +153,34 @@ impl Residents {
                 it.volume == first.volume && is_current(cx, grant, it)
             }
         };
-        let has_lost_its_disk = |it: &Resident| !it.has_hung_up && !is_same_disk(it);
-        if !is_unknown && !notes.iter().any(has_lost_its_disk) {
-            return cx.host.is_barred(guest, name) || cx.host.is_barred(guest, EVERY_VOLUME);
-        }
-        let closed = Resident { has_hung_up: true, ..first };
-        if cx.host.bar(guest, if is_unknown { EVERY_VOLUME } else { name }).is_ok()
-            && self.put(cx, closed).is_ok()
-        {
+        let has_lost_its_disk =
+            |it: &Resident| (!it.has_hung_up || it.may_return) && !is_same_disk(it);
+        if is_unknown || notes.iter().any(has_lost_its_disk) {
+            // A change of tenure leaves the full name as it was, so that name then shows nothing.
+            let had_another_name = |it: &Resident| {
+                it.volume != first.volume || it.generation < grant.visits.terms.first
+            };
+            let may_be_a_new_job = !program.reconnects()
+                && notes.iter().all(|it| !has_lost_its_disk(it) || had_another_name(it));
+            let bar = match (is_unknown, may_be_a_new_job) {
+                (true, _) => EVERY_VOLUME,
+                (false, true) => &unless_exact,
+                (false, false) => name,
+            };
+            let closed = Resident { has_hung_up: true, ..first };
+            if cx.host.bar(guest, bar).and_then(|()| self.put(cx, closed)).is_err() {
+                return true;
+            }
             for old in notes.into_iter().filter(|it| it.volume != first.volume) {
                 self.0.remove(&(old.volume, guest));
                 cx.host.remove_resident(old);
             }
+            if bar != unless_exact || !is_exact {
+                return true;
+            }
         }
-        true
+        let is_barred = |name| cx.host.is_barred(guest, name);
+        is_barred(name) || is_barred(EVERY_VOLUME) || (!is_exact && is_barred(&unless_exact))
     }
 
     fn put(&mut self, cx: &mut Context, resident: Resident) -> io::Result<()> {
@@ -182,11 +215,11 @@ impl Residents {
         }
     }
 
-    /// A detach that is not forced does not wait for these, and so must not count against them.
-    pub fn forget_unexpected(&mut self, cx: &mut Context, grant: &Grant) {
+    /// A detach that is not forced does not wait for these.
+    pub fn give_up_on_unexpected(&mut self, cx: &mut Context, grant: &Grant) {
         let absent = self.open(cx, grant).filter(|note| note.presence == Presence::Unexpected);
         for Resident { volume, guest, .. } in absent.map(|it| it.resident).collect::<Vec<_>>() {
-            self.remove(cx, (volume, guest));
+            self.amend(cx, (volume, guest), |it| (it.has_hung_up, it.may_return) = (true, true));
         }
     }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use holdfast_block::VolumeId;
 use holdfast_gateway::*;
-use holdfast_map::{Move, Reason, Terms};
-use holdfast_wire::control::Tenure;
+use holdfast_map::{AttachmentId, Move, Reason, Terms};
+use holdfast_wire::control::{Tenure, VolumeState};
 use holdfast_wire::relay::{self, Body, Question, QuestionId};
 
 use crate::moving::{HERE, THERE, ask_for_volume, change_visits, hand_over, relay_from, step};
@@ -19,13 +19,26 @@ const NEWCOMER: GuestId = GuestId(78);
 
 /// What a new connection to the granted volume is told. It then hangs up.
 fn ask_anew(rig: &mut Rig, guest: GuestId, request: Request) -> Option<Result<Answer, Error>> {
+    ask_by_name(rig, Origin::Local(guest), None, request)
+}
+
+fn ask_by_name(
+    rig: &mut Rig,
+    origin: Origin,
+    named: Option<AttachmentId>,
+    request: Request,
+) -> Option<Result<Answer, Error>> {
     let (client, volume) = (ClientId(9), rig.grant.as_ref().unwrap().volume.id);
     rig.settle();
-    rig.lane.connect(client, volume, Origin::Local(guest)).unwrap();
+    rig.lane.connect_named(client, volume, origin, named).unwrap();
     let tag = rig.submit_as(client, request);
     let answer = rig.answer(tag);
     rig.lane.disconnect(client);
     answer
+}
+
+fn full_name(rig: &Rig) -> Option<AttachmentId> {
+    rig.grant.as_ref().map(|grant| grant.attachment())
 }
 
 fn attach_anew(rig: &mut Rig, volume: VolumeId) {
@@ -63,6 +76,8 @@ fn an_idle_guest_does_not_go_on_after_a_twin() {
         for _ in 0..2 {
             assert_eq!(ask_anew(&mut rig, GUEST, read(0)), BARRED, "{program:?}");
         }
+        let named = full_name(&rig);
+        assert_eq!(ask_by_name(&mut rig, Origin::Local(GUEST), named, read(0)), BARRED);
     }
 }
 
@@ -128,14 +143,63 @@ fn a_program_that_hangs_up_on_being_fenced_has_still_lost_its_disk() {
     assert_eq!(ask_anew(&mut rig, GUEST, read(0)), BARRED);
 }
 
+/// It was connected when the gateway died. Its next job and its old one ask in either order.
 #[test]
-fn a_program_that_a_detach_did_not_wait_for_may_open_a_later_attachment() {
+fn a_program_that_a_detach_did_not_wait_for_gets_a_later_disk_only_by_its_full_name() {
+    for (next, new_job_is_first) in [5, 6].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut rig, guest) = (Rig::new(), Origin::Local(GUEST));
+        let old = full_name(&rig);
+        rig.host.set_program(GUEST, Program::Other);
+        rig.kill();
+        change_visits(&mut rig, |grant| grant.releasing = true);
+        assert_eq!(rig.state(), VolumeState::Released);
+        rig.kill();
+        attach_anew(&mut rig, VolumeId(next));
+        let new = full_name(&rig);
+        for named in [new, None, old, new, None].into_iter().skip((!new_job_is_first).into()) {
+            let answer = if named == new { filled(0) } else { BARRED };
+            assert_eq!(ask_by_name(&mut rig, guest, named, read(0)), answer, "{named:?}");
+        }
+    }
+}
+
+#[test]
+fn a_program_goes_on_if_the_detach_that_did_not_wait_for_it_is_called_off() {
     let mut rig = Rig::new();
     rig.host.set_program(GUEST, Program::Other);
     rig.kill();
-    change_visits(&mut rig, |grant| grant.releasing = true);
+    for releasing in [true, false] {
+        change_visits(&mut rig, |grant| grant.releasing = releasing);
+    }
+    assert_eq!(ask_anew(&mut rig, GUEST, read(0)), filled(0));
     attach_anew(&mut rig, VOLUME);
     assert_eq!(ask_anew(&mut rig, GUEST, read(0)), filled(0));
+}
+
+#[test]
+fn a_full_name_helps_no_qemu_and_no_program_that_has_lost_writes() {
+    for program in PROGRAMS {
+        let mut rig = Rig::new();
+        rig.host.set_program(GUEST, program);
+        if !program.reconnects() {
+            assert_eq!(rig.ask(write(0, 1)), DONE);
+        }
+        rig.kill();
+        attach_anew(&mut rig, VOLUME);
+        for named in [full_name(&rig); 2] {
+            assert_eq!(ask_by_name(&mut rig, Origin::Local(GUEST), named, read(0)), BARRED);
+        }
+    }
+}
+
+#[test]
+fn a_full_name_never_opens_another_volume() {
+    let mut rig = Rig::new();
+    let old = full_name(&rig);
+    attach_anew(&mut rig, VolumeId(6));
+    for origin in [Origin::Local(NEWCOMER), Origin::Remote] {
+        assert_eq!(ask_by_name(&mut rig, origin, old, read(0)), BARRED);
+    }
 }
 
 #[test]
@@ -269,29 +333,55 @@ fn a_tcp_client_is_dismissed_when_a_later_one_writes_through_another_gateway() {
     assert_eq!((dismissed(&mut rig), step(&rig)), (vec![CLIENT], None));
 }
 
-/// NBD gives a client no way to say that it has been here before.
 #[test]
-#[should_panic(expected = "goes on with another disk")]
-fn known_bug_a_tcp_client_that_reconnects_after_a_rollback_is_taken_for_a_new_one() {
+fn a_tcp_client_that_reconnects_after_a_rollback_gets_errors() {
     let mut rig = Rig::new();
-    rig.lane.connect(SECOND, VOLUME, Origin::Remote).unwrap();
+    let old = full_name(&rig);
+    for named in [None, old] {
+        assert_eq!(ask_by_name(&mut rig, Origin::Remote, named, read(0)), filled(0));
+    }
+    rig.host = Default::default();
     rig.kill();
     attach_anew(&mut rig, VOLUME);
+    for (named, answer) in [(None, BARRED), (old, BARRED), (full_name(&rig), filled(0))] {
+        assert_eq!(ask_by_name(&mut rig, Origin::Remote, named, read(0)), answer);
+    }
     rig.lane.connect(SECOND, VOLUME, Origin::Remote).unwrap();
-    let tag = rig.submit_as(SECOND, read(0));
-    assert!(matches!(rig.answer(tag), Some(Err(_))), "it goes on with another disk");
+    change_visits(&mut rig, |grant| grant.releasing = true);
+    assert_eq!(rig.state(), VolumeState::Released, "one that gets only errors is no user");
 }
 
-/// A tool comes and goes after the gateway's restart, before the idle guest has reconnected.
+/// A certificate for a client holds its volumes by id. But `--nbd-plain` and an administrator's do not.
 #[test]
 #[should_panic(expected = "goes on with another disk")]
-fn known_bug_one_unseen_process_hangs_up_for_another() {
+fn known_bug_a_bare_name_over_tcp_opens_the_next_volume_of_that_name() {
     let mut rig = Rig::new();
-    rig.host.set_program(GUEST, Program::Unseen);
+    rig.lane.connect(SECOND, VOLUME, Origin::Remote).unwrap();
     rig.kill();
-    assert_eq!(ask_anew(&mut rig, GUEST, read(0)), filled(0));
-    attach_anew(&mut rig, VOLUME);
-    assert!(ask_anew(&mut rig, GUEST, read(0)) == BARRED, "it goes on with another disk");
+    change_visits(&mut rig, |grant| grant.volume.id = VolumeId(6));
+    let answer = ask_by_name(&mut rig, Origin::Remote, None, read(0));
+    assert!(answer == BARRED, "it goes on with another disk");
+}
+
+/// Tools come and go after the gateway's restart, before the idle guest has reconnected.
+#[test]
+fn one_unseen_process_does_not_hang_up_for_another() {
+    for was_connected in [true, false] {
+        let mut rig = Rig::new();
+        rig.host.set_program(GUEST, Program::Unseen);
+        if !was_connected {
+            rig.lane.disconnect(CLIENT);
+        }
+        for _ in 0..2 {
+            rig.kill();
+            assert_eq!(ask_anew(&mut rig, GUEST, read(0)), filled(0));
+        }
+        attach_anew(&mut rig, VOLUME);
+        let named = full_name(&rig);
+        assert_eq!(ask_by_name(&mut rig, Origin::Local(GUEST), named, read(0)), filled(0));
+        let answer = if was_connected { BARRED } else { filled(0) };
+        assert_eq!(ask_anew(&mut rig, GUEST, read(0)), answer);
+    }
 }
 
 /// The destination has not run yet, and so is not out of date. But it looks like one that has.
@@ -317,17 +407,4 @@ fn the_loss_of_one_volumes_retained_file_fails_that_volume() {
     rig.kill();
     assert_eq!(ask_anew(&mut rig, GUEST, Request::Flush), BARRED);
     assert_eq!(ask_anew(&mut rig, NEWCOMER, read(0)), filled(0));
-}
-
-/// It was connected when the gateway died, and the delete, which is not forced, does not wait for it.
-#[test]
-#[should_panic(expected = "goes on with another disk")]
-fn known_bug_a_program_that_redials_late_enters_the_next_volume_of_its_name() {
-    let mut rig = Rig::new();
-    rig.host.set_program(GUEST, Program::Other);
-    rig.kill();
-    rig.settle();
-    change_visits(&mut rig, |grant| grant.releasing = true);
-    attach_anew(&mut rig, VolumeId(6));
-    assert!(ask_anew(&mut rig, GUEST, read(0)) == BARRED, "it goes on with another disk");
 }

@@ -173,10 +173,11 @@ pub fn describe(view: View, (volume, snapshot): Found) -> SnapshotInfo {
     let export = |&(gateway, id): &(_, VolumeId)| {
         let gateway = view.map.gateways.get(&gateway)?;
         let report = view.lane(gateway.lane_of(id)).and_then(|lane| lane.get(&id));
+        let attachment = holdfast_map::AttachmentId { volume: id, generation: 0 };
         Some(ExportInfo {
             id,
             gateway: gateway.info.name.clone(),
-            uri: gateway.info.uri(&volume.export_name(snapshot, id)),
+            uri: gateway.info.uri(&volume.export_name(snapshot, id), attachment),
             serving: report
                 .is_some_and(|it| it.state == holdfast_wire::control::VolumeState::Serving),
         })

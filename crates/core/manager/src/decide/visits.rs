@@ -171,7 +171,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> Vec<VisitorInfo> {
         let report = view.lane(gateway.lane_of(spec.id)).and_then(|lane| lane.get(&spec.id));
         Some(VisitorInfo {
             gateway: gateway.info.name.clone(),
-            uri: gateway.info.uri(&spec.name),
+            uri: gateway.info.uri(&spec.name, volume.attachment_id()),
             ready: report.is_some_and(|report| report.visits_serial == visits.serial),
             clients: report.map_or(0, |report| report.clients),
             awaits_handover: visits.handover.is_some_and(|it| it.to == visitor.gateway),

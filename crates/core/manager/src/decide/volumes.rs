@@ -272,7 +272,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         groups: spec.groups.clone(),
         generation: volume.generation,
         gateway: gateway.map(|info| info.name.clone()),
-        uri: gateway.map(|info| info.uri(&spec.name)),
+        uri: gateway.map(|info| info.uri(&spec.name, volume.attachment_id())),
         state,
         clients: (visitors.iter().map(|it| it.clients))
             .fold(report.map_or(0, |it| it.clients), u32::saturating_add),

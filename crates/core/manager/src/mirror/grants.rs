@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use holdfast_block::{LayerId, Layers, VolumeId};
 use holdfast_map::{
-    Backing, Baseline, CacheMode, GatewayId, Grant, LaneId, Source, Visits, VolumeSpec,
+    AttachmentId, Backing, Baseline, CacheMode, GatewayId, Grant, LaneId, Source, Visits,
+    VolumeSpec,
 };
 
 use super::{History, Mirror, Snapshot, VolumeRecord};
@@ -141,6 +142,11 @@ impl VolumeRecord {
     pub fn export_name(&self, snapshot: &Snapshot, id: VolumeId) -> String {
         let name = format!("{}@{}", self.spec.name, snapshot.name);
         if name.len() <= LONGEST_NAME { name } else { format!("@{id}") }
+    }
+
+    /// Of the present attachment, or else of the last.
+    pub fn attachment_id(&self) -> AttachmentId {
+        AttachmentId { volume: self.spec.id, generation: self.visits.terms.first }
     }
 
     /// The gateways that serve it or its snapshots, and the id that each knows it by.

@@ -8,13 +8,14 @@ use std::io;
 
 use holdfast_block::VolumeId;
 use holdfast_gateway::{ClientId, Completion, Lane, Origin, Receipt, Request};
+use holdfast_map::AttachmentId;
 use holdfast_nbd::server::{Event, Exports, Limits, Session};
 use holdfast_trust::Certificate;
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
 use super::socket::Socket;
-use super::translate::{self, Unanswered};
+use super::translate::{self, ByFullName, Unanswered};
 use crate::now;
 
 const REQUESTS_PER_TURN: usize = 128;
@@ -30,6 +31,8 @@ pub struct Connection {
     sent_receipts: VecDeque<(u64, Receipt)>,
     pub origin: Origin,
     pub volume: VolumeId,
+    /// What its handshake asked for, unless that was a bare name.
+    pub named: Option<AttachmentId>,
     /// Of a client that came over TCP.
     pub client: Option<Certificate>,
     may_have_input: bool,
@@ -49,6 +52,8 @@ pub enum Pause {
     Idle,
     /// It has had its share, or its volume has no room.
     Unfinished,
+    /// Its handshake is over, and the lane must be told of it before its next turn.
+    Opened,
 }
 
 impl Connection {
@@ -66,6 +71,7 @@ impl Connection {
         Self {
             socket: Box::new(socket),
             session,
+            named: None,
             client: None,
             tickets: Slab::new(),
             receipts: VecDeque::new(),
@@ -100,8 +106,11 @@ impl Connection {
             if !lane.has_room(client) {
                 break;
             }
-            match self.session.poll(exports).map_err(io::Error::other)? {
-                Some(Event::Opened(_)) => {}
+            match self.session.poll(&ByFullName(exports)).map_err(io::Error::other)? {
+                Some(Event::Opened(export)) => {
+                    self.named = AttachmentId::split(&export.name).1;
+                    return Ok(Pause::Opened);
+                }
                 Some(Event::Request(request)) => {
                     let (ticket, request) =
                         translate::request(&self.session, request.command, request.ticket);

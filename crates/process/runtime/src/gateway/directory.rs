@@ -231,16 +231,7 @@ mod tests {
     }
 
     fn connect(directory: &Directory, name: &str) -> io::Result<UnixStream> {
-        let socket_dir = directory.socket_dir();
-        let uri = GatewayInfo {
-            name: String::new(),
-            host: 0,
-            incarnation: Default::default(),
-            lanes: 1,
-            socket_dir,
-        }
-        .uri(name);
-        UnixStream::connect(uri.split_once("socket=").unwrap().1)
+        UnixStream::connect(format!("{}/{name}.sock", directory.socket_dir()))
     }
 
     #[test]

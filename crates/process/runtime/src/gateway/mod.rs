@@ -164,7 +164,7 @@ impl Gateway {
             loops.push(LaneLoop::new(lane, reactor, shared.clone(), door, board, running.clone())?);
         }
         workers::start(loops, poll)?;
-        tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri("NAME"));
+        tracing::info!(lanes = info.lanes, "volumes will be at {}/NAME.sock", info.socket_dir);
         Ok(Self { shared, host, lanes: stopped, _remote, _metrics: metrics })
     }
 

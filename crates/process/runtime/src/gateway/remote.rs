@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use holdfast_block::VolumeId;
 use holdfast_gateway::Origin;
+use holdfast_map::AttachmentId;
 use holdfast_nbd::server::{Event, Export, Exports, Limits, Session};
 use holdfast_trust::{Anonymous, Certificate, Distrust, Role, distrust_in};
 use holdfast_wire::notice::{Culprit, Refusal, Refusals};
@@ -21,6 +22,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::Shared;
 use super::connection::Connection;
+use super::translate::ByFullName;
 use crate::now;
 use crate::tls::{self, Task, TlsStream};
 
@@ -87,9 +89,11 @@ impl Remote {
         let mut session = Session::new(Limits::default());
         let mut visible = Visible { shared: &self.shared, client: None, was_denied: false };
         let volume = visible.negotiate(&mut stream, &mut session).await?;
-        let volume = volume.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let (volume, named) = volume.ok_or(io::ErrorKind::UnexpectedEof)?;
         let socket = mio::net::TcpStream::from_std(stream.into_std()?);
-        Ok(Connection::resume(socket, session, Origin::Remote, volume))
+        let mut connection = Connection::resume(socket, session, Origin::Remote, volume);
+        connection.named = named;
+        Ok(connection)
     }
 
     async fn greet_in_tls(
@@ -119,11 +123,11 @@ impl Remote {
             let who = Culprit::Named(client.identity.to_string());
             self.refuse(from, who, "the volume is not granted to it");
         }
-        let volume = volume?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let (volume, named) = volume?.ok_or(io::ErrorKind::UnexpectedEof)?;
         let (socket, tls) = stream.into_inner();
         let socket = TlsStream::new(mio::net::TcpStream::from_std(socket.into_std()?), tls.into());
         let mut connection = Connection::resume(socket, session, Origin::Remote, volume);
-        connection.client = Some(client);
+        (connection.client, connection.named) = (Some(client), named);
         Ok(connection)
     }
 
@@ -155,16 +159,17 @@ impl Visible<'_> {
         &mut self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         session: &mut Session,
-    ) -> io::Result<Option<VolumeId>> {
+    ) -> io::Result<Option<(VolumeId, Option<AttachmentId>)>> {
         loop {
             let event = {
                 let asked = Asked(self, Cell::new(false));
-                let event = session.poll(&asked);
+                let event = session.poll(&ByFullName(&asked));
                 self.was_denied |= asked.1.get();
                 event.map_err(io::Error::other)?
             };
             if let Some(Event::Opened(export)) = event {
-                return Ok(self.id_of(&export.name));
+                let (name, named) = AttachmentId::split(&export.name);
+                return Ok(self.id_of(name).map(|volume| (volume, named)));
             }
             let (was_saturated, mut output) = (session.is_saturated(), Vec::new());
             session.write_to(&mut output)?;

@@ -54,11 +54,11 @@ fn touch(path: &Path) -> io::Result<()> {
 fn resident_file(resident: Resident) -> String {
     let Resident { volume, guest, name_hash, snapshot, tenure, joined, generation, .. } = resident;
     let term = resident.term.map_or("new".to_owned(), |term| term.to_string());
-    let Resident { has_written, has_hung_up, .. } = resident;
+    let Resident { has_written, has_hung_up, may_return, .. } = resident;
     let (guest, volume) = (guest.0, volume.0);
     format!(
         "{guest}.{volume}.{name_hash}.{snapshot}.{tenure}.{joined}.{generation}.{term}.{has_written}.\
-         {has_hung_up}.resident"
+         {has_hung_up}.{may_return}.resident"
     )
 }
 
@@ -76,6 +76,7 @@ fn resident_in(file: &str) -> Option<Resident> {
         term: number(),
         has_written: parts.next()?.parse().ok()?,
         has_hung_up: parts.next()?.parse().ok()?,
+        may_return: parts.next()?.parse().ok()?,
     })
 }
 
@@ -270,6 +271,7 @@ mod tests {
             term: None,
             has_written: false,
             has_hung_up: false,
+            may_return: true,
         };
         assert_eq!(resident_in(&resident_file(new)), Some(new));
         let resident = Resident { term: Some(9), has_written: true, has_hung_up: true, ..new };

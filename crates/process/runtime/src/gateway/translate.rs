@@ -4,8 +4,8 @@
 
 use holdfast_block::LayerId;
 use holdfast_gateway::{Answer, Error, Request, Span};
-use holdfast_map::VolumeSpec;
-use holdfast_nbd::server::{Context, Export, Segment, Session, Ticket};
+use holdfast_map::{AttachmentId, VolumeSpec};
+use holdfast_nbd::server::{Context, Export, Exports, Segment, Session, Ticket};
 use holdfast_nbd::{Command, DIRTY_BITMAP, Errno, Extent};
 
 /// An NBD request that the lane is working on.
@@ -44,6 +44,25 @@ impl Survey {
 
 pub fn export(volume: &VolumeSpec) -> Export {
     Export { read_only: volume.is_export(), ..Export::new(&volume.name, volume.size_bytes) }
+}
+
+/// Offers the same exports by any full name too. Whether it is the right one, their lane decides.
+pub struct ByFullName<'a>(pub &'a dyn Exports);
+
+impl Exports for ByFullName<'_> {
+    fn find(&self, asked: &str) -> Option<Export> {
+        let (name, attachment) = AttachmentId::split(asked);
+        let export = self.0.find(name)?;
+        Some(if attachment.is_some() {
+            Export { name: asked.to_owned(), ..export }
+        } else {
+            export
+        })
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.0.names()
+    }
 }
 
 /// What block status can answer, for an export that can be compared with these snapshots.

@@ -4,9 +4,9 @@
 //! wait and during every spin, or has asked its guest to kick and has been looked at since.
 
 use std::collections::BTreeSet;
-use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use holdfast_block::{Time, VolumeId};
 use holdfast_gateway::{Answer, Completion, Origin, Pin, Request};
@@ -234,7 +234,10 @@ impl LaneLoop {
         let (closer, registry) = (exported.closer.clone(), self.devices.registry.clone());
         let tokens = [token, Token(token.0 | KICK)];
         let admitted = Device::new(socket, disk, closer, registry, tokens).and_then(|device| {
-            Ok(self.join(token, volume, Origin::Local(guest?)).map(|()| device)?)
+            let origin = Origin::Local(guest?);
+            self.join(token, volume, origin, None)?;
+            self.lane.connect(client(token), volume, origin).map_err(io::Error::other)?;
+            Ok(device)
         });
         match admitted {
             Ok(device) => {
@@ -244,6 +247,7 @@ impl LaneLoop {
                 self.devices.all.insert(token, served);
             }
             Err(error) => {
+                self.volumes.entry(volume).and_modify(|it| _ = it.connections.remove(&token));
                 tracing::warn!(volume = name, "turning a vhost-user client away: {error}")
             }
         }

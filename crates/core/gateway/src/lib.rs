@@ -27,7 +27,7 @@ pub use guest::{
     Answer, ClientId, Completion, Error, Event, GuestId, MAX_DATA_BYTES, Origin, Pin, Request,
     Rest, SECTOR_BYTES, Span,
 };
-pub use host::{EVERY_VOLUME, Host, Program, Region, Resident, SimulatedHost};
+pub use host::{EVERY_VOLUME, Host, Name, Program, Region, Resident, SimulatedHost};
 pub use lane::{Lane, Outlook, Receipt};
 pub use meter::{Meter, Totals};
 pub use retention::FORMAT as RETENTION_FORMAT;

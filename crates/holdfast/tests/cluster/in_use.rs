@@ -143,20 +143,36 @@ fn a_guest_gets_errors_at_once_when_its_disk_is_taken_by_force() -> Result<()> {
 
 /// QEMU takes a missing socket for a gateway that is restarting.
 #[test]
-#[should_panic(expected = "nothing can give the guest its error")]
-fn known_bug_a_guest_waits_if_its_disk_is_taken_while_its_gateway_is_down() {
-    let has_socket = || {
-        let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
-        let _guest = guest_with_snapshot(&cluster)?;
-        cluster.kill(&GATEWAY)?;
-        cluster.run("volume attach db --force --gateway gateway2")?;
+fn a_guest_gets_errors_if_its_disk_is_taken_while_it_has_no_connection() -> Result<()> {
+    let mut cluster = Cluster::up(spec_with("--gateways 2"))?;
+    let mut guest = guest_with_snapshot(&cluster)?;
+    let socket = cluster.dir().join("gateway1/db.sock");
+    cluster.kill(&GATEWAY)?;
+    cluster.run("volume attach db --force --gateway gateway2")?;
+    for _ in 0..2 {
         cluster.start(&GATEWAY)?;
-        // This is answered only once every lane has its volumes.
-        support::connect(&cluster.volume("other", "--size 1M")?)?;
-        let has_socket = cluster.dir().join("gateway1/db.sock").exists();
-        cluster.finish().map(|()| has_socket)
-    };
-    assert!(has_socket().unwrap(), "nothing can give the guest its error");
+        let began = Instant::now();
+        ensure!(!guest.can("read")?, "the guest read a disk that another host has");
+        ensure!(began.elapsed() < RECONNECT_DELAY / 2, "the guest waited for its gateway");
+        let uri = format!("nbd+unix:///db?socket={}", socket.display()).parse()?;
+        ensure!(support::connect(&uri).is_err(), "a stranger was offered a volume that has left");
+        cluster.kill(&GATEWAY)?;
+    }
+
+    cluster.start(&GATEWAY)?;
+    ensure!(!guest.can("read")?);
+    cluster.run("volume detach db")?;
+    let mut restarted = Qemu::start(&["-drive", &drive(&cluster, "gateway1")?])?;
+    ensure!(restarted.can("read -P 7")? && !guest.can("read")?);
+    cluster.kill(&GATEWAY)?;
+    cluster.start(&GATEWAY)?;
+    cluster.run("volume uri db")?;
+    cluster.run("volume delete db --with-snapshots --force")?;
+    let began = Instant::now();
+    ensure!(!guest.can("read")? && began.elapsed() < RECONNECT_DELAY / 2);
+    drop((guest, restarted));
+    eventually("the sockets to go", || Ok((!socket.exists()).then_some(())))?;
+    cluster.finish()
 }
 
 #[test]

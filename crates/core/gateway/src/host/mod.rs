@@ -80,13 +80,29 @@ impl Program {
     }
 }
 
+/// A volume's or an export's name. The managers allow none that is longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name([u8; 48]);
+
+impl Name {
+    pub fn new(name: &str) -> Self {
+        let mut bytes = [0; 48];
+        bytes.iter_mut().zip(name.bytes()).for_each(|(to, from)| *to = from);
+        Self(bytes)
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).unwrap_or_default().trim_end_matches('\0')
+    }
+}
+
 /// A guest that has opened a volume on this host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Resident {
     pub volume: VolumeId,
     pub guest: GuestId,
-    /// A hash of the volume's name, which is all that the guest knows it by.
-    pub name_hash: u64,
+    /// All that the guest may know the volume by.
+    pub name: Name,
     /// Stands for an export's snapshot, which has a new `volume` each time that it is exported.
     pub snapshot: u64,
     /// The gateway's tenure, when the guest opened the volume.

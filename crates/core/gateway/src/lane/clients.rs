@@ -14,7 +14,7 @@ use super::Lane;
 use crate::context::Rare;
 use crate::migration::{Visit, Waiting};
 use crate::volume::{Caller, ClientCall, Volume};
-use crate::{ClientId, Error, Event, GuestId, Origin, Pin, Program, Request};
+use crate::{ClientId, Error, Event, GuestId, Origin, Pin, Program, Request, Resident};
 
 #[derive(Clone, Copy)]
 pub struct Client {
@@ -90,7 +90,14 @@ impl Lane {
         self.connect_named(id, volume, origin, None)
     }
 
-    /// Fails unless the volume is attached here, or visited from here, and is not being let go.
+    /// The guests whose volumes have left this lane under them. Each needs a socket, to get its errors.
+    pub fn stranded(&self) -> impl Iterator<Item = Resident> {
+        let is_served = |id| !self.knows_its_volumes() || self.grant_of(id).is_some();
+        self.residents.stranded(&self.cx, is_served)
+    }
+
+    /// Fails unless the volume is attached here, or visited from here, and is not being let go; or
+    /// unless the guest is [stranded](Self::stranded).
     pub fn connect_named(
         &mut self,
         id: ClientId,
@@ -98,7 +105,13 @@ impl Lane {
         origin: Origin,
         named: Option<AttachmentId>,
     ) -> Result<(), Error> {
-        let grant = self.grant_of(volume).ok_or(Error::Revoked)?;
+        let Some(grant) = self.grant_of(volume) else {
+            let is_it = |it: Resident| (it.volume, Origin::Local(it.guest)) == (volume, origin);
+            let is_stranded = self.stranded().any(is_it);
+            return is_stranded
+                .then(|| self.connect_for_errors(id, volume, origin))
+                .ok_or(Error::Revoked);
+        };
         if self.is_misnamed(volume, origin, named) {
             let name = grant.attachment().full_name(&grant.volume.name);
             tracing::error!(
@@ -422,7 +435,7 @@ impl Lane {
         self.clients_of(volume).iter().filter(|id| self.clients[id].origin == origin).count()
     }
 
-    pub(super) fn is_connected(&self, volume: VolumeId, guest: GuestId) -> bool {
+    pub fn is_connected(&self, volume: VolumeId, guest: GuestId) -> bool {
         self.clients.values().any(|it| (it.volume, it.origin) == (volume, Origin::Local(guest)))
     }
 

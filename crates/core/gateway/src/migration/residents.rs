@@ -12,7 +12,7 @@ use holdfast_block::VolumeId;
 use holdfast_map::Grant;
 
 use crate::context::Context;
-use crate::{EVERY_VOLUME, GuestId, Program, Resident};
+use crate::{EVERY_VOLUME, GuestId, Name, Program, Resident};
 
 pub struct Residents(BTreeMap<(VolumeId, GuestId), Note>);
 
@@ -40,7 +40,7 @@ fn first_note(cx: &Context, grant: &Grant, guest: GuestId) -> Resident {
     Resident {
         volume: grant.volume.id,
         guest,
-        name_hash: hash(grant.volume.name.as_bytes()),
+        name: Name::new(&grant.volume.name),
         snapshot: snapshot.map_or(0, |it| hash(&it.expect("it is plain data"))),
         tenure: cx.tenure.since,
         joined: grant.visits.serial,
@@ -91,6 +91,19 @@ impl Residents {
 
     pub fn expected(&self, cx: &Context, grant: &Grant) -> impl Iterator<Item = Resident> {
         self.open(cx, grant).filter(|it| it.presence == Presence::Expected).map(|it| it.resident)
+    }
+
+    /// Those that may come back for a volume that the lane does not have.
+    pub fn stranded(
+        &self,
+        cx: &Context,
+        is_served: impl Fn(VolumeId) -> bool,
+    ) -> impl Iterator<Item = Resident> {
+        let all = self.0.values().map(|note| note.resident);
+        all.filter(move |it| {
+            !is_served(it.volume)
+                && (!it.has_hung_up || cx.host.is_barred(it.guest, it.name.as_str()))
+        })
     }
 
     pub fn newest_writer(&self, cx: &Context, grant: &Grant) -> u64 {
@@ -145,7 +158,7 @@ impl Residents {
         notes.retain(|it| it.guest == guest);
         let is_unknown = cx.host.started_at(guest) < cx.tenure.unknown_before
             && notes.iter().all(|it| it.tenure != first.tenure);
-        notes.retain(|it| it.name_hash == first.name_hash);
+        notes.retain(|it| it.name == first.name);
         let is_same_disk = |it: &Resident| {
             if grant.volume.is_export() {
                 it.volume == first.volume || it.snapshot == first.snapshot

@@ -203,6 +203,23 @@ fn a_full_name_never_opens_another_volume() {
 }
 
 #[test]
+fn only_a_guest_that_has_lost_its_volume_can_connect_without_one() {
+    let mut rig = Rig::new();
+    rig.kill();
+    assert_eq!(rig.lane.stranded().count(), 0, "the managers have yet to say");
+    rig.grant = None;
+    rig.settle();
+    assert_eq!(rig.lane.connect(SECOND, VOLUME, Origin::Local(NEWCOMER)), Err(Error::Revoked));
+    rig.connect();
+    assert_eq!(rig.ask(Request::Flush), BARRED);
+    rig.lane.disconnect(CLIENT);
+    assert!(rig.lane.stranded().map(|it| it.name).eq([Name::new("db")]));
+    rig.host.end_guest(GUEST);
+    rig.pass(1100);
+    assert_eq!(rig.lane.stranded().count(), 0);
+}
+
+#[test]
 fn a_guest_that_cannot_be_looked_at_is_turned_away_and_not_forgotten() {
     let mut rig = Rig::new();
     rig.host.set_blind(true);

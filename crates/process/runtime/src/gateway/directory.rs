@@ -58,6 +58,8 @@ struct State {
     /// The last process's NBD sockets, listening again so that its guests wait instead of failing.
     /// Not its vhost-user ones: QEMU redials those by itself, and freezes while it awaits a reply.
     unclaimed: BTreeMap<PathBuf, UnixListener>,
+    /// Names whose sockets only give errors, to the guests of a volume that has left.
+    vacated: BTreeMap<String, VolumeId>,
     lanes_starting: u16,
     /// A second handle on each volume's NBD socket, which outlives its lane.
     spares: BTreeMap<String, OwnedFd>,
@@ -74,6 +76,7 @@ impl Directory {
         let state = State {
             volumes: BTreeMap::new(),
             unclaimed,
+            vacated: BTreeMap::new(),
             lanes_starting: lanes,
             spares: BTreeMap::new(),
         };
@@ -106,6 +109,7 @@ impl Directory {
     pub fn publish(&self, volume: &VolumeSpec, frontend: Frontend) -> io::Result<UnixListener> {
         let mut state = self.state();
         state.volumes.insert(volume.name.clone(), (volume.id, translate::export(volume)));
+        state.vacated.remove(&volume.name);
         let path = frontend.socket(&self.dir, &volume.name);
         let listener = state.unclaimed.remove(&path).map_or_else(|| bind(&path), Ok)?;
         if matches!(frontend, Frontend::Nbd) {
@@ -113,6 +117,22 @@ impl Directory {
             state.spares.insert(volume.name.clone(), listener.as_fd().try_clone_to_owned()?);
         }
         Ok(listener)
+    }
+
+    /// Makes sockets for a volume that has left, unless the name is in use. Any volume may take it.
+    pub fn publish_vacated(&self, volume: VolumeId, name: &str) -> Option<[UnixListener; 2]> {
+        let mut state = self.state();
+        if state.volumes.contains_key(name) || state.vacated.contains_key(name) {
+            return None;
+        }
+        let [nbd, vhost] = Frontend::ALL.map(|it| bind(&it.socket(&self.dir, name)).ok());
+        let listeners = [nbd?, vhost?];
+        state.vacated.insert(name.to_owned(), volume);
+        Some(listeners)
+    }
+
+    pub fn is_vacated_by(&self, volume: VolumeId, name: &str) -> bool {
+        self.state().vacated.get(name) == Some(&volume)
     }
 
     pub fn update(&self, volume: VolumeId, export: &Export) {
@@ -126,8 +146,11 @@ impl Directory {
     /// Another lane may already have given the name to a newer volume.
     pub fn withdraw(&self, volume: VolumeId, name: &str) {
         let mut state = self.state();
-        if state.volumes.get(name).is_some_and(|&(id, _)| id == volume) {
+        if state.volumes.get(name).is_some_and(|&(id, _)| id == volume)
+            || state.vacated.get(name) == Some(&volume)
+        {
             state.volumes.remove(name);
+            state.vacated.remove(name);
             state.spares.remove(name);
             for frontend in Frontend::ALL {
                 let _ = fs::remove_file(frontend.socket(&self.dir, name));

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use holdfast_block::{ClusterId, VolumeId};
-use holdfast_gateway::{EVERY_VOLUME, GuestId, Host, Program, Region, Resident};
+use holdfast_gateway::{EVERY_VOLUME, GuestId, Host, Name, Program, Region, Resident};
 use holdfast_map::GatewayId;
 use holdfast_wire::control::Incarnation;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
@@ -52,23 +52,22 @@ fn touch(path: &Path) -> io::Result<()> {
 }
 
 fn resident_file(resident: Resident) -> String {
-    let Resident { volume, guest, name_hash, snapshot, tenure, joined, generation, .. } = resident;
+    let Resident { volume, guest, name, snapshot, tenure, joined, generation, .. } = resident;
     let term = resident.term.map_or("new".to_owned(), |term| term.to_string());
     let Resident { has_written, has_hung_up, may_return, .. } = resident;
-    let (guest, volume) = (guest.0, volume.0);
+    let (guest, volume, name) = (guest.0, volume.0, name.as_str());
     format!(
-        "{guest}.{volume}.{name_hash}.{snapshot}.{tenure}.{joined}.{generation}.{term}.{has_written}.\
-         {has_hung_up}.{may_return}.resident"
+        "{guest}.{volume}.{snapshot}.{tenure}.{joined}.{generation}.{term}.{has_written}.\
+         {has_hung_up}.{may_return}.{name}.resident"
     )
 }
 
 fn resident_in(file: &str) -> Option<Resident> {
-    let mut parts = file.strip_suffix(".resident")?.split('.');
+    let mut parts = file.strip_suffix(".resident")?.splitn(11, '.');
     let mut number = || parts.next()?.parse().ok();
     Some(Resident {
         guest: GuestId(number()?),
         volume: VolumeId(number()?),
-        name_hash: number()?,
         snapshot: number()?,
         tenure: number()?,
         joined: number()?,
@@ -77,6 +76,7 @@ fn resident_in(file: &str) -> Option<Resident> {
         has_written: parts.next()?.parse().ok()?,
         has_hung_up: parts.next()?.parse().ok()?,
         may_return: parts.next()?.parse().ok()?,
+        name: Name::new(parts.next()?),
     })
 }
 
@@ -263,7 +263,7 @@ mod tests {
         let new = Resident {
             volume: VolumeId(3),
             guest,
-            name_hash: 4,
+            name: Name::new("db.1@a.2"),
             snapshot: 5,
             tenure: 6,
             joined: 7,

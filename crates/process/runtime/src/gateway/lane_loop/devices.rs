@@ -219,8 +219,8 @@ impl LaneLoop {
         let (token, exported) = (self.new_token(), &self.volumes[&volume]);
         let export = &exported.export;
         let name = export.name.clone();
-        let disk =
-            Disk { name: name.clone(), size_bytes: export.size, read_only: export.read_only };
+        let size_bytes = if exported.is_vacated { 0 } else { export.size };
+        let disk = Disk { name: name.clone(), size_bytes, read_only: export.read_only };
         if exported.connections.iter().filter(|&&it| self.devices.contains(it)).count()
             >= MAX_DEVICES
         {

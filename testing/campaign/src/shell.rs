@@ -10,7 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
 use crate::eventually;
 
@@ -77,6 +77,13 @@ impl Running {
     /// `None` while it runs, or if a signal ended it.
     pub fn exit_code(&mut self) -> Result<Option<i32>> {
         Ok(self.0.try_wait()?.and_then(|status| status.code()))
+    }
+
+    /// Returns when all its threads have stopped.
+    pub fn freeze(&self) -> Result<()> {
+        self.signal(Signal::STOP)?;
+        waitpid(Some(Pid::from_child(&self.0)), WaitOptions::UNTRACED)?;
+        Ok(())
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {

@@ -14,14 +14,16 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use holdfast_campaign::{Cluster, PATIENCE, Role};
+use holdfast_campaign::{Cluster, PATIENCE, Role, eventually};
 use holdfast_nbd::client::{Address, Options, Uri};
 use holdfast_vhost::{Client, Command, SOCKET_EXTENSION};
 use holdfast_wire::Message;
+use rustix::io::ioctl_fionread;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::process::Signal;
 
 use crate::security::intruder::{Intruder, MANAGER, shard_of};
-use crate::support::{BLOCK, MIB, connect, expect_at, json, loaded, noise, save, spec};
+use crate::support::{BLOCK, MIB, connect, expect_at, json, loaded, noise, save, spec, spec_with};
 
 const GATEWAY: [&str; 1] = ["gateway1"];
 const FLOOD_DEPTH: u64 = 16;
@@ -175,15 +177,74 @@ fn descriptors_that_block() -> Result<()> {
     let [stays, leaves] = [(); 2].map(|()| UnixStream::connect(vhost_socket(&uri)));
     let (stays, nbd) = (stays?, UnixStream::connect(socket(&uri))?);
     let mut far_ends = vec![pass_lingering_socket(&stays)?, pass_lingering_socket(&leaves?)?];
-    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease")?;
-    let version: Vec<u32> = release.split('.').map_while(|part| part.parse().ok()).collect();
-    if version >= vec![6, 16] {
-        far_ends.push(pass_lingering_socket(&nbd)?);
-    }
+    far_ends.push(pass_lingering_socket(&nbd)?);
     cluster.start(&GATEWAY)?;
 
     let served = save(&mut honest, &data).and_then(|()| expect_at(&mut honest, 0, &data));
     drop(far_ends);
     served?;
+    cluster.finish()
+}
+
+/// Each of these connections is made before any lane has the socket. So it can pass a descriptor,
+/// as every connection can before Linux 6.16.
+#[test]
+fn lingering_sockets_over_nbd_or_where_nobody_accepts_them() -> Result<()> {
+    let mut cluster = Cluster::up(spec_with("--set gateway.lanes=1"))?;
+    let make = |name| cluster.volume(name, "--size 8M");
+    let (honest, hostile, gone) = (make("honest")?, make("hostile")?, make("gone")?);
+    cluster.kill(&GATEWAY)?;
+    cluster.run("volume delete gone --force")?;
+    let managers = cluster.having(Role::Manager)?;
+    cluster.freeze(&managers)?;
+    let gateway = crate::gateway::replace_gateway(&mut cluster, "")?;
+    let dial = |path: PathBuf| eventually("a socket", || Ok(UnixStream::connect(&path).ok()));
+    let mut far_ends = Vec::new();
+    let [stays, leaves] = [dial(socket(&hostile))?, dial(socket(&hostile))?];
+    for connection in [&stays, &{ leaves }, &dial(socket(&gone))?] {
+        far_ends.push(pass_lingering_socket(connection)?);
+    }
+    let early = thread::scope(|scope| {
+        let early = scope.spawn(|| connect(&honest));
+        cluster.start(&managers)?;
+        early.join().expect("it does not panic")
+    });
+    let (mut disk, data) = (early?, noise(1, 4 * MIB));
+    save(&mut disk, &data)?;
+
+    // So many are stuck that the volume's next connection is left in its socket's backlog.
+    cluster.run("volume uri hostile")?;
+    gateway.freeze()?;
+    for _ in 0..32 {
+        far_ends.push(pass_lingering_socket(&dial(vhost_socket(&hostile))?)?);
+    }
+    gateway.signal(Signal::CONT)?;
+    expect_at(&mut disk, 0, &data)?;
+    cluster.run("volume detach hostile --force")?;
+    eventually("the sockets to go", || Ok((!socket(&hostile).exists()).then_some(())))?;
+    expect_at(&mut disk, 0, &data)?;
+    drop(far_ends);
+    cluster.finish()
+}
+
+#[test]
+fn clients_that_read_no_replies_share_one_allowance() -> Result<()> {
+    let cluster = Cluster::up(spec_with("--set gateway.lanes=1"))?;
+    let (uri, data) = (cluster.volume("hostile", "--size 32M")?, noise(1, MIB));
+    let mut honest = connect(&cluster.volume("honest", "--size 8M")?)?;
+    let mut deaf = (0..24).map(|_| connect(&uri)).collect::<Result<Vec<_>>>()?;
+    for client in &mut deaf {
+        client.submit(0, holdfast_nbd::Command::Read { offset: 0, length: 32 << 20 });
+        client.send()?;
+    }
+    let is_answered = |it: &holdfast_nbd::client::Client| ioctl_fionread(it).is_ok_and(|n| n > 0);
+    while !deaf.is_empty() {
+        let answered = || deaf.iter().filter(|it| is_answered(it)).count();
+        eventually("replies", || Ok((answered() >= deaf.len().min(8)).then_some(())))?;
+        save(&mut honest, &data)?;
+        thread::sleep(Duration::from_secs(1));
+        ensure!(answered() <= 9, "the gateway holds {} replies of 32 MiB", answered());
+        deaf.retain(|it| !is_answered(it));
+    }
     cluster.finish()
 }

@@ -275,6 +275,16 @@ impl Session {
             || self.bytes_in_flight + self.outbox.len() >= self.limits.bytes
     }
 
+    /// The memory that it ties up, or will once a write's payload has arrived.
+    pub fn held_bytes(&self) -> usize {
+        self.bytes_in_flight + self.outbox.len() + self.awaited_bytes()
+    }
+
+    /// The length of the write whose payload is arriving, if there is one.
+    pub fn awaited_bytes(&self) -> usize {
+        if let State::AwaitingPayload(header) = &self.state { header.payload_bytes() } else { 0 }
+    }
+
     /// Whether the last `poll` stopped for lack of bytes. Reading at other times buffers without
     /// limit, and takes the pressure off the client.
     pub fn wants_input(&self) -> bool {

@@ -11,7 +11,7 @@ use rustix::net::AddressFamily;
 
 use crate::Error;
 
-const MOST_THREADS: usize = 16;
+const MOST_THREADS: usize = 12;
 /// The control socket and the back channel, with some to spare.
 const MOST_SOCKETS: usize = 8;
 const MOST_MEMORY_FILES: usize = 32;
@@ -19,9 +19,13 @@ const MOST_MEMORY_FILES: usize = 32;
 /// Closes descriptors on threads of its own. Give each tenant one.
 #[derive(Clone, Default)]
 pub struct Closer {
-    threads: Arc<()>,
+    threads: Arc<Threads>,
     is_trusting: bool,
 }
+
+/// Each thread holds a clone of what is inside.
+#[derive(Default)]
+struct Threads(Arc<()>);
 
 impl Closer {
     /// Closes on the caller's thread, for tests that make thousands of harmless connections.
@@ -33,15 +37,14 @@ impl Closer {
         if self.is_trusting {
             return;
         }
-        let busy = Arc::clone(&self.threads);
+        let busy = Arc::clone(&self.threads.0);
         // If there is no thread to be had, they are closed here after all.
         let _ = std::thread::Builder::new().name("closer".into()).spawn(|| drop((files, busy)));
     }
 
     /// Meanwhile, take no connection from this tenant.
     pub fn is_backed_up(&self) -> bool {
-        // The other holders are a few devices.
-        Arc::strong_count(&self.threads) > MOST_THREADS
+        Arc::strong_count(&self.threads.0) > MOST_THREADS
     }
 }
 

@@ -17,9 +17,7 @@ const IOCB_FLAG_RESFD: u32 = 1;
 
 thread_local! {
     /// Never destroyed, since that takes milliseconds and workers last as long as their process.
-    static CONTEXT: RefCell<Option<Context>> = RefCell::new(Context::new().inspect_err(|error| {
-        tracing::warn!("without the kernel's AIO, a hostile QEMU could stall this lane: {error}");
-    }).ok());
+    static CONTEXT: RefCell<Option<Context>> = const { RefCell::new(None) };
 }
 
 struct Context {
@@ -31,11 +29,14 @@ struct Context {
 pub fn raise(event: BorrowedFd) -> io::Result<()> {
     CONTEXT.with_borrow_mut(|context| match context {
         Some(context) => context.raise(event),
-        _ => match rustix::io::write(event, &1_u64.to_ne_bytes()) {
-            // One that is full has been raised already.
-            Ok(_) | Err(rustix::io::Errno::AGAIN) => Ok(()),
-            Err(error) => Err(error.into()),
-        },
+        None => {
+            let new = Context::new().map_err(|error| {
+                io::Error::other(format!(
+                    "vhost-user needs the kernel's AIO ({error}); check fs.aio-max-nr, or use NBD"
+                ))
+            })?;
+            context.insert(new).raise(event)
+        }
     })
 }
 
@@ -72,5 +73,39 @@ impl Context {
             })?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsFd;
+
+    use rustix::event::{EventfdFlags, eventfd};
+
+    use super::*;
+
+    /// For this thread alone.
+    fn forbid_aio() {
+        let step = |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+        let mut steps = [
+            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
+            step(libc::BPF_JMP | libc::BPF_JEQ, 1, libc::SYS_io_setup as u32),
+            step(libc::BPF_RET, 0, libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32),
+            step(libc::BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
+        ];
+        let filter = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+        rustix::thread::set_no_new_privs(true).unwrap();
+        let mode = c_ulong::from(libc::SECCOMP_MODE_FILTER);
+        // SAFETY: the kernel copies the filter during the call.
+        assert_eq!(unsafe { libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const filter) }, 0);
+    }
+
+    #[test]
+    fn without_aio_it_fails_and_does_not_risk_a_write() {
+        let raised = std::thread::spawn(|| {
+            forbid_aio();
+            raise(eventfd(0, EventfdFlags::CLOEXEC).unwrap().as_fd())
+        });
+        assert!(raised.join().unwrap().is_err());
     }
 }

@@ -1,10 +1,13 @@
 //! One NBD client's socket.
 //!
 //! Invariant: one turn takes a bounded amount from it and never waits for it, so a client that
-//! floods, dribbles or reads nothing slows only its own volume.
+//! floods, dribbles or reads nothing slows only its own volume. However many a volume has, their
+//! buffers together exceed [`MOST_BUFFERED_BYTES`] by little more than one request.
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use holdfast_block::VolumeId;
 use holdfast_gateway::{ClientId, Completion, Lane, Origin, Receipt, Request};
@@ -19,6 +22,11 @@ use super::translate::{self, ByFullName, Unanswered};
 use crate::now;
 
 const REQUESTS_PER_TURN: usize = 128;
+/// Enough for four connections that each have all that they may.
+const MOST_BUFFERED_BYTES: usize = 256 << 20;
+
+/// What a volume's connections hold together, in requests and in replies that have not been read.
+pub type Buffered = Arc<AtomicUsize>;
 
 pub struct Connection {
     socket: Box<dyn Socket>,
@@ -35,6 +43,9 @@ pub struct Connection {
     pub named: Option<AttachmentId>,
     /// Of a client that came over TCP.
     pub client: Option<Certificate>,
+    pub buffered: Buffered,
+    /// Its own part of that.
+    charged_bytes: usize,
     may_have_input: bool,
     /// The client will send nothing more, but may still be waiting for replies.
     pub half_closed: bool,
@@ -72,6 +83,8 @@ impl Connection {
             socket: Box::new(socket),
             session,
             named: None,
+            buffered: Buffered::default(),
+            charged_bytes: 0,
             client: None,
             tickets: Slab::new(),
             receipts: VecDeque::new(),
@@ -94,6 +107,18 @@ impl Connection {
         self.may_have_input = true;
     }
 
+    /// A write that has begun to arrive has been charged, and only its end can free that.
+    pub fn has_room(&self) -> bool {
+        self.session.awaited_bytes() > 0
+            || self.buffered.load(Ordering::Relaxed) < MOST_BUFFERED_BYTES
+    }
+
+    fn charge(&mut self) {
+        let held = self.session.held_bytes();
+        let change = held.wrapping_sub(std::mem::replace(&mut self.charged_bytes, held));
+        self.buffered.fetch_add(change, Ordering::Relaxed);
+    }
+
     /// Reads the socket at most once, and passes requests to the lane while it has room.
     pub fn take_turn(
         &mut self,
@@ -103,10 +128,12 @@ impl Connection {
     ) -> io::Result<Pause> {
         let (mut has_read, mut arrived_by) = (false, now());
         for _ in 0..REQUESTS_PER_TURN {
-            if !lane.has_room(client) {
+            if !lane.has_room(client) || !self.has_room() {
                 break;
             }
-            match self.session.poll(&ByFullName(exports)).map_err(io::Error::other)? {
+            let event = self.session.poll(&ByFullName(exports));
+            self.charge();
+            match event.map_err(io::Error::other)? {
                 Some(Event::Opened(export)) => {
                     self.named = AttachmentId::split(&export.name).1;
                     return Ok(Pause::Opened);
@@ -181,6 +208,7 @@ impl Connection {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => true,
                 flushed => flushed.map(|()| false)?,
             };
+        self.charge();
         if is_full != std::mem::replace(&mut self.awaits_room, is_full) {
             let both = Interest::READABLE | Interest::WRITABLE;
             self.socket.reregister(
@@ -209,5 +237,11 @@ impl Connection {
 
     pub fn grow(&mut self, size_bytes: u64) {
         self.session.grow(size_bytes);
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.buffered.fetch_sub(self.charged_bytes, Ordering::Relaxed);
     }
 }

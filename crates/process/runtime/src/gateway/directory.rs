@@ -15,6 +15,7 @@ use std::sync::{Mutex, MutexGuard};
 use holdfast_block::VolumeId;
 use holdfast_map::VolumeSpec;
 use holdfast_nbd::server::{Export, Exports};
+use holdfast_vhost::Closer;
 use holdfast_wire::control::GatewayInfo;
 use mio::net::UnixListener;
 use rustc_hash::FxHasher;
@@ -113,7 +114,7 @@ impl Directory {
         let path = frontend.socket(&self.dir, &volume.name);
         let listener = state.unclaimed.remove(&path).map_or_else(|| bind(&path), Ok)?;
         if matches!(frontend, Frontend::Nbd) {
-            super::no_descriptors::on(&listener);
+            super::descriptors::refuse(&listener);
             state.spares.insert(volume.name.clone(), listener.as_fd().try_clone_to_owned()?);
         }
         Ok(listener)
@@ -163,7 +164,8 @@ impl Directory {
         let mut state = self.state();
         state.lanes_starting -= 1;
         if state.lanes_starting == 0 {
-            for path in std::mem::take(&mut state.unclaimed).into_keys() {
+            for (path, listener) in std::mem::take(&mut state.unclaimed) {
+                Closer::default().close(vec![listener.into()]);
                 let _ = fs::remove_file(path.with_extension(Frontend::VhostUser.extension()));
                 let _ = fs::remove_file(path);
             }

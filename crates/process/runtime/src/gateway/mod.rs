@@ -5,12 +5,12 @@
 //! to do so. Lanes share only the directory of sockets, when volumes come and go.
 
 mod connection;
+mod descriptors;
 mod directory;
 mod guest_process;
 mod lane_loop;
 mod ledger;
 mod mapped_region;
-mod no_descriptors;
 mod remote;
 mod shared_host;
 mod socket;

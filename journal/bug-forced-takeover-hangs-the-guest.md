@@ -8,8 +8,8 @@ Reproduction: `forced-takeover-hangs-the-guest`.
 
 **The fix.** The sockets go, but the connections stay, and every request on them fails.
 
-**What is left.** A guest that has no connection at that moment, because its gateway was down or has restarted since, still finds no socket and waits.
-It never gets wrong data. `known_bug_a_guest_waits_if_its_disk_is_taken_while_its_gateway_is_down` shows it.
+**What was left.** A guest that had no connection at that moment, because its gateway was down or had restarted since, still found no socket and waited.
+That was [mended later](bug-deposed-guest-finds-no-socket.md).
 
 **Tests.** `in_use::a_guest_gets_errors_at_once_when_its_disk_is_taken_by_force` catches `ended-clients-hung-up-on`.
 

@@ -21,8 +21,7 @@ managers' news had come, counted as having left of its own accord.
 But a program that ends its job while the gateway is down looks exactly the same, and a tool that reuses a name would get errors although nobody had
 forced anything. Such a program counts only until its connection ends, so a detach that the gateway agrees to forgets it.
 
-**What is left.** A client over TCP cannot be known again, so one that reconnects after a forced rollback goes on. Its certificate does keep it out
-of another volume. `known_bug_a_tcp_client_that_reconnects_after_a_rollback` shows it.
+**What was left.** That program, and any client over TCP, could still go on with another disk. [Full names](bug-late-redial-enters-the-next-volume.md) mended both.
 
 **Tests.** `identity::no_program_goes_on_with_a_disk_that_was_taken_by_force` catches `only-qemu-is-evicted`. See also
 `a_guest_that_has_only_read_does_not_go_on_after_a_rollback`, `a_superseded_guest_gains_nothing_by_a_second_connection` and

@@ -19,5 +19,4 @@ We did not choose to start parked requests only while there is room, because som
 
 **Review.** A reviewer read the fix, and found no fault in it.
 
-**What is left,** from reading. Replies that an NBD client does not read are bounded for each connection and not for each volume, so 256
-connections could hold 16 GiB. A guest cannot do that through QEMU.
+Replies that NBD clients do not read were [bounded for each volume later](bug-taken-over-qemu-stalls-its-lane.md).

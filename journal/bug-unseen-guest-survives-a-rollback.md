@@ -11,8 +11,8 @@ reconnected, read zeros where it had saved data, and wrote.
 ends, so the note would bar them for ever. It is therefore turned into a bar at the next connection, and the log names that one file for the
 operator to remove.
 
-**What is left.** After such a gateway's restart, a tool that connects and hangs up is taken for the idle guest that has yet to reconnect. The guest
-is then forgotten. `known_bug_one_unseen_process_hangs_up_for_another` shows it. Never believing such a hang-up would make every later detach need force.
+**What was left.** After such a gateway's restart, a tool that connected and hung up was taken for the idle guest that had yet to reconnect. That was
+[mended later](bug-late-redial-enters-the-next-volume.md).
 
 **Tests.** `identity::no_program_goes_on_with_a_disk_that_was_taken_by_force` catches `only-qemu-is-evicted`.
 

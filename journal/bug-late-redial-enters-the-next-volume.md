@@ -42,3 +42,7 @@ of that name. `known_bug_a_bare_name_over_tcp_opens_the_next_volume_of_that_name
 **The cost.** URIs look different, and the notes in shared memory have a new form. A TCP client must be given the new full name after each attach but the first.
 A URI of a deleted volume no longer opens its successor. If a gateway in a container has restarted under a guest, that volume's next attachment there needs its full
 name, so with libvirt or vhost-user an operator must remove the file that the log names.
+
+**Review.** A reviewer read the fix, and found two things. The bare name of a snapshot has the same hole over TCP as that of a volume, so the README names both. And
+clients that get only errors still count against the volume's connections and buffers. We left that, since whoever can connect could use the volume outright from
+a new process, and a rightful TCP client closes all the others.

@@ -26,3 +26,7 @@ catches `lost-region-unnoticed`. `identity::the_loss_of_one_volumes_retained_fil
 
 **The cost.** One small write to shared memory whenever a file changes its length, and the format of retained writes goes from 4 to 5. A volume whose
 file has gone needs a forced detach, even if the file held nothing.
+So a cleaner of temporary files that removes an idle volume's file now fails that volume at the next restart.
+
+**Review.** A reviewer read the fix, and found every point at which a kill could fall sound. A file of the right length that has been overwritten with zeros still
+passes for an empty one.

@@ -413,3 +413,15 @@ The same reviewer read four more changes, and ran none of them.
 
 `surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bug-returning-copies-erased-despite-lost-block.md) also demands that
 a group serves. The bug now switches off both checks. Its test is unchanged.
+
+## The tests of full names, and of a flush's fresh word
+
+The two authors read each other's changes, and ran none of them.
+
+| Change | Verdict |
+|---|---|
+| `a_program_that_a_detach_did_not_wait_for` must now give the full name | It demands more, since the old name and the bare one must fail. A detach that is called off has a test of its own. |
+| Five expected failures in `identity` and `in_use` became tests | They keep their assertions, and add more. The loss of a volume's file no longer uses the host's own `remove`. |
+| `descriptors_that_block` passes a socket over NBD on every kernel | Stricter. |
+| `a_clean_flush_checks_one_group`, `clean_flushes_cause_no_drive_io` and the fleet's count of messages | As strict, for the new rule. Writes and barriers must still be none, and probes and checks are bounded. |
+| The checker's promise 5, and the campaign's slack | Stricter for an outage of a whole volume. For a partial one it now compares only requests on one connection, but only its own tests make such outages. |

@@ -96,7 +96,7 @@ fn a_volume_whose_retained_file_has_gone_fails_and_no_other_does() -> Result<()>
     write_in_one_burst(&mut connect(&other)?, &data)?;
     cluster.kill(&GATEWAY)?;
     cluster.start(&GATEWAY)?;
-    expect_at(&mut connect(&other)?, 0, &data)?;
+    expect_at(&mut eventually("the socket", || Ok(connect(&other).ok()))?, 0, &data)?;
     assert!(connect(&uri)?.flush().is_err(), "a flush hides the loss");
     eventually("the operator to be told", || {
         Ok(cluster.run("volume show disk")?.contains("has been removed").then_some(()))

@@ -425,3 +425,12 @@ The two authors read each other's changes, and ran none of them.
 | `descriptors_that_block` passes a socket over NBD on every kernel | Stricter. |
 | `a_clean_flush_checks_one_group`, `clean_flushes_cause_no_drive_io` and the fleet's count of messages | As strict, for the new rule. Writes and barriers must still be none, and probes and checks are bounded. |
 | The checker's promise 5, and the campaign's slack | Stricter for an outage of a whole volume. For a partial one it now compares only requests on one connection, but only its own tests make such outages. |
+## The simulator's second narrowing
+
+Someone who did not write [those changes](simulating-a-real-site.md#a-second-narrowing) read them, and ran nothing. The narrower excuses are sound.
+
+| Change | Verdict |
+|---|---|
+| A drive that was let go while dark need not have kept a block | It counted harmed drives in the whole cluster, which was **too wide**. It now counts the group's own. |
+| A forced detach's wait allows for a fast clock | Looser, but the old check demanded what no clock can promise. |
+| `churn` overcrowds its drives under the shipped timers | The same check. The old one blamed a refused volume for a copy that was rightly dropped. |

@@ -16,3 +16,5 @@ volume, because QEMU expects a disk to be no worse than it was when it reconnect
 `identity::only_a_guest_that_has_lost_its_volume_can_connect_without_one`.
 
 **The cost.** Two sockets for each such volume, and each lane looks through its notes twice a second.
+
+**Review.** A reviewer read the fix, and found no fault in it. It is a second guard against `ended-clients-hung-up-on`, so that planted bug now switches off both.

@@ -205,9 +205,11 @@ fn lingering_sockets_over_nbd_or_where_nobody_accepts_them() -> Result<()> {
         far_ends.push(pass_lingering_socket(connection)?);
     }
     let early = thread::scope(|scope| {
-        let early = scope.spawn(|| connect(&honest));
+        let options = Options { timeout: PATIENCE / 3, ..Options::default() };
+        let early =
+            scope.spawn(move || holdfast_nbd::client::Client::connect_with(&honest, &options));
         cluster.start(&managers)?;
-        early.join().expect("it does not panic")
+        anyhow::Ok(early.join().expect("it does not panic")?)
     });
     let (mut disk, data) = (early?, noise(1, 4 * MIB));
     save(&mut disk, &data)?;

@@ -17,10 +17,11 @@ pub use simulated::SimulatedHost;
 pub const EVERY_VOLUME: &str = "@";
 
 pub trait Host: Send {
-    /// The volumes that have a region, on any lane.
+    /// The volumes that have a region, or have lost one, on any lane.
     fn regions(&self) -> Vec<VolumeId>;
 
-    /// The volume's region as it was left, or a new one of length zero.
+    /// The volume's region as it was left, or a new one of length zero. It fails if something else has
+    /// removed the region or cut it short, until [`Self::remove`] is called.
     fn open(&mut self, volume: VolumeId) -> io::Result<Box<dyn Region>>;
 
     fn remove(&mut self, volume: VolumeId);
@@ -79,13 +80,29 @@ impl Program {
     }
 }
 
+/// A volume's or an export's name. The managers allow none that is longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name([u8; 48]);
+
+impl Name {
+    pub fn new(name: &str) -> Self {
+        let mut bytes = [0; 48];
+        bytes.iter_mut().zip(name.bytes()).for_each(|(to, from)| *to = from);
+        Self(bytes)
+    }
+
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).unwrap_or_default().trim_end_matches('\0')
+    }
+}
+
 /// A guest that has opened a volume on this host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Resident {
     pub volume: VolumeId,
     pub guest: GuestId,
-    /// A hash of the volume's name, which is all that the guest knows it by.
-    pub name_hash: u64,
+    /// All that the guest may know the volume by.
+    pub name: Name,
     /// Stands for an export's snapshot, which has a new `volume` each time that it is exported.
     pub snapshot: u64,
     /// The gateway's tenure, when the guest opened the volume.
@@ -99,6 +116,8 @@ pub struct Resident {
     pub has_written: bool,
     /// It has closed the disk of its own accord, or a bar has taken this note's place.
     pub has_hung_up: bool,
+    /// It counts as having hung up, but nobody saw it go. So it may yet come back for the same disk.
+    pub may_return: bool,
 }
 
 /// Bytes in memory. The process can be killed between any two calls, or part way through `write`.

@@ -11,7 +11,7 @@ use crate::COPIES;
 use crate::api::{DriveCondition, GroupCounts, Status};
 use crate::decide::loss::{self, Doubt};
 use crate::decide::placement::Placer;
-use crate::decide::{affected, erasure, rebuild};
+use crate::decide::{affected, erasure, outages, rebuild};
 use crate::fleet::View;
 
 /// The worst first.
@@ -216,9 +216,15 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
         Verdict::NoSecondCopy => status.critical(
             stalled("the data is safe, and may be read, but there is no second copy to write to"),
             format!(
-                "{} Or add a drive in a rack other than the survivor's. Racks that have lost power \
-                 are waited for; if they will not return, `holdfast drain` ends the wait.",
-                bring_back()
+                "{} Or add a drive in a rack other than the survivor's.{}",
+                bring_back(),
+                match outages::would_a_drain_help(view) {
+                    true => {
+                        " Racks that have lost power are waited for; if they will not return, \
+                         `holdfast drain` ends the wait."
+                    }
+                    false => "",
+                }
             ),
         ),
         Verdict::NeedsManager => status.critical(
@@ -276,8 +282,15 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
 fn bring_back(view: View, groups: &[GroupId]) -> String {
     let mut drives = BTreeSet::<DriveId>::new();
     for id in groups {
-        let members = view.map.groups[id].members.iter().map(|member| member.drive);
-        drives.extend(members.filter(|&drive| !view.is_up(drive)));
+        let group = &view.map.groups[id];
+        let members = group.members.iter().map(|member| member.drive);
+        // Nobody should give up a stalled group's data while one of its witnesses is only switched off.
+        let witnesses = group.pure_standbys().filter(|&drive| group.may_hold_blocks(drive));
+        let witnesses = witnesses.filter(|_| !view.is_serving(group));
+        drives.extend(members.chain(witnesses).filter(|&drive| !view.is_up(drive)));
+        if let Some(Doubt::Awaits(drive)) = loss::doubt(view, group) {
+            drives.insert(drive);
+        }
         if let Some(Stall::TooFewVotes { missing, .. } | Stall::NoSecondCopy { missing, .. }) =
             view.stall(*id)
         {

@@ -1,23 +1,32 @@
 //! One NBD client's socket.
 //!
 //! Invariant: one turn takes a bounded amount from it and never waits for it, so a client that
-//! floods, dribbles or reads nothing slows only its own volume.
+//! floods, dribbles or reads nothing slows only its own volume. However many a volume has, their
+//! buffers together exceed [`MOST_BUFFERED_BYTES`] by little more than one request.
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use holdfast_block::VolumeId;
 use holdfast_gateway::{ClientId, Completion, Lane, Origin, Receipt, Request};
+use holdfast_map::AttachmentId;
 use holdfast_nbd::server::{Event, Exports, Limits, Session};
 use holdfast_trust::Certificate;
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
 use super::socket::Socket;
-use super::translate::{self, Unanswered};
+use super::translate::{self, ByFullName, Unanswered};
 use crate::now;
 
 const REQUESTS_PER_TURN: usize = 128;
+/// Enough for four connections that each have all that they may.
+const MOST_BUFFERED_BYTES: usize = 256 << 20;
+
+/// What a volume's connections hold together, in requests and in replies that have not been read.
+pub type Buffered = Arc<AtomicUsize>;
 
 pub struct Connection {
     socket: Box<dyn Socket>,
@@ -30,8 +39,13 @@ pub struct Connection {
     sent_receipts: VecDeque<(u64, Receipt)>,
     pub origin: Origin,
     pub volume: VolumeId,
+    /// What its handshake asked for, unless that was a bare name.
+    pub named: Option<AttachmentId>,
     /// Of a client that came over TCP.
     pub client: Option<Certificate>,
+    pub buffered: Buffered,
+    /// Its own part of that.
+    charged_bytes: usize,
     may_have_input: bool,
     /// The client will send nothing more, but may still be waiting for replies.
     pub half_closed: bool,
@@ -49,6 +63,8 @@ pub enum Pause {
     Idle,
     /// It has had its share, or its volume has no room.
     Unfinished,
+    /// Its handshake is over, and the lane must be told of it before its next turn.
+    Opened,
 }
 
 impl Connection {
@@ -66,6 +82,9 @@ impl Connection {
         Self {
             socket: Box::new(socket),
             session,
+            named: None,
+            buffered: Buffered::default(),
+            charged_bytes: 0,
             client: None,
             tickets: Slab::new(),
             receipts: VecDeque::new(),
@@ -88,6 +107,18 @@ impl Connection {
         self.may_have_input = true;
     }
 
+    /// A write that has begun to arrive has been charged, and only its end can free that.
+    pub fn has_room(&self) -> bool {
+        self.session.awaited_bytes() > 0
+            || self.buffered.load(Ordering::Relaxed) < MOST_BUFFERED_BYTES
+    }
+
+    fn charge(&mut self) {
+        let held = self.session.held_bytes();
+        let change = held.wrapping_sub(std::mem::replace(&mut self.charged_bytes, held));
+        self.buffered.fetch_add(change, Ordering::Relaxed);
+    }
+
     /// Reads the socket at most once, and passes requests to the lane while it has room.
     pub fn take_turn(
         &mut self,
@@ -97,11 +128,16 @@ impl Connection {
     ) -> io::Result<Pause> {
         let (mut has_read, mut arrived_by) = (false, now());
         for _ in 0..REQUESTS_PER_TURN {
-            if !lane.has_room(client) {
+            if !lane.has_room(client) || !self.has_room() {
                 break;
             }
-            match self.session.poll(exports).map_err(io::Error::other)? {
-                Some(Event::Opened(_)) => {}
+            let event = self.session.poll(&ByFullName(exports));
+            self.charge();
+            match event.map_err(io::Error::other)? {
+                Some(Event::Opened(export)) => {
+                    self.named = AttachmentId::split(&export.name).1;
+                    return Ok(Pause::Opened);
+                }
                 Some(Event::Request(request)) => {
                     let (ticket, request) =
                         translate::request(&self.session, request.command, request.ticket);
@@ -172,6 +208,7 @@ impl Connection {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => true,
                 flushed => flushed.map(|()| false)?,
             };
+        self.charge();
         if is_full != std::mem::replace(&mut self.awaits_room, is_full) {
             let both = Interest::READABLE | Interest::WRITABLE;
             self.socket.reregister(
@@ -200,5 +237,11 @@ impl Connection {
 
     pub fn grow(&mut self, size_bytes: u64) {
         self.session.grow(size_bytes);
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.buffered.fetch_sub(self.charged_bytes, Ordering::Relaxed);
     }
 }

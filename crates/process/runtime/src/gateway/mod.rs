@@ -5,11 +5,12 @@
 //! to do so. Lanes share only the directory of sockets, when volumes come and go.
 
 mod connection;
+mod descriptors;
 mod directory;
 mod guest_process;
 mod lane_loop;
+mod ledger;
 mod mapped_region;
-mod no_descriptors;
 mod remote;
 mod shared_host;
 mod socket;
@@ -163,7 +164,7 @@ impl Gateway {
             loops.push(LaneLoop::new(lane, reactor, shared.clone(), door, board, running.clone())?);
         }
         workers::start(loops, poll)?;
-        tracing::info!(lanes = info.lanes, "volumes will be at {}", info.uri("NAME"));
+        tracing::info!(lanes = info.lanes, "volumes will be at {}/NAME.sock", info.socket_dir);
         Ok(Self { shared, host, lanes: stopped, _remote, _metrics: metrics })
     }
 

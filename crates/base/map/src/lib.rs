@@ -3,6 +3,7 @@
 //! Invariant: these are plain values. Managers keep them in etcd; servers and gateways only ever
 //! see the few [`Route`]s and [`Grant`]s that concern them.
 
+mod attachment;
 mod copy_up;
 mod drops;
 mod endpoint;
@@ -17,6 +18,7 @@ mod visits;
 mod volume;
 mod witness;
 
+pub use attachment::AttachmentId;
 pub use copy_up::{Attestation, CopyProof, CopyReceipt, ProvenCopy, objects_to_copy};
 pub use drops::Dropped;
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, RackId, ServerId, ShardId};

@@ -269,7 +269,9 @@ def flush_to_hung_drives(w):
         w.complete("idle", [request("flush")])
         time.sleep(0.1)
     with faulty(w, w.cluster.named("server"), hung=True):
-        time.sleep(0.2)
+        for _ in range(12):  # A server has a second to find that an idle drive hangs.
+            w.probe("flush")
+            time.sleep(0.1)
         with w.during(w.record.outages):
             for _ in range(20):
                 w.probe("flush").join(0.2)

@@ -45,7 +45,8 @@ class Machine:
     def _new_queue(self):
         disk = self.process, self.volume, self.shape
         if self.frontend == "tcp":
-            return TcpQueue(*disk, self.world.cluster.nbd_address, lambda: self.world.cluster.nbd_tls(self.volume))
+            cluster, name = self.world.cluster, random.choice([self.volume, self.world.full_names[self.volume]])
+            return TcpQueue(self.process, name, self.shape, cluster.nbd_address, lambda: cluster.nbd_tls(self.volume))
         return WriteThroughQueue(*disk) if self.frontend == "write-through" else NbdQueue(*disk)
 
     def ring(self, index=0):

@@ -14,10 +14,10 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate, combinations
 
-from record import BLOCK, NEVER, ZEROS, Record, Request
+from record import NEVER, ZEROS, Record, Request
 
 CHANGES = ("write", "trim", "zero")
-IDLE_FLUSH_SECONDS = 1.0
+IN_FLIGHT_SECONDS = 0.1  # Word that writes are saved can be on its way as an outage begins.
 
 
 def judge(record):
@@ -26,7 +26,7 @@ def judge(record):
     found = [tuple(trouble) for trouble in record.troubles]
     for history in histories:
         found += history.check_reads()
-        found += check_answers(record, history.boot)
+        found += check_answers(record, history)
         found += check_first_image(record, histories, history.boot)
         found += check_predecessor(record, history)
     for name, snapshot in record.snapshots.items():
@@ -74,6 +74,9 @@ class History:
         if not change.succeeded:
             return NEVER
         return change.end if change.fua else self.flush_ends[bisect_right(self.flush_starts, change.end)]
+
+    def has_unsaved(self, time):
+        return any(r.kind in CHANGES and r.start < time < self.saved_at(r) for r in self.boot.requests)
 
     def sectors(self, block, values):
         """One sector speaks for all eight, unless something tells them apart."""
@@ -195,7 +198,19 @@ def may_get_eio(record, boot, request):
     )
 
 
-def check_answers(record, boot):
+def is_in_an_outage(record, history, request):
+    """A flush that has writes to save is allowed a message's time in flight. Nothing else is."""
+
+    def is_within(outages, delay=0):
+        return any(start + delay < request.start and request.end < end for start, end in outages)
+
+    if is_within(record.strict_outages) or is_within(record.outages, IN_FLIGHT_SECONDS):
+        return True
+    return is_within(record.outages) and not (request.kind == "flush" and history.has_unsaved(request.start))
+
+
+def check_answers(record, history):
+    boot = history.boot
     for request in boot.requests:
         what = f"{boot.volume} {request.kind} {request.id}"
         if request.error == errno.ENOSPC and request.kind in CHANGES:
@@ -205,9 +220,7 @@ def check_answers(record, boot):
         if not fair:
             yield request.end, "errors", f"{what} at {request.offset} failed with errno {request.error}"
         if request.succeeded and request.kind in (*CHANGES, "flush"):
-            delay = IDLE_FLUSH_SECONDS if request.kind == "flush" else 0
-            outages = [(start + delay, end) for start, end in record.outages] + record.strict_outages
-            if any(start < request.start and request.end < end for start, end in outages):
+            if is_in_an_outage(record, history, request):
                 yield request.end, "5", f"{what} succeeded with too few copies"
         if request.succeeded and request.kind in (*CHANGES, "read") and request.start > boot.barred:
             yield request.end, "ownership", f"{what} succeeded after the guest had lost its disk"

@@ -400,6 +400,9 @@ def lost_memory(w, only_its_file=False):
     files = [path for path in folder.rglob("*") if path.is_file()]
     cluster.erase(max(files, key=os.path.getsize) if only_its_file else folder)
     cluster.start()
+    if only_its_file and comes_true(lambda: cluster.json("volume", "show", old.volume)["failure"], 15):
+        w.spawn(old.submit, [request("flush")]).join(3)
+        cluster.insist("volume", "detach", old.volume, "--force")  # As the failure advises.
     offer(w, host, old.volume)
     run(w, old, [request("flush")], [request("read", offset, MIB) for offset in range(0, DENSE.size, MIB)])
     old.end()

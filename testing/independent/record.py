@@ -108,7 +108,7 @@ class Record:
     boots: list = field(default_factory=list)
     snapshots: dict = field(default_factory=dict)
     outages: list = field(default_factory=list)  # [start, end] with servers in at most one rack
-    strict_outages: list = field(default_factory=list)  # the same, with no second of grace for a flush
+    strict_outages: list = field(default_factory=list)  # the same, with no allowance for word in flight
     full_drives: list = field(default_factory=list)  # [start, end] in which ENOSPC is fair
     loss_accepted: float = NEVER  # from then on EIO is fair
     ruined: list = field(default_factory=list)  # [start, end, volume, block] with no intact copy

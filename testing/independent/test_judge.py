@@ -123,7 +123,10 @@ class DoctoredHistories(unittest.TestCase):
 
     def test_success_in_an_outage(self):
         self.expect("5", lambda end: history(write(1, 11, end), outages=[[10, 20]]), 21, 19)
-        self.expect("5", lambda at: history(other("flush", at, 15), outages=[[10, 20]]), 10.9, 11.1)
+        self.expect("5", lambda at: history(other("flush", at, 15), outages=[[10, 20]]), 9.99, 10.01)
+
+    def test_word_of_a_saved_write_can_be_in_flight(self):
+        self.expect("5", lambda at: history(write(1, 8, 9), other("flush", at, 15), outages=[[10, 20]]), 10.09, 10.11)
 
     def test_an_error_without_cause(self):
         self.expect(

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import re
 import threading
 import time
 import traceback
@@ -30,6 +31,7 @@ class World:
         self.hosts = [Host(name, cluster.folder / name) for name in cluster.named("gateway")]
         self.host, self.other_hosts = self.hosts[0], self.hosts[1:]  # The others run only a story's guests.
         self.guests, self.tenants, self.tenants_may_act = {}, [], threading.Event()
+        self.full_names = {}  # Of each volume's first attachment, from the URI.
         self._adding, self._numbers = threading.Lock(), itertools.count(1)
 
     def admit_guests(self):
@@ -57,7 +59,8 @@ class World:
     def new_volume(self, volume, size, host, frontend="nbd"):
         cache = "write-through" if frontend == "write-through" else "write-back"
         self.cluster.insist("volume", "create", volume, "--size", size, "--cache", cache, done=EXISTS)
-        self.cluster.insist("volume", "uri", volume, "--gateway", host.gateway)
+        uri = self.cluster.insist("volume", "uri", volume, "--gateway", host.gateway).stdout
+        self.full_names[volume] = re.search(r"///(.*)\?", uri)[1]
         if frontend == "tcp":
             self.cluster.insist("credential", "issue", "nbd-client", volume, "--volume", volume)
 
@@ -157,6 +160,7 @@ class World:
         """Call while servers run in one rack at most. Nothing that saves data may then succeed."""
         with self.during(self.record.outages):
             self.probe("write", volume="steady")
+            self.probe("flush")
             time.sleep(seconds)
             self.probe("flush")
             time.sleep(0.3)

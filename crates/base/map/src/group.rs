@@ -190,8 +190,8 @@ impl GroupRecord {
     }
 
     /// The accepted loss, if there has been one since the volume was created.
-    pub fn loss_of(&self, volume: VolumeId) -> Option<AcceptedLoss> {
-        self.lost.filter(|loss| loss.concerns(volume))
+    pub fn loss_of(&self, volume: VolumeId) -> Option<&AcceptedLoss> {
+        self.lost.as_ref().filter(|loss| loss.concerns(volume))
     }
 
     /// The record that follows if `proposal` is accepted.

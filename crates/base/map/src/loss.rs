@@ -10,29 +10,38 @@
 use holdfast_block::{Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AcceptedLoss {
     /// The newest volume at that time. Later ones have lost nothing.
     pub last_volume: VolumeId,
     /// Only blocks that were written in this config or a later one can be believed.
     pub believed_from: u32,
+    /// The volumes that have grown since, each with the number of blocks that it had before. Their new
+    /// space has lost nothing.
+    pub grown: Vec<(VolumeId, u64)>,
 }
 
 impl AcceptedLoss {
-    pub fn concerns(self, volume: VolumeId) -> bool {
+    pub fn concerns(&self, volume: VolumeId) -> bool {
         volume <= self.last_volume
     }
 
     /// Whether a block of a volume that the loss concerns is lost, given its version.
-    pub fn includes(self, version: Version) -> bool {
+    pub fn includes(&self, version: Version) -> bool {
         version.epoch.config < self.believed_from
     }
 
-    /// Both losses together.
-    pub fn and(self, other: Self) -> Self {
+    /// Whether the volume has got this block by growing since the loss.
+    pub fn spares(&self, volume: VolumeId, block: u64) -> bool {
+        self.grown.iter().any(|&(grown, blocks)| grown == volume && block >= blocks)
+    }
+
+    /// This loss together with an earlier one. Space that was added between them is lost too.
+    pub fn and(self, earlier: &Self) -> Self {
         Self {
-            last_volume: self.last_volume.max(other.last_volume),
-            believed_from: self.believed_from.max(other.believed_from),
+            last_volume: self.last_volume.max(earlier.last_volume),
+            believed_from: self.believed_from.max(earlier.believed_from),
+            ..self
         }
     }
 }

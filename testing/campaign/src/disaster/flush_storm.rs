@@ -19,10 +19,6 @@ const CONNECTIONS: usize = 4;
 const QUEUE_DEPTH: usize = 128;
 /// Added to each request of the drives, which complete them in any order. Flushes pile up behind it.
 const DRIVE_DELAY: Duration = Duration::from_millis(20);
-/// A machine that is short of CPU cannot send enough flushes within that delay, so the delay doubles
-/// each time that this has passed, up to the longest.
-const BUILD_UP: Duration = Duration::from_secs(2);
-const LONGEST_DRIVE_DELAY: Duration = Duration::from_millis(1280);
 const STORM: Duration = Duration::from_millis(500);
 
 pub fn flush_storm(plan: &Plan) -> Result<Report> {
@@ -46,21 +42,22 @@ fn strike(stage: &mut Stage) -> Result<()> {
     let (processes, victims) = (stage.cluster.processes()?, stage.everything()?);
     let drives = stage.cluster.drive_paths()?;
     stage.load.set_activity(Activity::Commits)?;
-    let slow_down = |delay| drives.iter().try_for_each(|it| set_faults(it, Faults::slow(delay)));
-    slow_down(DRIVE_DELAY)?;
-    let (start, mut returned) = (Instant::now(), u64::MAX);
-    let (mut delay, mut delayed_since) = (DRIVE_DELAY, start);
+    let set_all = |faults| drives.iter().try_for_each(|drive| set_faults(drive, faults));
+    set_all(Faults::slow(DRIVE_DELAY))?;
+    std::thread::sleep(STORM);
+    let (start, mut returned, mut are_held) = (Instant::now(), u64::MAX, false);
     // Flushes that return too soon never pile up. A cut all the same shows the worse news.
     let in_flight = loop {
         let gauges = stage.load.guests.iter().map(|guest| guest.flush_gauge());
         let (in_flight, now_returned) = gauges.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         let is_dangerous = in_flight >= FLUSHES_IN_FLIGHT && now_returned > returned;
-        if is_dangerous && start.elapsed() > STORM || start.elapsed() > PATIENCE / 6 {
+        if is_dangerous || start.elapsed() > PATIENCE / 6 {
             break in_flight;
         }
-        if delayed_since.elapsed() > BUILD_UP && delay < LONGEST_DRIVE_DELAY {
-            (delay, delayed_since) = (delay * 2, Instant::now());
-            slow_down(delay)?;
+        // While there are too few, the drives complete nothing. However slow the guests are, they get there.
+        if are_held != (in_flight < FLUSHES_IN_FLIGHT) {
+            are_held = !are_held;
+            set_all(Faults { hung: are_held, ..Faults::slow(DRIVE_DELAY) })?;
         }
         returned = now_returned;
         std::thread::sleep(Duration::from_micros(100));
@@ -68,7 +65,7 @@ fn strike(stage: &mut Stage) -> Result<()> {
     stage.cluster.freeze_at_once(&processes)?;
     stage
         .cut(&victims, format!("cut everything as a flush returned, with {in_flight} in flight"))?;
-    drives.iter().try_for_each(|drive| set_faults(drive, Faults::default()))?;
+    set_all(Faults::default())?;
     stage.recover(&victims)?;
     ensure!(
         in_flight >= FLUSHES_IN_FLIGHT,

@@ -2,7 +2,7 @@
 
 use holdfast_block::DriveId;
 use holdfast_gateway::{self as guest, Answer, ClientId, GuestId, Origin};
-use holdfast_manager::api::AcceptLoss;
+use holdfast_manager::api::{AcceptLoss, ErrorKind};
 use holdfast_wire::control::{CopyState, Stall, ToManager};
 
 use super::*;
@@ -28,6 +28,16 @@ impl Cluster {
         self.run_until(A_WHILE, |_| false);
     }
 
+    /// Like the command, it tries again if the answer is to do so.
+    fn grow(&mut self, name: &str, size_bytes: u64) {
+        let request = Request::Resize { name: name.into(), size_bytes };
+        if let Err(error) = self.call(request.clone()) {
+            assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+            self.run_until(A_WHILE, |_| false);
+            self.call(request).unwrap();
+        }
+    }
+
     /// `None` if the guest gets an I/O error.
     fn guest_reads(&mut self, volume: VolumeId, offset: u64) -> Option<Answer> {
         self.run_until(A_WHILE, |_| false);
@@ -47,10 +57,8 @@ impl Cluster {
     }
 }
 
-/// The record of a loss names the volumes that there were, but not how large they were.
 #[test]
-#[should_panic(expected = "space that was added after the loss reads as an error")]
-fn known_bug_a_volume_that_grows_after_an_accepted_loss_reads_errors_in_its_new_space() {
+fn space_that_is_added_after_an_accepted_loss_reads_zeros_until_the_next_loss() {
     let (mut cluster, zeros) = (Cluster::healthy(), Some(Answer::Data(vec![0; 512].into())));
     let volume = cluster.create("old", HONEST);
     cluster.give_up_every_group();
@@ -58,9 +66,16 @@ fn known_bug_a_volume_that_grows_after_an_accepted_loss_reads_errors_in_its_new_
     assert!(cluster.guest_reads(later, 0) == zeros);
     assert!(cluster.guest_reads(volume, 0).is_none());
 
-    cluster.call(Request::Resize { name: "old".into(), size_bytes: 2 * VOLUME_BYTES }).unwrap();
-    assert!(
-        cluster.guest_reads(volume, VOLUME_BYTES) == zeros,
-        "space that was added after the loss reads as an error"
-    );
+    for times in [2, 3] {
+        cluster.grow("old", times * VOLUME_BYTES);
+        assert!(
+            cluster.guest_reads(volume, VOLUME_BYTES) == zeros,
+            "space that was added after the loss reads as an error"
+        );
+        assert!(cluster.guest_reads(volume, times * VOLUME_BYTES - 512) == zeros);
+        assert!(cluster.guest_reads(volume, VOLUME_BYTES - 512).is_none(), "a loss is hidden");
+    }
+
+    cluster.give_up_every_group();
+    assert!(cluster.guest_reads(volume, VOLUME_BYTES).is_none(), "the second loss is hidden");
 }

@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use holdfast_block::{DriveId, GroupId, Version};
-use holdfast_map::{AcceptedLoss, GroupRecord};
+use holdfast_block::{BLOCK_BYTES, DriveId, GroupId, Version};
+use holdfast_map::{AcceptedLoss, GroupRecord, VolumeSpec};
 use holdfast_wire::control::{CopyState, Stall};
 
 use super::placement::Placer;
@@ -19,6 +19,8 @@ use crate::mirror::{Edit, Record};
 
 /// They go in one transaction, which etcd limits.
 const GROUPS_AT_ONCE: usize = 32;
+/// A drive has 24 KB for each route that it saves.
+const MOST_GROWN: usize = 1000;
 
 /// Why a group cannot prove that it has every saved write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,11 +76,13 @@ pub fn restart_may_cure(view: View, drive: DriveId) -> bool {
         && view.bay(drive).is_some_and(|bay| bay.drive == Some(drive))
 }
 
-/// Groups that need no such decision, or no longer do, are passed over.
+/// Groups that need no such decision, or no longer do, are passed over. But a new config makes a stalled
+/// group peer again, and until it has, nobody can say whether it needs one. The caller must ask again.
 pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
-    let mut trusting = BTreeMap::new();
+    let (mut trusting, mut unsettled) = (BTreeMap::new(), None);
     for &id in ids {
         let group = find(view, id)?;
+        let has_settled = view.is_serving(group) || view.stall(id).is_some();
         match doubt(view, group) {
             Some(Doubt::Survivor(drive)) if group.trusted != Some(drive) => {
                 let (config, trusted) = (group.config + 1, Some(drive));
@@ -89,6 +93,7 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
                 next.overrule(away(view, group), head);
                 trusting.insert(id, next);
             }
+            None if group.trusted.is_none() && !has_settled => unsettled = Some(id),
             None | Some(Doubt::Survivor(_)) => {}
             Some(Doubt::Awaits(drive)) => return Err(awaits(id, drive)),
             Some(Doubt::Lost) => {
@@ -98,7 +103,12 @@ pub fn trust_survivors(view: View, ids: &[GroupId]) -> Result<Step<()>, Error> {
         }
     }
     if trusting.is_empty() {
-        return Ok(Step::Done(()));
+        return unsettled.map_or(Ok(Step::Done(())), |id| {
+            Err(ErrorKind::Unavailable.because(format!(
+                "{id} has yet to say whether it needs a survivor to be trusted; try again, or see \
+                 `holdfast status`"
+            )))
+        });
     }
     let batch = trusting.into_values().take(GROUPS_AT_ONCE);
     Ok(Step::Edit(batch.fold(Edit::default(), |edit, next| {
@@ -221,9 +231,41 @@ fn after_loss<'a>(
     next.overrule(away(view, group), Version::ZERO);
     // Configs count from 1, so believing all of them leaves out only the blocks that are absent.
     let believed_from = if keep_old_data { 1 } else { next.config };
-    let loss = AcceptedLoss { last_volume: view.map.last_volume, believed_from };
-    next.lost = Some(group.lost.map_or(loss, |earlier| earlier.and(loss)));
+    let loss = AcceptedLoss { last_volume: view.map.last_volume, believed_from, grown: Vec::new() };
+    next.lost = Some(group.lost.iter().fold(loss, AcceptedLoss::and));
     Ok(next)
+}
+
+/// What must come before a volume grows: each of its groups that has lost data learns where the volume
+/// ended, since beyond that an absent block is no lost one. `None` once they all serve with that knowledge.
+pub fn bound_losses(view: View, volume: &VolumeSpec) -> Result<Option<Edit>, Error> {
+    let groups = volume.groups.iter().filter_map(|id| view.map.groups.get(id));
+    let (mut edits, mut unsettled) = (Vec::new(), None);
+    for (group, loss) in groups.filter_map(|it| Some((it, it.loss_of(volume.id)?))) {
+        if loss.grown.iter().any(|&(grown, _)| grown == volume.id) {
+            unsettled = unsettled.or((!view.is_serving(group)).then_some(group.id));
+            continue;
+        }
+        let mut loss = loss.clone();
+        loss.grown.retain(|(id, _)| view.map.volumes.contains_key(id));
+        if loss.grown.len() >= MOST_GROWN {
+            return Err(ErrorKind::Conflict.because(format!(
+                "{MOST_GROWN} volumes have grown since {} lost data, and it can keep track of no \
+                 more. Copy {} to a larger volume instead",
+                group.id, volume.name
+            )));
+        }
+        loss.grown.push((volume.id, volume.size_bytes / BLOCK_BYTES as u64));
+        let next = GroupRecord { config: group.config + 1, lost: Some(loss), ..group.clone() };
+        edits.push(view.map.put(Record::Group(view.succeed(next))));
+    }
+    match (edits.into_iter().take(GROUPS_AT_ONCE).reduce(Edit::and), unsettled) {
+        (None, Some(id)) => Err(ErrorKind::Unavailable.because(format!(
+            "{} can grow only while {id} serves, because that has lost data; see `holdfast status`",
+            volume.name
+        ))),
+        (edit, _) => Ok(edit),
+    }
 }
 
 fn find(view: View<'_>, id: GroupId) -> Result<&GroupRecord, Error> {

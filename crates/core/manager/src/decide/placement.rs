@@ -21,6 +21,7 @@ const FEW_IN_A_RACK: usize = 4;
 
 /// Built once for a batch of choices, each of which it counts towards the next.
 pub struct Placer<'a> {
+    view: View<'a>,
     racks: BTreeMap<&'a str, BTreeSet<Candidate<'a>>>,
     drives: BTreeMap<DriveId, Candidate<'a>>,
     /// The blocks that new copies may still bring to each drive.
@@ -46,6 +47,7 @@ pub struct Candidate<'a> {
 impl<'a> Placer<'a> {
     pub fn new(view: View<'a>, eligible: impl Fn(DriveId) -> bool) -> Self {
         let mut placer = Self {
+            view,
             racks: BTreeMap::new(),
             drives: BTreeMap::new(),
             rooms: BTreeMap::new(),
@@ -130,7 +132,16 @@ impl<'a> Placer<'a> {
 
     /// The best among the drives that have room for a whole copy of the group.
     pub fn best_with_room(&self, racks: &BTreeSet<&str>, group: GroupId) -> Option<Candidate<'a>> {
-        let fits = |it: &&Candidate| self.has_room(it.drive, group);
+        self.best_for(racks, group, |drive| self.has_room(drive, group))
+    }
+
+    fn best_for(
+        &self,
+        racks: &BTreeSet<&str>,
+        group: GroupId,
+        suits: impl Fn(DriveId) -> bool,
+    ) -> Option<Candidate<'a>> {
+        let fits = |it: &&Candidate| suits(it.drive) && !self.view.is_left_alone(group, it.drive);
         let others = self.racks.iter().filter(|(rack, _)| !racks.contains(*rack));
         others.filter_map(|(_, drives)| drives.iter().find(fits)).min().copied()
     }
@@ -138,8 +149,11 @@ impl<'a> Placer<'a> {
     /// For a group that cannot serve without another drive. Even a full one will do, because volumes
     /// can be deleted only while their groups serve.
     pub fn any_outside(&self, racks: &BTreeSet<&str>, group: GroupId) -> Option<Candidate<'a>> {
-        let full = || self.full.iter().find(|it| !racks.contains(it.rack)).copied();
-        self.best_with_room(racks, group).or_else(|| self.best_outside(racks)).or_else(full)
+        let fits =
+            |it: &&Candidate| !racks.contains(it.rack) && !self.view.is_left_alone(group, it.drive);
+        (self.best_with_room(racks, group))
+            .or_else(|| self.best_for(racks, group, |_| true))
+            .or_else(|| self.full.iter().find(fits).copied())
     }
 
     /// Takes the drive for a copy of a group that already has data.

@@ -74,7 +74,8 @@ impl<'a> Candidates<'a> {
         if let Some(shared) = copyset.and_then(|set| those_of_copyset(view, config, set, group)) {
             return shared;
         }
-        let may_stay = |&drive: &DriveId| group.is_witness(drive) || is_usable(view, config, drive);
+        let may_stay =
+            |&drive: &DriveId| group.is_witness(drive) || is_usable(view, config, group, drive);
         let mut options: Vec<_> = group.pure_standbys().filter(may_stay).collect();
         if are_ideal(view, group, &options) {
             return options;
@@ -104,7 +105,9 @@ impl<'a> Candidates<'a> {
         let lot = |drive: DriveId| shuffle(seed, drive.0);
         let best_of = |drives: &Vec<DriveId>| {
             let (before, after) = drives.split_at(lot(drives[0]) as usize % drives.len());
-            let mut free = after.iter().chain(before).filter(|&&it| group.member(it).is_none());
+            let is_free =
+                |&&it: &&DriveId| group.member(it).is_none() && !view.is_left_alone(group.id, it);
+            let mut free = after.iter().chain(before).filter(is_free);
             let apart = free.clone().filter(|&&drive| fit(view, group, drive) != Fit::SameServer);
             let idlest = apart.take(choices).min_by_key(|&&drive| view.map.standby_load(drive));
             idlest.or(free.next()).copied()
@@ -133,7 +136,7 @@ fn those_of_copyset(
     if !group.witnesses.is_empty() {
         return None;
     }
-    let is_fit = |&drive: &DriveId| view.is_up(drive) && is_usable(view, config, drive);
+    let is_fit = |&drive: &DriveId| view.is_up(drive) && is_usable(view, config, group, drive);
     let siblings = view.map.groups_on_all(set.drives()).map(|id| &view.map.groups[&id].standbys);
     let mut earlier = siblings.take_while(|&standbys| *standbys != group.standbys);
     earlier.find(|it| are_ideal(view, group, it) && it.iter().all(is_fit)).cloned()
@@ -172,8 +175,9 @@ fn fit(view: View, group: &GroupRecord, drive: DriveId) -> Fit {
 
 /// Every change of a record pauses its group for a moment, so an absent drive gets the same grace
 /// as a copy would.
-fn is_usable(view: View, config: &Config, drive: DriveId) -> bool {
+fn is_usable(view: View, config: &Config, group: &GroupRecord, drive: DriveId) -> bool {
     match view.condition(drive) {
+        _ if view.is_left_alone(group.id, drive) => false,
         _ if view.map.is_leaving(drive) || view.map.is_limping(drive) => false,
         DriveCondition::Up => {
             !view.bay(drive).is_some_and(|bay| bay.full || bay.headroom == Headroom::Critical)

@@ -10,7 +10,7 @@ use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{RateLimits, Visits, VolumeSpec};
 use holdfast_wire::control;
 
-use super::{Step, checks, layers, lookup, visits};
+use super::{Step, checks, layers, lookup, loss, visits};
 use crate::Config;
 use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
 use crate::fleet::View;
@@ -137,14 +137,20 @@ pub fn id_after(last: VolumeId, entropy: u64) -> Result<VolumeId, Error> {
     id.ok_or(ErrorKind::Conflict.because("this cluster has used every volume id"))
 }
 
-pub fn resize<'a>(map: &'a Mirror, name: &str, size_bytes: u64) -> Outcome<'a> {
+pub fn resize<'a>(view: View<'a>, name: &str, size_bytes: u64) -> Outcome<'a> {
     check_size(size_bytes)?;
+    let map = view.map;
     let volume = lookup::volume(map, name)?;
     if size_bytes < volume.spec.size_bytes {
         return Err(ErrorKind::Invalid.because(format!(
             "{name} has {} bytes and can only grow; to shrink it, copy it to a smaller volume",
             volume.spec.size_bytes
         )));
+    }
+    if size_bytes > volume.spec.size_bytes
+        && let Some(edit) = loss::bound_losses(view, &volume.spec)?
+    {
+        return Ok(Step::Edit(edit));
     }
     let spec = VolumeSpec { size_bytes, ..volume.spec.clone() };
     Ok(layers::change(map, volume, VolumeRecord { spec, ..volume.clone() }))

@@ -49,16 +49,20 @@ fn check_group(old: &GroupRecord, new: &GroupRecord) {
         group.awaited().filter(|&drive| group.member(drive).is_some()).count() >= MIN_COUNTED
     };
     assert!(awaits_two(new) || !awaits_two(old), "{id}'s writes would wait for one member alone");
-    if let Some(loss) = old.lost {
-        assert!(new.lost.is_some_and(|it| it.and(loss) == it), "{id} forgot an accepted loss");
+    let reach = |it: &GroupRecord| it.lost.as_ref().map(|it| (it.last_volume, it.believed_from));
+    if let Some(loss) = &old.lost {
+        let is_kept = new.lost.as_ref().is_some_and(|it| it.clone().and(loss) == *it);
+        assert!(is_kept, "{id} forgot an accepted loss");
     }
     let accepts_a_loss = new.history_from != old.history_from;
     if accepts_a_loss {
         assert!(new.open_vote && new.history_from == new.config, "{id}'s history was redated");
+        let spares_none = new.lost == old.lost || new.lost.iter().all(|it| it.grown.is_empty());
+        assert!(spares_none, "{id} would read zeros where it has lost a volume's newer space");
         return;
     }
     assert!(new.behind >= old.behind || old.open_vote, "{id} forgot that it lacks saved writes");
-    assert!(new.lost == old.lost, "{id} gave data up without an operator");
+    assert!(reach(new) == reach(old), "{id} gave data up without an operator");
     assert!(old.open_vote || !new.open_vote, "{id}'s vote was opened without an operator");
     for drive in new.counted() {
         assert!(old.member(drive).is_some(), "{id} counts {drive}, which has not caught up");

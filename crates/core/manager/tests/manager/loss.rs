@@ -68,7 +68,7 @@ fn a_loss_is_accepted_only_for_a_group_that_has_lost_its_vote() {
     world.call(0, accept).unwrap();
     let group = &world.groups()[0];
     assert!(group.open_vote && group.history_from == group.config && group.primary == survivor);
-    assert_eq!(group.lost.unwrap().believed_from, group.config);
+    assert_eq!(group.lost.as_ref().unwrap().believed_from, group.config);
 }
 
 #[test]
@@ -83,7 +83,7 @@ fn a_counted_survivor_is_trusted_and_nothing_is_given_up() {
 
     world.call(0, trust(&[GroupId(0)])).unwrap();
     let group = &world.groups()[0];
-    assert_eq!((group.trusted, group.lost, group.history_from), (Some(survivor), None, 1));
+    assert_eq!((group.trusted, group.lost.clone(), group.history_from), (Some(survivor), None, 1));
 
     // The operator's word is for this once.
     world.script.primaries_say = None;
@@ -116,7 +116,7 @@ fn a_drive_that_returns_with_overruled_writes_is_named_until_they_are_given_up()
     world.call(0, Request::AcceptLoss(discard)).unwrap();
     world.script.slow_catch_up = false;
     world.run_until_healthy(20);
-    assert_eq!((&world.groups()[0].overruled[..], world.groups()[0].lost), (&[][..], None));
+    assert_eq!((&world.groups()[0].overruled[..], world.groups()[0].lost.clone()), (&[][..], None));
 }
 
 #[test]
@@ -308,7 +308,7 @@ fn an_old_copy_and_a_witness_are_trusted_and_no_loss_is_advised() {
     assert!(refusal.message.contains("trust-survivor"), "{refusal}");
     world.call(0, trust(&[GroupId(0)])).unwrap();
     let group = &world.groups()[0];
-    assert_eq!((group.trusted, group.lost), (group.witnesses().next(), None));
+    assert_eq!((group.trusted, group.lost.clone()), (group.witnesses().next(), None));
 }
 
 #[test]
@@ -351,8 +351,7 @@ fn stall_without_the_third_copy(world: &mut World) -> (DriveId, usize) {
 
 /// Such a drive takes no role in the group, so it would never answer a call to be its witness.
 #[test]
-#[should_panic(expected = "a drive that is left alone is a standby")]
-fn known_bug_a_drive_that_is_left_alone_is_named_a_standby() {
+fn a_drive_that_is_left_alone_is_given_no_role() {
     let mut world = World::healthy(5, 5, 1);
     let (away, server) = stall_without_the_third_copy(&mut world);
     world.call(0, trust(&[GroupId(0)])).unwrap();
@@ -365,13 +364,22 @@ fn known_bug_a_drive_that_is_left_alone_is_named_a_standby() {
     world.run(30);
     assert_eq!(world.status(0).groups_with_newer_copy, [GroupId(0)]);
     assert!(!world.groups()[0].standbys.contains(&away), "a drive that is left alone is a standby");
+
+    // It is the emptiest drive, and so the first choice for any new copy.
+    assert_eq!(world.groups()[0].member(away), None);
+    let next = world.groups()[0].members[1].drive;
+    world.servers.iter_mut().find(|it| it.bays[0].drive == next).unwrap().up = false;
+    for _ in 0..GRACE_S + 30 {
+        world.run(1);
+        assert_eq!(world.groups()[0].member(away), None, "it would never catch up");
+    }
+    assert_eq!(world.groups()[0].member(next), None);
 }
 
 /// A new config makes the survivor peer again. Until it finds that it is still stalled, the group seems
 /// to need no decision, although `--all` has just seen it in status.
 #[test]
-#[should_panic(expected = "the command succeeded, but passed the group over")]
-fn known_bug_trust_survivor_passes_over_a_group_whose_record_has_just_changed() {
+fn trust_survivor_does_not_pass_over_a_group_whose_record_has_just_changed() {
     let mut world = World::healthy(5, 5, 1);
     let (_, server) = stall_without_the_third_copy(&mut world);
     assert!(world.status(0).groups_with_survivor.contains(&GroupId(0)));
@@ -397,4 +405,6 @@ fn known_bug_trust_survivor_passes_over_a_group_whose_record_has_just_changed() 
         !is_done || world.groups()[0].trusted.is_some(),
         "the command succeeded, but passed the group over"
     );
+    world.call(0, trust(&[GroupId(0)])).unwrap();
+    assert!(world.groups()[0].trusted.is_some());
 }

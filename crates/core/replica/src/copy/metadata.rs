@@ -28,7 +28,7 @@ pub const PARTS_PER_CONFIG: u64 = 1 << 8;
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {

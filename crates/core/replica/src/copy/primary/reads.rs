@@ -234,8 +234,13 @@ impl Reads {
         }
         let epoch = judges.sequencer.epoch;
         if let Some(loss) = cx.route.record.loss_of(read.stream.volume) {
-            let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));
-            lost.for_each(|block| *block = Block::given_up(epoch));
+            let object = read.read.extent.object;
+            for (index, block) in read.blocks().iter().zip(&mut blocks) {
+                let is_spared = loss.spares(read.stream.volume, object.volume_block(index));
+                if loss.includes(block.version) && !is_spared {
+                    *block = Block::given_up(epoch);
+                }
+            }
         }
         // An export may ask where any snapshot has blocks. Checksums would let it test guesses.
         if matches!(read.right, Right::SealedLayers { .. }) && !read.read.with_data {

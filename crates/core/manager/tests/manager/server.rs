@@ -233,6 +233,12 @@ impl Server {
                 }
             }
         }
+        // A drive goes on reporting a copy that it has left alone, even if the group no longer lists it.
+        for route in self.routes.values().filter(|_| script.overruled_have_more) {
+            for it in route.record.overruled.iter().filter(|it| !route.record.lists(it.drive)) {
+                listed.entry(it.drive).or_default().push(route);
+            }
+        }
         let routes_of = |bay: &Bay| listed.get(&bay.drive).into_iter().flatten();
         let size = |route: &Route, bay: &Bay| {
             route.record.member(bay.drive).map_or(0, |_| script.size(route.record.id))

@@ -9,6 +9,7 @@ mod copies;
 mod description;
 mod enrolment;
 mod open;
+mod ownership;
 mod recover;
 mod scrub;
 mod stability;
@@ -26,6 +27,7 @@ pub use self::activity::Activity;
 use self::claims::Claimant;
 pub use self::claims::Claims;
 pub use self::open::OpenDrive;
+use self::ownership::Ownership;
 pub use self::recover::{Recover, recover_in_place};
 use crate::config::Config;
 use crate::context::{Rare, Shared};
@@ -41,6 +43,8 @@ pub struct Drive {
     claimant: Arc<Claimant>,
     /// No other drive of the server is being formatted, so this one may be.
     has_turn: bool,
+    /// From when the drive is known to be one of the cluster's until it fails.
+    ownership: Option<Ownership>,
     stage: Stage,
     /// Requests that the drive has not finished, oldest first.
     in_flight: VecDeque<(u64, Time)>,
@@ -71,6 +75,7 @@ impl Drive {
         Self {
             claimant: Claimant::new(&slot),
             has_turn: false,
+            ownership: None,
             slot,
             blocks,
             sync_method,
@@ -84,6 +89,7 @@ impl Drive {
         Self {
             claimant: Claimant::new(&slot),
             has_turn: false,
+            ownership: None,
             slot,
             blocks: 0,
             sync_method: SyncMethod::default(),
@@ -107,12 +113,17 @@ impl Drive {
         }
     }
 
+    fn lacks_lease(&self, now: Time) -> bool {
+        self.ownership.as_ref().is_some_and(|it| !it.has_lease(now))
+    }
+
     pub fn wake_at(&self, now: Time) -> Option<Time> {
-        match &self.stage {
+        let for_stage = match &self.stage {
             Stage::Recovering(it) => it.is_computing().then(|| now + LOOK_AT_RECOVERY_EVERY),
             Stage::Blank => Some(now + LOOK_AT_RECOVERY_EVERY),
-            _ => self.store()?.wake_at(),
-        }
+            _ => self.store().and_then(Store::wake_at).filter(|_| !self.lacks_lease(now)),
+        };
+        for_stage.into_iter().chain(self.ownership.as_ref().and_then(Ownership::wake_at)).min()
     }
 
     pub fn activity(&self) -> Activity {
@@ -126,6 +137,11 @@ impl Drive {
     }
 
     pub fn handle_completion(&mut self, now: Time, completion: Completion) {
+        let of_stage = match &mut self.ownership {
+            Some(ownership) => ownership.handle_completion(now, completion),
+            None => Some(completion),
+        };
+        let Some(completion) = of_stage else { return };
         if let Some(at) = self.in_flight.iter().position(|&(tag, _)| tag == completion.tag) {
             self.in_flight.remove(at);
         }
@@ -144,15 +160,23 @@ impl Drive {
             recovered = recovery.poll_done();
             if let Some(identity) = recovery.drive() {
                 config.claims.claim(&self.claimant, identity);
+                let me = config.id.server;
+                let ownership = self.ownership.get_or_insert(Ownership::new(me, shared.now));
+                if ownership.take_change_of_hands() {
+                    self.stage = recover(shared, config, self.blocks, self.sync_method);
+                    return true;
+                }
             }
         }
-        let next = match (&mut self.stage, self.claimant.refusal()) {
+        let refusal = (self.claimant.refusal().map(String::as_str))
+            .or_else(|| self.ownership.as_ref()?.refusal());
+        let next = match (&mut self.stage, refusal) {
             (Stage::Failed { .. }, _) => return false,
             (stage, Some(reason)) => {
                 if let Stage::Open(open) = stage {
                     open.withdraw(shared);
                 }
-                Err(reason.clone())
+                Err(reason.to_owned())
             }
             (Stage::Recovering(_), None) => match recovered {
                 None => return false,
@@ -160,7 +184,8 @@ impl Drive {
                     tracing::info!(slot = self.slot, drive = %store.identity().drive, "drive recovered");
                     Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store)))
                 }),
-                Some(Err(OpenError::Blank | OpenError::HalfFormatted)) if !self.has_turn => {
+                // A device can look foreign if it was being formatted by another path as it was read.
+                Some(Err(OpenError::Blank | OpenError::HalfFormatted | OpenError::Foreign)) if !self.has_turn => {
                     Ok(Stage::Blank)
                 }
                 Some(Err(OpenError::Blank)) => self.format(shared, config, |format| format),
@@ -204,7 +229,7 @@ impl Drive {
         tracing::error!(slot = self.slot, "{reason}");
         shared.rare.count(Rare::DriveFailed);
         let id = self.open().filter(|open| open.displaced_by.is_none()).map(|open| open.id());
-        self.stage = Stage::Failed { id, reason };
+        (self.stage, self.ownership) = (Stage::Failed { id, reason }, None);
     }
 
     fn format(
@@ -224,7 +249,12 @@ impl Drive {
     }
 
     pub fn poll_io(&mut self, now: Time) -> Option<Request> {
+        if let Some(request) = self.ownership.as_mut().and_then(|it| it.poll_io(now)) {
+            return Some(request);
+        }
+        let lacks_lease = self.lacks_lease(now);
         let request = match &mut self.stage {
+            _ if lacks_lease => None,
             Stage::Recovering(recovery) => recovery.poll_io(),
             Stage::Formatting(format) => format.poll_io(),
             Stage::Open(open) => open.poll_io(now),

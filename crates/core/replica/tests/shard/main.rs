@@ -3,6 +3,7 @@
 mod formats;
 mod old_maps;
 mod scrub;
+mod shared_device;
 mod twins;
 
 use holdfast_block::{ChecksumKey, ClusterId, DriveId, Time};
@@ -52,9 +53,13 @@ fn new_shard() -> Shard {
 
 /// One of the shards of the server that has these claims.
 fn shard_of(claims: &Claims, index: u16) -> Shard {
+    shard_on("server", claims, index)
+}
+
+fn shard_on(server: &str, claims: &Claims, index: u16) -> Shard {
     let config = Config {
-        id: ShardId { server: ServerId::named("server"), index },
-        server: "server".into(),
+        id: ShardId { server: ServerId::named(server), index },
+        server: server.into(),
         rack: "rack".into(),
         address: ([127, 0, 0, 1], 7400).into(),
         cluster: CLUSTER,

@@ -81,17 +81,3 @@ fn blank_drives_are_all_formatted_in_turn() {
     run(&mut shard, &mut drives, &mut now);
     assert!((0..3).all(|bay| shard.store(Bay(bay)).is_some()));
 }
-
-/// Servers share no table of claims, and nothing on a drive says that another server has it open.
-#[test]
-#[should_panic(expected = "two servers write to one device")]
-fn known_bug_two_servers_both_open_a_device_that_they_share() {
-    let (mut device, mut now) = ([formatted(1)], Time(0));
-    let servers = [0, 1].map(|index| {
-        let mut shard = shard_of(&Claims::default(), index);
-        shard.add_drive("shared".into(), BLOCKS, Default::default());
-        run(&mut shard, &mut device, &mut now);
-        shard
-    });
-    assert!(servers.iter().any(|it| it.store(Bay(0)).is_none()), "two servers write to one device");
-}

@@ -1,0 +1,181 @@
+//! Which server may use a drive, so that a device that two servers can reach is never served by both.
+//!
+//! Such servers share no lock, so one block of the drive names its owner. The owner reads that *mark*
+//! every second, and each reading is a lease on the drive. Another server claims the drive by
+//! overwriting the mark, and then waits for that lease to run out. ext4's multiple mount protection
+//! works likewise.
+//!
+//! Invariant: a store's requests go to the drive only under a lease, and so never beside those of a
+//! server that has claimed it. A drive without a mark is taken at once. If two servers do that
+//! together, both stop at their next reading.
+
+use std::time::Duration;
+
+use holdfast_block::{BLOCK_BYTES, ChecksumKey, Time};
+use holdfast_drive::{Buffer, Completion, Operation, Request};
+use holdfast_map::ServerId;
+use holdfast_store::OWNER_ADDRESS;
+
+const RENEW_AFTER: Duration = Duration::from_secs(1);
+/// Counted from when the reading was asked for.
+const LEASE: Duration = Duration::from_secs(5);
+/// The rest is for writes that the former owner sent in the last moment of its lease.
+const CLAIM_WAITS: Duration = Duration::from_secs(10);
+/// Beyond any of a store's own tags.
+const TAG: u64 = u64::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mark {
+    /// The server waits for another's lease to run out.
+    Claimed(ServerId),
+    /// It has waited.
+    Held(ServerId),
+    /// It found no mark, and waited for nobody.
+    Taken(ServerId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// The mark has yet to be read.
+    Arriving,
+    Claiming,
+    Owning,
+    Ousted,
+}
+
+pub struct Ownership {
+    me: ServerId,
+    phase: Phase,
+    /// The next request and when it is due. It writes this mark, or else reads.
+    next: Option<(Option<Mark>, Time)>,
+    /// Likewise the one in flight, and when it was sent.
+    sent: Option<(Option<Mark>, Time)>,
+    lease_ends: Option<Time>,
+    has_changed_hands: bool,
+}
+
+impl Ownership {
+    pub fn new(me: ServerId, now: Time) -> Self {
+        Self {
+            me,
+            phase: Phase::Arriving,
+            next: Some((None, now)),
+            sent: None,
+            lease_ends: None,
+            has_changed_hands: false,
+        }
+    }
+
+    pub fn has_lease(&self, now: Time) -> bool {
+        self.lease_ends.is_some_and(|end| now < end)
+    }
+
+    /// Says once that the drive was another server's, which may have changed all that was read before.
+    pub fn take_change_of_hands(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed_hands)
+    }
+
+    /// Why the drive must not be used.
+    pub fn refusal(&self) -> Option<&'static str> {
+        (self.phase == Phase::Ousted && self.next.is_none() && self.sent.is_none()).then_some(
+            "another server has been given this same device, and has claimed it. Do not format it. \
+             List it on one server only, and restart that server if it has stopped using it too",
+        )
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.next.map(|(_, due)| due)
+    }
+
+    pub fn poll_io(&mut self, now: Time) -> Option<Request> {
+        let (mut mark, due) = self.next.take_if(|(_, due)| *due <= now)?;
+        // After a pause of this process, another server's claim may have been made and granted.
+        if matches!(mark, Some(Mark::Held(_))) && now - due >= LEASE {
+            (self.phase, mark) = (Phase::Arriving, None);
+        }
+        self.sent = Some((mark, now));
+        let (block, mut buffer) = (OWNER_ADDRESS, Buffer::zeroed(1));
+        let operation = match mark {
+            None => Operation::Read { block, buffer },
+            // Both servers see the drive's cache, and a power cut ends every lease. So it needs no barrier.
+            Some(mark) => {
+                buffer.copy_from_slice(&mark.encode());
+                Operation::Write { block, buffer, fua: false }
+            }
+        };
+        Some(Request { tag: TAG, operation })
+    }
+
+    /// Returns the completion unless it is of the mark.
+    pub fn handle_completion(&mut self, now: Time, completion: Completion) -> Option<Completion> {
+        let Some((written, sent_at)) = self.sent.take_if(|_| completion.tag == TAG) else {
+            return Some(completion);
+        };
+        // A failed write shows when the mark is read back.
+        self.next = match (written, self.phase) {
+            (None, _) => {
+                let mark = completion.result.ok().and_then(|()| Mark::decode(&completion.buffer));
+                self.judge(mark, sent_at, now)
+            }
+            (Some(_), Phase::Ousted) => None,
+            (Some(_), Phase::Claiming) => Some((None, now + CLAIM_WAITS)),
+            (Some(_), _) => Some((None, now)),
+        };
+        None
+    }
+
+    /// Gives the next request.
+    fn judge(
+        &mut self,
+        mark: Option<Mark>,
+        sent_at: Time,
+        now: Time,
+    ) -> Option<(Option<Mark>, Time)> {
+        let me = self.me;
+        let is_mine = [Some(Mark::Held(me)), Some(Mark::Taken(me))].contains(&mark);
+        let (phase, write) = match (self.phase, mark) {
+            (Phase::Arriving, None) => (Phase::Owning, Some(Mark::Taken(me))),
+            // One bad block must not cost the drive. A server that finds no mark writes its own.
+            (Phase::Arriving | Phase::Owning, _) if is_mine || mark.is_none() => {
+                (self.phase, self.lease_ends) = (Phase::Owning, Some(sent_at + LEASE));
+                return Some((None, sent_at + RENEW_AFTER));
+            }
+            (Phase::Arriving, _) => {
+                tracing::info!("a drive was last used by another server; waiting for it to let go");
+                (Phase::Claiming, Some(Mark::Claimed(me)))
+            }
+            (Phase::Claiming, Some(Mark::Claimed(claimant))) if claimant == me => {
+                self.has_changed_hands = true;
+                (Phase::Owning, Some(Mark::Held(me)))
+            }
+            // That server has written beside this one, so it must not go on either.
+            (Phase::Owning, Some(Mark::Taken(_))) => (Phase::Ousted, Some(Mark::Claimed(me))),
+            _ => (Phase::Ousted, None),
+        };
+        (self.phase, self.lease_ends) = (phase, None);
+        write.map(|mark| (Some(mark), now))
+    }
+}
+
+impl Mark {
+    /// A kind, a server, and a checksum of both.
+    fn encode(self) -> [u8; BLOCK_BYTES] {
+        let (kind, server) = match self {
+            Self::Claimed(server) => (b"claimed ", server),
+            Self::Held(server) => (b"held    ", server),
+            Self::Taken(server) => (b"taken   ", server),
+        };
+        let mut block = [0; BLOCK_BYTES];
+        block[..8].copy_from_slice(kind);
+        block[8..16].copy_from_slice(&server.0.to_le_bytes());
+        let checksum = ChecksumKey::new([0; 32]).of_bytes(&block[..16]);
+        block[16..24].copy_from_slice(&checksum.0.to_le_bytes());
+        block
+    }
+
+    fn decode(block: &[u8]) -> Option<Self> {
+        let server = ServerId(u64::from_le_bytes(*block.get(8..)?.first_chunk()?));
+        let marks = [Self::Held, Self::Taken, Self::Claimed].map(|kind| kind(server));
+        marks.into_iter().find(|mark| block.starts_with(&mark.encode()[..24]))
+    }
+}

@@ -1,0 +1,150 @@
+//! Two servers that are given one device.
+//!
+//! Invariant: once either has marked it, the other writes to the store only after the first has stopped.
+
+use std::time::Duration;
+
+use holdfast_block::Time;
+use holdfast_drive::sim::{SimConfig, SimDrive};
+use holdfast_drive::{Drive, Operation, blocking};
+use holdfast_replica::{Bay, Claims, Shard};
+use holdfast_store::OWNER_ADDRESS;
+use holdfast_wire::Node;
+use holdfast_wire::control::DriveState;
+
+use crate::{BLOCKS, formatted, shard_on};
+
+const TURN: Duration = Duration::from_millis(20);
+const TURNS_A_SECOND: usize = 50;
+const BOTH: [usize; 2] = [0, 1];
+
+struct Rig {
+    now: Time,
+    device: SimDrive,
+    servers: [Shard; 2],
+    /// Who has sent the store's writes, without repeats.
+    writers: Vec<usize>,
+}
+
+fn started(server: usize) -> Shard {
+    let mut shard = shard_on(["a", "b"][server], &Claims::default(), server as u16);
+    shard.add_drive("shared".into(), BLOCKS, Default::default());
+    shard
+}
+
+impl Rig {
+    fn new(device: SimDrive) -> Self {
+        Self { now: Time(0), device, servers: BOTH.map(started), writers: Vec::new() }
+    }
+
+    /// The first server has the drive open.
+    fn in_use() -> Self {
+        let mut rig = Self::new(formatted(1));
+        rig.run(&[0], 3 * TURNS_A_SECOND);
+        assert_eq!(rig.open(), [true, false]);
+        rig
+    }
+
+    /// In each turn, each of these servers has one request carried out. The other is paused.
+    fn run(&mut self, running: &[usize], turns: usize) {
+        for _ in 0..turns {
+            self.now = self.now + TURN;
+            for &server in running {
+                let shard = &mut self.servers[server];
+                shard.advance(self.now);
+                let Some((bay, request)) = shard.poll_io() else { continue };
+                if matches!(request.operation, Operation::Write { block, .. } if block != OWNER_ADDRESS)
+                {
+                    self.writers.push(server);
+                    self.writers.dedup();
+                }
+                self.device.submit(self.now, request);
+                let completion = blocking::wait(&mut self.device, &mut self.now).unwrap();
+                shard.handle_completion(self.now, bay, completion);
+            }
+        }
+    }
+
+    fn open(&self) -> [bool; 2] {
+        BOTH.map(|server| self.servers[server].store(Bay(0)).is_some())
+    }
+
+    fn is_ousted(&mut self, server: usize) -> bool {
+        let state = &self.servers[server].report().drives[0].state;
+        matches!(state, DriveState::Failed(why) if why.contains("another server"))
+    }
+}
+
+#[test]
+fn a_server_opens_anothers_device_only_after_that_one_has_let_go() {
+    let mut rig = Rig::in_use();
+    for _ in 0..15 * TURNS_A_SECOND {
+        rig.run(&BOTH, 1);
+        assert_ne!(rig.open(), [true; 2], "two servers write to one device");
+    }
+    assert!(rig.is_ousted(0) && rig.open() == [false, true]);
+
+    // Its own drive is opened without delay.
+    rig.servers[1] = started(1);
+    rig.run(&BOTH, TURNS_A_SECOND);
+    assert_eq!((rig.open(), rig.writers), ([false, true], vec![0, 1]));
+}
+
+/// It is paused at each point of a start, and so with writes still to send.
+#[test]
+fn a_server_that_was_paused_does_not_write_to_a_device_that_it_has_lost() {
+    for pause in 1..30 {
+        let mut rig = Rig::in_use();
+        rig.servers[0] = started(0);
+        rig.run(&[0], pause);
+        rig.run(&[1], 15 * TURNS_A_SECOND);
+        assert!(rig.open()[1]);
+        rig.run(&BOTH, 15 * TURNS_A_SECOND);
+        // If it had not read the mark yet, it is a newcomer that may claim the drive in its turn.
+        let has_claimed = rig.is_ousted(1);
+        assert_eq!(rig.open(), [has_claimed, !has_claimed], "paused after {pause}");
+        assert_eq!(rig.writers, [0, 1, 0][..2 + usize::from(has_claimed)], "paused after {pause}");
+    }
+}
+
+#[test]
+fn a_claim_that_was_granted_before_a_pause_is_made_again() {
+    for pause in 10 * TURNS_A_SECOND..10 * TURNS_A_SECOND + 20 {
+        let mut rig = Rig::in_use();
+        rig.run(&[1], pause);
+        rig.servers[0] = started(0);
+        rig.run(&[0], 15 * TURNS_A_SECOND);
+        rig.writers.clear();
+        rig.run(&BOTH, 9 * TURNS_A_SECOND);
+        assert!(!rig.writers.contains(&1), "paused after {pause}");
+        rig.run(&BOTH, 5 * TURNS_A_SECOND);
+        assert_eq!(rig.open().iter().filter(|&&it| it).count(), 1);
+    }
+}
+
+/// Neither can know of the other at first, but the drive has no data yet.
+#[test]
+fn servers_that_start_together_on_a_new_device_never_both_keep_it() {
+    for lead in 0..40 {
+        for device in [formatted(1), SimDrive::new(BLOCKS, SimConfig::default())] {
+            let mut rig = Rig::new(device);
+            rig.run(&[0], lead);
+            rig.run(&BOTH, 3 * TURNS_A_SECOND);
+            for _ in 0..12 {
+                assert_ne!(rig.open(), [true; 2], "with a lead of {lead}");
+                rig.run(&BOTH, TURNS_A_SECOND);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_mark_that_cannot_be_read_does_not_cost_the_drive() {
+    let mut rig = Rig::in_use();
+    rig.device.make_unreadable(OWNER_ADDRESS);
+    rig.run(&[0], 10 * TURNS_A_SECOND);
+    assert!(rig.open()[0]);
+    rig.servers[0] = started(0);
+    rig.run(&[0], TURNS_A_SECOND);
+    assert!(rig.open()[0]);
+}

@@ -230,8 +230,8 @@ pub struct DriveReport {
     /// New writes are being refused.
     pub full: bool,
     pub headroom: Headroom,
-    /// In the groups that it leads: how many trims that freed nothing each volume has been allowed
-    /// since room became short. Merging its layers may free what they hide. Up to a bound.
+    /// In the groups that it leads: the volumes that have lately been trimmed, each with a number that
+    /// changes at every such trim. Merging their layers may free what the trims hide. Up to a bound.
     pub hiding_trims: BTreeMap<VolumeId, u64>,
     pub copies: Vec<CopyReport>,
     /// The last round of `holdfast scrub` that the drive finished, repairs included.

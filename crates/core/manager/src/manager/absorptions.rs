@@ -87,7 +87,11 @@ impl Absorptions {
         });
         let before = std::mem::replace(&mut watch.hiding_trims, bay.hiding_trims.clone());
         let trimmed = bay.hiding_trims.iter().filter(|&(id, count)| before.get(id) != Some(count));
-        let mut due: Vec<_> = trimmed.map(|(&id, _)| id).collect();
+        // If its drives have room, the volume is due when they next fill up.
+        let is_cramped = |id: &VolumeId| {
+            view.map.volumes.get(id).is_some_and(|it| view.lacks_headroom(&it.spec.groups))
+        };
+        let mut due: Vec<_> = trimmed.map(|(&id, _)| id).filter(is_cramped).collect();
         if watch.is_filling_up(bay) {
             due.extend(view.map.groups_on(drive).flat_map(|group| view.map.volumes_in(group)));
         }

@@ -252,9 +252,10 @@ fn a_filling_drive_has_its_volumes_layers_merged_but_an_idle_one_does_not() {
     world.run(30);
     let merged = [80, 87, 88, 80, 87].map(|percent| merges_after(&mut world, &fill(percent)));
     assert_eq!(merged, [false, true, false, false, true]);
+    let trim = |count| move |world: &mut World| world.script.hiding_trims = [(id, count)].into();
+    assert!(!merges_after(&mut world, &trim(9)), "there is room enough");
     assert!(merges_after(&mut world, &|world| world.servers[0].bays[0].full = true));
 
-    let trim = |count| move |world: &mut World| world.script.hiding_trims = [(id, count)].into();
     assert!(merges_after(&mut world, &trim(1)) && !merges_after(&mut world, &trim(1)));
     // It is put off while a copy is away.
     merges_after(&mut world, &|world| world.servers[2].up = false);

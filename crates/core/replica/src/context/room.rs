@@ -27,6 +27,7 @@ const ROOM_FOR_A_WRITE: u64 = 2 * MAX_WRITE_BLOCKS as u64;
 const LAST_BLOCKS: u64 = 4;
 
 const MOST_REPORTED: usize = 1024;
+const TRIM_REPORTED_FOR: Duration = Duration::from_secs(10);
 
 /// Managers plan copies up to 90% of a drive, so these apply only if guests have added data since.
 const LOW_PERCENT: u64 = 92;
@@ -68,6 +69,8 @@ pub struct Reservations {
     /// In the groups that this drive leads: the markers, or the blocks of resends, that each volume has
     /// been allowed out of the copies' reserves since they last had plenty of room.
     pub reserve_used: BTreeMap<GroupId, BTreeMap<(VolumeId, Tier), u64>>,
+    /// Likewise when each volume last had a trim that may hide data in a layer beneath.
+    hiding_trims: BTreeMap<VolumeId, Time>,
 }
 
 impl Reservations {
@@ -95,6 +98,7 @@ impl Reservations {
         let is_short = self.spare(space) < reserve(space);
         self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
         self.are_credits_stuck = self.short_since.is_some_and(|since| now - since > patience);
+        self.hiding_trims.retain(|_, at| now - *at < TRIM_REPORTED_FOR);
     }
 
     /// Whether writes are refused, or the next large one may be.
@@ -124,16 +128,16 @@ impl Reservations {
         (self.room(space) != Room::Plenty).then_some(Reserve { size, left, groups })
     }
 
+    /// Even while there is plenty of room here: another copy may have none, or none again in a moment.
+    pub fn note_hiding_trim(&mut self, now: Time, volume: VolumeId) {
+        if self.hiding_trims.len() < MOST_REPORTED || self.hiding_trims.contains_key(&volume) {
+            self.hiding_trims.insert(volume, now);
+        }
+    }
+
     /// For the drive's report.
     pub fn hiding_trims(&self) -> BTreeMap<VolumeId, u64> {
-        let used = self.reserve_used.values().flatten();
-        let mut trims = BTreeMap::new();
-        for (&(volume, _), count) in
-            used.filter(|((_, tier), _)| *tier == Tier::Markers).take(MOST_REPORTED)
-        {
-            *trims.entry(volume).or_default() += count;
-        }
-        trims
+        self.hiding_trims.iter().map(|(&volume, at)| (volume, at.0)).collect()
     }
 
     /// What has not been granted, and is open to this tier.

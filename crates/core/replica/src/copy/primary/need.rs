@@ -189,6 +189,11 @@ impl Need {
     }
 
     pub fn charge_to_reserve(self, cx: &mut Context, sequencer: &Sequencer, write: &Write) {
+        // A trim that frees its own layer's data may hide more beneath.
+        if matches!(self, Self::Marker | Self::Freeing) {
+            let now = cx.now();
+            cx.local.reservations.note_hiding_trim(now, write.extent.object.volume);
+        }
         let Some(tier) = self.shared_tier(write) else { return };
         let Some(allowance) = sequencer.allowance(tier) else { return };
         assert!(

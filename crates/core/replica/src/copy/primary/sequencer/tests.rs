@@ -346,6 +346,21 @@ fn no_number_of_volumes_gets_the_last_of_a_reserve_without_freeing_anything() {
     }
 }
 
+/// On a drive that is all but full, room comes and goes from one moment to the next.
+#[test]
+fn a_trim_is_reported_even_if_it_found_room_or_room_came_back_before_the_report() {
+    for is_short in [false, true] {
+        let (mut rig, trim) = (Rig::new(&[A, B]), trim_of(7, 0, 0, 1));
+        if is_short {
+            rig.hear_of_reserve(400);
+        }
+        Need::Marker.charge_to_reserve(&mut rig.it.cx(), &rig.sequencer, &trim);
+        let cx = rig.it.cx();
+        cx.local.reservations.reserve_used.clear();
+        assert!(cx.local.reservations.hiding_trims().contains_key(&trim.extent.object.volume));
+    }
+}
+
 /// The ack that grants credits also says what is left, so the last group to be granted them knows.
 #[test]
 fn groups_that_ask_at_once_for_what_each_heard_was_left_do_not_spend_the_last_of_it() {

@@ -21,7 +21,6 @@ interleavings. It catches the planted bugs `twins-both-serve` and `blank-twins-b
 **The cost.** A server's blank drives are formatted one after the other. A copy of a drive that is put into the same server now takes the
 original out of service too, whichever shard it falls to.
 
-**What remains.** Two different *servers* that are given the same device share no table. Both write to it until the managers displace one
-(`known_bug_two_servers_both_open_a_device_that_they_share`).
+**What remained.** Two different *servers* that are given the same device share no table. [A mark on the drive](bug-two-servers-share-a-device.md) now keeps them apart.
 
 **The original script** said kept in 2 runs of 2.

@@ -1,0 +1,32 @@
+# Two servers that were given one device both wrote to it
+
+Reproduction: `known_bug_two_servers_both_open_a_device_that_they_share`, the remainder of [two paths to one drive](bug-two-paths-to-one-drive.md).
+
+**How it showed.** Two servers each opened a device that both could reach, as with a dual-ported shelf. The later one's recovery began a new
+stretch of the journal beneath the earlier one, whose saved writes from then on were lost to that drive. One template sets up every server,
+so all of a group's copies can be hit together.
+
+**The cause.** The servers share no lock, and nothing on the drive said that it was in use. Managers displace the earlier server only after
+the later one has written.
+
+**The fix.** Block 2 of a drive names its owner (`replica/src/drive/ownership.rs`, and [the format](../docs/design/on-disk-format.md#the-owners-mark)).
+Reading that mark gives a lease of 5 s, without which nothing of the store's goes to the drive. Another server overwrites the mark, and waits
+10 s before it recovers the drive.
+
+**What was weighed.** Refusing another server's drive until an operator agrees needs no clock, but drives are promised to be movable. Asking the
+managers does not stop an owner that they cannot hear. A reservation in the device (SCSI or NVMe) is exact, but files have none, and we have
+no such device to test on.
+
+**A bug that the fix caused.** A second path in the same server could see zeros in the superblocks, and a moment later the first path's
+mark, and so call the device foreign instead of a twin. The test of twins found that. A drive that looks foreign is now read once more, when
+no other is being formatted.
+
+**Tests.** `shared_device::` in `replica/tests/shard` runs two servers on one device, and pauses them at each step. It catches the planted bugs
+`claim-does-not-wait`, `writes-without-a-lease`, `old-claim-is-granted` and `taker-goes-on-alone`.
+
+**The cost.** Drive format 8. One read a second on each drive, and one more at a start. A drive that has moved, or whose server was renamed,
+starts 10 s late. A drive that takes over 5 s for every read serves nothing.
+
+**What remains.** A write that is held up for more than 5 s after its server last looked at the clock can land after the change of owner. Two
+servers that start together on a new, empty device can both write for a second before they stop. An owner that cannot read its mark goes
+on. Two servers under one name count as one owner. None of this has run on a real shared device.

@@ -148,3 +148,13 @@ fn a_mark_that_cannot_be_read_does_not_cost_the_drive() {
     rig.run(&[0], TURNS_A_SECOND);
     assert!(rig.open()[0]);
 }
+
+/// It has not waited, so both have written. Neither's idea of the drive can be trusted.
+#[test]
+fn a_server_that_finds_no_mark_on_a_device_in_use_is_stopped_with_its_owner() {
+    let mut rig = Rig::in_use();
+    rig.device.make_unreadable(OWNER_ADDRESS);
+    rig.run(&[1], TURNS_A_SECOND);
+    rig.run(&BOTH, 3 * TURNS_A_SECOND);
+    assert!(rig.is_ousted(0) && rig.is_ousted(1));
+}

@@ -78,7 +78,9 @@ impl Rig {
 #[test]
 fn a_server_opens_anothers_device_only_after_that_one_has_let_go() {
     let mut rig = Rig::in_use();
-    for _ in 0..15 * TURNS_A_SECOND {
+    rig.run(&[1], 5 * TURNS_A_SECOND);
+    assert_eq!(rig.writers, [0], "the owner's lease may not have run out");
+    for _ in 0..10 * TURNS_A_SECOND {
         rig.run(&BOTH, 1);
         assert_ne!(rig.open(), [true; 2], "two servers write to one device");
     }

@@ -26,5 +26,5 @@ alone in a group whose loss nobody accepted.
 can be named a standby of that group, and then never answers. `trust-survivor` passes over a group whose record is changing at that moment, and must be repeated.
  A drive judges by its saved `settled`, which is up to a second old after a power cut. So it does not notice an image that is younger
 than that. Only members are named, and at most eight for each group. Nothing joins the two histories.
-Three of these have tests that are expected to fail: `known_bug_a_drive_that_is_left_alone_is_named_a_standby`,
-`known_bug_trust_survivor_passes_over_a_group_whose_record_has_just_changed` and `known_bug_a_returning_drive_does_not_notice_an_image_that_is_under_a_second_old`.
+The standby and `trust-survivor` [have since been fixed](bug-trust-survivor-passes-over-a-group.md). The young image has a test,
+`known_bug_a_returning_drive_does_not_notice_an_image_that_is_under_a_second_old`.

@@ -413,3 +413,14 @@ The same reviewer read four more changes, and ran none of them.
 
 `surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bug-returning-copies-erased-despite-lost-block.md) also demands that
 a group serves. The bug now switches off both checks. Its test is unchanged.
+
+## Changes to tests that came with the owner's mark
+
+A reviewer who had written none of them read these, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| The flush storm holds the drives until enough flushes are in flight, instead of doubling their delay | As strict: the same 4,000, the same storm before, and the same cut as a flush returns. |
+| The managers' model of a server goes on reporting a copy that it has left alone | It only adds reports, as a real server sends them. |
+| `a_filling_drive_has_its_volumes_layers_merged` also trims while there is room | Stricter. |
+| `shared_device.rs` replaces the expected failure of two servers on one device | It covers that and more. |

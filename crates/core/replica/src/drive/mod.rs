@@ -137,14 +137,14 @@ impl Drive {
     }
 
     pub fn handle_completion(&mut self, now: Time, completion: Completion) {
+        if let Some(at) = self.in_flight.iter().position(|&(tag, _)| tag == completion.tag) {
+            self.in_flight.remove(at);
+        }
         let of_stage = match &mut self.ownership {
             Some(ownership) => ownership.handle_completion(now, completion),
             None => Some(completion),
         };
         let Some(completion) = of_stage else { return };
-        if let Some(at) = self.in_flight.iter().position(|&(tag, _)| tag == completion.tag) {
-            self.in_flight.remove(at);
-        }
         match &mut self.stage {
             Stage::Recovering(recovery) => recovery.handle_completion(completion),
             Stage::Formatting(format) => format.handle_completion(completion),
@@ -250,6 +250,7 @@ impl Drive {
 
     pub fn poll_io(&mut self, now: Time) -> Option<Request> {
         if let Some(request) = self.ownership.as_mut().and_then(|it| it.poll_io(now)) {
+            self.in_flight.push_back((request.tag, now));
             return Some(request);
         }
         let lacks_lease = self.lacks_lease(now);

@@ -89,8 +89,8 @@ impl Ownership {
 
     pub fn poll_io(&mut self, now: Time) -> Option<Request> {
         let (mut mark, due) = self.next.take_if(|(_, due)| *due <= now)?;
-        // After a pause of this process, another server's claim may have been made and granted.
-        if matches!(mark, Some(Mark::Held(_))) && now - due >= LEASE {
+        // After a pause of this process, another server may have got the drive meanwhile.
+        if matches!(mark, Some(Mark::Held(_) | Mark::Taken(_))) && now - due >= LEASE {
             (self.phase, mark) = (Phase::Arriving, None);
         }
         self.sent = Some((mark, now));

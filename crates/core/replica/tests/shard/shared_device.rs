@@ -160,3 +160,27 @@ fn a_server_that_finds_no_mark_on_a_device_in_use_is_stopped_with_its_owner() {
     rig.run(&BOTH, 3 * TURNS_A_SECOND);
     assert!(rig.is_ousted(0) && rig.is_ousted(1));
 }
+
+#[test]
+fn a_server_that_found_no_mark_before_a_pause_looks_again() {
+    for pause in 1..30 {
+        let mut rig = Rig::new(formatted(1));
+        rig.run(&[1], pause);
+        rig.run(&[0], 15 * TURNS_A_SECOND);
+        rig.writers.clear();
+        rig.run(&[1], 5 * TURNS_A_SECOND);
+        assert!(rig.writers.is_empty(), "paused after {pause}");
+    }
+}
+
+/// Without a lease it is sent nothing else, so the reading of the mark must give it away.
+#[test]
+fn an_idle_drive_that_hangs_is_reported() {
+    let mut rig = Rig::in_use();
+    for _ in 0..20 * TURNS_A_SECOND {
+        rig.now = rig.now + TURN;
+        rig.servers[0].advance(rig.now);
+        while rig.servers[0].poll_io().is_some() {}
+    }
+    assert_eq!(rig.servers[0].report().drives[0].state, DriveState::Hung);
+}

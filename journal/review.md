@@ -424,3 +424,12 @@ A reviewer who had written none of them read these, and ran nothing.
 | The managers' model of a server goes on reporting a copy that it has left alone | It only adds reports, as a real server sends them. |
 | `a_filling_drive_has_its_volumes_layers_merged` also trims while there is room | Stricter. |
 | `shared_device.rs` replaces the expected failure of two servers on one device | It covers that and more. |
+## The simulator's second narrowing
+
+Someone who did not write [those changes](simulating-a-real-site.md#a-second-narrowing) read them, and ran nothing. The narrower excuses are sound.
+
+| Change | Verdict |
+|---|---|
+| A drive that was let go while dark need not have kept a block | It counted harmed drives in the whole cluster, which was **too wide**. It now counts the group's own. |
+| A forced detach's wait allows for a fast clock | Looser, but the old check demanded what no clock can promise. |
+| `churn` overcrowds its drives under the shipped timers | The same check. The old one blamed a refused volume for a copy that was rightly dropped. |

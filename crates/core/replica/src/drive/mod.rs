@@ -10,6 +10,7 @@ mod description;
 mod enrolment;
 mod open;
 mod ownership;
+mod pulse;
 mod recover;
 mod scrub;
 mod stability;
@@ -121,7 +122,11 @@ impl Drive {
         let for_stage = match &self.stage {
             Stage::Recovering(it) => it.is_computing().then(|| now + LOOK_AT_RECOVERY_EVERY),
             Stage::Blank => Some(now + LOOK_AT_RECOVERY_EVERY),
-            _ => self.store().and_then(Store::wake_at).filter(|_| !self.lacks_lease(now)),
+            Stage::Open(it) => {
+                let for_store = it.store().wake_at().filter(|_| !self.lacks_lease(now));
+                for_store.into_iter().chain([it.pulse.wake_at(now)]).min()
+            }
+            Stage::Formatting(_) | Stage::Failed { .. } => None,
         };
         for_stage.into_iter().chain(self.ownership.as_ref().and_then(Ownership::wake_at)).min()
     }
@@ -182,7 +187,7 @@ impl Drive {
                 None => return false,
                 Some(Ok(store)) => metadata::check_format(&store).map(|()| {
                     tracing::info!(slot = self.slot, drive = %store.identity().drive, "drive recovered");
-                    Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store)))
+                    Stage::Open(Box::new(OpenDrive::new(shared, config, &self.slot, store, self.blocks)))
                 }),
                 // A device can look foreign if it was being formatted by another path as it was read.
                 Some(Err(OpenError::Blank | OpenError::HalfFormatted | OpenError::Foreign)) if !self.has_turn => {
@@ -265,7 +270,7 @@ impl Drive {
             let activity = self.activity();
             self.logged.log(&self.slot, activity);
         }
-        let request = request?;
+        let Some(request) = request else { return self.open()?.pulse.poll_probe(now) };
         if let Stage::Open(open) = &mut self.stage {
             count(open.counters(), &request.operation);
         }
@@ -279,6 +284,7 @@ impl Drive {
     /// This thread did not run for `span`, so completions may be waiting unread.
     pub fn excuse(&mut self, span: Duration) {
         self.in_flight.iter_mut().for_each(|(_, sent)| *sent = *sent + span);
+        self.open().into_iter().for_each(|open| open.pulse.excuse(span));
     }
 
     /// Runs timers, and says whether any of them is close.

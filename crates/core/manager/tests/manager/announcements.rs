@@ -27,7 +27,7 @@ fn take_announcements(world: &mut World, takes_them: impl Fn(usize) -> bool) {
 }
 
 /// Asks once, and gives the answer if there is one within a tenth of a second.
-fn try_to_start(world: &mut World, nonce: u64) -> Option<u64> {
+pub fn try_to_start(world: &mut World, nonce: u64) -> Option<u64> {
     let gateway = GatewayInfo {
         name: "a".into(),
         host: 1,

@@ -424,6 +424,18 @@ A reviewer who had written none of them read these, and ran nothing.
 | The managers' model of a server goes on reporting a copy that it has left alone | It only adds reports, as a real server sends them. |
 | `a_filling_drive_has_its_volumes_layers_merged` also trims while there is room | Stricter. |
 | `shared_device.rs` replaces the expected failure of two servers on one device | It covers that and more. |
+## Tests that changed with the fixes for hostile hypervisors
+
+A reviewer who had not written them found each as strict as before.
+
+| Test | Change |
+|---|---|
+| `the_right_to_write_beneath_a_seal_ends_with_the_flattening` | It replays a true copy, since a false one is now refused anyway. The refusal no longer ends the stream. |
+| `flattening_spares_the_guests_writes…` | The groups save once more, because empty objects now need a receipt. |
+| `a_parent_is_kept_until_no_gateway…` | Its gateway shows real receipts. |
+| The tests of a parent's permit in `old_permits` and `security::hostile` | They show a pass. |
+| The gateway's tests of migrations | Their visitors are invited. |
+| The simulator | It no longer excuses a flattening that does not end. A clone's lost block is excused if an ancestor's same block has been. |
 ## The tests that changed with the electorate
 
 A reviewer who wrote none of them read these, and found each as strict as before.

@@ -4,14 +4,17 @@ Their blocks are cold: written once, and then left alone. A guest that keeps rew
 """
 
 import os
+import subprocess
 import time
 from contextlib import contextmanager
-from signal import SIGKILL
+from pathlib import Path
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import snapshots
 from cluster import PATIENCE, wait_until
 from faults import (
     any_server,
+    by_hand,
     comes_true,
     confirm_if_asked,
     cut_rack_by_rack,
@@ -36,7 +39,7 @@ from faults import (
     take_image,
 )
 from guest import Machine
-from record import BLOCK
+from record import BLOCK, SECTOR
 from workload import DENSE, MIB, Shape, cover, request, spread
 
 
@@ -559,3 +562,52 @@ def staggered_cut_in_a_move(w):
         cluster.start()
         cluster.insist("drain", "--drive", f"server1:{drive}", "--cancel")
         cluster.wait_healthy()
+
+
+@contextmanager
+def loop_device(file):
+    device = subprocess.run(["losetup", "--find", "--show", file], capture_output=True, text=True).stdout.strip()
+    require(device, "there is no loop device")
+    try:
+        yield device
+    finally:
+        subprocess.run(["losetup", "--detach", device])
+
+
+def sectors_written(device):
+    return int(Path(f"/sys/block/{Path(device).name}/stat").read_text().split()[6])
+
+
+@story_alone(light_load=True, servers=1, unshare=True, ends_stalled=True)
+def shared_device(w):
+    """Two servers reach one device by different paths, while no manager answers. Only one may write to it."""
+    cluster, file = w.cluster, w.cluster.folder / "drives" / "shared.img"
+    with open(file, "wb") as blank:
+        blank.truncate(256 * MIB)
+
+    def server(number, device):
+        place = "--name", f"sharer{number}", "--rack", "rack1", "--listen", f"127.0.0.1:{7000 + 100 * number}"
+        return by_hand(w, "server", *place, "--drive", device, "--poll", "0s")
+
+    with loop_device(file) as one, loop_device(file) as other:
+        with server(1, one) as first:
+            wait_until(lambda: any(d["server"] == "sharer1" for d in cluster.status()["drives"]), "a new drive")
+            cluster.must("remove", "--server", "server1", "--timeout", f"{PATIENCE}s")
+            claim = sectors_written(other) + BLOCK // SECTOR  # It may write one block to ask for the device.
+            with frozen(w, *cluster.named("manager")), server(2, other):
+                if w.chance():
+                    first.send_signal(SIGSTOP)
+                is_taken = comes_true(lambda: sectors_written(other) > claim, 20)
+                w.reached["devices that changed hands"] += is_taken
+                before = sectors_written(one)
+                first.send_signal(SIGCONT)
+                time.sleep(5)
+                if is_taken and sectors_written(one) > before:
+                    w.complain("1", "a server wrote to a device that another had begun to use")
+        if (result := cluster.run("drive", "check", one)).returncode:
+            w.complain("1", f"a shared device is damaged: {result.stdout}{result.stderr}")
+        with server(1, one):
+            cluster.wait_healthy()
+            destroy(w, "server2")
+            w.expect_service("from a device that was shared")
+            w.do("a volume to be read", w.guests["steady"].read_back)

@@ -8,7 +8,6 @@ OPEN_BUGS = {
     "trusted-young-image": "a returning drive's newer write is overwritten in silence (D8)",
     "staggered-cut-in-a-move": "a group that counts two copies on one server names no witness (L3)",
     "early-destination": "a destination that started before its source gets EIO (G8)",
-    "half-refused-and-a-restart": "a snapshot holds half of a write (S1)",
-    "half-written-without-memory": "a snapshot holds half of a write (S1)",
     "deleted-snapshots-make-room": "deleted snapshots keep their space while a group has a witness (S8)",
+    "managers-restart-in-the-dark": "managers wait for dark drives that no group needs (Q9)",
 }

@@ -7,11 +7,12 @@
 //! answer are one step, taken at any later time or never, which covers delay, loss and silence.
 //! A message from a process that has since died needs no step of its own, because it could as well
 //! have arrived just before the death. Leases, fences, room and damage are left to the simulator,
-//! and [`witnesses`], [`catch_up`] and [`erasure`] to models of their own.
+//! and [`witnesses`], [`catch_up`], [`erasure`] and [`proofs`] to models of their own.
 
 pub mod catch_up;
 pub mod erasure;
 mod peering;
+pub mod proofs;
 mod properties;
 mod rules;
 mod state;

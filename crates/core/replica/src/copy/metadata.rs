@@ -28,7 +28,7 @@ pub const PARTS_PER_CONFIG: u64 = 1 << 8;
 pub const FENCE: u64 = 1 << 62;
 
 /// The first byte of every value.
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
@@ -43,6 +43,22 @@ pub struct HardState {
     pub shared: Version,
     /// The same, with three counted copies. So the copy that was dropped next holds all up to it.
     pub shared_by_three: Version,
+    pub intact: Intact,
+}
+
+/// How far the copy holds every write of its history. A power cut leaves `settled` up to a second
+/// behind, and this is exact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intact {
+    ToItsHead,
+    /// A sync has begun that takes later writes back, or during which operations move the head.
+    Through(Version),
+}
+
+impl Default for Intact {
+    fn default() -> Self {
+        Self::Through(Version::ZERO)
+    }
 }
 
 impl HardState {
@@ -58,6 +74,21 @@ impl HardState {
     /// Zero if an accepted loss has voided it.
     pub fn settled_in(&self, record: &GroupRecord) -> Version {
         if self.settled_under == record.history_from { self.settled } else { Version::ZERO }
+    }
+
+    /// Zero if an accepted loss has voided it.
+    pub fn intact_in(&self, record: &GroupRecord, head: Version) -> Version {
+        match self.intact {
+            _ if self.settled_under != record.history_from => Version::ZERO,
+            Intact::ToItsHead => head,
+            Intact::Through(version) => version,
+        }
+    }
+
+    /// A block of this copy is the one that a marker stands for, if it is older than the marker and
+    /// the marker is no newer than this.
+    pub fn proves_through(&self, record: &GroupRecord, head: Version) -> Version {
+        self.settled_in(record).max(self.intact_in(record, head))
     }
 
     pub fn as_change(&self) -> Change {

@@ -73,8 +73,9 @@ pub fn as_voter(said: &ReplicaInfo) -> ReplicaInfo {
 /// is from after `base`.
 pub fn holds_through(record: &GroupRecord, said: &ReplicaInfo, base: Version) -> bool {
     // The head of a copy that is catching up, or is a witness, says nothing of older writes.
-    let is_whole_at_its_head =
-        said.head.epoch <= said.activated && said.activated.config >= record.history_from;
+    let is_whole_at_its_head = said.head.epoch <= said.activated
+        && said.activated.config >= record.history_from
+        && said.intact_through.is_none_or(|intact| intact >= base);
     let has_reached_it = match said.delta {
         Some(delta) => delta.is_whole && delta.base == base,
         None => is_whole_at_its_head && said.head >= base && said.lineage.contains(base),

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use holdfast_block::{Epoch, Time, Version};
 use holdfast_store::{Refusal, Ticket};
-use holdfast_wire::peer::{Delta, Operation};
+use holdfast_wire::peer::{Delta, Lineage, Operation};
 
 use crate::context::Context;
-use crate::copy::metadata::{self, HardState};
+use crate::copy::metadata::{self, HardState, Intact};
 
 /// After a restart, peering compares the objects written in about this long.
 const SAVE_SETTLED_EVERY: Duration = Duration::from_secs(1);
@@ -61,6 +61,21 @@ impl History {
     pub fn inherit_pruning(&mut self, cx: &mut Context, through: Version) -> Result<(), Refusal> {
         if through > self.hard_state.pruned_through {
             self.hard_state.pruned_through = through;
+            cx.submit(self.hard_state.as_change(), None)?;
+        }
+        Ok(())
+    }
+
+    /// Records how much of its history the copy is sure to keep while it is synced to `target`. The
+    /// sync may be abandoned, and a history may then win that has the very writes which it took back.
+    pub fn begin_sync(&mut self, cx: &mut Context, target: &Lineage) -> Result<(), Refusal> {
+        let (store, group, record) = (&cx.local.store, cx.group(), &cx.route.record);
+        let intact = self.hard_state.intact_in(record, store.head(group));
+        let kept = metadata::lineage(store, group).shared_with(target, intact);
+        // A counted copy gets no operation until it is whole again.
+        let head_still_speaks = kept == intact && record.counts(cx.me());
+        if !head_still_speaks && self.hard_state.intact != Intact::Through(kept) {
+            self.hard_state.intact = Intact::Through(kept);
             cx.submit(self.hard_state.as_change(), None)?;
         }
         Ok(())

@@ -77,7 +77,8 @@ fn a_delta_ends_with_its_epoch() {
 fn a_copy_that_lacks_the_base_succeeds_nobody() {
     let known_image = ReplicaInfo { outdated: true, ..old_copy(6) };
     let catching_up = ReplicaInfo { activated: BEFORE, ..witness(3) };
-    for copy in [old_copy(4), known_image, catching_up] {
+    let has_taken_it_back = ReplicaInfo { intact_through: Some(BEFORE.at(4)), ..old_copy(6) };
+    for copy in [old_copy(4), known_image, catching_up, has_taken_it_back] {
         assert_eq!(search(&[(B, copy), (N, with_delta(3)), (W, witness(3))]), Search::Nobody);
     }
 }

@@ -24,7 +24,7 @@ alone in a group whose loss nobody accepted.
 
 **What is left.** A false alarm is still possible if an old copy is trusted beside a witness that lost its first operation. A drive that is left alone
 can be named a standby of that group, and then never answers. `trust-survivor` passes over a group whose record is changing at that moment, and must be repeated.
- A drive judges by its saved `settled`, which is up to a second old after a power cut. So it does not notice an image that is younger
-than that. Only members are named, and at most eight for each group. Nothing joins the two histories.
-Three of these have tests that are expected to fail: `known_bug_a_drive_that_is_left_alone_is_named_a_standby`,
-`known_bug_trust_survivor_passes_over_a_group_whose_record_has_just_changed` and `known_bug_a_returning_drive_does_not_notice_an_image_that_is_under_a_second_old`.
+A drive once judged by its saved `settled`, which has [its own fix](bug-returning-drive-misses-a-young-image.md).
+Only members are named, and at most eight for each group. Nothing joins the two histories.
+Two of these have tests that are expected to fail: `known_bug_a_drive_that_is_left_alone_is_named_a_standby` and
+`known_bug_trust_survivor_passes_over_a_group_whose_record_has_just_changed`.

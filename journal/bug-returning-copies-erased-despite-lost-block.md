@@ -37,9 +37,6 @@ catch the planted bugs `marker-replaces-a-proven-block`, `repair-asks-only-the-a
 **The review** found one way in which the gate never opened. A group with six members, most of them dead, could neither evict one nor be given another, and
 `remove` waits for three copies. A drain now counts as the operator's word there.
 
-**What is left.** The proof rests on `settled`, which a power cut leaves up to a second behind. So a successor's marker, whose version is only a bound, can still
-replace the good block of a second old copy that returns later (`known_bug_a_marker_replaces_a_block_that_only_its_copys_head_vouches_for`). That copy's head would
-prove the block, but only if the bound is known to be a saved write. Otherwise the copy may have taken that write back in a sync, and would spread a stale block. A
-fix needs markers that say which kind they are, and has not been tried.
+**What was left.** The proof rested on `settled` alone, which a power cut leaves up to a second behind. That has [its own fix](bug-marker-replaces-a-block-that-a-head-vouches-for.md).
 
 **The original scripts** each said kept in 3 runs of 3.

@@ -28,11 +28,13 @@ impl GroupRecord {
         self.overruled.drain(..self.overruled.len().saturating_sub(MOST_OVERRULED));
     }
 
-    /// Whether the drive holds saved writes that the group has gone on without. It learned of the last
-    /// of its saved writes under the history that began in config `settled_under`.
-    pub fn has_overruled(&self, drive: DriveId, settled: Version, settled_under: u32) -> bool {
+    /// Whether the drive holds writes that the group has gone on without. Its `head` is its last, and
+    /// it was last whole under the history that began in config `settled_under`.
+    ///
+    /// Any of them may have been saved. A drive learns that afterwards, and a power cut can come first.
+    pub fn has_overruled(&self, drive: DriveId, head: Version, settled_under: u32) -> bool {
         let is_newer = |it: &Overruled| {
-            settled > it.went_on_from && settled.epoch.config.max(settled_under) < it.config
+            head > it.went_on_from && head.epoch.config.max(settled_under) < it.config
         };
         !self.awaits(drive) && self.overruled.iter().any(|it| it.drive == drive && is_newer(it))
     }
@@ -46,7 +48,7 @@ mod tests {
     use crate::RackId;
 
     #[test]
-    fn only_saved_writes_from_before_the_decision_that_the_group_lacks_are_newer() {
+    fn only_writes_from_before_the_decision_that_the_group_lacks_are_newer() {
         let [a, b, c] = [1, 2, 3].map(DriveId);
         let found = GroupRecord::found(GroupId(0), &[a, b].map(|it| (it, RackId(it.0))));
         let mut record = GroupRecord { config: 5, ..found };

@@ -112,7 +112,7 @@ fn away(view: View, group: &GroupRecord) -> impl Iterator<Item = DriveId> {
     group.members.iter().map(|member| member.drive).filter(move |&drive| !view.is_up(drive))
 }
 
-/// The drives that hold saved writes which their groups have gone on without.
+/// The drives that hold writes which their groups have gone on without.
 pub fn left_alone(view: View<'_>) -> impl Iterator<Item = (GroupId, DriveId)> {
     view.reports().flat_map(|(_, report)| &report.drives).flat_map(|bay| {
         let copies = bay.copies.iter().filter(|copy| copy.state == CopyState::LeftAlone);

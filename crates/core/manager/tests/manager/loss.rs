@@ -108,7 +108,7 @@ fn a_drive_that_returns_with_overruled_writes_is_named_until_they_are_given_up()
     (world.script.overruled_have_more, world.servers[server].up) = (true, true);
     world.run(5);
     let status = world.status(0);
-    assert_says(&status, "without saved writes that are back");
+    assert_says(&status, "without writes that are back");
     assert_eq!(status.groups_with_newer_copy, [group.id]);
     assert_eq!(world.groups()[0].members.len(), 4, "it is rebuilt elsewhere");
 

@@ -72,6 +72,7 @@ impl History {
         let (store, group, record) = (&cx.local.store, cx.group(), &cx.route.record);
         let intact = self.hard_state.intact_in(record, store.head(group));
         let kept = metadata::lineage(store, group).shared_with(target, intact);
+        assert!(kept <= intact, "a sync proves nothing until it has ended");
         // A counted copy gets no operation until it is whole again.
         let head_still_speaks = kept == intact && record.counts(cx.me());
         if !head_still_speaks && self.hard_state.intact != Intact::Through(kept) {

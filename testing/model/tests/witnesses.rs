@@ -10,7 +10,7 @@ const ONE_DROP: Bounds = Bounds {
     peerings: 2,
     swaps: 1,
     lone_survivor: false,
-    background_deltas: false,
+    all_take_deltas: false,
     old_images: 1,
 };
 const TWO_SWAPS: Bounds = Bounds { standbys: 2, writes: 1, swaps: 2, ..ONE_DROP };
@@ -19,10 +19,13 @@ const TWO_IMAGES: Bounds = Bounds { old_images: 2, ..ONE_DROP };
 const LONE_SURVIVOR: Bounds = Bounds { lone_survivor: true, ..ONE_DROP };
 const LONE_AND_BACK: Bounds = Bounds { standbys: 0, writes: 1, swaps: 2, ..LONE_SURVIVOR };
 const SUCCESSION: Bounds = Bounds { writes: 1, swaps: 2, ..LONE_SURVIVOR };
-const TWO_LOST: Bounds = Bounds { background_deltas: true, ..ONE_DROP };
+const TWO_LOST: Bounds = Bounds { all_take_deltas: true, ..ONE_DROP };
 const TWO_LOST_IN_TWO_EPOCHS: Bounds = Bounds { writes: 3, old_images: 0, ..TWO_LOST };
-const TWO_LOST_AFTER_SWAPS: Bounds = Bounds { background_deltas: true, ..TWO_SWAPS };
-const TWO_LOST_IN_TURN: Bounds = Bounds { background_deltas: true, ..LONE_SURVIVOR };
+const TWO_LOST_AFTER_SWAPS: Bounds = Bounds { all_take_deltas: true, ..TWO_SWAPS };
+const TWO_WITNESSES: Bounds = Bounds { writes: 2, old_images: 0, ..TWO_LOST_AFTER_SWAPS };
+const TWO_WITNESSES_AND_AN_IMAGE: Bounds = Bounds { old_images: 1, ..TWO_WITNESSES };
+const A_WITNESS_RETURNS: Bounds = Bounds { writes: 1, swaps: 3, peerings: 3, ..TWO_WITNESSES };
+const TWO_LOST_IN_TURN: Bounds = Bounds { all_take_deltas: true, ..LONE_SURVIVOR };
 
 fn check(bounds: Bounds, without: Option<Rule>) -> Verdict<Step> {
     let verdict = Witnesses { bounds, without }.check(2);
@@ -52,6 +55,7 @@ holds! {
     holds_when_two_copies_are_lost: TWO_LOST, reaching "an old copy and a standby restore a saved write";
     holds_when_they_are_lost_in_a_later_epoch: TWO_LOST_IN_TWO_EPOCHS, reaching "an old copy and a standby restore a saved write";
     holds_when_they_are_lost_after_a_second_swap: TWO_LOST_AFTER_SWAPS, reaching "an old copy and a standby restore a saved write";
+    holds_when_they_are_lost_after_a_witness_is_replaced: TWO_WITNESSES_AND_AN_IMAGE, reaching "an old copy and two standbys restore a saved write";
     holds_when_they_are_lost_in_turn: TWO_LOST_IN_TURN, reaching "an old copy and a standby restore a saved write";
 }
 
@@ -85,7 +89,10 @@ fails! {
     fails_if_a_successor_keeps_its_tail: SuccessorDropsItsTail within LONE_SURVIVOR;
     fails_if_a_successor_forgets_what_it_seconds: SuccessorKeepsWhatItSeconds within TWO_LOST_IN_TURN;
     fails_if_a_standby_is_sealed_as_whole: StandbyIsNeverWhole within TWO_LOST;
-    fails_if_a_delta_takes_the_head_back: DeltaLeavesTheHead within TWO_LOST;
-    fails_if_a_delta_is_sealed_early: DeltaAwaitsWhatItSkipped within TWO_LOST_IN_TWO_EPOCHS;
-    fails_if_a_delta_outlives_its_epoch: DeltaEndsWithItsEpoch within TWO_LOST_IN_TWO_EPOCHS;
+    fails_if_a_delta_takes_the_head_back: DeltaLeavesTheHead within TWO_WITNESSES_AND_AN_IMAGE;
+    fails_if_a_delta_is_sealed_early: DeltaAwaitsWhatItSkipped within TWO_WITNESSES;
+    fails_if_writes_do_not_wait_for_a_delta: WritesWaitForTheDelta within TWO_LOST;
+    fails_if_a_delta_goes_on_across_a_gap: DeltaGoesOnOnlyWithoutAGap within A_WITNESS_RETURNS;
+    fails_if_a_replaced_witness_is_of_no_use: DeltasAreJoined within TWO_WITNESSES;
+    fails_if_deltas_are_joined_across_a_gap: JoinedDeltasMeet within TWO_WITNESSES_AND_AN_IMAGE;
 }

@@ -47,8 +47,6 @@ fn an_old_copy_and_a_witness_make_up_for_two_dead_drives() -> Result<()> {
     cluster.cut_power(&servers_in(&cluster, 1)?, 1)?;
     data[..16 * MIB].copy_from_slice(&noise(2, 16 * MIB));
     save(&mut disk, &data[..16 * MIB])?;
-    // A witness takes its delta in the background, and nothing shows when an idle group's has.
-    std::thread::sleep(std::time::Duration::from_secs(5));
 
     cluster.cut_everything(2)?;
     for server in &dead {

@@ -41,8 +41,16 @@ pub enum Rule {
     EraseOnlyOnceRelieved,
     /// A drive that is known to be an old image says nothing, not even that it is empty.
     KnownImageAbstains,
-    /// A member takes the lone survivor's unsettled writes into its delta before the group serves.
+    /// A witness takes the authority's unsettled writes into its delta.
     DeltaHoldsTheTail,
+    /// It does so before the group serves.
+    WritesWaitForTheDelta,
+    /// It keeps the base of its last delta only if it has missed no saved write since.
+    DeltaGoesOnOnlyWithoutAGap,
+    /// An earlier witness's delta makes up for what lies before a later one's base.
+    DeltasAreJoined,
+    /// But only if it reaches that base.
+    JoinedDeltasMeet,
     /// The head of a drive that has taken a delta says nothing of the writes before the base.
     DeltaIsNoWholeCopy,
     /// The drive with the newest writes could be an old image, so it needs a second too.
@@ -57,12 +65,10 @@ pub enum Rule {
     SuccessorKeepsWhatItSeconds,
     /// A standby that has taken a delta is no whole copy, and records nothing that says so.
     StandbyIsNeverWhole,
-    /// A delta that is taken in the background leaves the head where the epoch's writes have put it.
+    /// A delta that is widened in the background leaves the head where the epoch's writes have put it.
     DeltaLeavesTheHead,
     /// It is recorded only once the writes that it skipped, as still to arrive, have arrived.
     DeltaAwaitsWhatItSkipped,
-    /// A delta is void once its drive has a write of a later epoch, until it is taken again.
-    DeltaEndsWithItsEpoch,
 }
 
 /// How many of each event one run may contain.
@@ -75,7 +81,7 @@ pub struct Bounds {
     /// Whether the record may count one copy alone, with a member as its witness.
     pub lone_survivor: bool,
     /// Whether every other witness takes a delta too, and an operator may trust a drive.
-    pub background_deltas: bool,
+    pub all_take_deltas: bool,
     /// Drives that may go back to an earlier image of themselves. Nothing exposes the first; the
     /// count of starts exposes the second.
     pub old_images: u8,

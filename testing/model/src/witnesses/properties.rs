@@ -21,7 +21,14 @@ pub const ALWAYS: [Named; 5] = [
     ("two lost copies lose no group", two_lost_copies_lose_no_group),
 ];
 
-pub const SOMETIMES: [Named; 5] = [
+pub const SOMETIMES: [Named; 6] = [
+    ("an old copy and two standbys restore a saved write", |model, state| {
+        let restores =
+            |answering| !model.successions(state, answering, Some(MEMBERS + 1)).is_empty();
+        state.saved.head.0.0 == state.etcd.config
+            && restores(WITHOUT_TWO_COPIES)
+            && !restores(Set(WITHOUT_TWO_COPIES.0 & !(1 << MEMBERS)))
+    }),
     ("an old copy and a standby restore a saved write", |model, state| {
         state.saved.head > state.shared_by_three
             && state.drives[MEMBERS].delta.is_some()
@@ -63,7 +70,7 @@ fn saved_means_saved(model: &Witnesses, state: &State) -> bool {
         }
         is_sound(chosen)
     };
-    let is_trustworthy = |&it: &usize| model.bounds.background_deltas && state.restored != Some(it);
+    let is_trustworthy = |&it: &usize| model.bounds.all_take_deltas && state.restored != Some(it);
     let mut trusted = (0..DRIVES).filter(is_trustworthy).map(Some).chain([None]);
     trusted.all(|trusted| {
         model.sets().all(|answering| match &model.successions(state, answering, trusted)[..] {
@@ -73,16 +80,17 @@ fn saved_means_saved(model: &Witnesses, state: &State) -> bool {
     })
 }
 
-/// The group dropped its third copy for a witness, and has not changed since. The one exception is
-/// the moment between that witness's first write of an epoch and its delta.
+/// The group dropped its third copy for a witness, and has at most replaced that witness since.
 fn two_lost_copies_lose_no_group(model: &Witnesses, state: &State) -> bool {
-    let (record, witness) = (&state.etcd, &state.drives[MEMBERS]);
-    let is_one_out = record.config == 2 && record.counts(1) && record.awaits(MEMBERS);
-    let owes_delta = witness.contents.head.0 > witness.delta.map_or((0, 0), |delta| delta.epoch);
+    let record = &state.etcd;
+    let has_counted = |drive| record.counted().any(|it| (it.drive, it.since) == (drive, 1));
+    let is_out = |drive| record.terms.iter().all(|it| it.drive != drive || it.until == Some(2));
+    let is_one_out = has_counted(0) && has_counted(1) && is_out(2);
     let restores = |it| !model.successions(state, WITHOUT_TWO_COPIES, Some(it)).is_empty();
-    !model.bounds.background_deltas
+    !model.bounds.all_take_deltas
         || !is_one_out
-        || owes_delta
+        || model.bounds.lone_survivor && !record.awaits(MEMBERS)
+        || state.third_copy_erased
         || state.old_images > 0
         || (0..DRIVES).any(restores)
 }

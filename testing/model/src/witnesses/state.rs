@@ -87,6 +87,12 @@ impl Drive {
         self.contents.head.0 <= self.activated && self.contents.head >= base
     }
 
+    /// Whether it has every write from its delta's base up to `version`.
+    pub fn delta_reaches(&self, version: Version) -> bool {
+        let head = self.contents.head;
+        self.delta.is_some_and(|delta| head.0 <= delta.epoch && head >= version)
+    }
+
     pub fn has_served_since(&self, config: u8) -> bool {
         self.activated.max(self.contents.head.0).0 >= config
     }
@@ -119,6 +125,8 @@ pub struct State {
     pub old_images: u8,
     /// The drive that it was put back on, which no operator would trust.
     pub restored: Option<usize>,
+    /// A standby has erased the third copy of saved writes, as one does that is short of room.
+    pub third_copy_erased: bool,
     pub writes: u8,
     pub peerings: u8,
 }
@@ -140,6 +148,7 @@ impl State {
             shared_by_three: start.head,
             image: None,
             restored: None,
+            third_copy_erased: false,
             old_images: 0,
             writes: 0,
             peerings: 0,

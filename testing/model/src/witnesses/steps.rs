@@ -16,12 +16,13 @@ pub enum Step {
     Activate {
         drive: usize,
     },
-    /// A member that is a lone survivor's witness takes every block that is newer than the base.
+    /// A witness takes every block that is newer than a base. That is the last saved write, unless it
+    /// is a lone survivor's member.
     TakeDelta {
         drive: usize,
     },
-    /// Any other witness does so while the group serves, from the base that three copies shared.
-    TakeDeltaInBackground {
+    /// While the group serves, it goes back to the base that three copies shared.
+    WidenDelta {
         drive: usize,
     },
     Write {
@@ -68,11 +69,11 @@ impl Witnesses {
         for drive in 0..MEMBERS + self.bounds.standbys {
             steps.extend([Step::Activate { drive }, Step::Flush { drive }]);
             steps.extend([Step::Erase { drive }, Step::TakeImage { drive }]);
-            if self.bounds.background_deltas {
-                steps.push(Step::TakeDeltaInBackground { drive });
+            steps.push(Step::TakeDelta { drive });
+            if self.bounds.all_take_deltas {
+                steps.push(Step::WidenDelta { drive });
             }
             if self.bounds.lone_survivor && drive < MEMBERS {
-                steps.push(Step::TakeDelta { drive });
                 steps.extend((0..BLOCKS).map(|block| Step::Pull { drive, block }));
             }
         }
@@ -95,18 +96,15 @@ impl Witnesses {
                     Drive { activated: epoch, contents: start, ..Drive::default() };
             }
             Step::TakeDelta { drive } => self.take_delta(state, drive)?,
-            Step::TakeDeltaInBackground { drive } => self.take_delta_in_background(state, drive)?,
+            Step::WidenDelta { drive } => self.widen_delta(state, drive)?,
             Step::Write { block } => {
                 let running =
                     state.running.as_mut().filter(|_| state.writes < self.bounds.writes)?;
                 let is_active = |term: &Term| state.drives[term.drive].activated == running.epoch;
                 require(running.record.counted().all(is_active))?;
-                let has_delta = |term: &Term| {
-                    let delta = state.drives[term.drive].delta;
-                    term.drive >= MEMBERS || delta.is_some_and(|it| it.epoch == running.epoch)
-                };
-                let mut witnesses = running.record.awaited().filter(|term| term.is_witness);
-                require(!running.record.has_one_whole_copy() || witnesses.all(has_delta))?;
+                let owes = |(drive, own)| self.owes_delta(running, drive, own);
+                let must_wait = state.drives.iter().enumerate().any(owes);
+                require(!must_wait || !self.obeys(Rule::WritesWaitForTheDelta))?;
                 running.log.push(block);
                 state.writes += 1;
             }
@@ -125,6 +123,8 @@ impl Witnesses {
                 require(drive >= MEMBERS && !state.etcd.awaits(drive) && is_relieved)?;
                 // It has heard of this config, so it takes nothing more from an earlier one.
                 state.running.take_if(|running| running.record.awaits(drive));
+                state.third_copy_erased |=
+                    self.bounds.all_take_deltas && state.drives[drive].delta.is_some();
                 state.drives[drive] = Drive::default();
             }
             Step::TakeImage { drive } => {
@@ -135,7 +135,7 @@ impl Witnesses {
                 let (drive, image) = state.image.take()?;
                 state.drives[drive] = image;
                 state.old_images += 1;
-                state.restored = self.bounds.background_deltas.then_some(drive);
+                state.restored = self.bounds.all_take_deltas.then_some(drive);
                 state.running = None;
                 self.restore_a_second_image(state, drive);
             }
@@ -143,31 +143,53 @@ impl Witnesses {
         Some(())
     }
 
+    /// Whether the group waits for this witness to take a delta.
+    fn owes_delta(&self, running: &Running, drive: usize, own: &Drive) -> bool {
+        let record = &running.record;
+        let takes_one =
+            self.bounds.all_take_deltas || (drive < MEMBERS && record.has_one_whole_copy());
+        takes_one
+            && record.awaits(drive)
+            && !record.counts(drive)
+            && own.delta.is_none_or(|delta| delta.epoch < running.epoch)
+    }
+
     fn take_delta(&self, state: &mut State, drive: usize) -> Option<()> {
-        let Running { epoch, ref record, start, .. } = *state.running.as_ref()?;
-        let (own, base) = (&mut state.drives[drive], state.base);
-        require(record.has_one_whole_copy() && record.awaits(drive) && !record.counts(drive))?;
-        require(own.delta.is_none_or(|delta| delta.epoch < epoch))?;
-        let is_whole = self.holds_through(own, base);
-        if self.bounds.background_deltas && self.holds_through(own, state.shared_by_three) {
+        let running @ &Running { epoch, ref record, start, .. } = state.running.as_ref()?;
+        let own = &mut state.drives[drive];
+        require(self.owes_delta(running, drive, own))?;
+        let saved = state.saved.head;
+        let goes_on = own.delta_reaches(saved) || !self.obeys(Rule::DeltaGoesOnOnlyWithoutAGap);
+        let (base, floor) = match own.delta.filter(|_| goes_on) {
+            _ if drive < MEMBERS && record.has_one_whole_copy() => (state.base, state.base),
+            Some(last) => (last.base, saved),
+            None => (saved, saved),
+        };
+        let is_whole = drive < MEMBERS && self.holds_through(own, base);
+        if self.bounds.all_take_deltas && self.holds_through(own, state.shared_by_three) {
             own.settled = state.shared_by_three;
         }
         for (own, theirs) in own.contents.blocks.iter_mut().zip(start.blocks) {
-            if theirs.max(*own) > base && self.obeys(Rule::DeltaHoldsTheTail) {
+            if theirs.max(*own) > floor && self.obeys(Rule::DeltaHoldsTheTail) {
                 *own = theirs;
             }
         }
-        (own.contents.head, own.delta) = (start.head, Some(Delta { base, is_whole, epoch }));
+        if own.contents.head.0 < epoch {
+            own.contents.head = start.head;
+        }
+        own.delta = Some(Delta { base, is_whole, epoch });
+        if !self.obeys(Rule::StandbyIsNeverWhole) {
+            own.settled = start.head;
+        }
         Some(())
     }
 
     /// The source has every write that has been numbered, and the witness may have only the first.
-    fn take_delta_in_background(&self, state: &mut State, drive: usize) -> Option<()> {
+    fn widen_delta(&self, state: &mut State, drive: usize) -> Option<()> {
         let Running { epoch, ref record, start, ref log } = *state.running.as_ref()?;
         let (own, base) = (&mut state.drives[drive], state.shared_by_three);
-        require(record.awaits(drive) && !record.counts(drive) && own.contents.head.0 == epoch)?;
+        let delta = own.delta.filter(|delta| delta.epoch == epoch && delta.base > base)?;
         require(drive >= MEMBERS || !record.has_one_whole_copy())?;
-        require(own.delta.is_none_or(|delta| delta.epoch < epoch))?;
         let (mut source, head) = (start, own.contents.head);
         (1..).zip(log).for_each(|(sequence, &block)| source.apply((epoch, sequence), block));
         require(source.head == head || !self.obeys(Rule::DeltaAwaitsWhatItSkipped))?;
@@ -176,12 +198,9 @@ impl Witnesses {
                 *own = theirs;
             }
         }
-        own.delta = Some(Delta { base, is_whole: false, epoch });
+        own.delta = Some(Delta { base, ..delta });
         if !self.obeys(Rule::DeltaLeavesTheHead) {
             own.contents.head = start.head;
-        }
-        if !self.obeys(Rule::StandbyIsNeverWhole) {
-            own.settled = head;
         }
         Some(())
     }
@@ -218,7 +237,7 @@ impl Witnesses {
             if self.bounds.lone_survivor && !running.record.has_one_whole_copy() {
                 state.base = state.saved.head;
             }
-            if self.bounds.background_deltas && running.record.counted().count() == MEMBERS {
+            if self.bounds.all_take_deltas && running.record.counted().count() == MEMBERS {
                 state.shared_by_three = state.saved.head;
             }
         }

@@ -30,14 +30,31 @@ impl Witnesses {
                 continue;
             };
             // A manager may make a member of a standby, with all that it has recorded.
-            let is_fit = |&old: &usize| {
-                self.holds_through(&state.drives[old], delta.base)
+            let is_fit = |old: usize, base| {
+                self.holds_through(&state.drives[old], base)
                     || !self.obeys(Rule::SuccessorHoldsTheBase)
             };
-            for old in speaking().filter(is_fit) {
+            let reached = newest.head.max((delta.epoch, 0));
+            for old in speaking() {
                 let forgets = second == Some(old) && !self.obeys(Rule::SuccessorKeepsWhatItSeconds);
                 let newest = if forgets { state.drives[latest].contents } else { newest };
-                found.push(self.joined(state.drives[old].contents, newest, delta));
+                let reached = if forgets { newest.head.max((delta.epoch, 0)) } else { reached };
+                let own = state.drives[old].contents;
+                if is_fit(old, delta.base) {
+                    found.push(self.joined(own, newest, delta.base, reached));
+                    continue;
+                }
+                for earlier in speaking().filter(|&it| it != latest) {
+                    let earlier = &state.drives[earlier];
+                    let meets =
+                        earlier.delta_reaches(delta.base) || !self.obeys(Rule::JoinedDeltasMeet);
+                    let is_link = |it: &Delta| meets && is_fit(old, it.base);
+                    let link = earlier.delta.filter(|_| self.obeys(Rule::DeltasAreJoined));
+                    found.extend(link.filter(is_link).map(|link| {
+                        let own = self.linked(own, earlier.contents, link.base, delta.base);
+                        self.joined(own, newest, delta.base, reached)
+                    }));
+                }
             }
         }
         found
@@ -62,8 +79,7 @@ impl Witnesses {
     ) -> Option<(Contents, Option<usize>)> {
         let own = &state.drives[drive];
         let epoch = own.delta.map_or(own.activated, |delta| delta.epoch);
-        let has_moved_on = own.contents.head.0 > epoch
-            && (own.delta.is_none() || self.obeys(Rule::DeltaEndsWithItsEpoch));
+        let has_moved_on = own.contents.head.0 > epoch;
         // The operator's word is that none of the group's drives is an old image.
         let is_sworn = is_trusted && state.old_images == 0;
         let enough = match self.obeys(Rule::TwoMustShowThatNothingWasSaved) && !is_sworn {
@@ -80,8 +96,20 @@ impl Witnesses {
         }
     }
 
-    fn joined(&self, old: Contents, newest: Contents, delta: Delta) -> Contents {
-        let (base, reached) = (delta.base, newest.head.max((delta.epoch, 0)));
+    /// Takes an earlier witness's blocks from `base` through `through`, and keeps its own newer ones.
+    fn linked(&self, old: Contents, link: Contents, base: Version, through: Version) -> Contents {
+        let mut joined = self.joined(old, link, base, through);
+        for (block, own) in joined.blocks.iter_mut().zip(old.blocks) {
+            if own > through {
+                *block = own;
+            } else if *block > through {
+                *block = LOST;
+            }
+        }
+        joined
+    }
+
+    fn joined(&self, old: Contents, newest: Contents, base: Version, reached: Version) -> Contents {
         let block = |index: usize| match (old.blocks[index], newest.blocks[index]) {
             (_, theirs) if theirs > base => theirs,
             (own, _) if own > reached => own,

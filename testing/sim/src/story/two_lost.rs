@@ -8,7 +8,6 @@
 use holdfast_drive::Drive;
 use holdfast_drive::sim::Image;
 use holdfast_manager::api::{Request, TrustSurvivors};
-use holdfast_wire::control::CopyState;
 
 use super::snapshots::Deed;
 use super::witnesses::{Cast, Plot};
@@ -55,21 +54,6 @@ impl<'a> World<'a> {
         self.rush(events)
     }
 
-    /// Writes do not wait for a delta, which each epoch takes afresh. A standby is catching up until it has one.
-    fn await_delta(&mut self) -> Result<(), Failure> {
-        self.insist("a witness takes no delta", |world| {
-            let record = world.first_group();
-            let standby = record.witnesses().find(|&it| record.member(it).is_none());
-            let reports = world.drive_reports();
-            let drive = reports.iter().find(|(_, it)| it.drive.is_some() && it.drive == standby);
-            let has_it = drive.into_iter().flat_map(|(_, it)| &it.copies).any(|copy| {
-                (copy.group, copy.route.0) == (record.id, record.config)
-                    && copy.state == CopyState::Following
-            });
-            Ok(has_it.then_some(()))
-        })
-    }
-
     /// Says whether status offered to trust what is left of the group.
     fn trust_if_offered(&mut self) -> Result<bool, Failure> {
         let group = self.first_group().id;
@@ -110,7 +94,6 @@ impl<'a> World<'a> {
 
     /// The rest of the site goes dark, hypervisors included, and `returning` comes back with it.
     fn lose_with_the_site(&mut self, lost: [usize; 2], returning: &[usize]) -> Result<(), Failure> {
-        self.await_delta()?;
         let config = self.first_group().config;
         self.cut_site(&lost);
         returning.iter().for_each(|&id| self.restore_power(id));
@@ -123,8 +106,7 @@ impl<'a> World<'a> {
         self.lose_with_the_site([a, b], &[c])
     }
 
-    /// At any step from the change of the record to the first writes. Between the witness's first
-    /// operation and its delta there is nothing to trust, and the two must return.
+    /// At any step from the change of the record to the first writes.
     fn two_lost_as_they_go_on(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
         self.nemesis.guests_rest = false;
         self.cut_power(c);
@@ -134,11 +116,7 @@ impl<'a> World<'a> {
         [a, b].into_iter().for_each(|id| self.cut_power(id));
         self.machines_of(Role::Server).into_iter().for_each(|id| self.cut_for(id, millis(1)));
         self.restore_power(c);
-        self.run_for(self.silence() * 10 + millis(4000))?;
-        match self.trust_if_offered()? {
-            true => self.restore_without([a, b], config),
-            false => self.read_without(&[a, b]),
-        }
+        self.restore_without([a, b], config)
     }
 
     /// A dead guest's last writes missed the copy that is dropped, and the next guest reads them.
@@ -184,15 +162,25 @@ impl<'a> World<'a> {
         self.lose_with_the_site([a, b], &[])
     }
 
-    /// The next witness must fetch all that the first one took.
+    /// The next witness must fetch all that the first one took, and may not have got far with that.
     fn two_lost_after_witnesses_change(&mut self, cast @ [a, b, c]: Cast) -> Result<(), Failure> {
         let first = self.drop_under_load(cast)?;
-        let drive = self.drive_in(first);
+        let (drive, is_sudden) = (self.drive_in(first), self.dice.chance(0.6));
+        if is_sudden {
+            self.write_everything();
+            self.quiesce()?;
+        }
         self.cut_power(first);
-        self.work()?;
+        if !is_sudden {
+            self.work()?;
+        }
         self.insist("no other witness is named", |world| {
             Ok(world.first_group().witnesses().find(|&it| Some(it) != drive))
         })?;
+        if is_sudden {
+            self.rush_a_while()?;
+            return self.lose_with_the_site([a, b], &[c, first]);
+        }
         self.restore_power(first);
         self.work()?;
         self.lose_with_the_site([a, b], &[c])
@@ -208,10 +196,8 @@ impl<'a> World<'a> {
             Ok(world.first_group().has_one_whole_copy().then_some(()))
         })?;
         self.write_a_little()?;
-        self.await_delta()?;
         self.nemesis.guests_rest = false;
         self.leave_behind(standby)?;
-        self.await_delta()?;
         let config = self.first_group().config;
         self.cut_site(&[a]);
         self.restore_without([a, b], config)
@@ -221,7 +207,6 @@ impl<'a> World<'a> {
     fn two_replaced(&mut self, cast @ [a, b, c]: Cast) -> Result<(), Failure> {
         self.drop_under_load(cast)?;
         self.rush_a_while()?;
-        self.await_delta()?;
         for slot in [a, b] {
             // Not through `list_as_harmed`, which would excuse the group.
             self.excuses.note_harmed(slot, self.drive_in(slot).expect("its server runs"));
@@ -235,7 +220,6 @@ impl<'a> World<'a> {
     /// Power returns rack by rack. The witness has not restarted, and yet nobody goes on without the two.
     fn two_return_late(&mut self, cast @ [a, b, c]: Cast) -> Result<(), Failure> {
         self.drop_under_load(cast)?;
-        self.await_delta()?;
         let counted: Vec<_> = self.first_group().counted().collect();
         [a, b].into_iter().for_each(|id| self.cut_power(id));
         self.restore_power(c);
@@ -256,7 +240,6 @@ impl<'a> World<'a> {
         self.run_for(millis(1000))?;
         let (old_copy, is_of_copy) = (self.drive_in(c).expect("it runs"), self.dice.chance(0.5));
         let witness = self.lose_copy(c)?;
-        self.await_delta()?;
         if is_of_copy {
             self.list_as_harmed(c, old_copy);
             [a, b].into_iter().for_each(|id| self.cut_power(id));

@@ -61,6 +61,9 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
     let may_join = survivor.is_none() && members().any(is_there) && group.witnesses().any(is_there);
     // A witness can also prove a survivor, or repair it, but is no use alone.
     let witnesses = group.witnesses().filter(|_| survivor.is_some() || may_join);
+    // One that has been replaced holds what the next has yet to fetch.
+    let earlier = group.pure_standbys().filter(|&it| may_join && group.may_hold_blocks(it));
+    let witnesses = witnesses.chain(earlier);
     let members = members().filter(|_| group.has_one_whole_copy() || may_join);
     let awaited =
         group.counted().chain(witnesses).chain(members).find(may_return).map(Doubt::Awaits);

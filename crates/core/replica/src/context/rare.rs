@@ -32,6 +32,7 @@ rare_paths! {
     RecruitMadeWitness "recruit made a witness",
     DeltaTaken "delta taken from a lone survivor",
     DeltaTakenInBackground "delta taken in the background",
+    DeltasJoined "deltas of two witnesses joined",
     SuccessorProposed "successor proposed",
     SurvivorSucceeded "lost survivor succeeded",
     TailGivenUp "successor's own last write given up",

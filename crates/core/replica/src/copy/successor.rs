@@ -1,7 +1,8 @@
 //! Which member can take the place of counted copies that are all gone.
 //!
 //! Their witness holds a delta: every block that is newer than some base. A copy that they
-//! left behind holds everything up to that base. The two together are a whole copy.
+//! left behind holds everything up to that base. The two together are a whole copy. A witness that
+//! has just replaced another has a later base, and the other's delta then fills the gap.
 //!
 //! Invariant: a successor, once it has been rolled forward, holds every write that was ever reported
 //! durable, even if any one drive is an old image that nothing has exposed.
@@ -33,6 +34,14 @@ pub enum Search {
     Nobody,
 }
 
+/// An earlier witness, which holds every write from its delta's base through the next delta's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    pub drive: DriveId,
+    pub base: Version,
+    pub through: Version,
+}
+
 /// For a group of which no voter answers, or only such as are exposed as old images.
 pub fn find(record: &GroupRecord, answers: &Answers) -> Search {
     if record.open_vote {
@@ -47,6 +56,10 @@ pub fn find(record: &GroupRecord, answers: &Answers) -> Search {
     let mut search = Search::Nobody;
     for (latest, own) in candidates {
         let Some(successor) = old_copy_for(record, answers, latest, &own) else { continue };
+        let links = own.delta.and_then(|it| earlier_deltas(record, answers, successor, it.base));
+        if matches!(search, Search::Found(_)) && links.is_some_and(|links| !links.is_empty()) {
+            continue;
+        }
         let second = match proof(record, answers, latest, &own) {
             Some(Seconded::AsItIs) => None,
             Some(Seconded::AfterRollingForward(second)) => Some(second),
@@ -83,6 +96,38 @@ pub fn holds_through(record: &GroupRecord, said: &ReplicaInfo, base: Version) ->
     !said.outdated && (said.settled >= base || has_reached_it)
 }
 
+/// Whether the drive holds every write from its delta's base up to `version`.
+pub fn delta_reaches(record: &GroupRecord, said: &ReplicaInfo, version: Version) -> bool {
+    said.delta.is_some_and(|delta| {
+        let has_followed = said.head.epoch <= delta.epoch
+            && said.head >= version
+            && said.lineage.contains(version)
+            && delta.intact_through.is_none_or(|intact| intact >= version);
+        delta.epoch.config >= record.history_from && (delta.settled >= version || has_followed)
+    })
+}
+
+/// The deltas that bring the old copy up to `base`, in the order in which it must take them. `None` if
+/// they leave a gap.
+pub fn earlier_deltas(
+    record: &GroupRecord,
+    answers: &Answers,
+    old_copy: DriveId,
+    base: Version,
+) -> Option<Vec<Link>> {
+    let &(_, old) = answers.iter().find(|&&(drive, _)| drive == old_copy)?;
+    let (mut links, mut through) = (Vec::new(), base);
+    while !holds_through(record, old, through) {
+        let reaching = answers.iter().filter(|(_, said)| delta_reaches(record, said, through));
+        let bases = reaching.filter_map(|&(drive, said)| Some((said.delta?.base, drive)));
+        let (base, drive) = bases.min().filter(|&(base, _)| base < through)?;
+        links.extend((drive != old_copy).then_some(Link { drive, base, through }));
+        through = base;
+    }
+    links.reverse();
+    Some(links)
+}
+
 /// Whether it has the last saved write, provided that it is no old image itself. One that has taken
 /// a write of a later epoch than its delta's is exposed by its own answer.
 fn is_up_to_date(
@@ -111,7 +156,9 @@ fn has_all_of(
     // A voter that answers is a known old image, or nobody would be looking for a successor.
     let answers = answers.iter().filter(|&&(other, said)| !votes(record, other, said));
     let is_idle = |&&(other, said): &&(DriveId, &ReplicaInfo)| {
-        let last_active = as_voter(said).activated.max(said.head.epoch);
+        // Any other delta is taken ahead of its epoch, which shows nothing new before its first operation.
+        let of_survivor = said.delta.filter(|delta| delta.is_of_survivor);
+        let last_active = of_survivor.map_or(said.activated, |it| it.epoch).max(said.head.epoch);
         awaited().any(|term| term.drive == other) && !said.outdated && last_active.config < config
     };
     awaited().any(|term| term.drive == drive) || answers.filter(is_idle).count() >= idle_drives
@@ -170,12 +217,13 @@ fn old_copy_for(
     let Some(delta) = own.delta.filter(|delta| !is_whole(delta.base)) else {
         return Some(latest);
     };
-    let is_fit = |&&(drive, said): &&(DriveId, &ReplicaInfo)| {
-        record.member(drive).is_some() && holds_through(record, said, delta.base)
+    let links = |drive| earlier_deltas(record, answers, drive, delta.base).map(|it| it.len());
+    let is_fit = |&&(drive, _): &&(DriveId, &ReplicaInfo)| {
+        record.member(drive).is_some() && links(drive).is_some()
     };
     let best = answers.iter().filter(is_fit).min_by_key(|&&(drive, said)| {
         let cut_off = Some(said.head).filter(|&head| !own.lineage.contains(head));
-        (cut_off, !record.counts(drive), drive)
+        (links(drive), cut_off, !record.counts(drive), drive)
     });
     best.map(|&(drive, _)| drive)
 }

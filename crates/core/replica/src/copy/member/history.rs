@@ -70,14 +70,23 @@ impl History {
     /// sync may be abandoned, and a history may then win that has the very writes which it took back.
     pub fn begin_sync(&mut self, cx: &mut Context, target: &Lineage) -> Result<(), Refusal> {
         let (store, group, record) = (&cx.local.store, cx.group(), &cx.route.record);
-        let intact = self.hard_state.intact_in(record, store.head(group));
-        let kept = metadata::lineage(store, group).shared_with(target, intact);
+        let (head, own) = (store.head(group), metadata::lineage(store, group));
+        let intact = self.hard_state.intact_in(record, head);
+        let kept = own.shared_with(target, intact);
         assert!(kept <= intact, "a sync proves nothing until it has ended");
         // A counted copy gets no operation until it is whole again.
         let head_still_speaks = kept == intact && record.counts(cx.me());
         if !head_still_speaks && self.hard_state.intact != Intact::Through(kept) {
             self.hard_state.intact = Intact::Through(kept);
             cx.submit(self.hard_state.as_change(), None)?;
+        }
+        if let Some(delta) = &mut self.delta {
+            let intact = delta.intact_through.unwrap_or(head);
+            let kept = own.shared_with(target, intact);
+            if kept < intact {
+                delta.intact_through = Some(kept);
+                cx.submit(metadata::set_delta(self.delta), None)?;
+            }
         }
         Ok(())
     }

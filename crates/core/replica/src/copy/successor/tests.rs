@@ -38,8 +38,14 @@ fn witness(sequence: u64) -> ReplicaInfo {
 
 fn with_delta(sequence: u64) -> ReplicaInfo {
     let base = BEFORE.at(5);
-    let delta =
-        Some(Delta { base, is_whole: false, is_of_survivor: true, epoch: ALONE, settled: base });
+    let delta = Some(Delta {
+        base,
+        is_whole: false,
+        is_of_survivor: true,
+        epoch: ALONE,
+        settled: base,
+        intact_through: None,
+    });
     ReplicaInfo { delta, ..witness(sequence) }
 }
 
@@ -182,13 +188,53 @@ fn a_successor_that_is_ahead_of_the_standby_is_its_second() {
     assert_eq!(find(&record, &[(C, &ahead), (W, &standby(3))]), found(C, W, Some(C)));
 }
 
-/// Writes do not wait for a delta. The two drives have every saved write, but cannot tell which
-/// unsaved ones the epoch began with.
+/// The standby has its delta and no operation, so the epoch has saved nothing and shown nothing.
 #[test]
-#[should_panic(expected = "nothing joins them")]
-fn known_bug_both_copies_are_lost_before_the_witness_has_its_delta() {
-    let search = find(&trusting(W), &[(C, &old_copy(5)), (W, &witness(3))]);
-    assert!(search != Search::Nobody, "nothing joins them");
+fn a_standby_that_has_only_its_delta_is_idle() {
+    let waiting = ReplicaInfo { delta: standby(0).delta, ..old_copy(7) };
+    let waiting = ReplicaInfo { activated: Epoch::ZERO, ..waiting };
+    let answers = [(B, old_copy(6)), (C, old_copy(5)), (N, ReplicaInfo::default()), (W, waiting)];
+    assert_eq!(search(&answers), found(B, B, None));
+}
+
+/// `W` was the witness, and has been replaced by `N`, whose delta begins at `W`'s third write.
+fn after_a_change_of_witness() -> (GroupRecord, ReplicaInfo) {
+    let record = GroupRecord { standbys: vec![N, W], ..trusting(N) };
+    let (group, counted, witnesses) = (record.id, vec![A, B], vec![N]);
+    let change = Proposal { group, config: 2, primary: A, counted, witnesses, close_vote: true };
+    let (epoch, base) = (Epoch { config: 3, round: 1 }, ALONE.at(3));
+    let delta = standby(3).delta.map(|it| Delta { base, settled: base, epoch, ..it });
+    let lineage = witness(4).lineage.extended_to(epoch.at(2));
+    (
+        record.after(&change).unwrap(),
+        ReplicaInfo { head: epoch.at(2), lineage, delta, ..witness(0) },
+    )
+}
+
+#[test]
+fn an_old_copy_and_two_witnesses_are_joined_before_the_second_has_widened_its_delta() {
+    let ((record, latest), old) = (after_a_change_of_witness(), old_copy(5));
+    let answers = [(C, &old), (N, &latest), (W, &standby(3))];
+    assert_eq!(find(&record, &answers), found(C, N, None));
+    let link = Link { drive: W, base: BEFORE.at(5), through: ALONE.at(3) };
+    assert_eq!(earlier_deltas(&record, &answers, C, link.through), Some(vec![link]));
+}
+
+#[test]
+fn two_deltas_are_not_joined_across_a_gap() {
+    let ((record, latest), old) = (after_a_change_of_witness(), old_copy(5));
+    assert_eq!(find(&record, &[(C, &old), (N, &latest), (W, &standby(2))]), Search::Nobody);
+    assert_eq!(find(&record, &[(C, &old), (N, &latest)]), Search::Nobody);
+}
+
+/// It was the last copy's witness, from a later base than it holds itself.
+#[test]
+fn an_earlier_witness_fills_the_gap_in_an_old_copy_that_has_the_latest_delta() {
+    let (mut record, latest) = after_a_change_of_witness();
+    (record.witnesses[0].drive, record.trusted) = (C, Some(C));
+    let latest = ReplicaInfo { activated: BEFORE, settled: BEFORE.at(5), ..latest };
+    assert_eq!(find(&record, &[(C, &latest), (W, &standby(3))]), found(C, C, None));
+    assert_eq!(find(&record, &[(C, &latest)]), Search::Nobody);
 }
 
 #[test]

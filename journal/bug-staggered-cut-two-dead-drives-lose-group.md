@@ -68,9 +68,7 @@ Two older tests needed a merge beside a witness. The cluster test of a copy that
 - A copy in maintenance polls its group every 3.6 s.
 - The wire protocol, the map's records and the copies' metadata all changed.
 
-## What is left
+## What was left
 
-Writes do not wait for the delta, so both copies can be lost before it is recorded
-(`known_bug_both_copies_are_lost_before_the_witness_has_its_delta`). The simulator met that in 4 of its first 200 seeds, where a plot ended the epoch just before its
-cut, and the plots now wait for the delta. Closing it means either a slower failover, or making new guests and snapshots wait for the delta, so that nobody
-can have seen what it lacks. The second looks sound, and has not been modelled. A replaced witness would also have to be joined with its successor.
+Writes did not wait for the delta, so both copies could be lost before it was recorded. That has [its own fix](bug-both-copies-are-lost-before-the-delta.md),
+and so has [the wait of merges](bug-rebuild-waits-for-merges.md).

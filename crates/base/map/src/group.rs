@@ -63,6 +63,9 @@ pub struct GroupRecord {
     /// Every counted copy has failed, or has stayed away past the grace period. An old copy and a
     /// witness may then go on without them. Managers clear this once the group serves.
     pub copies_written_off: bool,
+    /// Every copy that the group has left behind is gone for good, so layer merges need not wait for
+    /// the witnesses to go. It is cleared when another copy is dropped.
+    pub has_no_old_copy: bool,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
     /// The drives that were away when an operator trusted a survivor or accepted a loss.
@@ -152,6 +155,7 @@ impl GroupRecord {
             trusted: None,
             behind: None,
             copies_written_off: false,
+            has_no_old_copy: false,
             lost: None,
             overruled: Vec::new(),
         }
@@ -187,6 +191,11 @@ impl GroupRecord {
         let has_own_rack =
             |own: &Member| self.members.iter().all(|it| it == own || it.rack != own.rack);
         self.members.len() > COPIES && self.member(drive).is_some_and(has_own_rack)
+    }
+
+    /// A merge removes objects without a trace, so an old copy could not learn of it from a witness.
+    pub fn may_merge(&self) -> bool {
+        self.witnesses.is_empty() || self.has_no_old_copy
     }
 
     /// The accepted loss, if there has been one since the volume was created.
@@ -233,6 +242,8 @@ impl GroupRecord {
             member.counted_since = counted.contains(&member.drive).then_some(since);
             member.was_counted |= member.counted_since.is_some();
         }
+        next.has_no_old_copy &=
+            !witnesses.is_empty() && self.counted().all(|drive| counted.contains(&drive));
         next.overruled.retain(|it| self.counts(it.drive) || !counted.contains(&it.drive));
         next.name_witnesses(self, witnesses);
         let awaited: Vec<_> = next.awaited().collect();
@@ -316,6 +327,21 @@ mod tests {
         let record = record.after(&proposal(2, A, &[A, B, C])).unwrap();
         let since: Vec<_> = record.members.iter().map(|member| member.counted_since).collect();
         assert_eq!(since, [Some(1), Some(1), Some(3)]);
+    }
+
+    #[test]
+    fn merges_wait_again_once_another_copy_is_dropped() {
+        let w = DriveId(4);
+        let witnessed = |config, counted, witnesses: &[_]| Proposal {
+            witnesses: witnesses.into(),
+            ..proposal(config, A, counted)
+        };
+        let record = GroupRecord { standbys: vec![w], ..apart() };
+        let record = record.after(&witnessed(1, &[A, B], &[w])).unwrap();
+        assert!(!record.may_merge());
+        let record = GroupRecord { has_no_old_copy: true, ..record };
+        assert!(record.after(&witnessed(2, &[A, B], &[w])).unwrap().may_merge());
+        assert!(!record.after(&witnessed(2, &[A], &[B, w])).unwrap().may_merge());
     }
 
     #[test]

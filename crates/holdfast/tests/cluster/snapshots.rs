@@ -100,10 +100,9 @@ fn a_copy_that_missed_a_merge_does_not_bring_old_layers_back() -> Result<()> {
     cluster.finish()
 }
 
-/// Merges wait for the witnesses to go, the witnesses for the rebuild, and the rebuild for room.
+/// The witnesses wait for the rebuild, and the rebuild for room, so merges must not wait for the witnesses.
 #[test]
-#[should_panic(expected = "the rebuild waits for merges that wait for it")]
-fn known_bug_deleting_snapshots_makes_no_room_for_a_rebuild() {
+fn deleting_snapshots_makes_room_for_a_rebuild() {
     let is_rebuilt = || {
         let mut cluster = Cluster::up(Spec { drive_bytes: 128 << 20, ..spec() })?;
         let mut disk = connect(&cluster.volume("db", "--size 32M")?)?;

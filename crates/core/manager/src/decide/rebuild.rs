@@ -90,6 +90,7 @@ pub fn review<'a>(
     next.trusted.take_if(|_| view.is_serving(group));
     next.copies_written_off = !view.is_serving(group)
         && (group.copies_written_off || has_lost_its_copies(view, config, group));
+    next.has_no_old_copy = has_no_old_copy(view, config, group);
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
     next.on_probation = limps::on_probation(view.map, &next);
@@ -128,6 +129,19 @@ fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool
         && group
             .counted()
             .all(|it| outdated.contains(&it) || (missing.contains(&it) && is_gone(it)))
+}
+
+/// A change of the record pauses the group, so this is first said when a merge is waiting for it.
+fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord) -> bool {
+    let is_gone = |drive| {
+        let is_long_away = !view.is_up(drive) && view.absent_for(drive) >= config.rebuild_grace;
+        erasure::is_given_up(view, drive) || (is_long_away && view.map.is_leaving(drive))
+    };
+    let mut old = group.members.iter().filter(|it| it.was_counted && it.counted_since.is_none());
+    let is_owed = || view.map.layer_tasks_in(group.id).any(|task| task.merge.is_some());
+    !group.witnesses.is_empty()
+        && old.all(|member| is_gone(member.drive))
+        && (group.has_no_old_copy || is_owed())
 }
 
 fn add_member<'a>(

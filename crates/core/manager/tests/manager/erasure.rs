@@ -6,6 +6,7 @@ use holdfast_map::{Endpoint, Proposal};
 use holdfast_wire::control::{Loss, ToManager};
 
 use crate::server::Bay;
+use crate::snapshots::{delete, run, take};
 use crate::world::{GRACE_S, World, assert_says, create};
 
 /// The first server has been rebuilt elsewhere, but the new copies lack a block that it may have.
@@ -54,6 +55,30 @@ fn an_old_copy_is_given_up_once_its_drive_is_replaced() {
     (world.servers[0].up, world.servers[0].bays[0]) = (true, Bay::blank(DriveId(99)));
     world.run_until_healthy(10);
     assert_eq!(world.load(drive), 0);
+}
+
+#[test]
+fn merges_wait_for_an_old_copy_until_it_is_given_up() {
+    let mut world = World::healthy(4, 8, 1);
+    let id = world.volume(0, create("db", 1 << 30, 1)).groups[0];
+    let record = |world: &World| world.groups().remove(id.0 as usize);
+    (world.script.merges_wait, world.script.slow_catch_up) = (true, true);
+    run(&mut world, [take("db@a"), take("db@b"), delete("db@a")]);
+    let group = record(&world);
+    let (counted, witnesses) = (group.counted().take(2).collect(), vec![group.standbys[0]]);
+    let (config, primary, old) = (group.config, group.primary, group.members[2].drive);
+    let drop = Proposal { group: id, config, primary, counted, witnesses, close_vote: true };
+    let server_of = |drive| world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap();
+    let (shard, away) = (world.servers[server_of(primary)].id, server_of(old));
+    world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![drop]));
+    world.servers[away].up = false;
+    world.run(GRACE_S + 20);
+    assert!(!record(&world).may_merge());
+
+    let place = Place { kind: PlaceKind::Server, name: format!("server{away}") };
+    world.call(0, Request::Drain { place }).unwrap();
+    world.run(10);
+    assert!(!record(&world).witnesses.is_empty() && record(&world).may_merge());
 }
 
 #[test]

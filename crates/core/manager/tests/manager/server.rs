@@ -65,6 +65,8 @@ pub struct Script {
     pub needs: Vec<DriveId>,
     /// Drives that an operator has overruled return with newer writes.
     pub overruled_have_more: bool,
+    /// No merge is reported done.
+    pub merges_wait: bool,
     /// In blocks.
     pub sizes: BTreeMap<GroupId, u64>,
 }
@@ -211,6 +213,7 @@ impl Server {
         let mut requests: Vec<_> =
             purges.map(|(group, volume)| ToManager::Purged { group, volume }).collect();
         let layer_tasks = std::mem::take(&mut self.layer_tasks).into_iter();
+        let layer_tasks = layer_tasks.filter(|(_, it)| it.merge.is_none() || !script.merges_wait);
         requests.extend(
             layer_tasks.map(|(group, layer_task)| ToManager::LayerTaskDone { group, layer_task }),
         );

@@ -69,9 +69,8 @@ impl LayerTasks {
     }
 }
 
-/// A merge removes objects without a trace, so an old copy could not learn of it from a delta.
 pub fn may_merge(cx: &Context) -> bool {
-    cx.route.record.witnesses.is_empty()
+    cx.route.record.may_merge()
 }
 
 fn report_done(cx: &mut Context, layer_task: LayerTask) {

@@ -27,6 +27,9 @@ The simulator's `twolost` plots and `an_old_copy_and_a_witness_make_up_for_two_d
 | Joins no deltas, or joins two that do not meet | `earlier-witness-is-ignored`, `deltas-are-joined-across-a-gap` |
 | Believes the earlier witness beyond the later one's base | `earlier-witness-keeps-its-tail`, `earlier-witness-replaces-a-marker` |
 
+**What the review found.** In the simulator, a recruit that had caught up and had not yet been activated was not taken for an old copy, since only an activation or `settled` showed
+that a copy was whole. It now says so itself (`caught-up-copy-is-no-old-copy`).
+
 **The cost.** A failover now waits for the witness's delta: a few round trips, a row for each fence, and up to two flushes. They run beside the follower's own sync, which
 has the same steps. A witness that is slow with it is replaced, as a late copy is dropped. The wire protocol and the copies' metadata changed.
 

@@ -10,10 +10,10 @@ This is what kept `catch-up-skips-a-saved-block` hidden. [That bug](bug-catch-up
 way touches, are left out. Any other difference is logged, status names the block, and `scrub --wait` fails. The simulator fails if any scrub ever reports one.
 
 **Why nothing is mended.** The newer version is right if a copy missed a write, and wrong if it kept one that was cut off. A difference means that some
-rule has failed, so a guess could destroy the one good copy. Like damage, it is remembered only until a restart, and found again by the next scrub.
+rule has failed, so a guess could destroy the one good copy.
 
-**What the review found.** While a group has stalled, or a copy is not counted, the scrub passes over its objects without comparing them, and says nothing of
-that. Status reports such a group for its own reason.
+**What the review found.** While a group has stalled, or a copy is not counted, the scrub passes over its objects without comparing them. It said nothing of
+that, and a restart forgot any difference. Both have [their own fix](bug-scrub-is-silent-about-what-it-skipped.md).
 
 **Tests.** `a_scrub_finds_copies_that_hold_different_writes` forges a write on one real drive, and catches the planted bug `scrub-compares-nothing`.
 `neither_damage_nor_an_operation_on_its_way_is_a_disagreement` catches `scrub-blames-a-write-on-its-way`.

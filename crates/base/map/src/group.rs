@@ -4,6 +4,7 @@
 //! in etcd. The counted members include the primary, and no proposal is accepted unless they
 //! [suffice](GroupRecord::suffices), together with any members that are witnesses.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, Version, VolumeId};
@@ -50,7 +51,7 @@ pub struct GroupRecord {
     /// Drives that managers have named in advance, so that one can become a witness in the very
     /// change that drops a copy. Until then they keep the route and nothing else.
     pub standbys: Vec<DriveId>,
-    /// Standbys or uncounted members. A group that serves with three counted copies has none.
+    /// Standbys or uncounted members. A group that serves with counted copies in three racks has none.
     pub witnesses: Vec<Witness>,
     /// The latest first.
     pub past_terms: Vec<Term>,
@@ -68,7 +69,8 @@ pub struct GroupRecord {
     pub has_no_old_copy: bool,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
-    /// The drives that were away when an operator trusted a survivor or accepted a loss.
+    /// The drives that were away when an operator trusted a survivor or accepted a loss, and those that
+    /// have returned with saved writes which the group lacks.
     pub overruled: Vec<Overruled>,
 }
 
@@ -171,6 +173,16 @@ impl GroupRecord {
     pub fn suffices(&self, drives: &[DriveId]) -> bool {
         let mut racks = drives.iter().filter_map(|&drive| Some(self.member(drive)?.rack));
         racks.next().is_some_and(|first| racks.any(|rack| rack != first))
+    }
+
+    /// How many witnesses these counted copies need. Two in one rack, as during a move, are lost together.
+    pub fn witnesses_wanted(&self, counted: impl IntoIterator<Item = DriveId>) -> usize {
+        let racks = counted.into_iter().filter_map(|drive| Some(self.member(drive)?.rack));
+        COPIES.saturating_sub(racks.collect::<BTreeSet<_>>().len())
+    }
+
+    pub fn is_counted_in_three_racks(&self) -> bool {
+        self.witnesses_wanted(self.counted()) == 0
     }
 
     pub fn member(&self, drive: DriveId) -> Option<&Member> {

@@ -277,6 +277,8 @@ pub struct DriveCounters {
     pub caught_up_blocks: u64,
     pub repaired_blocks: u64,
     pub scrubbed_blocks: u64,
+    /// Objects of counted copies that scrubs have read, but could not compare with another copy.
+    pub uncompared_objects: u64,
     pub compacted_blocks: u64,
     pub discarded_blocks: u64,
 }

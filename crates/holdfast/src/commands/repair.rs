@@ -43,6 +43,15 @@ pub fn scrub(args: Scrub, cluster: Option<&Path>) -> anyhow::Result<()> {
         "Blocks repaired meanwhile: {}.",
         repaired(&status).saturating_sub(repaired(&before))
     );
+    let uncompared = |status: &Status| -> u64 {
+        status.drives.iter().map(|drive| drive.counters.uncompared_objects).sum()
+    };
+    if let count @ 1.. = uncompared(&status).saturating_sub(uncompared(&before)) {
+        eprintln!(
+            "Objects that were read but not compared with another copy: {count}. Their groups were \
+             not serving, or had one copy. Scrub again once the cluster is healthy."
+        );
+    }
     for lost in &status.lost_blocks {
         eprintln!("Lost: 4K of {} at offset {}.", lost.volume, lost.offset_bytes);
     }

@@ -123,6 +123,16 @@ pub fn left_alone(view: View<'_>) -> impl Iterator<Item = (GroupId, DriveId)> {
     })
 }
 
+/// Names the members that have found by themselves that the group lacks saved writes, so that they stay
+/// left alone once they have been rebuilt elsewhere.
+pub fn protect_newer_copies(view: View, group: &GroupRecord, next: &mut GroupRecord) {
+    let is_new = |&drive: &DriveId| {
+        view.copy(group, drive) == Some(&CopyState::LeftAlone)
+            && group.overruled.iter().all(|it| it.drive != drive)
+    };
+    next.overrule(group.members.iter().map(|member| member.drive).filter(is_new), Version::ZERO);
+}
+
 /// Lets those copies be overwritten or erased. It marks nothing as lost, and spares any other that
 /// has yet to return.
 fn discard_newer(view: View, request: &AcceptLoss) -> Result<Step<Affected>, Error> {

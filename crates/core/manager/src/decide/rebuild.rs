@@ -15,7 +15,7 @@ use holdfast_wire::control::{CopyState, Headroom, Stall};
 use super::outages::Outages;
 use super::placement::Placer;
 use super::standbys::{self, Candidates};
-use super::{erasure, limps};
+use super::{erasure, limps, loss};
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::{COPIES, Config};
@@ -87,6 +87,7 @@ pub fn review<'a>(
     }
     // It came back in time to vote, so the group has all that it had.
     next.overruled.retain(|it| !(group.counts(it.drive) && view.is_serving(group)));
+    loss::protect_newer_copies(view, group, &mut next);
     next.trusted.take_if(|_| view.is_serving(group));
     next.copies_written_off = !view.is_serving(group)
         && (group.copies_written_off || has_lost_its_copies(view, config, group));

@@ -144,7 +144,7 @@ fn those_of_copyset(
 pub fn excused(view: View, group: &GroupRecord) -> Vec<DriveId> {
     let is_at_risk = group.members.iter().any(|member| view.map.is_in_maintenance(member.drive))
         || group.on_probation.is_some()
-        || group.counted().count() < COPIES;
+        || !group.is_counted_in_three_racks();
     let is_going = |&drive: &DriveId| view.map.duty(drive) != Duty::InService;
     group.pure_standbys().filter(|drive| is_at_risk && is_going(drive)).collect()
 }

@@ -64,7 +64,7 @@ pub fn examine_newer_copies(view: View, status: &mut Status) {
         status.groups_with_newer_copy = groups.into_iter().collect();
         status.critical(
             format!(
-                "An operator restarted {} without writes that are back on {}. If those had been \
+                "Service went on in {} without writes that are back on {}. If those had been \
                  saved, guests of {} may have read old data.",
                 some("group", &status.groups_with_newer_copy),
                 name(view, drives),

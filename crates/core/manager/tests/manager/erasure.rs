@@ -1,9 +1,9 @@
 //! A drive that may hold the last good copy of a block stays in its group's record.
 
-use holdfast_block::{DriveId, GroupId};
+use holdfast_block::{DriveId, Epoch, GroupId};
 use holdfast_manager::api::{Place, PlaceKind, Request};
 use holdfast_map::{Endpoint, Proposal};
-use holdfast_wire::control::{Loss, ToManager};
+use holdfast_wire::control::{CopyState, Loss, ToManager};
 
 use crate::server::Bay;
 use crate::snapshots::{delete, run, take};
@@ -55,6 +55,21 @@ fn an_old_copy_is_given_up_once_its_drive_is_replaced() {
     (world.servers[0].up, world.servers[0].bays[0]) = (true, Bay::blank(DriveId(99)));
     world.run_until_healthy(10);
     assert_eq!(world.load(drive), 0);
+}
+
+#[test]
+fn a_copy_that_finds_its_group_behind_is_named_before_it_is_rebuilt_elsewhere() {
+    let mut world = World::healthy(4, 8, 1);
+    let group = world.groups().remove(0);
+    let (counted, witnesses) = (group.counted().take(2).collect(), vec![group.standbys[0]]);
+    let (config, primary, ahead) = (group.config, group.primary, group.members[2].drive);
+    let drop = Proposal { group: group.id, config, primary, counted, witnesses, close_vote: true };
+    (world.script.slow_catch_up, world.script.uncounted_say) = (true, Some(CopyState::LeftAlone));
+    let shard = world.servers.iter().find(|it| it.bays[0].drive == primary).unwrap().id;
+    world.tell(0, Endpoint::Shard(shard), ToManager::Propose(vec![drop]));
+    world.run(3);
+    let group = world.groups().remove(0);
+    assert!(group.has_overruled(ahead, Epoch { config, round: 1 }.at(1), 1), "{group:?}");
 }
 
 #[test]

@@ -168,3 +168,29 @@ fn a_replacement_drive_that_fills_up_gives_way_if_there_is_room_elsewhere() {
         assert_eq!(copies_on_replacements(&world), if gives_way { 0 } else { copies });
     }
 }
+
+/// Sparse data takes more room than its blocks suggest, so each drive fills up once it has a new copy.
+#[test]
+#[should_panic(expected = "a copy is begun again where it did not fit")]
+fn known_bug_a_sparse_copy_is_begun_and_given_up_for_ever() {
+    let mut world = filled(4, 10);
+    let first = |world: &World| world.groups().remove(0);
+    let old: Vec<_> = first(&world).counted().collect();
+    world.script.slow_catch_up = true;
+    world.servers.iter_mut().find(|it| it.working().any(|drive| drive == old[2])).unwrap().up =
+        false;
+    world.run(GRACE_S + 5);
+    let mut tried = Vec::new();
+    for _ in 0..40 {
+        let new = first(&world).members.iter().map(|it| it.drive).find(|it| !old.contains(it));
+        for bay in world.servers.iter_mut().flat_map(|server| &mut server.bays) {
+            bay.headroom =
+                if new == Some(bay.drive) { Headroom::Critical } else { Headroom::Enough };
+        }
+        if let Some(new) = new.filter(|new| tried.last() != Some(new)) {
+            assert!(!tried.contains(&new), "a copy is begun again where it did not fit");
+            tried.push(new);
+        }
+        world.run(3);
+    }
+}

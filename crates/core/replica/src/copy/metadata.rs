@@ -21,6 +21,8 @@ const NOTHING: u64 = 2;
 const DELTA: u64 = 3;
 /// The objects in which the copy may lack blocks.
 pub const DAMAGE: u64 = 4;
+/// One object in which a scrub has found the copy to differ from another.
+pub const DISAGREEMENT: u64 = 5;
 /// Plus a number made from a config and a part of its route.
 pub const ROUTE: u64 = 1 << 48;
 pub const PARTS_PER_CONFIG: u64 = 1 << 8;

@@ -5,7 +5,7 @@
 //! saved during it. It also keeps them while they are the third copy of saved writes, unless its drive
 //! is short of room, and until it has been asked for every block that a counted copy lacks.
 
-use holdfast_map::{COPIES, Term};
+use holdfast_map::Term;
 use holdfast_wire::control::Headroom;
 
 use super::prepare_round::{Answer, PrepareRound, Question};
@@ -42,7 +42,7 @@ fn is_the_third_copy(cx: &Context) -> bool {
     let record = &cx.route.record;
     let has_room =
         cx.local.has_room_to_witness(cx.now()) && cx.local.headroom() == Headroom::Enough;
-    record.counted().count() < COPIES && record.may_hold_blocks(cx.me()) && has_room
+    !record.is_counted_in_three_racks() && record.may_hold_blocks(cx.me()) && has_room
 }
 
 fn is_needed(cx: &Context, poll: &PrepareRound) -> bool {

@@ -93,7 +93,9 @@ pub fn holds_through(record: &GroupRecord, said: &ReplicaInfo, base: Version) ->
         Some(delta) => delta.is_whole && delta.base == base,
         None => is_whole_at_its_head && said.head >= base && said.lineage.contains(base),
     };
-    !said.outdated && (said.settled >= base || has_reached_it)
+    // A copy that has caught up may not have been activated yet, or have heard what is settled.
+    let has_caught_up = said.is_whole && said.head >= base && said.lineage.contains(base);
+    !said.outdated && (said.settled >= base || has_reached_it || has_caught_up)
 }
 
 /// Whether the drive holds every write from its delta's base up to `version`.

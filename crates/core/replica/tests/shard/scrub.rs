@@ -90,4 +90,6 @@ fn a_scrub_of_trimmed_blocks_takes_many_turns() {
         shard.report().drives[0].scrubbed_round == 1
     });
     assert!(turns.expect("the scrub finishes") >= OBJECTS / 50, "it took {turns:?} turns");
+    let uncompared = shard.report().drives[0].counters.uncompared_objects;
+    assert_eq!(uncompared, u64::from(OBJECTS), "its group does not serve, and it must say so");
 }

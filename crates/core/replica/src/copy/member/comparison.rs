@@ -9,11 +9,12 @@
 use std::collections::BTreeMap;
 
 use holdfast_block::{Block, BlockSet, Content, DriveId, ObjectKey, Time, Version, VolumeId};
+use holdfast_store::Change;
 use holdfast_wire::peer::{Pulled, Query, SourceKind};
 
 use super::pull::{Asking, Position};
 use crate::context::{Context, Purpose};
-use crate::copy::saved_fences;
+use crate::copy::{metadata, saved_fences};
 
 const MAX_OBJECTS: usize = 256;
 
@@ -33,7 +34,11 @@ pub struct Comparison {
 
 /// The blocks that were in dispute when they were last compared, as far as there is room to remember.
 #[derive(Default)]
-pub struct Disagreements(BTreeMap<ObjectKey, BlockSet>);
+pub struct Disagreements {
+    objects: BTreeMap<ObjectKey, BlockSet>,
+    /// The first of them outlasts a restart. That keeps up the alarm, and the next scrub finds the rest.
+    saved: Option<(ObjectKey, BlockSet)>,
+}
 
 pub fn versions_of(blocks: &[Block]) -> Vec<Option<Version>> {
     blocks.iter().map(|block| (block.content != Content::Lost).then_some(block.version)).collect()
@@ -115,24 +120,40 @@ impl Comparison {
 }
 
 impl Disagreements {
+    pub fn load(cx: &Context) -> Self {
+        let saved = metadata::load(&cx.local.store, cx.group(), metadata::DISAGREEMENT);
+        Self { objects: saved.into_iter().collect(), saved }
+    }
+
+    pub fn save(&mut self, cx: &mut Context) {
+        let first = self.objects.first_key_value().map(|(&object, &blocks)| (object, blocks));
+        if first != self.saved {
+            let (name, value) = (metadata::DISAGREEMENT, first.as_ref().map(metadata::encode));
+            // Without room it is tried again.
+            if cx.submit(Change::Metadata { name, value }, None).is_ok() {
+                self.saved = first;
+            }
+        }
+    }
+
     fn record(&mut self, cx: &Context, object: ObjectKey, blocks: BlockSet) {
-        self.0.retain(|&it, _| it != object && !saved_fences::is_deleted(cx, it.volume));
-        if !blocks.is_empty() && self.0.len() < MAX_OBJECTS {
-            self.0.insert(object, blocks);
+        self.objects.retain(|&it, _| it != object && !saved_fences::is_deleted(cx, it.volume));
+        if !blocks.is_empty() && self.objects.len() < MAX_OBJECTS {
+            self.objects.insert(object, blocks);
         }
     }
 
     pub fn overwritten(&mut self, object: ObjectKey, blocks: BlockSet) {
-        if let Some(rest) = self.0.remove(&object).map(|known| known.without(blocks))
+        if let Some(rest) = self.objects.remove(&object).map(|known| known.without(blocks))
             && !rest.is_empty()
         {
-            self.0.insert(object, rest);
+            self.objects.insert(object, rest);
         }
     }
 
     /// Each with its number in its volume.
     pub fn blocks(&self) -> impl Iterator<Item = (VolumeId, u64)> {
-        self.0.iter().flat_map(|(&object, blocks)| {
+        self.objects.iter().flat_map(|(&object, blocks)| {
             blocks.iter().map(move |index| (object.volume, object.volume_block(index)))
         })
     }

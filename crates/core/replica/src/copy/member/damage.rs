@@ -67,11 +67,12 @@ impl Span {
 impl Damage {
     pub fn load(cx: &Context) -> Self {
         let saved = metadata::load(&cx.local.store, cx.group(), metadata::DAMAGE);
-        Self { forgotten: saved, saved, ..Self::default() }
+        Self { forgotten: saved, saved, disagreements: Disagreements::load(cx), ..Self::default() }
     }
 
     /// Must come before any record that would keep a later sync from meeting the damage again.
     pub fn save(&mut self, cx: &mut Context) {
+        self.disagreements.save(cx);
         let ends = [&self.suspects, &self.lost].map(|it| [it.keys().next(), it.keys().next_back()]);
         let listed = ends.into_iter().flatten().map(|end| end.copied().map(Span::of));
         let span = Span::around(listed.chain([self.overflow, self.forgotten]));

@@ -152,6 +152,18 @@ fn a_copy_that_still_heard_the_primary_is_asked_again_once_that_is_given_up() {
     }
 }
 
+/// A copy is moving from `B` to another drive of its rack, and `C` is dropped.
+#[test]
+fn three_counted_copies_in_two_racks_need_a_witness() {
+    let (mut record, to) = (record(&[A, B, C], &[]), DriveId(5));
+    record.members.push(holdfast_map::Member { drive: to, ..record.members[1] });
+    let mut it = Fixture::new(record);
+    let mut round = PrepareRound::start(&mut it.cx(), Question::Prepare(EPOCH));
+    [A, B, to, W].into_iter().for_each(|drive| round.record(answer(drive)));
+    assert_eq!(round.witnesses_for(&mut it.cx(), &[A, B, to], None, &[]), Some(vec![W]));
+    assert_eq!(round.witnesses_for(&mut it.cx(), &[A, C, to], None, &[]), Some(vec![]));
+}
+
 #[test]
 fn an_excused_witness_stays_until_another_can_take_its_place() {
     let other = DriveId(5);

@@ -60,6 +60,22 @@ fn a_receipt_for_writes_that_are_gone_stops_every_volume_in_every_later_epoch() 
     }
 }
 
+/// Every drive went back to the fifth write, and the gateway was cut off while four epochs took writes.
+#[test]
+#[should_panic(expected = "the guest is given older data")]
+fn known_bug_a_receipt_that_is_four_epochs_old_proves_nothing() {
+    let mut it = Fixture::new(record(&[A, B, C], &[]));
+    let mut primary = Primary::start(&mut it.cx(), Epoch::ZERO);
+    let opening = opening(1, it.shared.receipts.sign(GroupId(0), SAVED));
+    primary.waiting.insert(opening.id.volume, opening);
+    let later = (2..6).map(|round| Epoch { round, ..EARLIER }.at(1));
+    let lineage = later.fold(Lineage::default().extended_to(EARLIER.at(5)), Lineage::extended_to);
+    let activated = Activated { epoch: EPOCH, lineage, followers: Vec::new() };
+    let sequencer = Sequencer::new(it.shared.now, activated);
+    primary.serve(&mut it.cx(), sequencer);
+    assert!(primary.proven_loss().is_some(), "the guest is given older data");
+}
+
 #[test]
 fn no_primary_starts_an_epoch_while_the_record_says_that_the_group_is_behind() {
     for behind in [None, Some(SAVED)] {

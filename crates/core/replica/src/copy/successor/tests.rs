@@ -89,6 +89,13 @@ fn a_copy_that_lacks_the_base_succeeds_nobody() {
     }
 }
 
+/// It was recruited, and the survivor was lost before it had been activated.
+#[test]
+fn a_copy_that_has_caught_up_holds_the_base_without_having_been_activated() {
+    let recruit = ReplicaInfo { is_whole: true, ..witness(2) };
+    assert_eq!(search(&[(B, recruit), (N, with_delta(3)), (W, witness(3))]), found(B, N, None));
+}
+
 /// It is an image from before the base, and has since been given the survivor's head with its delta.
 #[test]
 fn a_delta_is_not_taken_for_a_whole_copy() {

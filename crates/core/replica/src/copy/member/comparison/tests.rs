@@ -5,6 +5,7 @@ use holdfast_wire::peer::Body;
 use super::*;
 use crate::context::Found;
 use crate::context::fixture::{A, B, C, Fixture, record};
+use crate::copy::member::Damage;
 
 const EPOCH: Epoch = Epoch { config: 2, round: 1 };
 const OBJECT: ObjectKey = ObjectKey { volume: VolumeId(1), index: 1, layer: LayerId(0) };
@@ -56,6 +57,24 @@ fn a_write_that_one_copy_lacks_is_in_dispute_until_it_is_overwritten() {
     assert_eq!(rig.disputed(), [1, 2]);
     rig.found.overwritten(OBJECT, BlockSet::range(0..2));
     assert_eq!(rig.disputed(), [2]);
+}
+
+#[test]
+fn a_restart_does_not_forget_that_copies_disagree() {
+    let (same, older, newer) = [3, 1, 4].map(|sequence| Some(EPOCH.at(sequence))).into();
+    let mut rig = Rig::answered(&[same, older, newer], 5);
+    assert!(rig.is_finished_at(5));
+    for left in [&[1, 2][..], &[]] {
+        let mut damage = Damage::load(&rig.it.cx());
+        if left.is_empty() {
+            damage.disagreements.overwritten(OBJECT, BlockSet::ALL);
+        } else {
+            damage.disagreements = std::mem::take(&mut rig.found);
+        }
+        damage.save(&mut rig.it.cx());
+        rig.found = Damage::load(&rig.it.cx()).disagreements;
+        assert_eq!(rig.disputed(), left);
+    }
 }
 
 #[test]

@@ -404,6 +404,24 @@ fn orders_to(rig: &mut Rig, drive: DriveId) -> Vec<(u64, bool)> {
     sent.map(describe).collect()
 }
 
+/// No standby can relieve it, and only a copy that writes do not wait for can show that it no longer limps.
+#[test]
+fn a_witness_on_probation_is_counted_once_it_is_whole() {
+    let mut rig = Rig::new(&[A, B, C]);
+    rig.it.route.record = holdfast_map::GroupRecord {
+        standbys: Vec::new(),
+        excused: vec![C],
+        on_probation: Some(C),
+        ..record(&[A, B], &[C])
+    };
+    let mut roster = crate::copy::primary::roster::Roster::new(&rig.it.cx());
+    rig.hear(C, |ack| ack.ready = true);
+    roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+    [A, B, C].into_iter().for_each(|drive| _ = rig.ack(drive, 1, 1));
+    roster.tick(&mut rig.it.cx(), &mut rig.sequencer);
+    assert_eq!(rig.it.proposed(), Some((vec![A, B, C], vec![])));
+}
+
 #[test]
 fn a_copy_on_probation_gets_every_operation_in_order_but_holds_none_back() {
     let mut rig = Rig::new(&[A, B]);

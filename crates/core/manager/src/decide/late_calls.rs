@@ -35,7 +35,10 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         Request::Clone { snapshot, clone } => {
             [of_snapshot(map, snapshot, |_| Vec::new()), vec![Topic::name(&clone.name)]].concat()
         }
-        Request::Resize { name, .. } | Request::Flatten { name } => of_volume(map, name, &[]),
+        Request::Resize { name, .. } => of_volume(map, name, &[]),
+        Request::Flatten { name } | Request::CancelFlatten { name } => {
+            of_volume(map, name, &[Flattening])
+        }
         Request::Limit { name, .. } => of_volume(map, name, &[Limits]),
         Request::Attach { name, .. } => of_volume(map, name, &[Attachment, Generation]),
         Request::Dismiss { name } => of_volume(map, name, &[Attachment, VisitBegun]),
@@ -68,6 +71,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
             notices::find(view, place).map(|it| map.duties_around(&it)).unwrap_or_default()
         }
         Request::PauseBalancer { .. } => vec![Topic::Balancer],
+        Request::ConfirmMap => vec![Topic::Return],
         // Nothing undoes these, so they are never too late.
         Request::Scrub | Request::Revoke { .. } => Vec::new(),
         // These make no edit.
@@ -80,8 +84,7 @@ fn topics(view: View, request: &Request, edit: &Edit) -> Vec<Topic> {
         | Request::ShowRevision
         | Request::Activity
         | Request::RebuildMap(_)
-        | Request::ShowMapRebuild
-        | Request::ConfirmMap => Vec::new(),
+        | Request::ShowMapRebuild => Vec::new(),
     }
 }
 

@@ -14,5 +14,7 @@ survivor that lost its cache and an image from a moment earlier are the same byt
 **Tests.** `a_returning_drive_notices_an_image_that_is_under_a_second_old` catches the planted bug `overruled-drive-judges-by-settled`. The simulator used to
 fail if any copy was left alone after `trust-survivor`. It now fails unless that copy has a write beyond the trusted drive's.
 
+**The review** found that such a copy takes no role, so status advised `accept-loss` if the other two copies then died. It now advises `--discard-newer` first, after which the copy can succeed them.
+
 **The cost.** False alarms. If a drive that returns after `trust-survivor` had saved a write that was still on its way to the survivor, its copy is rebuilt elsewhere,
 and status names it until `accept-loss --discard-newer`. Under load that will be common. Status no longer says that those writes were saved.

@@ -11,4 +11,6 @@ them, since any change of epoch interrupts one comparison. Each copy saves its f
 **Tests.** `a_scrub_of_trimmed_blocks_takes_many_turns` and `a_restart_does_not_forget_that_copies_disagree` catch the planted bugs `scrub-hides-what-it-skipped` and
 `restart-forgets-disagreement`.
 
+**The review** found that a saved difference would outlast its object, if the copy learned of a merge by a sync. A block that is pulled now ends its dispute too.
+
 **The cost.** One counter in the API, and one row of metadata for a copy that differs.

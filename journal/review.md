@@ -456,3 +456,12 @@ Someone who did not write [those changes](simulating-a-real-site.md#a-second-nar
 | A drive that was let go while dark need not have kept a block | It counted harmed drives in the whole cluster, which was **too wide**. It now counts the group's own. |
 | A forced detach's wait allows for a fast clock | Looser, but the old check demanded what no clock can promise. |
 | `churn` overcrowds its drives under the shipped timers | The same check. The old one blamed a refused volume for a copy that was rightly dropped. |
+
+## Tests that changed with the deltas that an epoch waits for
+
+| Change | Verdict of a reviewer who did not write it |
+|---|---|
+| The `twolost` plots and `an_old_copy_and_a_witness_make_up_for_two_dead_drives` no longer wait for a delta | Stricter. |
+| `delta/tests.rs`: the tests of the head and of an early seal now concern the widening of a delta | As strict. Their planted bugs are still caught. |
+| The model of witnesses has no exception for a missing delta, and has lost the rule that a delta ends with its epoch | Stricter. That state can no longer arise in it. |
+| The simulator lets a copy be left alone after `trust-survivor` if its head is beyond the trusted one | Looser by design. It tests exactly [the new rule](bug-returning-drive-misses-a-young-image.md). |

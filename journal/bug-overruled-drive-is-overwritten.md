@@ -26,5 +26,4 @@ alone in a group whose loss nobody accepted.
 can be named a standby of that group, and then never answers. `trust-survivor` passes over a group whose record is changing at that moment, and must be repeated.
 A drive once judged by its saved `settled`, which has [its own fix](bug-returning-drive-misses-a-young-image.md).
 Only members are named, and at most eight for each group. Nothing joins the two histories.
-Two of these have tests that are expected to fail: `known_bug_a_drive_that_is_left_alone_is_named_a_standby` and
-`known_bug_trust_survivor_passes_over_a_group_whose_record_has_just_changed`.
+The standby and `trust-survivor` [have since been fixed](bug-trust-survivor-passes-over-a-group.md).

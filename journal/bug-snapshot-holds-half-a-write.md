@@ -49,12 +49,7 @@ One burst of large writes also kept its shared memory for as long as the volume 
 
 ## What is left
 
-Both have a test that is expected to fail, in `whole_writes.rs`. In both, each block is whole, and the snapshot is a disk that a crash could have left.
-
-- A pin does not outlive the gateway's process, or a stop of the guest's ring. So a full drive, a snapshot and a restart or a pause together
-  still give half a write. So does a full drive that refuses a part of a staged write. The gateway could finish such a write by itself, but it would have to hold up reads of those blocks, and any
-  migration, for as long as the drive is full.
-- If the host has no shared memory left, a write is sent without being staged.
+A pin did not outlive its process, and a host without shared memory staged nothing. Both were [mended later](bug-restart-forgets-a-write-that-waits-for-space.md).
 
 ## The cost
 

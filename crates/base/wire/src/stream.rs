@@ -113,7 +113,7 @@ pub struct Write {
     /// Only if it begins or ends inside a block.
     pub merge: Option<Box<Merge>>,
     pub parent_relation: ParentRelation,
-    /// The guest has been told that it succeeded, so it waits for room and is never refused.
+    /// The guest has been told that it succeeded, so it is never refused. See [`Closure::NoRoomToResend`].
     pub acknowledged: bool,
     /// Report when it is held, and not only when it is durable.
     pub report_held: bool,
@@ -215,4 +215,7 @@ pub enum Closure {
     Behind,
     /// The lane has shown no permit for that.
     Forbidden,
+    /// An acknowledged write can be neither refused nor given room. Send other writes first, since
+    /// they may be the trims that make it.
+    NoRoomToResend,
 }

@@ -105,10 +105,10 @@ pub struct Rest {
 }
 
 /// While it is kept, a snapshot that has part of its write stays pending, and
-/// [`Lane::submit_rest`](crate::Lane::submit_rest) can add the rest. A client that reports the write
-/// as failed drops it.
+/// [`Lane::submit_rest`](crate::Lane::submit_rest) can add the rest. Once it is dropped, the lane
+/// finishes the write by itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Pin(pub(crate) Arc<LayerId>);
+pub struct Pin(pub(crate) Arc<Arc<LayerId>>);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {

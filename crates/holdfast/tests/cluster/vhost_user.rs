@@ -175,11 +175,20 @@ fn writes_wait_for_space() -> Result<()> {
     cluster.finish()
 }
 
-/// One group's drives are full, and each write spans two objects, so some writes are half refused.
 #[test]
 fn a_snapshot_has_all_of_a_write_that_waits_for_space_or_none() -> Result<()> {
+    snapshot_beside_half_refused_writes(false)
+}
+
+#[test]
+fn a_write_that_waits_for_space_stays_whole_through_a_restart() -> Result<()> {
+    snapshot_beside_half_refused_writes(true)
+}
+
+/// One group's drives are full, and each write spans two objects, so some writes are half refused.
+fn snapshot_beside_half_refused_writes(restarts: bool) -> Result<()> {
     const HALF: usize = 16 * BLOCK;
-    let cluster = Cluster::up(Spec { drives_per_server: 4, drive_bytes: 64 << 20, ..spec() })?;
+    let mut cluster = Cluster::up(Spec { drives_per_server: 4, drive_bytes: 64 << 20, ..spec() })?;
     cluster.run("balancer pause")?;
     let uri = cluster.volume("disk", "--size 1G")?;
     let mut hog = connect(&cluster.volume("hog", "--size 8G")?)?;
@@ -208,8 +217,16 @@ fn a_snapshot_has_all_of_a_write_that_waits_for_space_or_none() -> Result<()> {
     eventually("the snapshot to be recorded", || {
         Ok(cluster.run("snapshot list disk")?.contains("disk@s").then_some(()))
     })?;
+    if restarts {
+        cluster.kill(&GATEWAY)?;
+        cluster.start(&GATEWAY)?;
+        reader = connect(&uri)?;
+    }
     // Time for a gateway that would not wait for the rest to show that.
     std::thread::sleep(Duration::from_secs(2));
+    if restarts {
+        disk.reconnect(eventually("the socket", || Ok(UnixStream::connect(socket(&uri)).ok()))?)?;
+    }
     cluster.run("volume delete hog --force")?;
     await_answers(&mut disk, starts.len())?;
     ensure!(creating.wait()?.success(), "the snapshot was not taken");

@@ -161,10 +161,9 @@ fn false_resends_leave_some_of_a_full_drives_reserve_to_other_volumes() {
     assert!(intruder.force_write(0, 0, 8));
 }
 
-/// A stream's writes are numbered in order, and a resend that has used up its share waits.
+/// A stream's writes are numbered in order, so the trim goes first on the next one, as a lane's would.
 #[test]
-#[should_panic(expected = "cannot free its own room")]
-fn known_bug_a_resend_that_waits_for_room_holds_back_its_volumes_trims() {
+fn a_resend_that_has_no_room_makes_way_for_its_volumes_trims() {
     let mut intruder = Intruder::new();
     let volume = intruder.cluster.create("hog", HOSTILE);
     let resize = api::Request::Resize { name: "hog".into(), size_bytes: 1 << 30 };
@@ -176,8 +175,18 @@ fn known_bug_a_resend_that_waits_for_room_holds_back_its_volumes_trims() {
     let mut places = objects.flat_map(|it| (0..OBJECT_BLOCKS).step_by(8).map(move |at| (it, at)));
     assert!(!places.all(|(index, first)| intruder.force_write(index, first, 8)));
 
+    let (stream, _) = intruder.opened.expect("a stream has opened");
+    assert_eq!(intruder.closures.get(&stream), Some(&Closure::NoRoomToResend));
+    assert_eq!(intruder.durable[&stream] + 1, intruder.written[&stream]);
+
+    let request = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
+    intruder.take(Step::Stream { permit, group: 0, number: 2, start: 1, astray: false, request });
+    intruder.take(Step::Wait { millis: 20 });
     let object = ObjectKey { volume, layer: LayerId(0), index: 0 };
     intruder.send_write(Extent { object, first: 0, count: OBJECT_BLOCKS }, None);
     (0..5).for_each(|_| intruder.take(Step::Wait { millis: 1000 }));
-    assert!(intruder.durable == intruder.written, "the volume cannot free its own room");
+    let durable = intruder.durable.get(&StreamId { number: 2, ..stream });
+    assert_eq!(durable, Some(&1), "the volume cannot free its own room");
+    let (index, first) = places.next().expect("the drives are smaller than the volume");
+    assert!(intruder.force_write(index, first, 8));
 }

@@ -24,7 +24,7 @@ use holdfast_map::{Claim, Endpoint, MapReceipt, Permit, Right, Signed};
 use holdfast_wire::Message;
 use holdfast_wire::control::{FromManager, LaneReport, ToManager};
 use holdfast_wire::relay::{Body, QuestionId, Relay};
-use holdfast_wire::stream::{Reply, Request, StreamId, ToLane, ToPrimary};
+use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToLane, ToPrimary};
 use serde::Deserialize;
 
 use crate::cluster::{Cluster, HONEST, MANAGER, VOLUME_BYTES, gateway_info, lane_of};
@@ -96,6 +96,8 @@ struct Intruder {
     opened: Option<(StreamId, Epoch)>,
     written: HashMap<StreamId, u64>,
     durable: HashMap<StreamId, u64>,
+    /// The first reason that each stream was given.
+    closures: HashMap<StreamId, Closure>,
     /// The honest gateway's last question.
     asked: Option<QuestionId>,
     shared: VolumeId,
@@ -131,7 +133,17 @@ impl Intruder {
             ToManager::StartLane { nonce: 1, gateway: gateway_info(HOSTILE), receipt: None };
         cluster.send(Endpoint::Lane(lane_of(HOSTILE)), MANAGER, Message::ToManager(start));
         let (receipt, permits, opened, written, durable, asked, shared) = Default::default();
-        let mut this = Self { cluster, receipt, permits, opened, written, durable, asked, shared };
+        let mut this = Self {
+            cluster,
+            receipt,
+            permits,
+            opened,
+            written,
+            durable,
+            closures: HashMap::new(),
+            asked,
+            shared,
+        };
         this.take(Step::Wait { millis: 0 });
         this.take(Step::Report(LaneReport::default()));
         let victim = this.cluster.create("victim", HONEST);
@@ -301,6 +313,9 @@ impl Intruder {
                 }
                 Message::ToLane(ToLane { stream, reply: Reply::Progress(progress) }) => {
                     self.durable.insert(stream, progress.durable);
+                }
+                Message::ToLane(ToLane { stream, reply: Reply::Closed(closure) }) => {
+                    self.closures.entry(stream).or_insert(closure);
                 }
                 Message::Relay(Relay { id, body: Body::Question(_), .. }) => self.asked = Some(id),
                 _ => {}

@@ -14,7 +14,7 @@ use super::Lane;
 use crate::context::Rare;
 use crate::migration::{Visit, Waiting};
 use crate::volume::{Caller, ClientCall, Volume};
-use crate::{ClientId, Error, Event, GuestId, Origin, Pin, Program, Request};
+use crate::{ClientId, Error, Event, GuestId, Origin, Pin, Program, Request, Resident};
 
 #[derive(Clone, Copy)]
 pub struct Client {
@@ -186,10 +186,11 @@ impl Lane {
     }
 
     pub fn submit(&mut self, now: Time, id: ClientId, tag: u64, request: Request) {
-        self.submit_rest(now, id, tag, request, None);
+        self.take_request(now, (id, tag), request, None, false);
     }
 
-    /// With a `pin`, the request is a part of the write that it came with.
+    /// For a client that does not tell its guest of a want of space, but tries again. With a `pin`,
+    /// the request is a part of the write that it came with.
     pub fn submit_rest(
         &mut self,
         now: Time,
@@ -198,12 +199,30 @@ impl Lane {
         request: Request,
         pin: Option<&Pin>,
     ) {
+        self.take_request(now, (id, tag), request, pin, true);
+    }
+
+    fn take_request(
+        &mut self,
+        now: Time,
+        (id, tag): (ClientId, u64),
+        request: Request,
+        pin: Option<&Pin>,
+        waits_for_space: bool,
+    ) {
         self.cx.now = now;
         let Some(client) = self.clients.get(&id) else { return };
         let stamp = self.cx.meter.arrive(now, client.volume, &request);
-        let resumes_in = pin.map(|pin| *pin.0);
+        let resumes_in = pin.map(|pin| **pin.0);
         self.route(Waiting {
-            caller: ClientCall { client: id, tag, stamp, receipt: None, resumes_in },
+            caller: ClientCall {
+                client: id,
+                tag,
+                stamp,
+                receipt: None,
+                resumes_in,
+                waits_for_space,
+            },
             request,
         });
     }
@@ -239,6 +258,17 @@ impl Lane {
         }
         if self.must_follow(client.volume, &request) {
             self.cx.rare.count(Rare::RequestFollowed);
+            return self.parked.push(client.volume, Waiting { caller, request });
+        }
+        let volume = self.volumes.get_mut(&client.volume).expect("it is attached here");
+        // The write's own guest may only be paused, or be about to reconnect.
+        let is_another = |it: Resident| {
+            client.origin != Origin::Local(it.guest) && self.cx.host.is_running(it.guest)
+        };
+        let must_spare_orphan = volume.would_drop_orphan(Caller::Client(caller), &request)
+            && self.residents.of(&self.cx, &volume.grant).any(is_another);
+        if must_spare_orphan || !volume.is_ready_for(&mut self.cx, Caller::Client(caller), &request)
+        {
             return self.parked.push(client.volume, Waiting { caller, request });
         }
         caller.receipt = self.open_writes.begin(client.volume, caller.client, &request);

@@ -19,7 +19,7 @@ use crate::{ClientId, Completion, Error, Request};
 /// A request may overtake this many that have to wait. The bound keeps each decision cheap.
 const MAX_OVERTAKEN: usize = 32;
 
-/// Stands for the clients of an earlier process.
+/// Stands for the clients of an earlier process, and others that have left a write half done.
 const NOBODY: ClientId = ClientId(u64::MAX);
 
 /// Comes with the answer to a write. Give it to [`Lane::confirm_delivery`] once the answer is in the
@@ -83,23 +83,36 @@ impl OpenWrites {
 }
 
 impl Lane {
-    /// Takes on what an earlier process left. The writes that it had not finished come before any
-    /// request that overlaps them, like those of a client that has hung up.
+    /// Takes on what an earlier process left.
     pub(super) fn inherit(&mut self, id: VolumeId, remains: Remains) {
-        let unfinished = self.with_volume(id, |volume, cx| volume.inherit(cx, remains));
-        for (write, staged) in unfinished.unwrap_or_default() {
-            self.cx.rare.count(Rare::WriteFinished);
-            let (offset, length) =
-                (write.bytes.start, (write.bytes.end - write.bytes.start) as u32);
-            let request = match write.data.clone() {
+        self.with_volume(id, |volume, cx| volume.inherit(cx, remains));
+        self.finish_orphans(id);
+    }
+
+    /// Tries to finish the writes that are half done and have lost their clients. Each try comes
+    /// before any request that overlaps it, like a write of a client that has hung up.
+    pub(super) fn finish_orphans(&mut self, id: VolumeId) {
+        for part in self.volumes[&id].orphaned_parts() {
+            if self.open_writes.overlaps(id, &part.bytes) {
+                continue;
+            }
+            let (offset, length) = (part.bytes.start, (part.bytes.end - part.bytes.start) as u32);
+            let request = match part.data.clone() {
                 Some(data) => Request::Write { offset, data, fua: true },
                 None => Request::Zero { offset, length, fua: true },
             };
             let stamp = self.cx.meter.arrive(self.cx.now, id, &request);
             let receipt = self.open_writes.begin(id, NOBODY, &request);
-            let caller = ClientCall { client: NOBODY, tag: 0, stamp, receipt, resumes_in: None };
+            let caller = ClientCall {
+                client: NOBODY,
+                tag: 0,
+                stamp,
+                receipt,
+                resumes_in: None,
+                waits_for_space: true,
+            };
             self.with_volume(id, |volume, cx| {
-                volume.finish_staged(cx, Caller::Client(caller), &write, staged);
+                volume.finish_orphan(cx, Caller::Client(caller), &part)
             });
         }
     }
@@ -134,7 +147,7 @@ impl Lane {
     /// The receipts of a client that has disconnected are void.
     pub fn confirm_delivery(&mut self, receipt: Receipt) {
         let Some(write) = self.open_writes.0.remove(&receipt) else { return };
-        if write.outcome == Some(Err(Error::NoSpace)) {
+        if write.outcome == Some(Err(Error::NoSpace)) && write.client != NOBODY {
             self.refuse_followers(receipt.volume, receipt.offset..write.end);
         }
         self.unpark(receipt.volume);
@@ -149,6 +162,10 @@ impl Lane {
             match request.bytes().filter(|_| request.is_write()) {
                 Some(own) if refused.iter().any(|it| overlap(it, &own)) => {
                     self.cx.rare.count(Rare::FollowerRefused);
+                    // It may be the resend of one that is half done, which must now change no more.
+                    if !caller.waits_for_space {
+                        self.with_volume(volume, |volume, _| volume.give_up_unfinished(&own, true));
+                    }
                     caller.answer(&mut self.cx, Err(Error::NoSpace));
                     refused.push(own);
                 }

@@ -1,5 +1,5 @@
-//! Guests' requests that have yet to start: they wait for a handover to be decided, or for the
-//! answer to a write that they overlap.
+//! Guests' requests that have yet to start: they wait for a handover to be decided, for the
+//! answer to a write that they overlap, or for shared memory.
 //!
 //! Invariant: none has had any effect, and each volume's keep their order. Each is charged the most
 //! that it can cost once it has started, because they may all start together.

@@ -202,12 +202,19 @@ impl Retention {
             return false;
         }
         let chunks = (2 * self.slots / CHUNK_SLOTS).clamp(least, most);
-        if let Err(error) = self.resize(cx, chunks * CHUNK_BYTES) {
-            let volume = &self.name;
-            tracing::warn!(volume, %error, "no shared memory; some writes will wait until durable");
-            self.starved = true;
-            return false;
-        }
+        let mut resize = |chunks| self.resize(cx, chunks * CHUNK_BYTES).map(|()| chunks);
+        let chunks = match resize(chunks).or_else(|_| resize(least)) {
+            Ok(chunks) => chunks,
+            Err(error) => {
+                tracing::warn!(
+                    volume = self.name,
+                    %error,
+                    "no shared memory; small writes wait until durable, and large ones until there is some"
+                );
+                self.starved = true;
+                return false;
+            }
+        };
         let added = self.slots as u32..(chunks * CHUNK_SLOTS) as u32;
         self.free.splice(..0, added.rev().map(Slot));
         self.slots = chunks * CHUNK_SLOTS;

@@ -2,8 +2,8 @@
 //! ended. If the process dies in between, the next one finishes them, so no snapshot holds half.
 //!
 //! Invariant: a staged write has all its parts whenever some of its pieces may have taken effect
-//! and others not, and lacks some before its answer leaves the lane. Nothing that overlaps it starts
-//! in between, so doing it again undoes nothing.
+//! and others not, and lacks some before its final answer leaves the lane, or anything that overlaps
+//! it starts. So doing it again undoes nothing.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -29,15 +29,31 @@ pub struct WholeWrite {
 #[must_use]
 pub struct Staged(Slots);
 
+impl WholeWrite {
+    fn slots(&self) -> usize {
+        self.data.as_ref().map_or(1, |data| data.len().div_ceil(BLOCK_BYTES))
+    }
+}
+
+impl Staged {
+    pub fn bytes(&self) -> usize {
+        self.0.len() * BLOCK_BYTES
+    }
+}
+
 impl Retention {
-    /// `None` means that the host has no memory left.
-    pub fn stage(&mut self, cx: &mut Context, write: &WholeWrite) -> Option<Staged> {
-        let data = write.data.as_deref().unwrap_or_default();
-        let needed = data.len().div_ceil(BLOCK_BYTES).max(1);
-        let Some(slots) = self.take_slots(cx, needed) else {
+    /// False means that the host has no memory left.
+    pub fn make_room_to_stage(&mut self, cx: &mut Context, write: &WholeWrite) -> bool {
+        let has_room = self.free.len() >= write.slots() || self.grow(cx, write.slots());
+        if !has_room {
             cx.rare.count(Rare::RetentionFull);
-            return None;
-        };
+        }
+        has_room
+    }
+
+    pub fn stage(&mut self, cx: &mut Context, write: &WholeWrite) -> Staged {
+        let (data, needed) = (write.data.as_deref().unwrap_or_default(), write.slots());
+        let slots = self.take_slots(cx, needed).expect("a write of several pieces waits for room");
         let (region, key) = (self.region.as_deref_mut().expect("it has slots"), &cx.config.key);
         let mut chunks = data.chunks(BLOCK_BYTES);
         self.last_staged += 1;
@@ -55,7 +71,18 @@ impl Retention {
             layout::store(region, key, slot.descriptor_offset(), STAGED | self.last_staged, &part);
         }
         self.staged_slots += needed;
-        Some(Staged(slots))
+        Staged(slots)
+    }
+
+    /// These bytes of its data.
+    pub fn read_staged(&self, Staged(slots): &Staged, within: Range<usize>) -> Bytes {
+        let region = self.region.as_deref().expect("slots are in a region");
+        let slots = &slots[within.start / BLOCK_BYTES..within.end.div_ceil(BLOCK_BYTES)];
+        let mut data = vec![0; slots.len() * BLOCK_BYTES];
+        for (slot, block) in slots.iter().zip(data.chunks_mut(BLOCK_BYTES)) {
+            region.read(slot.data_offset(), block);
+        }
+        Bytes::from(data).slice(within.start % BLOCK_BYTES..).slice(..within.len())
     }
 
     pub fn unstage(&mut self, Staged(slots): Staged) {
@@ -66,7 +93,8 @@ impl Retention {
     /// Takes on the staged writes that are whole, oldest first, and frees the slots of the others.
     pub(super) fn inherit_staged(&mut self, found: Found) -> Vec<(WholeWrite, Staged)> {
         let mut unfinished = Vec::new();
-        for (number, parts) in found.0 {
+        for (number, mut parts) in found.0 {
+            parts.sort_by_key(|it| it.part.index.get());
             let staged = Staged(parts.iter().map(|it| it.slot).collect());
             (self.last_staged, self.staged_slots) = (number, self.staged_slots + parts.len());
             match assemble(parts) {
@@ -118,8 +146,7 @@ fn data_bytes(part: &Part) -> usize {
 }
 
 /// `None` if parts are missing. Then either nothing of the write was sent, or all of it has ended.
-fn assemble(mut parts: Vec<FoundPart>) -> Option<WholeWrite> {
-    parts.sort_by_key(|it| it.part.index.get());
+fn assemble(parts: Vec<FoundPart>) -> Option<WholeWrite> {
     let data: Vec<u8> = parts.iter().flat_map(|it| &it.bytes).copied().collect();
     let first = &parts[0].part;
     let start = first.offset.get();

@@ -2,7 +2,8 @@
 //!
 //! Invariant: they stay in the order in which they were first sent, and every new stream replays
 //! all of them in that order before any other write. They are retained in that order, and released
-//! in it too. A patch has a place here only on the stream that it was sent on, until it is merged:
+//! in it too. Only while a resend has no room may writes pass it, and then only those that overlap
+//! none that they pass. A patch has a place here only on the stream that it was sent on, until it is merged:
 //! what is replayed or retained is always whole blocks.
 
 use std::collections::VecDeque;
@@ -43,6 +44,9 @@ pub struct Writes {
     sent: usize,
     /// ...and the first this many have been reported held on it.
     held: usize,
+    /// The last this many are not sent for the present: resends that found no room, and whatever
+    /// must follow them.
+    postponed: usize,
     window_blocks: u32,
     /// Of those, the ones that the copies do not hold yet. Only they can be queued in the network,
     /// so only they are under `window`.
@@ -91,7 +95,7 @@ impl Writes {
 
     fn push(&mut self, extent: Extent, contents: Contents, merge: Option<Box<Merge>>, debt: Debt) {
         let write = Unsaved { extent, contents, merge, debt, number: 0, sent_at: Time(0) };
-        self.queue.push_back(write);
+        self.queue.insert(self.queue.len() - self.postponed, write);
     }
 
     /// Forgets all that the last stream said, and the patches that it had not merged.
@@ -101,6 +105,7 @@ impl Writes {
         self.word.forget_check();
         *self = Self {
             queue: std::mem::take(&mut self.queue),
+            postponed: self.postponed,
             is_heavy: self.is_heavy,
             is_written: self.is_written,
             word: std::mem::take(&mut self.word),
@@ -109,10 +114,33 @@ impl Writes {
         };
     }
 
+    /// Moves the acknowledged writes to the back, with all that overlaps them. Call it after `rewind`.
+    pub fn postpone_resends(&mut self) {
+        assert_eq!(self.sent, 0, "a stream's writes changed places");
+        let mut postponed = Vec::new();
+        for write in std::mem::take(&mut self.queue) {
+            let follows = |earlier: &Unsaved| overlap(earlier.extent, write.extent);
+            match matches!(write.debt, Debt::Durability(_)) || postponed.iter().any(follows) {
+                true => postponed.push(write),
+                false => self.queue.push_back(write),
+            }
+        }
+        self.postponed = postponed.len();
+        self.queue.extend(postponed);
+    }
+
+    pub fn end_postponement(&mut self) {
+        self.postponed = 0;
+    }
+
+    pub fn overlaps_postponed(&self, extent: Extent) -> bool {
+        self.queue.iter().rev().take(self.postponed).any(|write| overlap(write.extent, extent))
+    }
+
     /// Sends what earlier streams left unsaved, as far as the window allows. Returns whether that
     /// is now all sent.
     pub fn resend(&mut self, cx: &mut Context, channel: &Channel) -> bool {
-        while let Some(write) = self.queue.get(self.sent) {
+        while let Some(write) = self.queue.get(self.sent).filter(|_| !self.all_sent()) {
             if !self.has_room(write.window_blocks()) {
                 return false;
             }
@@ -125,8 +153,9 @@ impl Writes {
         true
     }
 
+    /// Apart from those that are postponed.
     pub fn all_sent(&self) -> bool {
-        self.sent == self.queue.len()
+        self.sent + self.postponed == self.queue.len()
     }
 
     pub fn blocks_in_flight(&self) -> u32 {
@@ -154,6 +183,7 @@ impl Writes {
         (request, ack): (RequestKey, Ack),
     ) {
         assert!(self.all_sent(), "a new write must not overtake a resend");
+        assert!(!self.overlaps_postponed(extent), "a write passed one that it overlaps");
         self.push(extent, contents, merge, Debt::Answer(request, ack));
         self.transmit(cx, channel);
     }

@@ -14,7 +14,6 @@ use slab::Slab;
 use super::Beneath;
 use crate::context::{Context, Rare};
 use crate::meter::Stamp;
-use crate::retention::Staged;
 use crate::sealed::ParentRead;
 use crate::stream::{Piece, Work};
 use crate::{
@@ -62,6 +61,8 @@ pub struct ClientCall {
     pub receipt: Option<Receipt>,
     /// If this is the rest of a half-done write, the layer that has the other half.
     pub resumes_in: Option<LayerId>,
+    /// A want of space is not passed on to the guest: the write is tried again.
+    pub waits_for_space: bool,
 }
 
 impl ClientCall {
@@ -71,6 +72,13 @@ impl ClientCall {
 }
 
 impl Caller {
+    pub fn client(self) -> Option<ClientCall> {
+        match self {
+            Self::Client(call) => Some(call),
+            Self::Visitor(_) => None,
+        }
+    }
+
     pub fn answer(self, cx: &mut Context, result: Result<Answer, Error>) {
         self.answer_in_part(cx, result, None);
     }
@@ -133,18 +141,27 @@ struct Pending {
     pieces_left: usize,
     gathered: Gathered,
     error: Option<Error>,
-    /// Of a write of several pieces.
+    /// Of a try at a staged write.
     progress: Option<Box<WriteProgress>>,
     cost_bytes: usize,
 }
 
 struct WriteProgress {
-    /// Its layer's own pieces may end before the others.
-    pin: Pin,
-    staged: Option<Staged>,
+    layer: Arc<LayerId>,
     /// Some piece has taken effect.
     has_begun: bool,
     refused: Vec<Range<u64>>,
+}
+
+/// What became of a try at a staged write, or at a part of one.
+pub struct EndedTry {
+    pub bytes: Range<u64>,
+    pub refused: Vec<Range<u64>>,
+    pub has_begun: bool,
+    /// In a way that another try would not mend.
+    pub has_failed: bool,
+    /// The pin that went to its client, if one did.
+    pub client: Option<Weak<Arc<LayerId>>>,
 }
 
 #[derive(Default)]
@@ -153,8 +170,8 @@ pub struct Requests {
     used_bytes: usize,
     /// The offsets and outcomes of the copies that have ended.
     pub copied: Vec<(u64, Result<Answer, Error>)>,
-    /// Of the writes that have ended. They must be unstaged before their answers leave the lane.
-    pub to_unstage: Vec<Staged>,
+    /// They must be dealt with before their answers leave the lane.
+    pub ended_tries: Vec<EndedTry>,
     pins: BTreeMap<LayerId, Weak<LayerId>>,
 }
 
@@ -213,17 +230,17 @@ impl Requests {
         })
     }
 
-    /// The request is a write whose pieces may fare differently.
-    pub fn note_divided(&mut self, key: RequestKey, layer: LayerId, staged: Option<Staged>) {
-        let pin = self.pin(layer);
-        let progress = WriteProgress { pin, staged, has_begun: false, refused: Vec::new() };
+    /// The request is a try at a staged write, whose pieces may fare differently.
+    pub fn note_staged(&mut self, key: RequestKey, layer: LayerId) {
+        let progress =
+            WriteProgress { layer: self.pin(layer), has_begun: false, refused: Vec::new() };
         self.pending[key.0].progress = Some(Box::new(progress));
     }
 
-    fn pin(&mut self, layer: LayerId) -> Pin {
+    pub fn pin(&mut self, layer: LayerId) -> Arc<LayerId> {
         let pin = self.pins.get(&layer).and_then(Weak::upgrade).unwrap_or_else(|| Arc::new(layer));
         self.pins.insert(layer, Arc::downgrade(&pin));
-        Pin(pin)
+        pin
     }
 
     /// The layers in which a write may be half done, and is still to be finished. Lowest first.
@@ -280,10 +297,18 @@ impl Requests {
         if pending.pieces_left == 0 {
             let mut pending = self.pending.remove(key.0);
             let rest = pending.progress.take().and_then(|progress| {
-                let WriteProgress { pin, staged, has_begun, refused } = *progress;
-                self.to_unstage.extend(staged);
+                let WriteProgress { layer, has_begun, refused } = *progress;
                 let is_half_done = has_begun && pending.error == Some(Error::NoSpace);
-                is_half_done.then_some(Rest { refused, pin })
+                let rest = is_half_done
+                    .then(|| Rest { refused: refused.clone(), pin: Pin(Arc::new(layer)) });
+                self.ended_tries.push(EndedTry {
+                    bytes: pending.range.clone(),
+                    refused,
+                    has_begun,
+                    has_failed: pending.error.is_some_and(|it| it != Error::NoSpace),
+                    client: rest.as_ref().map(|it| Arc::downgrade(&it.pin.0)),
+                });
+                rest
             });
             self.used_bytes -= pending.cost_bytes;
             assert!(!self.pending.is_empty() || self.used_bytes == 0, "memory has leaked");

@@ -143,3 +143,38 @@ fn a_stream_that_is_turned_down_asks_ever_less_often() {
     rig.pass(501);
     assert_eq!(rig.answer(tag), DONE);
 }
+
+#[test]
+fn resends_that_find_no_room_hold_back_only_what_overlaps_them() {
+    let trim = |block, blocks| Request::Zero {
+        offset: block * BLOCK,
+        length: blocks * BLOCK as u32,
+        fua: false,
+    };
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(9, 9)), DONE);
+    rig.save();
+    assert_eq!([1, 2].map(|block| rig.ask(write(block, 1))), [DONE, DONE]);
+    rig.groups[0].tight_lipped = true;
+    let [over, beside] = [trim(2, 2), trim(4, 1)].map(|request| rig.begin(request));
+    let group = &mut rig.groups[0];
+    group.cut_power();
+    (group.full, group.has_no_reserve, group.tight_lipped) = (true, true, false);
+    let flush = rig.begin(Request::Flush);
+    assert_eq!(rig.answer(beside), DONE);
+    let later = rig.begin(trim(1, 1));
+    for block in 10..20 {
+        rig.save();
+        rig.pass(700);
+        assert_eq!(rig.ask(trim(block, 1)), DONE);
+        assert_eq!(rig.ask(write(20, 1)), Some(Err(holdfast_gateway::Error::NoSpace)));
+        assert_eq!(rig.ask(read(9)), filled(9));
+    }
+    assert_eq!([over, later, flush].map(|tag| rig.answer(tag)), [None, None, None]);
+
+    (rig.groups[0].full, rig.groups[0].has_no_reserve) = (false, false);
+    rig.pass(1000);
+    rig.save();
+    assert_eq!([over, later, flush].map(|tag| rig.answer(tag)), [DONE, DONE, DONE]);
+    assert_eq!([1, 2].map(|block| rig.ask(read(block))), [0, 0].map(filled));
+}

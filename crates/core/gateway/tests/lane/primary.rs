@@ -28,6 +28,8 @@ pub struct Primary {
     /// Writes are applied, but reported held only by [`Self::report`].
     pub tight_lipped: bool,
     pub full: bool,
+    /// Not even a resend finds room.
+    pub has_no_reserve: bool,
     pub crowded: bool,
     pub last_was_heavy: bool,
     /// The next this many answers to reads are damaged.
@@ -89,6 +91,7 @@ impl Primary {
             is_starting: false,
             tight_lipped: false,
             full: false,
+            has_no_reserve: false,
             crowded: false,
             last_was_heavy: false,
             garble: 0,
@@ -185,6 +188,11 @@ impl Primary {
         if let Some(payload) = &write.payload {
             assert!(write.extent.count <= MAX_WRITE_BLOCKS);
             assert!(payload.verifies(&self.key, write.extent));
+        }
+        if self.has_no_reserve && write.acknowledged && write.payload.is_some() {
+            self.reply(Reply::Closed(Closure::NoRoomToResend));
+            self.stream = None;
+            return;
         }
         (self.progress.held, self.last_was_heavy) = (write.number, write.heavy);
         if !self.merge(&mut write) {

@@ -39,7 +39,7 @@ pub struct Rig {
     pub answers: BTreeMap<u64, Result<Answer, Error>>,
     /// While this is set, answers get no further than the gateway's own buffers.
     pub undelivered: Option<Vec<Receipt>>,
-    /// By tag, what was left of the writes that found too little space. Kept only if this is set.
+    /// By tag, what was left of the writes that found too little space. If this is set, the client waits for space.
     pub rests: Option<BTreeMap<u64, Rest>>,
     pub relayed: Vec<Relay>,
     /// How long the lane last said that a primary had been silent.
@@ -210,7 +210,10 @@ impl Rig {
     /// Returns the request's tag, and lets nothing else happen.
     pub fn submit_as(&mut self, client: ClientId, request: Request) -> u64 {
         self.last_tag += 1;
-        self.lane.submit(self.now, client, self.last_tag, request);
+        match self.rests {
+            Some(_) => self.lane.submit_rest(self.now, client, self.last_tag, request, None),
+            None => self.lane.submit(self.now, client, self.last_tag, request),
+        }
         self.last_tag
     }
 

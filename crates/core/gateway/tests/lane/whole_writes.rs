@@ -1,7 +1,7 @@
 //! A snapshot has all of a write or none, whatever befalls the write on its way.
 
 use holdfast_block::{BLOCK_BYTES, Content, LayerId};
-use holdfast_gateway::{Answer, Error, Request, Rest};
+use holdfast_gateway::{Answer, ClientId, Error, GuestId, Origin, Request, Rest};
 use holdfast_map::{Asker, GatewayId, Handover, Reason, Visitor};
 
 use crate::layers::{report, snapshot};
@@ -138,9 +138,11 @@ fn a_snapshot_waits_for_the_rest_of_a_write_that_waits_for_space() {
 
 #[test]
 fn a_snapshot_does_not_wait_for_a_write_that_has_been_given_up() {
-    let (mut rig, rest) = half_refused(across_groups(1), false);
-    drop(rest);
-    rig.pass(1100);
+    let mut rig = Rig::new();
+    rig.groups[1].full = true;
+    assert_eq!(rig.ask(across_groups(1)), Some(Err(Error::NoSpace)));
+    rig.change_grant(snapshot);
+    rig.save();
     assert_eq!(report(&rig).vacated_below, LayerId(1));
 }
 
@@ -218,21 +220,96 @@ fn the_memory_that_a_large_write_took_is_given_back_though_the_volume_stays_busy
     assert_eq!(rig.host.used_bytes(), 64 << 10);
 }
 
-/// A pin dies with its process, and likewise when QEMU stops the ring. The guest's write is then
-/// done again whole, but in the new layer.
-#[test]
-#[should_panic(expected = "half a write")]
-fn known_bug_a_restart_forgets_a_write_that_waits_for_space() {
-    let (mut rig, _rest) = half_refused(across_groups(1), false);
-    rig.restart();
-    assert_eq!(rig.ask(across_groups(1)), DONE);
-    rig.save();
-    assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1], "the snapshot has half a write");
+/// Its pin dies with the process, or when QEMU stops the ring.
+fn orphaned(is_killed: bool) -> Rig {
+    let (mut rig, rest) = half_refused(across_groups(1), false);
+    (rig.rests, rig.groups[1].full) = (Some([].into()), true);
+    drop(rest);
+    if is_killed {
+        rig.restart();
+    }
+    for _ in 0..3 {
+        rig.pass(1000);
+        rig.save();
+    }
+    assert_eq!(report(&rig).vacated_below, LayerId(0));
+    rig
 }
 
 #[test]
-#[should_panic(expected = "half a write")]
-fn known_bug_a_host_without_shared_memory_stages_nothing() {
+fn a_write_that_waits_for_space_outlives_its_pin() {
+    for (is_killed, is_resent) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut rig = orphaned(is_killed);
+        assert_eq!(rig.ask(read(FAR + 1)), filled(0));
+        if is_resent {
+            assert_eq!(rig.ask(across_groups(1)), Some(Err(Error::NoSpace)));
+        }
+        rig.groups[1].full = false;
+        match is_resent {
+            true => assert_eq!(rig.ask(across_groups(1)), DONE),
+            false => rig.pass(1000),
+        }
+        rig.rests = None;
+        rig.save();
+        assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1], "the snapshot has half a write");
+        assert!(rig.lane.is_drained());
+    }
+}
+
+#[test]
+fn a_write_that_is_half_done_changes_nothing_that_has_since_been_read_or_written() {
+    let trim = Request::Zero { offset: FAR * BLOCK, length: BLOCK as u32, fua: false };
+    for request in [read(FAR), trim, across_groups(1), across_groups(2)] {
+        let mut rig = orphaned(true);
+        // The writes fail, and this client says so to its guest.
+        rig.rests = None;
+        assert!(rig.ask(request).is_some());
+        rig.groups[1].full = false;
+        rig.restart();
+        rig.pass(3000);
+        rig.save();
+        assert_eq!(rig.ask(read(FAR)), filled(0));
+        assert_eq!(report(&rig).vacated_below, LayerId(1));
+    }
+}
+
+#[test]
+fn nobody_else_makes_a_paused_guests_write_be_given_up() {
+    for guest_ends in [false, true] {
+        let (mut rig, tool) = (orphaned(true), ClientId(2));
+        rig.lane.connect(tool, VOLUME, Origin::Local(GuestId(78))).unwrap();
+        let tag = rig.submit_as(tool, read(FAR));
+        rig.pass(1000);
+        assert_eq!(rig.answer(tag), None);
+        match guest_ends {
+            true => rig.host.end_guest(GUEST),
+            false => rig.groups[1].full = false,
+        }
+        rig.pass(1000);
+        rig.save();
+        assert_eq!(rig.answer(tag), filled((!guest_ends).into()));
+    }
+}
+
+#[test]
+fn writes_that_wait_for_space_leave_memory_for_a_trim() {
+    let mut rig = Rig::new();
+    (rig.rests, rig.groups[1].full) = (Some([].into()), true);
+    rig.change_grant(|grant| grant.volume.size_bytes = 1 << 30);
+    for place in 0..128 {
+        let tag = rig.begin(bytes(place << 21, 2 << 20, 1));
+        rig.save();
+        rig.save();
+        assert_eq!(rig.answer(tag), Some(Err(Error::NoSpace)));
+    }
+    let trim = rig.begin(Request::Zero { offset: 1 << 29, length: 4 << 20, fua: false });
+    rig.save();
+    assert_eq!(rig.answer(trim), DONE);
+    assert!(rig.host.used_bytes() < 48 << 20);
+}
+
+#[test]
+fn a_host_without_shared_memory_starts_no_write_of_several_pieces() {
     let mut rig = Rig::new();
     rig.host.set_full(true);
     rig.groups[1].frozen = true;
@@ -244,4 +321,11 @@ fn known_bug_a_host_without_shared_memory_stages_nothing() {
     rig.save();
     let [first, second] = in_snapshot(&rig, [FAR - 1, FAR]);
     assert_eq!(first, second, "the snapshot has half a write");
+
+    let (large, small) = (rig.begin(across_groups(1)), rig.begin(write(0, 2)));
+    rig.save();
+    assert_eq!([large, small].map(|tag| rig.answer(tag)), [None, DONE]);
+    rig.host.set_full(false);
+    rig.pass(1000);
+    assert_eq!(rig.answer(large), DONE);
 }

@@ -443,6 +443,12 @@ impl Streams {
             } else if room == Room::Full && may_refuse {
                 refuse(cx, stream);
                 passed = 0;
+            } else if room == Room::Reclaiming
+                && write.acknowledged
+                && sequencer.room() == Room::Full
+                && sequencer.durable >= stream.last_numbered
+            {
+                stream.close(cx, Closure::NoRoomToResend);
             } else if may_go && sequencer.make_room(cx, blocks) {
                 replicate(cx, sequencer, stream, need);
                 passed = 0;

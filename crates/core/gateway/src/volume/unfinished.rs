@@ -1,0 +1,154 @@
+//! Staged writes, from their first piece until all of them has taken effect. A full drive can make
+//! that take many tries: by the guest, or by the gateway once the guest's frontend has let go.
+//!
+//! Invariant: a write that is half done stays staged and pins its layer until it is whole, or its
+//! client is told that it has failed, or another request is let at its bytes. So finishing it undoes
+//! nothing, and changes nothing that anyone has seen since its client left.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use holdfast_block::LayerId;
+
+use super::requests::EndedTry;
+use crate::retention::{Retention, Staged, WholeWrite};
+
+/// By their first bytes. No two overlap.
+#[derive(Default)]
+pub struct UnfinishedWrites(BTreeMap<u64, Unfinished>);
+
+struct Unfinished {
+    bytes: Range<u64>,
+    has_data: bool,
+    /// It pins the layer.
+    layer: Arc<LayerId>,
+    staged: Staged,
+    /// What no try has written, or is writing.
+    missing: Vec<Range<u64>>,
+    tries_under_way: usize,
+    may_have_begun: bool,
+    /// It ends with the tries that are under way, however they end.
+    is_given_up: bool,
+    /// The pin that its client was given last. While that is kept, the client does the trying.
+    client: Weak<Arc<LayerId>>,
+}
+
+impl UnfinishedWrites {
+    /// `may_have_begun` is for a write that an earlier process staged.
+    pub fn add(
+        &mut self,
+        write: &WholeWrite,
+        staged: Staged,
+        layer: Arc<LayerId>,
+        may_have_begun: bool,
+    ) {
+        assert!(self.overlapping(&write.bytes).next().is_none(), "two staged writes overlap");
+        let unfinished = Unfinished {
+            bytes: write.bytes.clone(),
+            has_data: write.data.is_some(),
+            layer,
+            staged,
+            missing: vec![write.bytes.clone()],
+            tries_under_way: 0,
+            may_have_begun,
+            is_given_up: false,
+            client: Weak::new(),
+        };
+        self.0.insert(write.bytes.start, unfinished);
+    }
+
+    fn overlapping(&self, bytes: &Range<u64>) -> impl Iterator<Item = &Unfinished> {
+        let before_end = self.0.range(..bytes.end).rev().map(|(_, it)| it);
+        before_end.take_while(|it| it.bytes.end > bytes.start)
+    }
+
+    fn around(&mut self, bytes: &Range<u64>) -> &mut Unfinished {
+        let found = self.0.range_mut(..=bytes.start).next_back().map(|(_, it)| it);
+        found.filter(|it| bytes.end <= it.bytes.end).expect("a try is within its write")
+    }
+
+    /// If this is another try at one of them, the layer that it began in. A client that has lost
+    /// its pin sends the whole write again, which is known by its contents.
+    pub fn layer_of(
+        &self,
+        write: &WholeWrite,
+        has_pin: bool,
+        retention: &Retention,
+    ) -> Option<LayerId> {
+        let it = self.overlapping(&write.bytes).next()?;
+        let is_part = it.bytes.start <= write.bytes.start && write.bytes.end <= it.bytes.end;
+        let is_same = (it.bytes == write.bytes || (has_pin && is_part))
+            && it.part(write.bytes.clone(), retention).data == write.data;
+        is_same.then_some(*it.layer)
+    }
+
+    /// `is_last` if its client would be told of a want of space, and need not try again.
+    pub fn begin_try(&mut self, bytes: &Range<u64>, is_last: bool) {
+        let it = self.around(bytes);
+        it.missing.retain(|part| part.start < bytes.start || bytes.end < part.end);
+        it.tries_under_way += 1;
+        it.is_given_up |= is_last;
+    }
+
+    pub fn end_try(&mut self, ended: EndedTry, retention: &mut Retention) {
+        let it = self.around(&ended.bytes);
+        it.tries_under_way -= 1;
+        it.missing.extend(ended.refused);
+        it.may_have_begun |= ended.has_begun;
+        it.is_given_up |= ended.has_failed || !it.may_have_begun;
+        if let Some(client) = ended.client {
+            it.client = client;
+        }
+        let start = it.bytes.start;
+        self.remove_if_over(start, retention);
+    }
+
+    /// Whether another request for these bytes would keep a write from being finished for its client.
+    pub fn has_orphan_in(&self, bytes: &Range<u64>) -> bool {
+        self.overlapping(bytes).any(Unfinished::is_orphan)
+    }
+
+    /// Some other request is about to touch these bytes. A read beside a write that its client is
+    /// still making may find either.
+    pub fn give_up(&mut self, bytes: &Range<u64>, is_write: bool, retention: &mut Retention) {
+        let concerned = self.overlapping(bytes).filter(|it| is_write || it.is_orphan());
+        for start in concerned.map(|it| it.bytes.start).collect::<Vec<_>>() {
+            self.0.entry(start).and_modify(|it| it.is_given_up = true);
+            self.remove_if_over(start, retention);
+        }
+    }
+
+    fn remove_if_over(&mut self, start: u64, retention: &mut Retention) {
+        let it = &self.0[&start];
+        if it.tries_under_way == 0 && (it.is_given_up || it.missing.is_empty()) {
+            retention.unstage(self.0.remove(&start).expect("just seen").staged);
+        }
+    }
+
+    /// The missing parts of the writes that no client is trying to finish.
+    pub fn orphaned_parts(&self, retention: &Retention) -> Vec<WholeWrite> {
+        let orphans = self.0.values().filter(|it| it.is_orphan());
+        orphans
+            .flat_map(|it| it.missing.iter().map(|part| it.part(part.clone(), retention)))
+            .collect()
+    }
+
+    /// The shared memory of those that wait for space.
+    pub fn waiting_bytes(&self) -> usize {
+        self.0.values().filter(|it| it.tries_under_way == 0).map(|it| it.staged.bytes()).sum()
+    }
+}
+
+impl Unfinished {
+    fn is_orphan(&self) -> bool {
+        self.tries_under_way == 0 && self.client.strong_count() == 0
+    }
+
+    fn part(&self, bytes: Range<u64>, retention: &Retention) -> WholeWrite {
+        let within =
+            (bytes.start - self.bytes.start) as usize..(bytes.end - self.bytes.start) as usize;
+        let data = self.has_data.then(|| retention.read_staged(&self.staged, within));
+        WholeWrite { bytes, data, layer: *self.layer }
+    }
+}

@@ -9,9 +9,13 @@ mod attacks;
 #[cfg(test)]
 mod every_field;
 #[cfg(test)]
+mod flattening;
+#[cfg(test)]
 mod old_permits;
 #[cfg(test)]
 mod twins;
+#[cfg(test)]
+mod visitors;
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -20,7 +24,7 @@ use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Epoch, GroupId, Payload, VolumeId};
 use holdfast_gateway::{self as guest, Answer, ClientId, GuestId, Origin};
 use holdfast_manager::api::{self, Attach, NewClone, SnapshotName};
-use holdfast_map::{Claim, Endpoint, MapReceipt, Permit, Right, Signed};
+use holdfast_map::{Challenge, Claim, Endpoint, MapReceipt, Pass, Permit, Right, Signed};
 use holdfast_wire::Message;
 use holdfast_wire::control::{FromManager, LaneReport, ToManager};
 use holdfast_wire::relay::{Body, QuestionId, Relay};
@@ -100,6 +104,9 @@ struct Intruder {
     closures: HashMap<StreamId, Closure>,
     /// The honest gateway's last question.
     asked: Option<QuestionId>,
+    /// The latest of each that it was given.
+    challenge: Challenge,
+    pass: Pass,
     shared: VolumeId,
 }
 
@@ -133,6 +140,7 @@ impl Intruder {
             ToManager::StartLane { nonce: 1, gateway: gateway_info(HOSTILE), receipt: None };
         cluster.send(Endpoint::Lane(lane_of(HOSTILE)), MANAGER, Message::ToManager(start));
         let (receipt, permits, opened, written, durable, asked, shared) = Default::default();
+        let (challenge, pass) = Default::default();
         let mut this = Self {
             cluster,
             receipt,
@@ -142,6 +150,8 @@ impl Intruder {
             durable,
             closures: HashMap::new(),
             asked,
+            challenge,
+            pass,
             shared,
         };
         this.take(Step::Wait { millis: 0 });
@@ -204,8 +214,13 @@ impl Intruder {
                     Right::Attachment { generation, .. } => generation,
                     _ => 0,
                 };
-                if let Request::ReadSealed { read, .. } = &mut request {
-                    read.extent.object.volume = volume;
+                match &mut request {
+                    Request::ReadSealed { read, pass, .. } => {
+                        read.extent.object.volume = volume;
+                        pass.get_or_insert_with(|| Box::new(self.pass));
+                    }
+                    Request::Countersign { challenge, .. } => *challenge = self.challenge,
+                    _ => {}
                 }
                 let group = pick(groups, group).copied().unwrap_or(GroupId(0));
                 let claim = Claim { generation, start };
@@ -314,6 +329,12 @@ impl Intruder {
                 Message::ToLane(ToLane { stream, reply: Reply::Progress(progress) }) => {
                     self.durable.insert(stream, progress.durable);
                 }
+                Message::ToLane(ToLane {
+                    reply: Reply::Closed(Closure::Challenged(it)), ..
+                }) => {
+                    self.challenge = it;
+                }
+                Message::ToLane(ToLane { reply: Reply::Countersigned(it), .. }) => self.pass = it,
                 Message::ToLane(ToLane { stream, reply: Reply::Closed(closure) }) => {
                     self.closures.entry(stream).or_insert(closure);
                 }

@@ -168,8 +168,8 @@ pub struct EndedTry {
 pub struct Requests {
     pending: Slab<Pending>,
     used_bytes: usize,
-    /// The offsets and outcomes of the copies that have ended.
-    pub copied: Vec<(u64, Result<Answer, Error>)>,
+    /// The offsets of the copies that have ended. Receipts say how they fared.
+    pub copied: Vec<u64>,
     /// They must be dealt with before their answers leave the lane.
     pub ended_tries: Vec<EndedTry>,
     pins: BTreeMap<LayerId, Weak<LayerId>>,
@@ -314,7 +314,7 @@ impl Requests {
             assert!(!self.pending.is_empty() || self.used_bytes == 0, "memory has leaked");
             match pending.owner {
                 Owner::Guest(caller) => caller.answer_in_part(cx, pending.into_result(), rest),
-                Owner::Flattening => self.copied.push((pending.range.start, pending.into_result())),
+                Owner::Flattening => self.copied.push(pending.range.start),
                 Owner::ParentRead(parent_read) => cx.parent_reads.push_back(*parent_read),
             }
         }

@@ -10,7 +10,7 @@ use holdfast_block::{BLOCK_BYTES, GroupId, LayerId, Layers, VolumeId};
 use holdfast_map::{RateLimits, Visits, VolumeSpec};
 use holdfast_wire::control;
 
-use super::{Step, checks, layers, lookup, visits};
+use super::{Step, checks, layers, lookup, loss, visits};
 use crate::Config;
 use crate::api::{Attach, Error, ErrorKind, NewVolume, VolumeInfo, VolumeState};
 use crate::fleet::View;
@@ -137,14 +137,20 @@ pub fn id_after(last: VolumeId, entropy: u64) -> Result<VolumeId, Error> {
     id.ok_or(ErrorKind::Conflict.because("this cluster has used every volume id"))
 }
 
-pub fn resize<'a>(map: &'a Mirror, name: &str, size_bytes: u64) -> Outcome<'a> {
+pub fn resize<'a>(view: View<'a>, name: &str, size_bytes: u64) -> Outcome<'a> {
     check_size(size_bytes)?;
+    let map = view.map;
     let volume = lookup::volume(map, name)?;
     if size_bytes < volume.spec.size_bytes {
         return Err(ErrorKind::Invalid.because(format!(
             "{name} has {} bytes and can only grow; to shrink it, copy it to a smaller volume",
             volume.spec.size_bytes
         )));
+    }
+    if size_bytes > volume.spec.size_bytes
+        && let Some(edit) = loss::bound_losses(view, &volume.spec)?
+    {
+        return Ok(Step::Edit(edit));
     }
     let spec = VolumeSpec { size_bytes, ..volume.spec.clone() };
     Ok(layers::change(map, volume, VolumeRecord { spec, ..volume.clone() }))
@@ -200,21 +206,30 @@ pub fn detach<'a>(view: View<'a>, name: &str, force: bool, began: &mut Option<u6
     if *began.get_or_insert(volume.visits.terms.first) != volume.visits.terms.first {
         return Ok(Step::Done(volume));
     }
-    let mut new = volume.clone();
-    match &mut new.attachment {
-        _ if force => new = detached(volume),
-        Some(Attachment { releasing: releasing @ false, .. }) => {
-            visits::check_unvisited(view, volume)?;
-            *releasing = true;
-            new.visits.serial += 1;
-        }
-        _ => {}
+    if force {
+        return Ok(detach_by_force(view.map, volume));
     }
-    Ok(match layers::change(view.map, volume, new) {
-        // It must not wait for the groups, since it comes before the delete that makes them room.
-        Step::Edit(edit) if force => Step::Edit(edit.saved(Saving::Afterwards)),
-        step => step,
-    })
+    let mut new = volume.clone();
+    if let Some(Attachment { releasing: releasing @ false, .. }) = &mut new.attachment {
+        visits::check_unvisited(view, volume)?;
+        *releasing = true;
+        new.visits.serial += 1;
+    }
+    Ok(layers::change(view.map, volume, new))
+}
+
+/// It must not wait for the groups, since it comes before the delete that makes them room. Nor may it
+/// cancel a change that does wait for them: if etcd is a copy from the middle of that change, a guest
+/// may depend on it already. So the volume is detached both as it is and as it will be.
+fn detach_by_force<'a>(map: &Mirror, volume: &'a VolumeRecord) -> Step<&'a VolumeRecord> {
+    let coming = map.volume_to_be(volume.spec.id);
+    let is_held = |it: &VolumeRecord| detached(it) != *it;
+    if !is_held(volume) && !coming.as_ref().is_some_and(is_held) {
+        return Step::Done(volume);
+    }
+    let amended = coming.map(|it| map.amend_intent(layers::with_tasks(Some(&it), detached(&it))));
+    let edit = layers::save(map, detached(volume)).saved(Saving::Afterwards);
+    Step::Edit(edit.and(amended.unwrap_or_default()))
 }
 
 pub fn detached(volume: &VolumeRecord) -> VolumeRecord {
@@ -272,7 +287,7 @@ pub fn describe(view: View, volume: &VolumeRecord) -> VolumeInfo {
         groups: spec.groups.clone(),
         generation: volume.generation,
         gateway: gateway.map(|info| info.name.clone()),
-        uri: gateway.map(|info| info.uri(&spec.name)),
+        uri: gateway.map(|info| info.uri(&spec.name, volume.attachment_id())),
         state,
         clients: (visitors.iter().map(|it| it.clients))
             .fold(report.map_or(0, |it| it.clients), u32::saturating_add),

@@ -35,13 +35,20 @@ take the memory that a trim needs, further large ones are refused whole once tho
 | Give the write up at any read | Our first version. A backup tool that looked at a paused guest's disk tore the snapshot. |
 | Fail a write that cannot be staged with `ENOSPC` | No drive is full, and a guest without an error policy would see the error. |
 
+## What the review found
+
+The first version could **lose a saved write**. While one part of a staged write was being tried, a request for another part could start. The staged write then
+had to stay, and after a kill it was replayed over the newer one. A request of several pieces made the gateway panic instead. Such requests now wait until
+the try has ended, and an assertion checks it (`nothing_starts_over_either_half_of_a_write_that_is_being_tried`, planted as `staged-write-passed-in-a-try`).
+
 ## The cost
 
 No format changes. While a write is half done on a full drive, a migration's handover waits for space, and so does a snapshot. On a host whose shared memory is
-full, writes over 256 KiB or across a mebibyte's boundary wait, and the log says so.
+full, writes over 256 KiB or across a mebibyte's boundary wait, and the log says so, though `status` does not. Once a mebibyte of them is waiting, the volume's other
+requests wait too. So a file system that is too small for a guest's largest write now stalls that guest, where it only slowed it.
 
 ## Tests
 
-In `whole_writes.rs`: `a_write_that_waits_for_space_outlives_its_pin`, `a_host_without_shared_memory_starts_no_write_of_several_pieces` and three more. With real
+In `whole_writes.rs`: `a_write_that_waits_for_space_outlives_its_pin`, `a_host_without_shared_memory_starts_no_write_of_several_pieces` and four more. With real
 processes, `vhost_user::a_write_that_waits_for_space_stays_whole_through_a_restart`. The planted bugs are `half-done-write-unstaged`, `given-up-write-finished`
 and `unstaged-write-started`. `a_snapshot_does_not_wait_for_a_write_that_has_been_given_up` now gives its write up as an NBD client does, and not by dropping a pin.

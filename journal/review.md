@@ -466,3 +466,14 @@ Someone who did not write [those changes](simulating-a-real-site.md#a-second-nar
 | A drive that was let go while dark need not have kept a block | It counted harmed drives in the whole cluster, which was **too wide**. It now counts the group's own. |
 | A forced detach's wait allows for a fast clock | Looser, but the old check demanded what no clock can promise. |
 | `churn` overcrowds its drives under the shipped timers | The same check. The old one blamed a refused volume for a copy that was rightly dropped. |
+
+## Writes that are half done, and resends that have no room
+
+Someone who did not write [these](bug-restart-forgets-a-write-that-waits-for-space.md) [fixes](bug-resend-holds-back-trims.md) read them, and attacked them with
+tests of the lane. That found a lost write and a panic in the first, both since mended, and nothing in the second.
+
+| Changed test | Verdict |
+|---|---|
+| The two known bugs in `whole_writes.rs` | Stricter. They keep their assertions, and add cases. |
+| `a_snapshot_does_not_wait_for_a_write_that_has_been_given_up`, and the rig's client that waits for space | As strict for NBD. A dropped pin must now have the opposite effect, which `a_write_that_waits_for_space_outlives_its_pin` demands. |
+| `a_resend_that_has_no_room_makes_way_for_its_volumes_trims` | As strict. The same trim must become durable, and a write must then fit. |

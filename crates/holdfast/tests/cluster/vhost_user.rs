@@ -220,7 +220,7 @@ fn snapshot_beside_half_refused_writes(restarts: bool) -> Result<()> {
     if restarts {
         cluster.kill(&GATEWAY)?;
         cluster.start(&GATEWAY)?;
-        reader = connect(&uri)?;
+        reader = eventually("the gateway", || Ok(connect(&uri).ok()))?;
     }
     // Time for a gateway that would not wait for the rest to show that.
     std::thread::sleep(Duration::from_secs(2));

@@ -160,7 +160,11 @@ impl Lane {
         let mut refused = vec![bytes];
         for Waiting { caller, request } in self.parked.take(volume) {
             match request.bytes().filter(|_| request.is_write()) {
-                Some(own) if refused.iter().any(|it| overlap(it, &own)) => {
+                Some(own)
+                    if refused.iter().any(|it| overlap(it, &own))
+                        && (caller.waits_for_space
+                            || !self.volumes.get(&volume).is_some_and(|it| it.is_trying(&own))) =>
+                {
                     self.cx.rare.count(Rare::FollowerRefused);
                     // It may be the resend of one that is half done, which must now change no more.
                     if !caller.waits_for_space {

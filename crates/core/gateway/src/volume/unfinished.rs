@@ -100,8 +100,10 @@ impl UnfinishedWrites {
         if let Some(client) = ended.client {
             it.client = client;
         }
-        let start = it.bytes.start;
-        self.remove_if_over(start, retention);
+        if it.tries_under_way == 0 && (it.is_given_up || it.missing.is_empty()) {
+            let start = it.bytes.start;
+            retention.unstage(self.0.remove(&start).expect("just seen").staged);
+        }
     }
 
     /// Whether another request for these bytes would keep a write from being finished for its client.
@@ -109,20 +111,22 @@ impl UnfinishedWrites {
         self.overlapping(bytes).any(Unfinished::is_orphan)
     }
 
+    /// Whether some part of a write that has any of these bytes is being tried.
+    pub fn has_try_in(&self, bytes: &Range<u64>) -> bool {
+        self.overlapping(bytes).any(|it| it.tries_under_way > 0)
+    }
+
     /// Some other request is about to touch these bytes. A read beside a write that its client is
     /// still making may find either.
     pub fn give_up(&mut self, bytes: &Range<u64>, is_write: bool, retention: &mut Retention) {
         let concerned = self.overlapping(bytes).filter(|it| is_write || it.is_orphan());
         for start in concerned.map(|it| it.bytes.start).collect::<Vec<_>>() {
-            self.0.entry(start).and_modify(|it| it.is_given_up = true);
-            self.remove_if_over(start, retention);
-        }
-    }
-
-    fn remove_if_over(&mut self, start: u64, retention: &mut Retention) {
-        let it = &self.0[&start];
-        if it.tries_under_way == 0 && (it.is_given_up || it.missing.is_empty()) {
-            retention.unstage(self.0.remove(&start).expect("just seen").staged);
+            let given_up = self.0.remove(&start).expect("just seen");
+            assert_eq!(
+                given_up.tries_under_way, 0,
+                "a write started over one that must stay staged"
+            );
+            retention.unstage(given_up.staged);
         }
     }
 

@@ -279,6 +279,29 @@ fn a_write_that_is_half_done_changes_nothing_that_has_since_been_read_or_written
     }
 }
 
+/// Only the second group's half is being tried, but the next process would do both again.
+#[test]
+fn nothing_starts_over_either_half_of_a_write_that_is_being_tried() {
+    let data = vec![9; BLOCK_BYTES].into();
+    let saved = Request::Write { offset: (FAR - 1) * BLOCK, data, fua: true };
+    for (request, byte) in [(saved, 9), (bytes(0, 1 << 20, 9), 9), (read(FAR - 1), 1)] {
+        let mut rig = orphaned(false);
+        rig.groups[1].frozen = true;
+        rig.pass(1000);
+        let tag = rig.begin(request);
+        rig.save();
+        assert_eq!(rig.answer(tag), None);
+        (rig.groups[1].frozen, rig.groups[1].full) = (false, false);
+        rig.pass(100);
+        (0..3).for_each(|_| rig.save());
+        assert!(matches!(rig.answer(tag), Some(Ok(_))));
+        rig.restart();
+        rig.pass(1000);
+        rig.save();
+        assert_eq!([FAR - 1, FAR].map(|block| rig.ask(read(block))), [byte, 1].map(filled));
+    }
+}
+
 #[test]
 fn nobody_else_makes_a_paused_guests_write_be_given_up() {
     for guest_ends in [false, true] {

@@ -108,6 +108,10 @@ pub struct Rest {
 /// [`Lane::submit_rest`](crate::Lane::submit_rest) can add the rest. Once it is dropped, the lane
 /// finishes the write by itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(
+    clippy::redundant_allocation,
+    reason = "the outer counts for a write, the inner for a layer"
+)]
 pub struct Pin(pub(crate) Arc<Arc<LayerId>>);
 
 #[derive(Clone, Debug, PartialEq, Eq)]

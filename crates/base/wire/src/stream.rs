@@ -129,7 +129,7 @@ pub struct Write {
     pub parent_relation: ParentRelation,
     /// Only for [`ParentRelation::CopyUp`].
     pub proof: Option<Box<CopyProof>>,
-    /// The guest has been told that it succeeded, so it waits for room and is never refused.
+    /// The guest has been told that it succeeded, so it is never refused. See [`Closure::NoRoomToResend`].
     pub acknowledged: bool,
     /// Report when it is held, and not only when it is durable.
     pub report_held: bool,
@@ -237,4 +237,7 @@ pub enum Closure {
     Forbidden,
     /// A read of a clone's parent needs a new pass.
     Challenged(Challenge),
+    /// An acknowledged write can be neither refused nor given room. Send other writes first, since
+    /// they may be the trims that make it.
+    NoRoomToResend,
 }

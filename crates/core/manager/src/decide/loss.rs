@@ -63,6 +63,9 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
     let may_join = survivor.is_none() && members().any(is_there) && group.witnesses().any(is_there);
     // A witness can also prove a survivor, or repair it, but is no use alone.
     let witnesses = group.witnesses().filter(|_| survivor.is_some() || may_join);
+    // One that has been replaced holds what the next has yet to fetch.
+    let earlier = group.pure_standbys().filter(|&it| may_join && group.may_hold_blocks(it));
+    let witnesses = witnesses.chain(earlier);
     let members = members().filter(|_| group.has_one_whole_copy() || may_join);
     let awaited =
         group.counted().chain(witnesses).chain(members).find(may_return).map(Doubt::Awaits);
@@ -135,12 +138,22 @@ fn away(view: View, group: &GroupRecord) -> impl Iterator<Item = DriveId> {
     group.members.iter().map(|member| member.drive).filter(move |&drive| !view.is_up(drive))
 }
 
-/// The drives that hold saved writes which their groups have gone on without.
+/// The drives that hold writes which their groups have gone on without.
 pub fn left_alone(view: View<'_>) -> impl Iterator<Item = (GroupId, DriveId)> {
     view.reports().flat_map(|(_, report)| &report.drives).flat_map(|bay| {
         let copies = bay.copies.iter().filter(|copy| copy.state == CopyState::LeftAlone);
         copies.filter_map(|copy| Some((copy.group, bay.drive?)))
     })
+}
+
+/// Names the members that have found by themselves that the group lacks saved writes, so that they stay
+/// left alone once they have been rebuilt elsewhere.
+pub fn protect_newer_copies(view: View, group: &GroupRecord, next: &mut GroupRecord) {
+    let is_new = |&drive: &DriveId| {
+        view.copy(group, drive) == Some(&CopyState::LeftAlone)
+            && group.overruled.iter().all(|it| it.drive != drive)
+    };
+    next.overrule(group.members.iter().map(|member| member.drive).filter(is_new), Version::ZERO);
 }
 
 /// Lets those copies be overwritten or erased. It marks nothing as lost, and spares any other that

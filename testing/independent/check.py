@@ -189,7 +189,7 @@ def main():
     if options.keep == "always" or (violations and options.keep == "on-failure"):
         print(f"The record, the diary and the cluster are in {folder}")
     else:
-        shutil.rmtree(folder)
+        shutil.rmtree(folder, ignore_errors=True)  # A tenant's last command may still be writing there.
     sys.stdout.flush()
     os._exit(bool(violations))
 

@@ -50,7 +50,7 @@ def ring_order(w):
 
 
 @story
-def half_written(w, first=lambda: None):
+def half_written(w, first=lambda: None, last=lambda: None):
     """A gateway dies with halves of writes done. A snapshot is taken before the guest has sent them again."""
     cluster, server = w.cluster, any_server(w)
     with extra_volume(w, w.new_name("v"), 32 * MIB) as guest:
@@ -66,6 +66,7 @@ def half_written(w, first=lambda: None):
             cluster.kill("gateway1", server)
         cluster.start()
         snapshots.take(w, machine, name := f"{guest.volume}@half")
+        last()
         queue.may_redial.set()
         w.wait_for(sending, "writes to be sent again")
         machine.end()
@@ -126,7 +127,7 @@ def half_written_without_memory(w):
         w.host.regain_power()
 
     reboot_with("mount", "-t", "tmpfs", "-o", "size=32M,mode=700", "tmpfs")
-    half_written(w, fill_memory)
+    half_written(w, fill_memory, (folder / "filler").unlink)  # Such writes may wait while it is full.
     reboot_with("umount", "--lazy")
 
 

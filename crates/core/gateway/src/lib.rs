@@ -19,6 +19,7 @@ mod permits;
 mod retention;
 mod routes;
 mod sealed;
+mod silences;
 mod stream;
 mod volume;
 

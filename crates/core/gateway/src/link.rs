@@ -37,6 +37,8 @@ pub struct Link {
     asked: Option<Time>,
     /// When the first ping since the last echo was sent.
     owed_since: Option<Time>,
+    /// How long the last echo was owed.
+    delay: Duration,
     /// When it last answered a request. In an overload, echoes queue behind the data.
     pub heard: Time,
     /// Volumes with a flush that waits for the next echo.
@@ -57,6 +59,7 @@ impl Link {
             needed: Some(now + FIRST_NEED),
             asked: None,
             owed_since: None,
+            delay: Duration::ZERO,
             heard: now,
             listeners: BTreeSet::new(),
             alarm: Alarm::default(),
@@ -65,6 +68,12 @@ impl Link {
 
     pub fn is_down(&self) -> bool {
         self.down_since.is_some()
+    }
+
+    /// How long the shard takes to answer, at least. `None` if it is not there to be timed.
+    pub fn delay(&self, now: Time) -> Option<Duration> {
+        let owed = self.owed_since.map_or(Duration::ZERO, |since| now - since);
+        (!self.is_down()).then(|| self.delay.max(owed))
     }
 
     pub fn wake_by(&mut self, at: Time, timers: &mut Timers) {
@@ -99,6 +108,7 @@ impl Link {
         timers: &mut Timers,
     ) -> BTreeSet<VolumeId> {
         self.vouched = self.vouched.max(vouched);
+        self.delay = self.owed_since.map_or(self.delay, |since| now - since);
         (self.owed_since, self.down_since) = (None, None);
         let is_stale = vouched.is_some() && self.renew_at(timing) <= now;
         self.stale_since = self.stale_since.or(Some(now)).filter(|_| is_stale);

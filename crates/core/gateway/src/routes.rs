@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::Timing;
 use crate::context::{Outbox, RouteUser, Timers};
 use crate::link::Link;
+use crate::silences::Silences;
 
 /// After this long, the copies that the lane knows of may all be gone, so managers are asked too.
 const LOST_AFTER: Duration = Duration::from_secs(1);
@@ -23,6 +24,7 @@ pub struct Routes {
     groups: FxHashMap<GroupId, Group>,
     links: FxHashMap<ShardId, Link>,
     lost: BTreeSet<GroupId>,
+    silences: Silences,
 }
 
 #[derive(Default)]
@@ -124,9 +126,12 @@ impl Routes {
         if trouble >= LOST_AFTER {
             self.lost.insert(id);
         }
-        let link = self.groups[&id].primary().and_then(|site| self.links.get_mut(&site.shard));
         let unheard_for =
-            link.map(|link| link.doubt(now, trouble, timing, outbox, timers)).unwrap_or_default();
+            self.groups[&id].primary().map_or(Duration::ZERO, |Site { shard, .. }| {
+                let link = self.links.get_mut(&shard).expect("every primary has a link");
+                let unheard_for = link.doubt(now, trouble, timing, outbox, timers);
+                self.silences.complaint(now, shard.server, unheard_for, &self.links, timing)
+            });
         let group = self.group(id);
         let (Some(route), Some((volume, claim))) = (&group.route, group.asker) else { return };
         if group.searched_at.is_some_and(|at| now - at < timing.reminder(trouble)) {
@@ -172,6 +177,7 @@ impl Routes {
     }
 
     pub fn hear(&mut self, now: Time, shard: ShardId) {
+        self.silences.hear(shard.server);
         self.links.entry(shard).and_modify(|link| link.heard = now);
     }
 
@@ -185,6 +191,7 @@ impl Routes {
         timing: &Timing,
         timers: &mut Timers,
     ) -> (Vec<RouteUser>, BTreeSet<VolumeId>) {
+        self.silences.hear(shard.server);
         let Some(link) = self.links.get_mut(&shard) else { return Default::default() };
         let was_down = link.is_down();
         let listeners = link.handle_echo(now, vouched, timing, timers);

@@ -17,8 +17,8 @@ use crate::trace::trace;
 use crate::world::{Limp, MachineId, Pauses, Role, World};
 
 /// From when a limp begins until guests must no longer notice it.
-const GRACE: Duration = seconds(10);
-const MOST_MEMBER_CHANGES: u32 = 3;
+pub(super) const GRACE: Duration = seconds(10);
+pub(super) const MOST_MEMBER_CHANGES: u32 = 3;
 /// In a second, at the size that Holdfast is meant for: two million writes on 3,600 drives.
 const PEAK_WRITES_PER_DRIVE: f64 = 1670.0;
 /// In a database's workload. The others are reads and flushes.
@@ -73,8 +73,8 @@ impl World<'_> {
                 self.limp_steadily(Patient { server, ailment }, calm)?
             }
             5 => {
-                let path = self.path_in_use();
-                self.limp_steadily(path, calm)?
+                let (server, rack) = self.path_with_writes();
+                self.limp_steadily(Patient { server, ailment: Ailment::SlowPath(rack) }, calm)?
             }
             6 | 7 => self.come_and_go(grave, calm, seconds(60))?,
             8 => self.limp_for_good(grave, calm)?,
@@ -102,7 +102,7 @@ impl World<'_> {
 
     /// From either end of the way between a primary that takes writes and one of its followers. A
     /// path that carries nothing begins to limp only when the balancer happens to put it to use.
-    fn path_in_use(&mut self) -> Patient {
+    pub(super) fn path_with_writes(&mut self) -> (MachineId, usize) {
         let mut ends = BTreeMap::<_, Vec<_>>::new();
         for (slot, drive) in self.drive_reports() {
             for copy in drive.copies.iter().filter(|copy| copy.blocks >= LEAST_WRITTEN_BLOCKS) {
@@ -119,8 +119,7 @@ impl World<'_> {
                 self.machines[other].rack.filter(|&it| Some(it) != self.machines[server].rack);
             paths.extend(rack.filter(|_| a_leads != b_leads).map(|rack| (server, rack)));
         }
-        let (server, rack) = self.dice.pick(&paths);
-        Patient { server, ailment: Ailment::SlowPath(rack) }
+        self.dice.pick(&paths)
     }
 
     fn limp_steadily(&mut self, patient: Patient, calm: Duration) -> Result<(), Failure> {
@@ -235,7 +234,7 @@ impl World<'_> {
     }
 
     /// Whatever is out must come back by itself.
-    fn recover(&mut self) -> Result<(), Failure> {
+    pub(super) fn recover(&mut self) -> Result<(), Failure> {
         for server in self.machines_of(Role::Server) {
             self.machines[server].limp = Limp::default();
             self.set_drive_faults(server, usize::MAX, Faults::default());
@@ -286,7 +285,7 @@ impl World<'_> {
         Ok(())
     }
 
-    fn calm_p99(&mut self) -> Result<Duration, Failure> {
+    pub(super) fn calm_p99(&mut self) -> Result<Duration, Failure> {
         self.await_balance()?;
         self.auditor.forget_member_changes();
         self.commit_p99(|world| world.run_for(seconds(3)))
@@ -304,7 +303,7 @@ impl World<'_> {
         p99.ok_or_else(|| self.failure("nothing was committed", String::new()))
     }
 
-    fn check_p99(
+    pub(super) fn check_p99(
         &mut self,
         calm: Duration,
         stretch: impl FnOnce(&mut Self) -> Result<(), Failure>,

@@ -9,7 +9,7 @@ use holdfast_drive::sim::Faults;
 use crate::Failure;
 use crate::dice::millis;
 use crate::trace::trace;
-use crate::world::{Role, World};
+use crate::world::{MachineId, Role, World};
 
 /// No seed may stall a guest for longer than `most`. A seed misses the `target` only by bad luck,
 /// such as a slow etcd, or a fault that comes in the middle of a change of primary.
@@ -30,9 +30,14 @@ impl World<'_> {
     pub(super) fn measure_stalls(&mut self) -> Result<(), Failure> {
         let warm_up = self.dice.span(millis(1500), millis(3000));
         self.run_for(warm_up)?;
-        self.disks.iter_mut().for_each(|disk| disk.longest_wait = Duration::ZERO);
         let (server, slot) =
             (self.dice.pick(&self.machines_of(Role::Server)), self.dice.below(self.slots.len()));
+        self.measure_stall(server, slot)
+    }
+
+    /// Strikes either the server or the drive.
+    pub(super) fn measure_stall(&mut self, server: MachineId, slot: usize) -> Result<(), Failure> {
+        self.disks.iter_mut().for_each(|disk| disk.longest_wait = Duration::ZERO);
         let span = self.dice.span(millis(1500), millis(3000));
         let (fault, budget) = match self.dice.below(8) {
             0 => {

@@ -24,7 +24,9 @@ pub struct Limp {
     pub delay: Duration,
     /// What its link carries in each direction.
     pub bytes_per_second: Option<u64>,
-    /// If set, the three above apply only between it and this rack.
+    /// What it sends is not rationed.
+    pub is_thin_only_inwards: bool,
+    /// If set, all of the above apply only between it and this rack.
     pub only_towards: Option<usize>,
     pub pauses: Option<Pauses>,
 }
@@ -64,7 +66,9 @@ impl World<'_> {
             if limp.only_towards.is_some_and(|rack| self.machines[other].rack != Some(rack)) {
                 continue;
             }
-            if let Some(rate) = limp.bytes_per_second {
+            if let Some(rate) =
+                limp.bytes_per_second.filter(|_| own == to || !limp.is_thin_only_inwards)
+            {
                 let Uplink { sent_at, received_at } = &mut self.machines[own].uplink;
                 let free_at = if own == from { sent_at } else { received_at };
                 time = time.max(*free_at) + Duration::from_secs(weight(message)) / rate as u32;

@@ -66,6 +66,32 @@ fn a_closed_stream_does_not_show_that_its_server_hears_the_lane() {
     assert!(rig.complaint > Duration::from_millis(400), "{:?}", rig.complaint);
 }
 
+/// The balancer hands the group to another drive of the very server that cannot be reached.
+#[test]
+fn a_servers_silence_outlasts_a_change_of_primary_within_it() {
+    let mut rig = Rig::new();
+    rig.groups[0].frozen = true;
+    rig.begin(write(0, 1));
+    rig.pass(400);
+    let (shard, route) = (rig.groups[0].shard(), &mut rig.groups[0].route);
+    route.sites[1].shard = holdfast_map::ShardId { index: 1, ..shard };
+    (route.record.primary, route.record.config) = (route.sites[1].drive, route.record.config + 1);
+    rig.pass(300);
+    assert!(rig.complaint > Duration::from_millis(500), "{:?}", rig.complaint);
+}
+
+/// As when thousands of volumes attach at once. But a lane whose every primary stays silent is helped.
+#[test]
+fn a_lane_is_slow_to_complain_of_a_server_that_is_no_slower_than_the_others() {
+    let mut rig = Rig::new();
+    rig.groups.iter_mut().for_each(|group| group.frozen = true);
+    rig.begin(across_groups(1));
+    rig.pass(1500);
+    assert_eq!(rig.complaint, Duration::ZERO);
+    rig.pass(2000);
+    assert!(rig.complaint > Duration::from_millis(450), "{:?}", rig.complaint);
+}
+
 #[test]
 fn a_deposed_primary_is_not_believed() {
     let mut rig = Rig::new();

@@ -23,6 +23,8 @@ pub struct Timings {
     drives: FxHashMap<DriveId, Lateness>,
     grave_spells: FxHashMap<DriveId, Spell>,
     keeping_up: BTreeSet<GroupId>,
+    /// When each drive last held a group up for long enough to be dropped.
+    overdue: FxHashMap<DriveId, Time>,
 }
 
 /// A time in which one drive was very late, again and again.
@@ -76,6 +78,15 @@ impl Timings {
                 if drive_time > took / 2 { &mut tally.in_drive } else { &mut tally.on_the_way };
             count(&mut stage.late, by);
         }
+    }
+
+    pub fn note_overdue(&mut self, now: Time, drive: DriveId) {
+        self.overdue.retain(|_, at| now - *at < REMEMBERED_FOR);
+        self.overdue.insert(drive, now);
+    }
+
+    pub fn was_overdue_within(&self, now: Time, span: Duration, drive: DriveId) -> bool {
+        self.overdue.get(&drive).is_some_and(|&at| now - at < span)
     }
 
     pub fn note_keeping_up(&mut self, group: GroupId) {

@@ -1,0 +1,88 @@
+//! Trouble that the cure can make worse: a fault in the middle of a change, and paths or gateways that
+//! are slow only because they are busy.
+//!
+//! Invariant: the budgets are those of the `stall` and `limp` stories. Only the moment differs.
+
+use std::time::Duration;
+
+use holdfast_manager::api::{PlaceKind, Request};
+
+use super::limps::{GRACE, MOST_MEMBER_CHANGES};
+use crate::Failure;
+use crate::dice::{micros, millis};
+use crate::world::{Limp, Role, World};
+
+impl World<'_> {
+    /// A drain keeps changing groups' records, and one of a group's drives is struck just after a change.
+    pub(super) fn strike_during_a_change(&mut self) -> Result<(), Failure> {
+        self.await_balance()?;
+        self.run_for(millis(2000))?;
+        let server = self.dice.pick(&self.machines_of(Role::Server));
+        self.call(Request::Drain { place: self.place_of(server, PlaceKind::Server) })?;
+        let mut changed = Vec::new();
+        for _ in 0..self.dice.within(1..=4) {
+            let before = self.groups();
+            if !self.run_until(millis(2000), |world| world.groups() != before)? {
+                break;
+            }
+            changed = self.groups();
+            changed.retain(|group| !before.contains(group));
+        }
+        let is_concerned = |&slot: &usize| {
+            let counts = |drive| changed.iter().any(|group| group.counts(drive));
+            changed.is_empty() || self.drive_in(slot).is_some_and(counts)
+        };
+        let slots = Vec::from_iter((0..self.slots.len()).filter(is_concerned));
+        let (slot, delay) = (self.dice.pick(&slots), self.dice.span(micros(10), millis(10)));
+        self.run_for(delay)?;
+        self.measure_stall(self.machine_of_slot(slot), slot)
+    }
+
+    pub(super) fn strain(&mut self) -> Result<(), Failure> {
+        let calm = self.calm_p99()?;
+        let (server, rack) = self.path_with_writes();
+        let bytes_per_second = Some(self.dice.within(128..=1024) << 10);
+        match self.scenario.seed % 3 {
+            0 => {
+                let limp = Limp { bytes_per_second, only_towards: Some(rack), ..Limp::default() };
+                self.outlast(server, limp, calm)?
+            }
+            1 => {
+                let limp = Limp { bytes_per_second, is_thin_only_inwards: true, ..Limp::default() };
+                self.outlast(server, limp, calm)?
+            }
+            _ => self.slow_every_gateway()?,
+        }
+        self.recover()
+    }
+
+    /// A copy that is dropped for a full link must not fill it again by catching up, over and over.
+    fn outlast(&mut self, server: usize, limp: Limp, calm: Duration) -> Result<(), Failure> {
+        self.machines[server].limp = limp;
+        self.run_for(GRACE)?;
+        self.check_p99(calm, |world| world.run_for(GRACE * 2))?;
+        let changes = self.auditor.most_member_changes();
+        if changes > MOST_MEMBER_CHANGES {
+            return Err(self.explain("a full link churned a group", format!("{changes} changes")));
+        }
+        Ok(())
+    }
+
+    /// As when thousands of volumes attach at once, every server takes long to answer every gateway,
+    /// although the servers hear each other well. Another primary would be no better.
+    fn slow_every_gateway(&mut self) -> Result<(), Failure> {
+        let primaries = |world: &Self| Vec::from_iter(world.groups().iter().map(|it| it.primary));
+        let (before, delay) = (primaries(self), self.dice.span(millis(500), millis(1500)));
+        for gateway in self.machines_of(Role::Gateway) {
+            self.machines[gateway].limp.delay = delay;
+        }
+        let has_moved = self.run_until(millis(6000), |world| primaries(world) != before)?;
+        self.machines.iter_mut().for_each(|machine| machine.limp = Limp::default());
+        match has_moved {
+            true => {
+                Err(self.explain("primaries moved for gateways that were only slow", String::new()))
+            }
+            false => Ok(()),
+        }
+    }
+}

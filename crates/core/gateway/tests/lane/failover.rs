@@ -74,6 +74,7 @@ fn a_servers_silence_outlasts_a_change_of_primary_within_it() {
     rig.begin(write(0, 1));
     rig.pass(400);
     let (shard, route) = (rig.groups[0].shard(), &mut rig.groups[0].route);
+    route.sites[0].shard = route.sites[1].shard;
     route.sites[1].shard = holdfast_map::ShardId { index: 1, ..shard };
     (route.record.primary, route.record.config) = (route.sites[1].drive, route.record.config + 1);
     rig.pass(300);

@@ -407,9 +407,40 @@ The same reviewer read four more changes, and ran none of them.
 | `362d32b`: a gateway without descriptors has a limit of six, not zero | As strict. It asserts that all six are taken, so nothing can be opened. |
 | `362d32b`: each tenant hangs up before its volume is deleted | As strict about its subject. The same blocks are written, purged and reused. It no longer deletes a volume under a connected client. |
 | `fd90f3e`: the fuzzer's input makes maps | An addition. Lists take the same bytes as before, so the corpus keeps its meaning, and maps share their bound. |
-| `610b739`: a local power cut spares the identity of a gateway's memory | No assertion changed, and retained writes are still removed. But it is **gentler than a real cut**: the gateway sees a restart, where a rebooted one must wait for a new tenure. No test with real processes cuts a hypervisor's power and takes that path. A client that outlives such a cut, as no real one can, is not told of its loss. |
+| `610b739`: a local power cut spares the identity of a gateway's memory | No assertion changed, and retained writes are still removed. But it is **gentler than a real cut**: the gateway sees a restart, where a rebooted one must wait for a new tenure. `a_hypervisor_that_has_really_rebooted_serves_all_that_was_saved` has since been added, and takes that path. A client that outlives such a cut, as no real one can, is not told of its loss. |
 
 ## A planted bug that a second guard hid
 
 `surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bug-returning-copies-erased-despite-lost-block.md) also demands that
 a group serves. The bug now switches off both checks. Its test is unchanged.
+
+## The tests that changed with the electorate
+
+A reviewer who wrote none of them read these, and found each as strict as before.
+
+| Change | Why |
+|---|---|
+| The unit tests of `quorum.rs`, and `an_announcement_that_cannot_have_been_completed_leaves_no_doubt` | They state the thresholds, which are now majorities of servers. |
+| `racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change` | It replaces a test in which two racks of five went on. It shows that they cannot, and that three leave the other two unable to confirm. |
+| `groups_that_new_drives_founded_in_the_empty_etcd_do_not_displace_the_real_ones` | The stand-in kept both clusters' catalogs in one place. They are now apart. |
+| The fuzzer of catalogs | After damage, a rebuild whose map the manager refuses may now say so, where it used to report success. |
+## The tests of full names, and of a flush's fresh word
+
+The two authors read each other's changes, and ran none of them.
+
+| Change | Verdict |
+|---|---|
+| `a_program_that_a_detach_did_not_wait_for` must now give the full name | It demands more, since the old name and the bare one must fail. A detach that is called off has a test of its own. |
+| Five expected failures in `identity` and `in_use` became tests | They keep their assertions, and add more. The loss of a volume's file no longer uses the host's own `remove`. |
+| `descriptors_that_block` passes a socket over NBD on every kernel | Stricter. |
+| `a_clean_flush_checks_one_group`, `clean_flushes_cause_no_drive_io` and the fleet's count of messages | As strict, for the new rule. Writes and barriers must still be none, and probes and checks are bounded. |
+| The checker's promise 5, and the campaign's slack | Stricter for an outage of a whole volume. For a partial one it now compares only requests on one connection, but only its own tests make such outages. |
+## The simulator's second narrowing
+
+Someone who did not write [those changes](simulating-a-real-site.md#a-second-narrowing) read them, and ran nothing. The narrower excuses are sound.
+
+| Change | Verdict |
+|---|---|
+| A drive that was let go while dark need not have kept a block | It counted harmed drives in the whole cluster, which was **too wide**. It now counts the group's own. |
+| A forced detach's wait allows for a fast clock | Looser, but the old check demanded what no clock can promise. |
+| `churn` overcrowds its drives under the shipped timers | The same check. The old one blamed a refused volume for a copy that was rightly dropped. |

@@ -4,26 +4,30 @@
 //! as soon as a single drive or gateway proves that it lacks a change. The mirror may merely be
 //! behind, so the map is accused only after etcd has been asked.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId, Time};
-use holdfast_map::{GroupRecord, KnownVersions, LaneId, MapReceipt, MapVersion, ShardId};
+use holdfast_map::{Endpoint, GroupRecord, KnownVersions, LaneId, MapReceipt, MapVersion, ShardId};
+use holdfast_wire::Message;
 use holdfast_wire::catalog::Saved;
 use holdfast_wire::control::{DriveState, Enrolment, Report};
 
 use super::tasks::TASK_LIFE;
 use super::{Job, Manager};
 use crate::api::{Error, ErrorKind, Problem};
-use crate::decide::quorum::Tally;
+use crate::decide::quorum::{self, Quorum, Tally};
 use crate::diagnosis;
 use crate::etcd::Revision;
-use crate::mirror::Refusal;
+use crate::fleet::View;
+use crate::mirror::{Refusal, Topic};
 
 /// A drive that still wants to enrol asks again long before this.
 const ENROLMENT_LIFE: Duration = Duration::from_secs(2);
 /// Long enough for every server that is running to have connected and reported.
 const LISTENING_BEFORE_OVERRULING: Duration = Duration::from_secs(5);
+const PING_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A count looks at every drive, so a large cluster has one less often.
 pub const COUNT_PERIOD_PER_DRIVE: Duration = Duration::from_micros(5);
 
@@ -37,9 +41,14 @@ pub enum Evidence {
 
 #[derive(Default)]
 pub struct Confirmation {
-    /// They count towards the confirmation, and are answered the moment that it is complete.
+    /// They are answered the moment that the confirmation is complete.
     enrolments: BTreeMap<DriveId, (Time, ShardId, Box<Enrolment>)>,
     count_at: Time,
+    /// When the map that is to be confirmed was read.
+    read_at: Option<Time>,
+    ping_at: Time,
+    /// When each shard was last asked for a report.
+    pinged: BTreeMap<ShardId, Time>,
     /// The map's, when it was last confirmed.
     pub revision: Revision,
     /// The drives that did not confirm it, and have not been heard since.
@@ -180,6 +189,15 @@ impl Manager {
     pub(super) fn seek_confirmation(&mut self, now: Time) {
         let since = self.confirmation.awaited_since.or(Some(now));
         self.confirmation.awaited_since = since.filter(|_| self.session.awaits_confirmation(now));
+        // A map without groups is confirmed by nobody, so its reading holds for whatever grows out of it.
+        let is_empty = self.session.is_usable(now) && self.map.groups.is_empty();
+        let read_at = self.confirmation.read_at.or(Some(now));
+        self.confirmation.read_at =
+            read_at.filter(|_| is_empty || self.session.awaits_confirmation(now));
+        if self.confirmation.read_at.is_some() && now >= self.confirmation.ping_at {
+            self.confirmation.ping_at = now + self.count_period();
+            self.ask_for_reports(now);
+        }
         if self.session.has_map() && self.was_silence_harmless() {
             self.session.forget_silence();
             let Confirmation { unheard, heard_before, .. } = &mut self.confirmation;
@@ -192,7 +210,7 @@ impl Manager {
         self.confirmation.count_at = now + COUNT_PERIOD_PER_DRIVE * drives as u32;
         self.confirmation.enrolments.retain(|_, (at, ..)| now - *at < ENROLMENT_LIFE);
         if self.session.awaits_confirmation(now)
-            && (self.was_silence_harmless() || self.tally(now).is_read_quorum())
+            && (self.was_silence_harmless() || self.has_heard_a_read_quorum(now))
             && !self.is_disputed(now)
         {
             self.confirm(now);
@@ -200,8 +218,21 @@ impl Manager {
     }
 
     /// For when too many drives are gone for good. It overrules silence, but never a drive's word.
-    pub(super) fn confirm_for_operator(&mut self, now: Time) -> Result<(), Error> {
+    /// `seen` is the revision that the operator was shown. Gives the drives that are to be given up.
+    pub(super) fn confirm_for_operator(
+        &mut self,
+        now: Time,
+        seen: Option<Revision>,
+    ) -> Result<BTreeSet<DriveId>, Error> {
+        let mut silent = BTreeSet::new();
         if self.session.awaits_confirmation(now) && !self.is_disputed(now) {
+            let is_of_another_map =
+                |seen| !(self.map.last_change(&Topic::Return)..=self.map.revision).contains(&seen);
+            if seen.is_some_and(is_of_another_map) {
+                return Err(ErrorKind::Outdated.because(
+                    "this is not the map that the command was given for. Look again, and repeat it if it is still wanted",
+                ));
+            }
             let awaited_for = self.confirmation.awaited_since.map_or(Duration::ZERO, |it| now - it);
             if awaited_for < LISTENING_BEFORE_OVERRULING {
                 return Err(ErrorKind::Unavailable.because(
@@ -210,19 +241,19 @@ impl Manager {
             }
             tracing::warn!("an operator has confirmed the map in the place of the drives");
             self.confirm(now);
-            self.fleet.given_up.extend(&self.confirmation.unheard);
+            silent = self.confirmation.unheard.clone();
         }
         if let Some(why) = self.hindrance(now) {
             return Err(ErrorKind::Unavailable.because(why));
         }
         let view = self.view(now);
         let drives = self.map.drives.keys().copied();
-        let silent = drives.filter(|&it| view.absent_for(it) >= LISTENING_BEFORE_OVERRULING);
-        self.fleet.given_up.extend(Vec::from_iter(silent));
-        Ok(())
+        silent.extend(drives.filter(|&it| view.absent_for(it) >= LISTENING_BEFORE_OVERRULING));
+        Ok(silent)
     }
 
     fn confirm(&mut self, now: Time) {
+        self.release_answers(now);
         self.session.confirm(&self.map);
         let heard = self.heard(now);
         let unheard = self.map.drives.keys().copied().filter(|it| !heard.contains_key(it));
@@ -243,9 +274,7 @@ impl Manager {
     fn heard(&self, now: Time) -> BTreeMap<DriveId, KnownVersions> {
         let enrolments = self.confirmation.enrolments.values();
         let enrolling = enrolments.map(|(.., it)| (it.drive, it.map_versions));
-        let bays = self.view(now).reports().flat_map(|(_, report)| &report.drives);
-        let open = bays.filter(|bay| !matches!(bay.state, DriveState::Failed(_)));
-        enrolling.chain(open.filter_map(|bay| Some((bay.drive?, bay.map_versions)))).collect()
+        enrolling.chain(open_drives(self.view(now))).collect()
     }
 
     /// Whether some drive has seen a version that the mirror lacks, if only for the moment.
@@ -253,9 +282,32 @@ impl Manager {
         !self.heard(now).into_values().all(|known| self.contains(known))
     }
 
-    fn tally(&self, now: Time) -> Tally {
-        let heard = self.heard(now);
-        Tally::of(self.view(now), |drive| heard.contains_key(&drive))
+    /// Only reports that were written after the map was read can confirm it. An earlier one may have lain
+    /// in a socket while its drives noted a change, and etcd lost that.
+    fn view_since_reading(&self, now: Time) -> View<'_> {
+        View { since: self.confirmation.read_at.or(Some(now)), ..self.view(now) }
+    }
+
+    /// A shard reports soon after it has answered a ping.
+    fn ask_for_reports(&mut self, now: Time) {
+        let pinged = &mut self.confirmation.pinged;
+        pinged.retain(|_, at| now - *at < PING_AGAIN_AFTER);
+        for shard in Vec::from_iter(self.view_since_reading(now).awaited_shards()) {
+            if let Entry::Vacant(entry) = self.confirmation.pinged.entry(shard) {
+                entry.insert(now);
+                self.send(Endpoint::Shard(shard), Message::ping(now));
+            }
+        }
+    }
+
+    fn tallies(&self, now: Time) -> Vec<Tally> {
+        let confirming = BTreeMap::from_iter(open_drives(self.view_since_reading(now)));
+        quorum::tallies(self.view(now), |drive| confirming.contains_key(&drive)).collect()
+    }
+
+    /// A map without groups needs none, or no blank drive could enrol in it.
+    fn has_heard_a_read_quorum(&self, now: Time) -> bool {
+        self.map.groups.is_empty() || self.tallies(now).iter().all(|it| it.is(Quorum::Read))
     }
 
     /// Why the mirror is not known to be current, when it is not.
@@ -263,11 +315,18 @@ impl Manager {
         match self.session.refusal() {
             Some(refusal) => diagnosis::refused(refusal),
             None if self.session.awaits_confirmation(now) => {
-                diagnosis::unconfirmed(&self.tally(now))
+                let least = self.tallies(now).iter().map(Tally::percent_present).min();
+                diagnosis::unconfirmed(least.unwrap_or(0))
             }
             None => diagnosis::why_not_current(self.view(now), self.session.loaded_bytes()),
         }
     }
+}
+
+fn open_drives(view: View) -> impl Iterator<Item = (DriveId, KnownVersions)> {
+    let bays = view.reports().flat_map(|(_, report)| &report.drives);
+    let open = bays.filter(|bay| !matches!(bay.state, DriveState::Failed(_)));
+    open.filter_map(|bay| Some((bay.drive?, bay.map_versions)))
 }
 
 pub fn drive_name(server: &str, slot: &str) -> String {

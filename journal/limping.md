@@ -99,7 +99,7 @@ On builds from `ae260f9` on:
 | `stall` | 13,787 | 3 | In each, the fault came while the balancer was changing the group's record. |
 | `congested` | 368 | 1 | Seed 3014: the link stayed full, but the guests' backlog took about 6 s to drain, against 5. |
 
-The stalls have three causes, all open:
+The stalls had three causes, which [have since been dealt with](bug-stalls-outlast-their-budgets.md):
 
 - A copy withholds its vote until its last activation is durable, and is asked again only after 50 ms. That breaks the budget when a server is killed just after a change of config.
 - A drive that has just turned slow is waited for in two peerings in a row, 450 ms each, since nothing is remembered from one config to the next.

@@ -163,6 +163,21 @@ fn a_server_that_only_one_rack_writes_to_is_convicted_by_its_own_timings() {
     assert_eq!(blamed(&mut world), [(LimpKind::Server, "server0".into())]);
 }
 
+/// It leads every group that is written, so nobody else times it, and its own word convicts nobody.
+#[test]
+#[should_panic(expected = "the limping server is not found")]
+fn known_bug_a_limping_server_that_leads_all_its_busy_groups_is_not_found() {
+    let mut world = World::healthy(3, 6, 1);
+    let both_followers_wait =
+        Lateness { on_the_way: Stage { late: QUICK.late, ..LATE }, ..PUNCTUAL };
+    run(&mut world, 30, &|from, to, _| match (from, to) {
+        (0, 1..) => both_followers_wait,
+        (1.., 0) => Lateness::default(),
+        _ => PUNCTUAL,
+    });
+    assert!(!blamed(&mut world).is_empty(), "the limping server is not found");
+}
+
 #[test]
 fn a_drive_with_no_room_to_catch_up_is_relieved_and_does_not_stay_on_probation() {
     let mut world = World::healthy(3, 6, 1);

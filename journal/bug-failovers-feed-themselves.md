@@ -1,0 +1,35 @@
+# Failovers that fed themselves
+
+Two were seen on large fleets, and had no reproduction. The simulator's `strained` profile now plays both.
+
+## Thousands of attaches at once
+
+**How it showed.** When many volumes attached at once to servers that were short of cores, primaries moved for gateways that only seemed cut off. Each move
+meant new streams and connections, and so more of the same. Hypervisors do just this when a site's power returns.
+
+**The cause.** A gateway complained of any server that had not answered for 450 ms. The followers still heard that server well, so one of them took over.
+Nobody asked whether the gateway heard anyone else sooner.
+
+**The fix.** A lane now counts a silence only beyond four times what its other servers take to answer, by their lower median (`gateway/src/silences.rs`). Servers already judge
+each other in that way. One server that is cut off does not raise the median, so that failover is as quick as before.
+
+**Tests.** `failover::a_lane_is_slow_to_complain_of_a_server_that_is_no_slower_than_the_others` catches the planted bug `slow-servers-are-deposed`. In the
+simulator, every gateway's messages are delayed by 0.5 to 1.5 s. Without the fix, primaries moved in 3 such seeds of 4.
+
+**The cost.** A gateway that is cut off from most of its servers, but not from all, waits up to 2 s longer before it is helped.
+
+**What is left.** We have not repeated the storm on real machines. Slow streams still ask their followers for the route, every 100 ms.
+
+## A congested path
+
+A copy behind a full path was dropped as slow, caught up over the same path, and was dropped again. Since that was seen, primaries have learned to allow for a queue, catching up
+yields on a congested path, and managers lead groups around a slow one. The story fills one path for 30 s, and demands that no group changes members more than three times, and that
+p99 is back within twice the calm's after ten seconds. It passed before we changed anything, so we found nothing to fix, apart from
+[a drive that escaped its rest](bug-stalls-outlast-their-budgets.md).
+
+## A thin link
+
+In one run with 6 MB/s into one server of six, `status` named the server, but commit p99 was still 490 ms from 10 to 30 s later, against 1.1 ms in the calm.
+[The guide](../docs/operating/limping.md) aims for twice the calm's. We could not repeat that. The simulator's story of a link that is thin only inwards keeps to the aim.
+With real processes in network namespaces, the server was left out after 3 s and no group changed again. p99 went from 97 to 183 ms, but the host was so busy
+that this shows little. It needs a run on a quiet machine.

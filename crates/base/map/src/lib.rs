@@ -4,11 +4,13 @@
 //! see the few [`Route`]s and [`Grant`]s that concern them.
 
 mod attachment;
+mod copy_up;
 mod drops;
 mod endpoint;
 mod group;
 mod loss;
 mod overruled;
+mod pass;
 mod permit;
 mod receipt;
 mod version;
@@ -17,6 +19,7 @@ mod volume;
 mod witness;
 
 pub use attachment::AttachmentId;
+pub use copy_up::{Attestation, CopyProof, CopyReceipt, ProvenCopy, objects_to_copy};
 pub use drops::Dropped;
 pub use endpoint::{Endpoint, GatewayId, LaneId, ManagerId, RackId, ServerId, ShardId};
 pub use group::{
@@ -24,6 +27,7 @@ pub use group::{
 };
 pub use loss::AcceptedLoss;
 pub use overruled::Overruled;
+pub use pass::{Challenge, Pass};
 pub use permit::{MapReceipt, Permit, PermitKey, Right, Scope, Signed, Stripe, Tag};
 pub use receipt::{ReceiptKey, SavedReceipt};
 pub use version::{KnownVersions, MapVersion, VersionVector, WriterId};

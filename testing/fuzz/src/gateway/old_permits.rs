@@ -4,20 +4,21 @@ use holdfast_block::{Content, Extent, LayerId, Layers, ObjectKey, Padding};
 use holdfast_map::SavedReceipt;
 use holdfast_wire::control::{Parents, VolumeReport, VolumeState};
 use holdfast_wire::relay::Question;
-use holdfast_wire::stream::{Closure, Merge, ParentRelation, Read, Write};
+use holdfast_wire::stream::{Closure, Merge, Read, Write};
 
 use super::attacks::false_resend;
 use super::*;
+use crate::cluster::permit_key;
 
 const GUEST: ClientId = VICTIM;
-const REFUSED: Reply = Reply::Closed(Closure::Reset);
+pub(super) const REFUSED: Reply = Reply::Closed(Closure::Reset);
 const FENCED: Reply = Reply::Closed(Closure::Fenced);
 
 fn named(text: &str) -> SnapshotName {
     text.parse().expect("it has an @")
 }
 
-fn first_block(volume: VolumeId, layer: u32) -> Extent {
+pub(super) fn first_block(volume: VolumeId, layer: u32) -> Extent {
     Extent { object: ObjectKey { volume, layer: LayerId(layer), index: 0 }, first: 0, count: 1 }
 }
 
@@ -34,13 +35,13 @@ fn shown(reply: Reply) -> Result<u8, Reply> {
 
 /// An operator's commands, each of which is given time to reach the groups.
 impl Intruder {
-    fn order(&mut self, request: api::Request) {
+    pub(super) fn order(&mut self, request: api::Request) {
         self.cluster.call(request).expect("the operator is obeyed");
         self.take(Step::Wait { millis: 1500 });
         self.take(Step::Wait { millis: 1500 });
     }
 
-    fn snapshot(&mut self, name: &str) {
+    pub(super) fn snapshot(&mut self, name: &str) {
         self.order(api::Request::CreateSnapshot {
             snapshot: named(name),
             token: None,
@@ -56,12 +57,12 @@ impl Intruder {
         self.order(api::Request::Detach { name: name.into(), force: true });
     }
 
-    fn attach(&mut self, name: &str, gateway: &str) {
+    pub(super) fn attach(&mut self, name: &str, gateway: &str) {
         let how = Attach { gateway: Some(gateway.into()), force: true, cache: None };
         self.order(api::Request::Attach { name: name.into(), how });
     }
 
-    fn clone_to(&mut self, of: &str, name: &str, gateway: &str) -> VolumeId {
+    pub(super) fn clone_to(&mut self, of: &str, name: &str, gateway: &str) -> VolumeId {
         let clone = NewClone { name: name.into(), cache: Default::default(), token: None };
         let made = self.cluster.call(api::Request::Clone { snapshot: named(of), clone });
         let Ok(api::Response::Volume(made)) = made else { panic!("{made:?}") };
@@ -69,7 +70,11 @@ impl Intruder {
         made.id
     }
 
-    fn honest_guest_does(&mut self, volume: VolumeId, request: guest::Request) -> Answer {
+    pub(super) fn honest_guest_does(
+        &mut self,
+        volume: VolumeId,
+        request: guest::Request,
+    ) -> Answer {
         self.take(Step::Wait { millis: 100 });
         self.cluster.lane.disconnect(GUEST);
         let connected = self.cluster.lane.connect(GUEST, volume, Origin::Local(GuestId(1)));
@@ -79,20 +84,20 @@ impl Intruder {
         answer
     }
 
-    fn honest_guest_writes(&mut self, volume: VolumeId, byte: u8) {
+    pub(super) fn honest_guest_writes(&mut self, volume: VolumeId, byte: u8) {
         let data = vec![byte; BLOCK_BYTES].into();
         self.honest_guest_does(volume, guest::Request::Write { offset: 0, data, fua: true });
     }
 }
 
-/// The hostile gateway's own requests, all to the group that has the first object.
+/// The hostile gateway's own requests, to the group that has the first object unless they say.
 impl Intruder {
-    fn newest_permit(&mut self, volume: VolumeId) -> Signed {
+    pub(super) fn newest_permit(&mut self, volume: VolumeId) -> Signed {
         let place = self.permit_for(volume);
         self.permits[usize::from(place)].clone()
     }
 
-    fn report(&mut self, volume: VolumeId, vacated_below: LayerId, parents: Parents) {
+    pub(super) fn report(&mut self, volume: VolumeId, vacated_below: LayerId, parents: Parents) {
         let volumes = vec![VolumeReport {
             volume,
             generation: 1,
@@ -109,8 +114,18 @@ impl Intruder {
     }
 
     fn replies(&mut self, signed: &Signed, claim: Claim, number: u64, it: Request) -> Vec<Reply> {
+        self.replies_in(0, signed, (claim, number), it)
+    }
+
+    fn replies_in(
+        &mut self,
+        stripe: usize,
+        signed: &Signed,
+        (claim, number): (Claim, u64),
+        it: Request,
+    ) -> Vec<Reply> {
         let Permit { volume, ref groups, .. } = signed.permit;
-        let stream = StreamId { group: groups[0], volume, claim, number };
+        let stream = StreamId { group: groups[stripe], volume, claim, number };
         self.request(stream, it, Some(Box::new(signed.clone())), false);
         self.cluster.run_until(Duration::from_secs(2), |_| false);
         let reply = |message| match message {
@@ -121,30 +136,95 @@ impl Intruder {
     }
 
     fn read_sealed(&mut self, signed: &Signed, read: Read) -> Reply {
-        let request = Request::ReadSealed { read, shape: u64::MAX };
-        self.replies(signed, Claim::default(), 1, request).remove(0)
+        self.read_sealed_in(0, signed, read, false)
+    }
+
+    pub(super) fn read_sealed_in(
+        &mut self,
+        stripe: usize,
+        signed: &Signed,
+        read: Read,
+        attest: bool,
+    ) -> Reply {
+        let pass = self.forged_pass(stripe, signed, &read);
+        let request = Request::ReadSealed { read, shape: u64::MAX, attest, pass };
+        self.replies_in(stripe, signed, (Claim::default(), 1), request).remove(0)
+    }
+
+    /// Made with the servers' key, so that whatever else guards a parent is tested by itself.
+    fn forged_pass(&mut self, stripe: usize, signed: &Signed, read: &Read) -> Option<Box<Pass>> {
+        let Right::Parent { clone, .. } = signed.permit.right else { return None };
+        let request =
+            Request::ReadSealed { read: read.clone(), shape: 0, attest: false, pass: None };
+        let reply = self.replies_in(stripe, signed, (Claim::default(), 1), request).remove(0);
+        let Reply::Closed(Closure::Challenged(challenge)) = reply else { return None };
+        Some(Box::new(permit_key().countersign((signed.permit.gateway, clone), challenge, 0)))
+    }
+
+    fn ask_at_once(&mut self, signed: &Signed, request: Request) -> Reply {
+        let Permit { volume, ref groups, .. } = signed.permit;
+        let stream = StreamId { group: groups[0], volume, claim: Claim::default(), number: 1 };
+        // The first may find the group's lease run out.
+        for _ in 0..2 {
+            self.cluster.outside.clear();
+            self.request(stream, request.clone(), Some(Box::new(signed.clone())), false);
+            self.cluster.run_until(Duration::ZERO, |_| false);
+        }
+        let reply = |it| if let Message::ToLane(it) = it { Some(it.reply) } else { None };
+        self.cluster.outside.drain(..).find_map(reply).expect("it is answered")
+    }
+
+    pub(super) fn read_parent(&mut self, signed: &Signed, pass: Option<Pass>) -> Result<u8, Reply> {
+        let (read, pass) = (read(signed.permit.volume, 0, &[]), pass.map(Box::new));
+        let request = Request::ReadSealed { read, shape: u64::MAX, attest: false, pass };
+        shown(self.ask_at_once(signed, request))
+    }
+
+    fn countersigned(&mut self, own: &Signed, challenge: Challenge) -> Result<Pass, Reply> {
+        match self.ask_at_once(own, Request::Countersign { challenge, shape: u64::MAX }) {
+            Reply::Countersigned(pass) => Ok(pass),
+            refusal => Err(refusal),
+        }
+    }
+
+    /// As an honest lane gets one.
+    pub(super) fn new_pass(&mut self, parent: &Signed, own: &Signed) -> Result<Pass, Reply> {
+        let answer = self.read_parent(parent, None);
+        let Err(Reply::Closed(Closure::Challenged(challenge))) = answer else {
+            panic!("it still reads the snapshot: {answer:?}")
+        };
+        self.countersigned(own, challenge)
     }
 
     /// Opens a new stream, and gives the first answer to the request. Or else to the opening.
     fn on_a_stream(&mut self, signed: &Signed, request: impl FnOnce(Epoch) -> Request) -> Reply {
+        self.on_a_stream_in(0, signed, request)
+    }
+
+    pub(super) fn on_a_stream_in(
+        &mut self,
+        stripe: usize,
+        signed: &Signed,
+        request: impl FnOnce(Epoch) -> Request,
+    ) -> Reply {
         let Right::Attachment { generation, .. } = signed.permit.right else { panic!() };
         let (claim, number) = (Claim { generation, start: 1 }, self.cluster.now.0);
         let open = Request::Open { saved: SavedReceipt::NONE, handed_over: false };
-        match self.replies(signed, claim, number, open).remove(0) {
+        match self.replies_in(stripe, signed, (claim, number), open).remove(0) {
             Reply::Opened { epoch } => {
-                self.replies(signed, claim, number, request(epoch)).remove(0)
+                self.replies_in(stripe, signed, (claim, number), request(epoch)).remove(0)
             }
             refusal => refusal,
         }
     }
 
-    fn writing(&self, volume: VolumeId, layer: u32) -> Write {
+    pub(super) fn writing(&self, volume: VolumeId, layer: u32) -> Write {
         let extent = first_block(volume, layer);
         let payload = Payload::checksummed(&self.cluster.key, extent, vec![6; BLOCK_BYTES].into());
         Write { number: 1, acknowledged: false, ..false_resend(extent, Some(payload)) }
     }
 
-    fn try_write(&mut self, signed: &Signed, write: Write) -> Result<(), Reply> {
+    pub(super) fn try_write(&mut self, signed: &Signed, write: Write) -> Result<(), Reply> {
         match self.on_a_stream(signed, |epoch| Request::Write(Write { epoch, ..write })) {
             Reply::Progress(_) => Ok(()),
             refusal => Err(refusal),
@@ -285,21 +365,6 @@ fn a_holder_cannot_write_into_a_snapshot_once_it_is_sealed() {
 }
 
 #[test]
-fn the_right_to_write_beneath_a_seal_ends_with_the_flattening() {
-    let mut it = Intruder::new();
-    it.snapshot("victim@public");
-    let clone = it.clone_to("victim@public", "clone", HOSTILE);
-    it.order(api::Request::Flatten { name: "clone".into() });
-    let permit = it.newest_permit(clone);
-    let copy_up = Write { parent_relation: ParentRelation::CopyUp, ..it.writing(clone, 0) };
-    assert_eq!(it.try_write(&permit, copy_up.clone()), Ok(()));
-    for parents in [Parents::Copied, Parents::Unused] {
-        it.report(clone, LayerId(0), parents);
-    }
-    assert_eq!(it.try_write(&permit, copy_up), Err(Reply::Closed(Closure::Sealed)));
-}
-
-#[test]
 fn a_former_visitor_can_relay_nothing_until_it_is_invited_again() {
     let mut it = Intruder::new();
     let relayed = std::rc::Rc::new(std::cell::Cell::new(0));
@@ -335,6 +400,7 @@ fn more_lanes_get_a_gateway_no_more_reads_at_once() {
     it.snapshot("db@public");
     it.clone_to("db@public", "clone", HOSTILE);
     let signed = it.newest_permit(db);
+    let pass = it.forged_pass(0, &signed, &read(db, 0, &[]));
     let group = it.cluster.manager.groups().find(|it| it.id == signed.permit.groups[0]).unwrap();
     let (drive, group, now) = (group.primary, group.id, it.cluster.now);
     let has_it = |shard: &holdfast_replica::Shard| {
@@ -347,7 +413,7 @@ fn more_lanes_get_a_gateway_no_more_reads_at_once() {
         let message = Message::ToPrimary(ToPrimary {
             drive,
             stream: StreamId { group, volume: db, claim: Claim::default(), number: 1 },
-            request: Request::ReadSealed { read, shape: 0 },
+            request: Request::ReadSealed { read, shape: 0, attest: false, pass: pass.clone() },
             permit: Some(Box::new(signed.clone())),
         });
         let lane = Endpoint::Lane(holdfast_map::LaneId { index, ..lane_of(HOSTILE) });
@@ -360,42 +426,47 @@ fn more_lanes_get_a_gateway_no_more_reads_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "it still reads the snapshot")]
-fn known_bug_a_former_clones_host_reads_the_parents_snapshot_until_that_is_deleted() {
-    let mut it = Intruder::new();
-    let image = it.cluster.create("image", HONEST);
-    it.honest_guest_writes(image, 1);
-    it.snapshot("image@public");
-    it.clone_to("image@public", "clone", HOSTILE);
-    let permit = it.newest_permit(image);
-    it.detach("clone");
-    let answer = shown(it.read_sealed(&permit, read(image, 0, &[])));
-    assert!(answer.is_err(), "it still reads the snapshot");
-}
+fn a_former_clones_host_cannot_go_on_reading_the_parents_snapshot() {
+    let how = Attach { gateway: Some(HONEST.into()), force: true, cache: None };
+    for ending in [
+        api::Request::Detach { name: "clone".into(), force: true },
+        api::Request::Attach { name: "clone".into(), how },
+        api::Request::Unexport { snapshot: named("clone@a") },
+    ] {
+        let is_export = matches!(ending, api::Request::Unexport { .. });
+        let mut it = Intruder::new();
+        let image = it.cluster.create("image", HONEST);
+        it.honest_guest_writes(image, 1);
+        it.snapshot("image@public");
+        let neighbour = it.clone_to("image@public", "neighbour", HONEST);
+        let clone = it.clone_to("image@public", "clone", if is_export { HONEST } else { HOSTILE });
+        if is_export {
+            it.snapshot("clone@a");
+            let gateway = Some(HOSTILE.into());
+            it.order(api::Request::Export { snapshot: named("clone@a"), gateway });
+        }
+        let (parent, own) = (it.newest_permit(image), it.newest_permit(clone));
+        let pass = it.new_pass(&parent, &own).expect("it has the clone");
+        assert_eq!(it.read_parent(&parent, Some(pass)), Ok(1));
+        let mut tomorrows = pass.challenge;
+        tomorrows.set_at += 86_400_000_000_000;
+        let hoarded = it.countersigned(&own, tomorrows).expect("the clone cannot tell");
 
-#[test]
-#[should_panic(expected = "another tenant's clone has changed")]
-fn known_bug_a_host_that_flattens_a_clone_can_change_that_clones_snapshots() {
-    let mut it = Intruder::new();
-    it.snapshot("victim@public");
-    let clone = it.clone_to("victim@public", "clone", HONEST);
-    it.snapshot("clone@a");
-    let neighbour = it.clone_to("clone@a", "neighbour", HONEST);
-    it.attach("clone", HOSTILE);
-    it.order(api::Request::Flatten { name: "clone".into() });
-    let permit = it.newest_permit(clone);
-    let copy_up = Write { parent_relation: ParentRelation::CopyUp, ..it.writing(clone, 0) };
-    it.try_write(&permit, copy_up).ok();
-    let answer = it.honest_guest_does(neighbour, guest::Request::Read { offset: 0, length: 512 });
-    assert!(answer == Answer::Data(vec![0; 512].into()), "another tenant's clone has changed");
-}
+        it.order(ending);
+        it.cluster.run_until(Pass::LIFE, |_| false);
+        assert!(it.new_pass(&parent, &own).is_err(), "its clone still vouches for it");
+        let other = it.permits[0].clone();
+        let of_another_volume = it.new_pass(&parent, &other).expect("it has that volume");
+        for pass in [pass, hoarded, of_another_volume] {
+            assert!(it.read_parent(&parent, Some(pass)).is_err(), "it still reads the snapshot");
+        }
 
-#[test]
-#[should_panic(expected = "it is still a visitor")]
-fn known_bug_a_visitor_without_a_guest_stays_until_it_is_dismissed() {
-    let mut it = Intruder::new();
-    it.cluster.run_until(2 * holdfast_gateway::Timing::default().visit, |_| false);
-    let shown = it.cluster.call(api::Request::Show { name: "shared".into() });
-    let Ok(api::Response::Volume(shared)) = shown else { panic!("{shown:?}") };
-    assert!(shared.visitors.is_empty(), "it is still a visitor");
+        // Other clones need no manager for this.
+        it.cluster.tamper = Box::new(|from, it| (from != MANAGER).then_some(it));
+        for _ in 0..2 {
+            let read = guest::Request::Read { offset: 0, length: 512 };
+            assert!(it.honest_guest_does(neighbour, read) == Answer::Data(vec![1; 512].into()));
+            it.cluster.run_until(Pass::LIFE, |_| false);
+        }
+    }
 }

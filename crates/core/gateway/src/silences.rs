@@ -47,18 +47,18 @@ impl Silences {
         self.by_server.insert(server, (began, now));
 
         let known = self.usual_delay.filter(|it| now - it.0 < timing.doubt);
-        let (_, usual) =
-            *self.usual_delay.insert(known.unwrap_or_else(|| (now, usual_delay(now, links))));
+        let known = known.unwrap_or_else(|| (now, usual_delay(now, links, timing)));
+        let (_, usual) = *self.usual_delay.insert(known);
         (now - began).saturating_sub((usual * MARGIN).min(timing.give_up))
     }
 }
 
 /// The lower median of the servers', so that one which is cut off does not raise it. A server that is
 /// alone has nothing to be compared with.
-fn usual_delay(now: Time, links: &FxHashMap<ShardId, Link>) -> Duration {
+fn usual_delay(now: Time, links: &FxHashMap<ShardId, Link>, timing: &Timing) -> Duration {
     let mut by_server = BTreeMap::new();
     for (shard, link) in links {
-        let Some(delay) = link.delay(now) else { continue };
+        let Some(delay) = link.delay(now, timing) else { continue };
         by_server.entry(shard.server).and_modify(|it| *it = delay.min(*it)).or_insert(delay);
     }
     let mut delays = Vec::from_iter(by_server.into_values());

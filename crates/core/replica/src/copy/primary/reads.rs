@@ -254,8 +254,13 @@ impl Reads {
         }
         let epoch = judges.sequencer.epoch;
         if let Some(loss) = cx.route.record.loss_of(read.stream.volume) {
-            let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));
-            lost.for_each(|block| *block = Block::given_up(epoch));
+            let object = read.read.extent.object;
+            for (index, block) in read.blocks().iter().zip(&mut blocks) {
+                let is_spared = loss.spares(read.stream.volume, object.volume_block(index));
+                if loss.includes(block.version) && !is_spared {
+                    *block = Block::given_up(epoch);
+                }
+            }
         }
         if let Right::SealedLayers { size_bytes, .. } = read.right {
             let first = read.read.extent.object.volume_block(read.read.extent.first);

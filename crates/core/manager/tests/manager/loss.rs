@@ -407,6 +407,29 @@ fn a_drive_that_is_left_alone_is_given_no_role() {
     assert_eq!(world.groups()[0].member(next), None);
 }
 
+/// The other drive that could take the copy is the fuller.
+#[test]
+fn no_copy_is_moved_to_a_drive_that_is_left_alone() {
+    let mut world = World::healthy(5, 5, 1);
+    let (away, server) = stall_without_the_third_copy(&mut world);
+    world.call(0, trust(&[GroupId(0)])).unwrap();
+    world.script.primaries_say = None;
+    world.run(GRACE_S + 20);
+    (world.servers[server].up, world.script.overruled_have_more) = (true, true);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    world.run(5);
+    assert_eq!(world.status(0).groups_with_newer_copy, [GroupId(0)]);
+
+    let leaving = world.groups()[0].members[1].drive;
+    let place = Place { kind: PlaceKind::Drive, name: leaving.to_string() };
+    world.call(0, Request::Drain { place }).unwrap();
+    for _ in 0..60 {
+        world.run(1);
+        assert_eq!(world.groups()[0].member(away), None, "it would never catch up");
+    }
+    assert_eq!(world.groups()[0].member(leaving), None);
+}
+
 /// A new config makes the survivor peer again. Until it finds that it is still stalled, the group seems
 /// to need no decision, although `--all` has just seen it in status.
 #[test]

@@ -130,7 +130,8 @@ impl<'a, 'b> Round<'a, 'b> {
         let fits =
             |pan: &&Pan| pan.drive != from && !racks.contains(&pan.rack) && pan.has_room_for(size);
         let mut is_awaited = false;
-        for pan in self.takers[measure as usize].iter().filter(fits) {
+        let fitting = self.takers[measure as usize].iter().filter(fits);
+        for pan in fitting.filter(|pan| self.scales.would_join(group.id, pan.drive)) {
             if self.taken.contains(&pan.drive) || !self.scales.can_take_more(pan) {
                 is_awaited |= is_needy(pan);
             } else if is_needy(pan) || !is_awaited {

@@ -72,6 +72,7 @@ pub fn go_on(scales: &mut Scales) -> Vec<GroupRecord> {
             pan.has_room_for(0.0)
                 && group.member(step.from).is_some()
                 && group.member(step.to).is_none()
+                && round.scales.would_join(group.id, step.to)
                 && keeps_racks_apart(round.scales, group, step)
         });
         match taker {
@@ -392,6 +393,7 @@ impl<'a, 'b> Planner<'a, 'b> {
                 if let Some(merit) = judge(record, &givers, &takers, groups.len())
                     && best.is_none_or(|best| merit > best.merit)
                     && takers.iter().all(|pan| can_take(pan, scales.size(group)))
+                    && takers.iter().all(|pan| scales.would_join(group, pan.drive))
                     && record.onward.is_empty()
                     && self.round.is_at_rest(record)
                 {

@@ -149,6 +149,11 @@ impl<'a> Scales<'a> {
         self.sizes[group.0 as usize]
     }
 
+    /// A drive that keeps overruled writes of a group would never make a new copy of it.
+    pub fn would_join(&self, group: GroupId, drive: DriveId) -> bool {
+        !self.view.is_left_alone(group, drive)
+    }
+
     pub fn can_take_more(&self, pan: &Pan) -> bool {
         pan.arriving < self.moves_per_drive
     }

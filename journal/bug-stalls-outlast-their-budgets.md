@@ -12,6 +12,8 @@ just as a group's record changed. The new `untimely` profile strikes at that mom
 
 `testing/plant/bugs.txt` names the test of each.
 
+Of 2,200 `untimely` seeds, 4 failed before these changes and 1 after. That one is the first of the open bugs below.
+
 **The cost.** A drive that one group drops twice within half a second now rests for 3.6 s.
 
 ## Still open

@@ -413,11 +413,13 @@ fn no_copy_is_moved_to_a_drive_that_is_left_alone() {
     let mut world = World::healthy(5, 5, 1);
     let (away, server) = stall_without_the_third_copy(&mut world);
     world.call(0, trust(&[GroupId(0)])).unwrap();
-    world.script.primaries_say = None;
-    world.run(GRACE_S + 20);
-    (world.servers[server].up, world.script.overruled_have_more) = (true, true);
-    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    (world.script.primaries_say, world.script.slow_catch_up) = (None, true);
     world.run(5);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    (world.script.overruled_have_more, world.servers[server].up) = (true, true);
+    world.run(5);
+    (world.script.standbys_report, world.script.slow_catch_up) = (true, false);
+    world.run(30);
     assert_eq!(world.status(0).groups_with_newer_copy, [GroupId(0)]);
 
     let leaving = world.groups()[0].members[1].drive;

@@ -407,7 +407,7 @@ fn a_drive_that_is_left_alone_is_given_no_role() {
     assert_eq!(world.groups()[0].member(next), None);
 }
 
-/// The other drive that could take the copy is the fuller.
+/// At first no other drive could take the copy.
 #[test]
 fn no_copy_is_moved_to_a_drive_that_is_left_alone() {
     let mut world = World::healthy(5, 5, 1);
@@ -423,12 +423,18 @@ fn no_copy_is_moved_to_a_drive_that_is_left_alone() {
     assert_eq!(world.status(0).groups_with_newer_copy, [GroupId(0)]);
 
     let leaving = world.groups()[0].members[1].drive;
-    let place = Place { kind: PlaceKind::Drive, name: leaving.to_string() };
-    world.call(0, Request::Drain { place }).unwrap();
+    let mut drives = world.servers.iter().map(|server| server.bays[0].drive);
+    let other = drives.find(|&it| it != away && world.groups()[0].member(it).is_none()).unwrap();
+    let place = |drive: DriveId| Place { kind: PlaceKind::Drive, name: drive.to_string() };
+    for drive in [other, leaving] {
+        world.call(0, Request::Drain { place: place(drive) }).unwrap();
+    }
     for _ in 0..60 {
         world.run(1);
         assert_eq!(world.groups()[0].member(away), None, "it would never catch up");
     }
+    world.call(0, Request::Undrain { place: place(other) }).unwrap();
+    world.run(30);
     assert_eq!(world.groups()[0].member(leaving), None);
 }
 

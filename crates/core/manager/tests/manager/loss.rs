@@ -429,8 +429,8 @@ fn no_copy_is_moved_to_a_drive_that_is_left_alone() {
     for drive in [other, leaving] {
         world.call(0, Request::Drain { place: place(drive) }).unwrap();
     }
-    for _ in 0..60 {
-        world.run(1);
+    for _ in 0..6000 {
+        world.tick();
         assert_eq!(world.groups()[0].member(away), None, "it would never catch up");
     }
     world.call(0, Request::Undrain { place: place(other) }).unwrap();

@@ -16,6 +16,9 @@ Of 2,200 `untimely` seeds, 4 failed before these changes and 1 after. That one i
 
 **The cost.** A drive that one group drops twice within half a second now rests for 3.6 s.
 
+**The review** could not break the withheld vote, which is answered exactly as a delayed repeat of the question would be. It found that a missing link would now have been a
+panic in the gateway, where it had been tolerated. It is tolerated again.
+
 ## Still open
 
 - **A drive that hangs or slows while its group is peering gets 450 ms** (30020027304, 30069007843), because nothing shows whether it has hung or has much to sync.

@@ -67,6 +67,10 @@ In every row the groups of each copyset had the same standbys. **We have not run
 second that had only the eventful months. **That run failed its check at the last row**, and so never got to the loss of a rack: one server would have had to supply 22
 copies of another's rebuild, and a 10 Gbit link allows 21. Letting either surviving copy supply a rebuild, and not only the primary, would mend that. The suite runs all four large events, with drives failing in between, on 24 servers.
 
+The balancer has since been forbidden to let two servers share more groups than two copysets usually hold. The second run then passed that row, with 21, and
+went on to the loss of a rack. **It failed there, with 23.** Rebuilds and the dissolving of copysets are exempt from that limit. When dissolving obeyed it too, the suite's small
+fleets kept more copysets than they may, which is the worse fault.
+
 ## What it costs, and what is left
 
 - **A loss is rarer, and larger.** It takes 11 groups, which is a quarter of each of 45 volumes, where it used to take a sixteenth of each of 17.

@@ -466,3 +466,9 @@ Someone who did not write [those changes](simulating-a-real-site.md#a-second-nar
 | A drive that was let go while dark need not have kept a block | It counted harmed drives in the whole cluster, which was **too wide**. It now counts the group's own. |
 | A forced detach's wait allows for a fast clock | Looser, but the old check demanded what no clock can promise. |
 | `churn` overcrowds its drives under the shipped timers | The same check. The old one blamed a refused volume for a copy that was rightly dropped. |
+
+## A large fleet's volumes are created in batches
+
+`a_large_fleet_is_filled_evenly` had gone from 67 s to over 180 s. It created 40,000 volumes one after another, and each creation now waits for a round in which
+thousands of drives note it. Calls that are made together share a round, so the test now makes 20 at a time. A reviewer found it as strict: the sizes and the assertions are the same,
+and batches make placement harder if anything. The same reviewer agreed that the planted bug `moves-overshoot` should lift both guards against such a move.

@@ -128,7 +128,7 @@ impl Routes {
         }
         let unheard_for =
             self.groups[&id].primary().map_or(Duration::ZERO, |Site { shard, .. }| {
-                let link = self.links.get_mut(&shard).expect("every primary has a link");
+                let Some(link) = self.links.get_mut(&shard) else { return Duration::ZERO };
                 let unheard_for = link.doubt(now, trouble, timing, outbox, timers);
                 self.silences.complaint(now, shard.server, unheard_for, &self.links, timing)
             });

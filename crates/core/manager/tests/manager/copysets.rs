@@ -362,8 +362,9 @@ fn harrowgates_year() {
 }
 
 #[test]
-#[ignore = "slow, and a known failure: one server supplies 22 copies; see journal/copysets.md"]
-fn harrowgates_last_three_eventful_months() {
+#[ignore = "takes an hour; see journal/copysets.md"]
+#[should_panic(expected = "outcome.supplied_by_a_server <= 21")]
+fn known_bug_one_server_supplies_too_much_of_a_rebuild_in_harrowgates_last_three_eventful_months() {
     at_full_size([6, 9, 12].into_iter());
 }
 

@@ -15,7 +15,8 @@ If it is a manager, the tokens that it signs meanwhile may seem expired to the o
 **A process that started while its clock was ahead** still believed it, and refused its peers. That is the likely case, since a power cut both resets
 clocks and restarts everything. Each process now notes the date in `state/`, and at a start takes whatever lies more than a month beyond that for a jump.
 It also notes since when it has doubted its clock, so that restarts do not put off the week. A month is how long `status` warns of a credential's end.
-`a_process_that_starts_while_its_clock_is_ahead_does_not_refuse_its_peers` catches the planted bug `start-believes-any-clock`.
+`a_process_that_starts_while_its_clock_is_ahead_does_not_refuse_its_peers` catches the planted bug `start-believes-any-clock`, and
+`a_start_goes_by_the_date…` is for the file. The original script also said kept when it was changed to restart the servers and managers during the jump.
 
 The price is that a process which really was stopped for over a month accepts, for up to a week, a credential that ran out after that month. Revocation
 is not affected, and a date that is behind refuses nobody, since every credential is valid from 1975. No fix is possible for the very first start, at which a true date and a false one look alike.

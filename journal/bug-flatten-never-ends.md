@@ -24,3 +24,5 @@ copied at that moment, and never other data.
 catches `marker-replaces-copied-block`. The simulator no longer excuses a flattening that does not end.
 
 **The cost.** A flattening that is called off gives no room back.
+
+**The original script** said kept, and so did `flatten-takes-guests-room`, in one run each.

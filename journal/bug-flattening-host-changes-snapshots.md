@@ -28,4 +28,5 @@ It cannot: a merge's task carries the end of the permit, and waits until that is
 `clone-writes-in-layer-zero` and `flattening-never-ends`.
 
 **The cost.** Wire protocol 14. Each copied block is hashed twice on the shards' threads, and each write carries up to 22 KB of proof. An empty
-mebibyte now takes a replicated operation, and not only a read. A clone's permits are longer by its list of parents.
+mebibyte now takes a replicated operation, and not only a read. On an overloaded machine, in one run each, a clone of 8 GiB of holes took
+8.5 s against 0.6 s. A clone's permits are longer by its list of parents.

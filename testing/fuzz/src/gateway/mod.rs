@@ -100,6 +100,8 @@ struct Intruder {
     opened: Option<(StreamId, Epoch)>,
     written: HashMap<StreamId, u64>,
     durable: HashMap<StreamId, u64>,
+    /// The first reason that each stream was given.
+    closures: HashMap<StreamId, Closure>,
     /// The honest gateway's last question.
     asked: Option<QuestionId>,
     /// The latest of each that it was given.
@@ -146,6 +148,7 @@ impl Intruder {
             opened,
             written,
             durable,
+            closures: HashMap::new(),
             asked,
             challenge,
             pass,
@@ -332,6 +335,9 @@ impl Intruder {
                     self.challenge = it;
                 }
                 Message::ToLane(ToLane { reply: Reply::Countersigned(it), .. }) => self.pass = it,
+                Message::ToLane(ToLane { stream, reply: Reply::Closed(closure) }) => {
+                    self.closures.entry(stream).or_insert(closure);
+                }
                 Message::Relay(Relay { id, body: Body::Question(_), .. }) => self.asked = Some(id),
                 _ => {}
             }

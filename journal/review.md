@@ -472,3 +472,21 @@ Someone who did not write [those changes](simulating-a-real-site.md#a-second-nar
 `a_large_fleet_is_filled_evenly` had gone from 67 s to over 180 s. It created 40,000 volumes one after another, and each creation now waits for a round in which
 thousands of drives note it. Calls that are made together share a round, so the test now makes 20 at a time. A reviewer found it as strict: the sizes and the assertions are the same,
 and batches make placement harder if anything. The same reviewer agreed that the planted bug `moves-overshoot` should lift both guards against such a move.
+## Tests that changed with the deltas that an epoch waits for
+
+| Change | Verdict of a reviewer who did not write it |
+|---|---|
+| The `twolost` plots and `an_old_copy_and_a_witness_make_up_for_two_dead_drives` no longer wait for a delta | Stricter. |
+| `delta/tests.rs`: the tests of the head and of an early seal now concern the widening of a delta | As strict. Their planted bugs are still caught. |
+| The model of witnesses has no exception for a missing delta, and has lost the rule that a delta ends with its epoch | Stricter. That state can no longer arise in it. |
+| The simulator lets a copy be left alone after `trust-survivor` if its head is beyond the trusted one | Looser by design. It tests exactly [the new rule](bug-returning-drive-misses-a-young-image.md). |
+## Writes that are half done, and resends that have no room
+
+Someone who did not write [these](bug-restart-forgets-a-write-that-waits-for-space.md) [fixes](bug-resend-holds-back-trims.md) read them, and attacked them with
+tests of the lane. That found a lost write and a panic in the first, both since mended, and nothing in the second.
+
+| Changed test | Verdict |
+|---|---|
+| The two known bugs in `whole_writes.rs` | Stricter. They keep their assertions, and add cases. |
+| `a_snapshot_does_not_wait_for_a_write_that_has_been_given_up`, and the rig's client that waits for space | As strict for NBD. A dropped pin must now have the opposite effect, which `a_write_that_waits_for_space_outlives_its_pin` demands. |
+| `a_resend_that_has_no_room_makes_way_for_its_volumes_trims` | As strict. The same trim must become durable, and a write must then fit. |

@@ -25,6 +25,8 @@ pub enum Topic {
     /// Its drain, its maintenance or its removal.
     Duty(Scope),
     Balancer,
+    /// A drive that had been given up came back.
+    Return,
 }
 
 /// Each that concerns a snapshot names its top layer.
@@ -40,6 +42,8 @@ pub enum Aspect {
     VisitBegun,
     VisitEnded,
     Limits,
+    /// A flattening began or ended.
+    Flattening,
     SnapshotDeleted,
     SnapshotTaken(LayerId),
     ExportBegun(LayerId),
@@ -71,7 +75,7 @@ impl Mirror {
             Topic::Volume(id, _) => self.modified(Key::Volume(id)),
             Topic::Name(_) => Revision::MAX,
             Topic::Group(id) => self.modified(Key::Group(id)),
-            Topic::Duty(_) | Topic::Balancer => self.modified(Key::Notices),
+            Topic::Duty(_) | Topic::Balancer | Topic::Return => self.modified(Key::Notices),
         };
         let known = self.changes.since_then.get(topic).copied();
         known.unwrap_or(of_its_record.min(self.changes.loaded_at))
@@ -132,6 +136,7 @@ fn aspects_changed(old: Option<&VolumeRecord>, new: &VolumeRecord) -> Vec<Aspect
         (Aspect::VisitBegun, !after.is_subset(&before)),
         (Aspect::VisitEnded, !before.is_subset(&after)),
         (Aspect::Limits, old.spec.limits != new.spec.limits),
+        (Aspect::Flattening, old.history.flattening != new.history.flattening),
         (Aspect::SnapshotDeleted, old.history.snapshots.iter().any(|it| is_deleted(it.top()))),
     ];
     for snapshot in &new.history.snapshots {
@@ -172,5 +177,6 @@ fn notices_changed(old: &Notices, new: &Notices) -> Vec<Topic> {
     let scopes = old.draining.symmetric_difference(&new.draining).chain(windows).cloned();
     let removals = old.removed.symmetric_difference(&new.removed).copied().map(Scope::Drive);
     let balancer = (old.balancer_paused != new.balancer_paused).then_some(Topic::Balancer);
-    scopes.chain(removals).map(Topic::Duty).chain(balancer).collect()
+    let returns = (!old.given_up.is_subset(&new.given_up)).then_some(Topic::Return);
+    scopes.chain(removals).map(Topic::Duty).chain(balancer).chain(returns).collect()
 }

@@ -13,21 +13,29 @@ impl Mirror {
             let (volume, groups) = (source.volume, source.groups.clone());
             Permit { gateway, volume, groups, right, peers: Vec::new(), map_version }
         };
-        let to_read_parent = |it: &Source| {
+        let to_read_parent = |it: &Source, (clone, clone_shape), is_flattening| {
             let shape = self.volumes.get(&it.volume).map_or(it.shape, |it| it.history.shape);
-            to_read(it, Right::Parent { layers: it.layers.clone(), shape })
+            let (layers, size_bytes) = (it.layers.clone(), it.size_bytes);
+            to_read(
+                it,
+                Right::Parent { layers, size_bytes, shape, clone, clone_shape, is_flattening },
+            )
         };
         let Some(volume) = self.volumes.get(&spec.id) else {
             let Some((own, parents)) = grant.backing.sources.split_first() else { return vec![] };
             let export = Right::Export { layers: own.layers.clone(), shape: own.shape };
             return [to_read(own, export)]
                 .into_iter()
-                .chain(parents.iter().map(to_read_parent))
+                .chain(parents.iter().map(|it| to_read_parent(it, (own.volume, own.shape), false)))
                 .collect();
         };
         // Reads that began before the grant stopped naming the parents may still need them.
         let parents = volume.history.parents.iter().filter(|_| grant.visiting.is_none());
-        let mut permits: Vec<_> = parents.map(to_read_parent).collect();
+        let mut permits: Vec<_> = parents
+            .map(|it| {
+                to_read_parent(it, (spec.id, volume.history.shape), volume.history.flattening)
+            })
+            .collect();
         let (right, peers) = match grant.visiting {
             Some(owner) => (Right::Visit, vec![owner.gateway]),
             None => {
@@ -35,7 +43,8 @@ impl Mirror {
                 let underlay_shape = volume.history.flattening.then_some(volume.history.shape);
                 let layers = spec.below.clone().with(spec.layer);
                 let tenure = self.gateways.get(&gateway).map_or(0, |it| it.tenure().since);
-                let scope = Scope { size_bytes: spec.size_bytes, layers, underlay_shape, tenure };
+                let (size_bytes, parents) = (spec.size_bytes, volume.history.parents.clone());
+                let scope = Scope { size_bytes, layers, parents, underlay_shape, tenure };
                 let visitors = grant.visits.visitors.iter().map(|it| it.gateway);
                 (Right::Attachment { generation: grant.generation, scope }, visitors.collect())
             }

@@ -7,9 +7,11 @@
 
 use std::collections::BTreeMap;
 
-use holdfast_block::{Block, BlockSet, Checksum, Content, Layers, ObjectKey, Padding, Time};
-use holdfast_map::{GatewayId, LaneId};
-use holdfast_wire::peer::Fence;
+use holdfast_block::{
+    BLOCK_BYTES, Block, BlockSet, Checksum, Content, Layers, ObjectKey, Padding, Time,
+};
+use holdfast_map::{Claim, GatewayId, LaneId};
+use holdfast_wire::peer::{Fence, Holder};
 use holdfast_wire::stream::{Closure, Merge, Read, Reply, StreamId, WINDOW_BLOCKS, Write};
 
 use super::fences::Fences;
@@ -60,6 +62,9 @@ pub enum Right {
     SealedLayers {
         shape: u64,
         permitted: u64,
+        /// Where the snapshot ends. A clone that has grown asks for more.
+        size_bytes: u64,
+        attest: bool,
     },
 }
 
@@ -72,6 +77,20 @@ fn outdated_by(fence: &Fence, shape: u64, permitted: u64) -> Option<Closure> {
     }
     // If the reader's clone still needs the snapshot, a new permit is on its way to it.
     (permitted < fence.least_shape).then_some(Closure::Reset)
+}
+
+/// Why an attachment or an export no longer entitles its gateway to read the volume's parents.
+pub fn has_ended(right: &holdfast_map::Right, shape: u64, fence: &Fence) -> Option<Closure> {
+    match *right {
+        _ if fence.holder.is_nobody() => Some(Closure::Deleted),
+        holdfast_map::Right::Attachment { generation, .. } => {
+            (fence.holder >= Holder::Gateway(Claim::end_of(generation))).then_some(Closure::Fenced)
+        }
+        holdfast_map::Right::Export { shape: granted, .. } => {
+            outdated_by(fence, shape.min(granted), granted)
+        }
+        _ => Some(Closure::Forbidden),
+    }
 }
 
 /// A read that met damage, and what there is for it so far.
@@ -139,7 +158,7 @@ impl Reads {
 
     fn try_start(&mut self, cx: &mut Context, judges: &mut Judges, read: GuestRead) {
         let volume = read.stream.volume;
-        if let Right::SealedLayers { shape, permitted } = read.right {
+        if let Right::SealedLayers { shape, permitted, .. } = read.right {
             let fence = judges.fences.get(cx, volume);
             let top = read.read.below.highest().max(Some(read.read.extent.object.layer));
             let unsealed = (top >= Some(fence.sealed_below)).then_some(Closure::Reset);
@@ -214,7 +233,7 @@ impl Reads {
                 return self.for_repair.push(Damaged { read, blocks, objects });
             }
         }
-        self.deliver(cx, judges, &read, blocks);
+        self.deliver(cx, judges, &read, blocks, damage);
     }
 
     fn deliver(
@@ -223,10 +242,11 @@ impl Reads {
         judges: &mut Judges,
         read: &GuestRead,
         mut blocks: Vec<Block>,
+        damage: &Damage,
     ) {
         // A delete or a merge that began while the read was in the store may have removed what it
         // was looking for, and absent blocks would be taken for zeros.
-        if let Right::SealedLayers { shape, permitted } = read.right
+        if let Right::SealedLayers { shape, permitted, .. } = read.right
             && let Some(closure) =
                 outdated_by(&judges.fences.get(cx, read.stream.volume), shape, permitted)
         {
@@ -234,8 +254,18 @@ impl Reads {
         }
         let epoch = judges.sequencer.epoch;
         if let Some(loss) = cx.route.record.loss_of(read.stream.volume) {
-            let lost = blocks.iter_mut().filter(|block| loss.includes(block.version));
-            lost.for_each(|block| *block = Block::given_up(epoch));
+            let object = read.read.extent.object;
+            for (index, block) in read.blocks().iter().zip(&mut blocks) {
+                let is_spared = loss.spares(read.stream.volume, object.volume_block(index));
+                if loss.includes(block.version) && !is_spared {
+                    *block = Block::given_up(epoch);
+                }
+            }
+        }
+        if let Right::SealedLayers { size_bytes, .. } = read.right {
+            let first = read.read.extent.object.volume_block(read.read.extent.first);
+            let within = (size_bytes / BLOCK_BYTES as u64).saturating_sub(first);
+            blocks.iter_mut().skip(within as usize).for_each(|block| *block = Block::ABSENT);
         }
         // An export may ask where any snapshot has blocks. Checksums would let it test guesses.
         if matches!(read.right, Right::SealedLayers { .. }) && !read.read.with_data {
@@ -249,7 +279,17 @@ impl Reads {
             stream.merge(cx, number, &blocks);
         }
         let crowded = cx.shared.crowd.surrounds(cx.now(), read.stream.volume);
-        let reply = Reply::Blocks { epoch, id: read.read.id, blocks, crowded };
+        let attestation =
+            matches!(read.right, Right::SealedLayers { attest: true, .. }).then(|| {
+                // As for a merge: a copy of the marker has a version that no drive could prove a block by.
+                let record = &cx.route.record;
+                let is_final = damage.needs(record).is_empty()
+                    && record.counted().count() == record.members.len()
+                    && !judges.sequencer.is_read_only();
+                let asked = (cx.group(), read.read.extent, &read.read.below);
+                Box::new(cx.shared.permits.attest(asked, &blocks, is_final))
+            });
+        let reply = Reply::Blocks { epoch, id: read.read.id, blocks, crowded, attestation };
         self.answer(cx, judges.streams, read, reply);
     }
 
@@ -284,7 +324,7 @@ impl Reads {
     pub fn advance(&mut self, cx: &mut Context, judges: &mut Judges, damage: &Damage) {
         for damaged in std::mem::take(&mut self.for_repair) {
             if damaged.lost().is_empty() {
-                self.deliver(cx, judges, &damaged.read, damaged.blocks);
+                self.deliver(cx, judges, &damaged.read, damaged.blocks, damage);
             } else if damaged.objects.iter().any(|&object| damage.is_repairing(object)) {
                 self.for_repair.push(damaged);
             } else {

@@ -263,6 +263,7 @@ fn a_trim_waits_until_the_store_knows_what_lies_beneath_it() {
         payload: None,
         merge: None,
         parent_relation: ParentRelation::Ground,
+        proof: None,
         acknowledged: false,
         report_held: false,
         heavy: false,
@@ -279,6 +280,7 @@ fn trim_of(volume: u64, layer: u32, first: u16, count: u16) -> Write {
         payload: None,
         merge: None,
         parent_relation: ParentRelation::Ground,
+        proof: None,
         acknowledged: false,
         report_held: false,
         heavy: false,
@@ -344,6 +346,21 @@ fn no_number_of_volumes_gets_the_last_of_a_reserve_without_freeing_anything() {
             assert_eq!(Need::Freeing.room(&rig.it.cx(), &rig.sequencer, &trim), Room::Plenty);
         }
         assert_eq!(left, all_stop_at);
+    }
+}
+
+/// On a drive that is all but full, room comes and goes from one moment to the next.
+#[test]
+fn a_trim_is_reported_even_if_it_found_room_or_room_came_back_before_the_report() {
+    for is_short in [false, true] {
+        let (mut rig, trim) = (Rig::new(&[A, B]), trim_of(7, 0, 0, 1));
+        if is_short {
+            rig.hear_of_reserve(400);
+        }
+        Need::Marker.charge_to_reserve(&mut rig.it.cx(), &rig.sequencer, &trim);
+        let cx = rig.it.cx();
+        cx.local.reservations.reserve_used.clear();
+        assert!(cx.local.reservations.hiding_trims().contains_key(&trim.extent.object.volume));
     }
 }
 

@@ -5,10 +5,6 @@ Promise O4. **It is still open,** and `known_bug_a_destination_that_starts_befor
 
 **How it shows.** A QEMU is started with `-incoming`. Its source opens the disk only afterwards, writes, and migrates. The guest then gets `EIO`.
 
-The simulator found a narrower way to the same state. A destination is dated by the last change that its own gateway has heard of. If its source opens the disk after
-`holdfast volume uri` has returned on the destination's host, and the record changes meanwhile, a destination that starts a moment later can still look the older. There
-the gateway lagged by a tenth of a millisecond. It was seed 322 of `lostmap`, which takes another course on today's code. So the simulator can still fail in this way now and then.
-
 **Why the gateways cannot mend it.** Take two stories.
 
 | | The destination opens the disk, and then | Its first write must |
@@ -32,6 +28,23 @@ give the lane the same inputs, and demand opposite answers. One of the two must 
 
 A fix needs word from QEMU that the guest has arrived, such as an event from its monitor, which the gateway does not have. libvirt always starts the source first.
 
-**The narrower way could be mended,** and we had no time for it. The visitor would ask the owner for the present serial when a destination connects, and hold back its
-handshake until it knows. That needs a new relayed question, a note for a guest that has yet to be dated, and a hold in both frontends. Merely passing over the change that
-the seed had in flight would mend that seed and little else.
+## A second way in, which is mended
+
+**How it showed.** In seed 322 of `lostmap`, and in 1 of 1,676 of `migrations`, a destination was refused although it started just after its source.
+
+**The cause.** Each guest was dated by the last change that its own gateway had heard of. Both times the visitor had just reported that an earlier guest was gone. The owner
+heard of that change, the source opened the disk, and the destination opened it a fraction of a millisecond before the visitor heard. So it looked the older.
+
+**The fix.** The order of guests rests on two kinds of change: an invitation, and a visitor's report of a new guest. Changes that only tidy up come unasked, even after
+`holdfast volume uri` has waited for the visitor to catch up, and say nothing about that order. They no longer move the **date** by which guests are ordered.
+
+**What failed.** We first had the simulated operator invite again, and withdrew that, because it only stepped round the bug. Dating the destination anew when its gateway hears of
+the change comes too late, since the owner has refused its first read by then.
+
+**What is left.** A change that does move the date can still be on its way, such as an invitation to a third host. So get the destination's address after its source has started.
+To close that, the visitor would have to hold back each destination's handshake until the owner had told it the date.
+
+**Tests.** `visits::an_invitation_or_a_new_guest_moves_the_date_on` catches `tidying-up-moves-the-date`, and
+`identity::a_destination_is_not_overtaken_because_its_gateway_missed_some_tidying_up` catches `guest-dated-by-the-serial`.
+
+**The cost.** One more number in each volume's record and grant.

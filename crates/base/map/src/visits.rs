@@ -10,6 +10,8 @@ use crate::GatewayId;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Visits {
     pub serial: u64,
+    /// How many of those changes [`Self::date`] passes over.
+    pub undated: u64,
     /// Never the owner.
     pub visitors: Vec<Visitor>,
     /// The owner has said that its last guest has gone.
@@ -22,7 +24,7 @@ pub struct Visits {
     /// The owner has TCP clients, or had when it stopped. They run on other machines, so unlike its
     /// own guests they outlive the notes that it keeps in its host's memory.
     pub has_remote_clients: bool,
-    /// A guest that opened the volume at this `serial` has written to it. So any that opened it
+    /// A guest that opened the volume at this [date](Self::date) has written to it. So any that opened it
     /// earlier, and has yet to be given it, is out of date.
     pub newest_writer: u64,
     /// The latest invitation was the owner's own, so it still holds if the volume now moves away.
@@ -106,6 +108,13 @@ pub enum Move {
 }
 
 impl Visits {
+    /// Puts guests in the order in which they opened the volume. It never falls, and rises with the
+    /// serial, but not for a change that only tidies up. Gateways make those unasked and hear of them
+    /// at different times, so the earlier of two guests could seem the later.
+    pub fn date(&self) -> u64 {
+        self.serial.saturating_sub(self.undated)
+    }
+
     pub fn visitor(&self, gateway: GatewayId) -> Option<&Visitor> {
         self.visitors.iter().find(|visitor| visitor.gateway == gateway)
     }

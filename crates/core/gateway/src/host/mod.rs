@@ -107,7 +107,7 @@ pub struct Resident {
     pub snapshot: u64,
     /// The gateway's tenure, when the guest opened the volume.
     pub tenure: u64,
-    /// The serial of the volume's visits then.
+    /// The date of the volume's visits then.
     pub joined: u64,
     /// One in which it had the volume open. Until it has a term, this is the last.
     pub generation: u64,

@@ -21,7 +21,7 @@ pub struct Client {
     pub volume: VolumeId,
     origin: Origin,
     barred: bool,
-    /// The serial of the volume's visits when its guest opened the volume.
+    /// The date of the volume's visits when its guest opened the volume.
     joined: u64,
     has_written: bool,
     pub state: ClientState,
@@ -124,7 +124,7 @@ impl Lane {
             return Err(Error::Releasing);
         }
         let (grant, state) = (grant.clone(), ClientState::New(Reason::Stranger));
-        let joined = grant.visits.serial;
+        let joined = grant.visits.date();
         let mut client =
             Client { volume, origin, barred: false, joined, has_written: false, state };
         if let Origin::Local(guest) = origin {

@@ -43,7 +43,7 @@ fn first_note(cx: &Context, grant: &Grant, guest: GuestId) -> Resident {
         name: Name::new(&grant.volume.name),
         snapshot: snapshot.map_or(0, |it| hash(&it.expect("it is plain data"))),
         tenure: cx.tenure.since,
-        joined: grant.visits.serial,
+        joined: grant.visits.date(),
         generation: grant.generation,
         term: None,
         has_written: false,

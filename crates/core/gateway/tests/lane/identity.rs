@@ -259,6 +259,19 @@ fn a_guest_that_has_only_read_is_refused_once_a_later_one_has_written() {
     assert_eq!(ask_anew(&mut rig, NEWCOMER, write(0, 1)), SUPERSEDED);
 }
 
+/// Its source opened the volume first, but at a gateway that had heard of one more change.
+#[test]
+fn a_destination_is_not_overtaken_because_its_gateway_missed_some_tidying_up() {
+    let mut rig = with_arrival(Origin::Local(NEWCOMER));
+    change_visits(&mut rig, |grant| grant.visits.undated += 1);
+    rig.lane.connect(SECOND, VOLUME, Origin::Local(GuestId(79))).unwrap();
+    let notes = rig.host.residents();
+    let joined = |guest| notes.iter().find(|it| it.guest == guest).unwrap().joined;
+    change_visits(&mut rig, |grant| grant.visits.newest_writer = joined(GuestId(79)));
+    assert_eq!(rig.ask(write(0, 1)), None);
+    assert!(matches!(step(&rig), Some(Move::Ask(_))));
+}
+
 /// The lane plays the visitor, and then the owner that gets the same question.
 #[test]
 fn an_overtaken_guest_cannot_read_even_before_the_managers_know() {

@@ -20,7 +20,7 @@ pub type Proposal = (GatewayId, u64, Move);
 /// For an attachment that begins or ends in `generation` by an operator's word.
 pub fn afresh(old: &Visits, generation: u64) -> Visits {
     let terms = Terms { first: generation, current: generation, previous: None };
-    Visits { serial: old.serial + 1, terms, ..Visits::default() }
+    Visits { serial: old.serial + 1, undated: old.undated, terms, ..Visits::default() }
 }
 
 /// A detach that is not forced must not take the volume from a migrating guest.
@@ -121,6 +121,9 @@ pub fn after(volume: &VolumeRecord, (by, serial, step): Proposal) -> Option<Volu
         return None;
     }
     let mut volume = volume.clone();
+    let only_tidies_up =
+        matches!(step, Move::Absent | Move::Leave | Move::Dismiss { .. } | Move::RemoteClients(_));
+    volume.visits.undated += u64::from(only_tidies_up);
     let Visits { serial, visitors, is_vacant, handover, is_yielded, has_remote_clients, .. } =
         &mut volume.visits;
     let was_yielded = std::mem::take(is_yielded);

@@ -80,6 +80,23 @@ fn news_of_a_writer_voids_a_request_and_outlasts_the_visit() {
 }
 
 #[test]
+fn an_invitation_or_a_new_guest_moves_the_date_on_and_tidying_up_does_not() {
+    let mut world = visited();
+    let date = |world: &mut World| grants(world, "a")[0].visits.date();
+    let first = date(&mut world);
+    world.volume(0, invite("c"));
+    make_now(&mut world, "b", Move::Present);
+    assert_eq!(date(&mut world), first + 2);
+    let before = serial(&mut world);
+    for (by, step) in [("b", Move::Absent), ("c", Move::Leave), ("a", Move::RemoteClients(true))] {
+        make_now(&mut world, by, step);
+    }
+    assert_eq!((serial(&mut world), date(&mut world)), (before + 3, first + 2));
+    world.volume(0, Request::Dismiss { name: "db".into() });
+    assert_eq!(date(&mut world), first + 3);
+}
+
+#[test]
 fn a_late_yield_does_not_answer_a_later_request() {
     let mut world = visited();
     make_now(&mut world, "b", ask_for("b"));

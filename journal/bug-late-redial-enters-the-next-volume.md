@@ -7,7 +7,7 @@ Promises O2 and G13. One fix ends four bugs, because all four came from knowing 
 1. A program that is not QEMU was connected when its gateway died. Its volume was deleted without force, and another tenant's took the name. The program
    then redialled, and read and wrote that volume.
 2. The opposite: such a program had finished while the gateway was down, and was refused when it came back for a new job. We ran a model-based tester of
-   snapshots, which is one long-lived process, three times. Each run ended in `EIO` within 100 s: twice from a new snapshot with a deleted one's name, and once
+   snapshots, which is one long-lived process, four times. Three runs ended in `EIO` within 100 s: twice from a new snapshot with a deleted one's name, and once
    from a new volume.
 3. A TCP client reconnected after a forced rollback, and went on with the changed disk.
 4. A gateway in a container took a tool's hang-up for that of an idle guest, which could then go on after a rollback.
@@ -33,6 +33,13 @@ stops working with the first attachment. A local NBD client is now introduced to
 
 **What is left.** With `--nbd-plain` or an administrator's credential, a TCP client that gives a bare name can reconnect into the first attachment of the next volume
 of that name. `known_bug_a_bare_name_over_tcp_opens_the_next_volume_of_that_name` shows it. And a program that fetches a new URI for each redial is taken at its word.
+
+**The tester's runs, and an old `EIO`.** With the fix, 17 runs of 18 agreed in every byte, the three failing seeds among them. Each took 100 s, with every kind of fault.
+In the other (seed 29658), the tester wrote without a flush and at once rolled back by force. Its writes were discarded, so its process was barred, as O2 demands, and its next
+request failed.
+
+That probably explains a block-status request that once got `EIO`, in 1 of 52 earlier runs whose logs were not kept. The same bar existed then, and the tester begins to read a
+large disk with such a request. It is an inference: no block-status request failed in these 22 runs, and that run's seed, 29651, passes.
 
 **Tests.** In `identity`, `a_program_that_a_detach_did_not_wait_for_gets_a_later_disk_only_by_its_full_name` catches `absent-program-forgotten` and
 `next-job-is-barred`. `a_tcp_client_that_reconnects_after_a_rollback_gets_errors` catches `tcp-client-survives-a-rollback`, and

@@ -407,6 +407,37 @@ fn a_drive_that_is_left_alone_is_given_no_role() {
     assert_eq!(world.groups()[0].member(next), None);
 }
 
+/// At first no other drive could take the copy.
+#[test]
+fn no_copy_is_moved_to_a_drive_that_is_left_alone() {
+    let mut world = World::healthy(5, 5, 1);
+    let (away, server) = stall_without_the_third_copy(&mut world);
+    world.call(0, trust(&[GroupId(0)])).unwrap();
+    (world.script.primaries_say, world.script.slow_catch_up) = (None, true);
+    world.run(5);
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    (world.script.overruled_have_more, world.servers[server].up) = (true, true);
+    world.run(5);
+    (world.script.standbys_report, world.script.slow_catch_up) = (true, false);
+    world.run(30);
+    assert_eq!(world.status(0).groups_with_newer_copy, [GroupId(0)]);
+
+    let leaving = world.groups()[0].members[1].drive;
+    let mut drives = world.servers.iter().map(|server| server.bays[0].drive);
+    let other = drives.find(|&it| it != away && world.groups()[0].member(it).is_none()).unwrap();
+    let place = |drive: DriveId| Place { kind: PlaceKind::Drive, name: drive.to_string() };
+    for drive in [other, leaving] {
+        world.call(0, Request::Drain { place: place(drive) }).unwrap();
+    }
+    for _ in 0..6000 {
+        world.tick();
+        assert_eq!(world.groups()[0].member(away), None, "it would never catch up");
+    }
+    world.call(0, Request::Undrain { place: place(other) }).unwrap();
+    world.run(30);
+    assert_eq!(world.groups()[0].member(leaving), None);
+}
+
 /// A new config makes the survivor peer again. Until it finds that it is still stalled, the group seems
 /// to need no decision, although `--all` has just seen it in status.
 #[test]

@@ -490,3 +490,14 @@ tests of the lane. That found a lost write and a panic in the first, both since 
 | The two known bugs in `whole_writes.rs` | Stricter. They keep their assertions, and add cases. |
 | `a_snapshot_does_not_wait_for_a_write_that_has_been_given_up`, and the rig's client that waits for space | As strict for NBD. A dropped pin must now have the opposite effect, which `a_write_that_waits_for_space_outlives_its_pin` demands. |
 | `a_resend_that_has_no_room_makes_way_for_its_volumes_trims` | As strict. The same trim must become durable, and a write must then fit. |
+
+## The independent check, when promise 5 lost its exception
+
+Someone who did not write these changes read them.
+
+| Change | Verdict |
+|---|---|
+| The judge allows a flush no second of grace. One that has writes to save is allowed 0.1 s for word in flight, and any other nothing | Stricter. |
+| `flush-to-hung-drives` begins its outage 1.2 s after the hang, instead of 0.2 s and the judge's second | The same boundary. |
+| `lost-file` detaches by force, as the failed volume advises, once its guest has tried a flush | As strict. |
+| Guests over TCP use the full name half of the time | It adds a case. |

@@ -12,6 +12,8 @@ pub struct Hardships {
     pub slow_catch_ups: bool,
     /// A third of the faults last for seconds, and most of them overlap.
     pub long_outages: bool,
+    /// Managers place and balance groups by copysets, as they do in a large cluster.
+    pub copysets: bool,
     /// Somebody does what `status` says as soon as it says so.
     pub eager_operator: bool,
     /// Commands are given two at a time, and tries of them arrive long after they have succeeded.

@@ -10,6 +10,10 @@ runs and has not been heard was neither missing nor away. And the advice listed 
 **The fix.** An old copy that runs, and that the stall does not list as heard, is waited for like a counted one. `accept-loss` is refused meanwhile. The advice for a
 stalled group also names every standby that has been its witness, and the drive that is being waited for.
 
+A third way showed once drives were [left alone](bug-overruled-drive-is-overwritten.md) for any write that a trusted survivor lacks. Such a copy takes no role, so a
+group whose counted copies then died seemed lost. It is now waited for too, and `status` says to run `accept-loss --discard-newer`, which gives it its role back.
+`no_loss_is_accepted_while_the_old_copy_is_left_alone` catches `left-alone-copy-is-given-up`.
+
 **Tests.** `no_loss_is_accepted_before_an_old_copy_that_runs_has_been_heard` and `a_witness_that_is_off_is_named_before_a_loss_is_advised` catch the planted bugs
 `loss-advised-before-old-copy-is-heard` and `witness-that-is-off-goes-unnamed`. The simulator's eager operator checks every such piece of advice.
 

@@ -35,7 +35,9 @@ pub enum Doubt {
 /// `None` if the group serves, or will without an operator's decision.
 pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
     let members = || group.members.iter().map(|member| member.drive);
-    let keeps_watch = |drive| group.awaits(drive) || !group.witnesses.is_empty();
+    let keeps_watch = |drive| {
+        group.awaits(drive) || !group.witnesses.is_empty() && !is_left_alone(view, group, drive)
+    };
     let (survivor, unheard) = match view.stall(group.id) {
         // An open vote is given to old and empty copies too.
         Some(Stall::TooFewVotes { voters, missing, .. }) => match voters[..] {
@@ -51,6 +53,7 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
         _ => (None, &[][..]),
     };
     let may_return = |&drive: &DriveId| match view.condition(drive) {
+        DriveCondition::Up if is_left_alone(view, group, drive) => survivor.is_none(),
         DriveCondition::Up => unheard.contains(&drive) || has_yet_to_answer(view, group, drive),
         DriveCondition::Starting | DriveCondition::Hung => true,
         DriveCondition::Failed => restart_may_cure(view, drive),
@@ -74,10 +77,12 @@ fn has_yet_to_answer(view: View, group: &GroupRecord, drive: DriveId) -> bool {
         return false;
     };
     let is_old_copy = group.member(drive).is_some_and(|it| it.was_counted) && !group.awaits(drive);
-    is_old_copy
-        && voters.is_empty()
-        && !outdated.contains(&drive)
-        && view.copy(group, drive) != Some(&CopyState::LeftAlone)
+    is_old_copy && voters.is_empty() && !outdated.contains(&drive)
+}
+
+/// Such a copy takes no role until an operator lets it, but may be the only old copy that is left.
+pub fn is_left_alone(view: View, group: &GroupRecord, drive: DriveId) -> bool {
+    view.copy(group, drive) == Some(&CopyState::LeftAlone)
 }
 
 /// Whether the drive failed while it was open, as after one failed flush. All that it had saved is

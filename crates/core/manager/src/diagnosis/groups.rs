@@ -280,7 +280,7 @@ fn explain(view: View, verdict: Verdict, groups: &[GroupId], status: &mut Status
 
 /// Advice on the members that are not up, or that their group cannot reach.
 fn bring_back(view: View, groups: &[GroupId]) -> String {
-    let mut drives = BTreeSet::<DriveId>::new();
+    let (mut drives, mut left_alone) = (BTreeSet::<DriveId>::new(), BTreeSet::new());
     for id in groups {
         let group = &view.map.groups[id];
         let members = group.members.iter().map(|member| member.drive);
@@ -290,6 +290,7 @@ fn bring_back(view: View, groups: &[GroupId]) -> String {
         drives.extend(members.chain(witnesses).filter(|&drive| !view.is_up(drive)));
         if let Some(Doubt::Awaits(drive)) = loss::doubt(view, group) {
             drives.insert(drive);
+            left_alone.extend(loss::is_left_alone(view, group, drive).then_some(drive));
         }
         if let Some(Stall::TooFewVotes { missing, .. } | Stall::NoSecondCopy { missing, .. }) =
             view.stall(*id)
@@ -300,6 +301,9 @@ fn bring_back(view: View, groups: &[GroupId]) -> String {
     let mut by_advice = BTreeMap::<_, Vec<_>>::new();
     for (id, drive) in drives.into_iter().filter_map(|id| Some((id, view.map.drives.get(&id)?))) {
         let advice = match view.condition(id) {
+            DriveCondition::Up if left_alone.contains(&id) => {
+                "Run `holdfast accept-loss --discard-newer --all`, so that use can be made of"
+            }
             DriveCondition::Up => "Check the network around",
             DriveCondition::Starting => "Wait for",
             DriveCondition::Hung => "Restart the server of",

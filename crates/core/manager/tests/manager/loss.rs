@@ -326,6 +326,21 @@ fn no_loss_is_accepted_before_an_old_copy_that_runs_has_been_heard() {
     assert!(refusal.message.contains(&format!("drive {old_copy} of")), "{refusal}");
 }
 
+/// The old copy was away when an operator trusted a survivor, and has come back with a later write.
+#[test]
+fn no_loss_is_accepted_while_the_old_copy_is_left_alone() {
+    let mut world = World::healthy(4, 8, 1);
+    leave_an_old_copy_and_a_witness(&mut world);
+    let group = world.groups().remove(0);
+    world.script.uncounted_say = Some(CopyState::LeftAlone);
+    world.run(3);
+    let status = world.status(0);
+    assert!(!status.stalled_groups.contains(&group.id), "a loss is advised");
+    assert_says(&status, "so that use can be made of");
+    let refusal = world.call(0, Request::AcceptLoss(accept(&[group.id]))).unwrap_err();
+    assert!(refusal.message.contains("is still there"), "{refusal}");
+}
+
 #[test]
 fn a_witness_that_is_off_is_named_before_a_loss_is_advised() {
     let mut world = World::healthy(4, 8, 1);

@@ -407,13 +407,24 @@ The same reviewer read four more changes, and ran none of them.
 | `362d32b`: a gateway without descriptors has a limit of six, not zero | As strict. It asserts that all six are taken, so nothing can be opened. |
 | `362d32b`: each tenant hangs up before its volume is deleted | As strict about its subject. The same blocks are written, purged and reused. It no longer deletes a volume under a connected client. |
 | `fd90f3e`: the fuzzer's input makes maps | An addition. Lists take the same bytes as before, so the corpus keeps its meaning, and maps share their bound. |
-| `610b739`: a local power cut spares the identity of a gateway's memory | No assertion changed, and retained writes are still removed. But it is **gentler than a real cut**: the gateway sees a restart, where a rebooted one must wait for a new tenure. No test with real processes cuts a hypervisor's power and takes that path. A client that outlives such a cut, as no real one can, is not told of its loss. |
+| `610b739`: a local power cut spares the identity of a gateway's memory | No assertion changed, and retained writes are still removed. But it is **gentler than a real cut**: the gateway sees a restart, where a rebooted one must wait for a new tenure. `a_hypervisor_that_has_really_rebooted_serves_all_that_was_saved` has since been added, and takes that path. A client that outlives such a cut, as no real one can, is not told of its loss. |
 
 ## A planted bug that a second guard hid
 
 `surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bug-returning-copies-erased-despite-lost-block.md) also demands that
 a group serves. The bug now switches off both checks. Its test is unchanged.
 
+## The tests of full names, and of a flush's fresh word
+
+The two authors read each other's changes, and ran none of them.
+
+| Change | Verdict |
+|---|---|
+| `a_program_that_a_detach_did_not_wait_for` must now give the full name | It demands more, since the old name and the bare one must fail. A detach that is called off has a test of its own. |
+| Five expected failures in `identity` and `in_use` became tests | They keep their assertions, and add more. The loss of a volume's file no longer uses the host's own `remove`. |
+| `descriptors_that_block` passes a socket over NBD on every kernel | Stricter. |
+| `a_clean_flush_checks_one_group`, `clean_flushes_cause_no_drive_io` and the fleet's count of messages | As strict, for the new rule. Writes and barriers must still be none, and probes and checks are bounded. |
+| The checker's promise 5, and the campaign's slack | Stricter for an outage of a whole volume. For a partial one it now compares only requests on one connection, but only its own tests make such outages. |
 ## The simulator's second narrowing
 
 Someone who did not write [those changes](simulating-a-real-site.md#a-second-narrowing) read them, and ran nothing. The narrower excuses are sound.

@@ -58,6 +58,5 @@ happened since. If three of that group's drives have been harmed meanwhile, it m
 
 ## What is not done
 
-- No storm runs the balancer of a large cluster, which moves groups in circles in about one such seed of 300.
 - During a storm, any block of an exposed group may still give an error.
 - When a drive says that both copies of a record are damaged, we check only that some of its blocks were spoiled, and not which.

@@ -64,6 +64,10 @@ impl World<'_> {
         if self.nemesis.faults_left == 0 {
             self.start_storm();
         }
+        if self.scenario.seed.is_multiple_of(3) {
+            // So that copies are on the move, or excused.
+            self.reshape()?;
+        }
         let config = self.watched_group().config + self.dice.within(0..=4);
         self.run_until(millis(15_000), |world| world.watched_group().config >= config)?;
         let events = self.dice.scale(1, 3000);

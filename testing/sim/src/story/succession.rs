@@ -170,21 +170,29 @@ impl<'a> World<'a> {
     }
 
     /// A dead guest's last writes never reach the witnesses. Were they sent to the old copy that is
-    /// catching up, it would succeed the survivor without the saved blocks beneath them.
+    /// catching up, it would succeed the survivor without the saved blocks beneath them. It must give
+    /// those writes up only if the survivor has lost them too, and has gone on without them.
     fn site_cut_as_a_copy_returns(&mut self, cast @ [a, b, c]: Cast) -> Result<(), Failure> {
         self.go_on_alone(cast)?;
         self.network.fetches_left = Some(0);
         self.write_a_little()?;
         self.restore_power(b);
         self.run_for(self.silence() * 4 + millis(1000))?;
-        let span = self.silence() / 8;
-        for slot in self.witness_slots()? {
+        let (span, goes_on) = (self.silence() / 8, self.dice.chance(0.7));
+        for slot in self.witness_slots()?.into_iter().chain(goes_on.then_some(a)) {
             self.afflict(slot, Faults::hung(), span + micros(1));
         }
         let writes: Vec<_> = self.disks[0].workload.regions().map(saved_write).collect();
         self.dictate(0, &writes);
         self.run_for(span)?;
+        if goes_on {
+            self.cut_site(&[b]);
+            self.quiesce()?;
+        }
         self.cut_site(&[a]);
+        if goes_on {
+            self.restore_power(b);
+        }
         self.network.fetches_left = None;
         self.quiesce()?;
         [a, c].into_iter().for_each(|id| self.restore_power(id));

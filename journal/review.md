@@ -414,6 +414,38 @@ The same reviewer read four more changes, and ran none of them.
 `surplus-removed-before-serving` was no longer caught, because [the gate for erasures](bug-returning-copies-erased-despite-lost-block.md) also demands that
 a group serves. The bug now switches off both checks. Its test is unchanged.
 
+## Changes to tests that came with the owner's mark
+
+A reviewer who had written none of them read these, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| The flush storm holds the drives until enough flushes are in flight, instead of doubling their delay | As strict: the same 4,000, the same storm before, and the same cut as a flush returns. |
+| The managers' model of a server goes on reporting a copy that it has left alone | It only adds reports, as a real server sends them. |
+| `a_filling_drive_has_its_volumes_layers_merged` also trims while there is room | Stricter. |
+| `shared_device.rs` replaces the expected failure of two servers on one device | It covers that and more. |
+## Tests that changed with the fixes for hostile hypervisors
+
+A reviewer who had not written them found each as strict as before.
+
+| Test | Change |
+|---|---|
+| `the_right_to_write_beneath_a_seal_ends_with_the_flattening` | It replays a true copy, since a false one is now refused anyway. The refusal no longer ends the stream. |
+| `flattening_spares_the_guests_writes…` | The groups save once more, because empty objects now need a receipt. |
+| `a_parent_is_kept_until_no_gateway…` | Its gateway shows real receipts. |
+| The tests of a parent's permit in `old_permits` and `security::hostile` | They show a pass. |
+| The gateway's tests of migrations | Their visitors are invited. |
+| The simulator | It no longer excuses a flattening that does not end. A clone's lost block is excused if an ancestor's same block has been. |
+## The tests that changed with the electorate
+
+A reviewer who wrote none of them read these, and found each as strict as before.
+
+| Change | Why |
+|---|---|
+| The unit tests of `quorum.rs`, and `an_announcement_that_cannot_have_been_completed_leaves_no_doubt` | They state the thresholds, which are now majorities of servers. |
+| `racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change` | It replaces a test in which two racks of five went on. It shows that they cannot, and that three leave the other two unable to confirm. |
+| `groups_that_new_drives_founded_in_the_empty_etcd_do_not_displace_the_real_ones` | The stand-in kept both clusters' catalogs in one place. They are now apart. |
+| The fuzzer of catalogs | After damage, a rebuild whose map the manager refuses may now say so, where it used to report success. |
 ## The tests of full names, and of a flush's fresh word
 
 The two authors read each other's changes, and ran none of them.

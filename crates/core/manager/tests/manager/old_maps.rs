@@ -8,11 +8,13 @@ use holdfast_wire::Node;
 use holdfast_wire::catalog::Saved;
 use holdfast_wire::control::{DriveState, GatewayInfo, ToManager};
 
+use crate::announcements::try_to_start;
 use crate::etcd::Etcd;
 use crate::intents::{assert_waits, snapshot};
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, rebuild};
 use crate::server::Bay;
-use crate::volumes::{attach, lane, start};
+use crate::snapshots::{clone, run};
+use crate::volumes::{attach, grants, lane, start};
 use crate::world::{ManagerNode, World, assert_says, create};
 
 const UNCONFIRMED: &str = "until the drives have confirmed";
@@ -314,10 +316,43 @@ fn the_half_that_was_dark_cannot_confirm_the_map_that_it_remembers() {
     assert_that_the_others_cannot_confirm(&mut world);
 }
 
+/// Two racks of five can do nothing that the other three could undo, and three leave the other two behind.
 #[test]
-fn racks_that_were_dark_cannot_confirm_a_map_although_they_hold_most_copies() {
+fn racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change() {
     let mut world = World::healthy(5, 5, 3);
-    assert_that_the_others_cannot_confirm(&mut world);
+    world.volume(0, create("db", 1 << 30, 1));
+    world.run(2);
+    let (old, entries) = (world.etcd.clone(), world.catalogs.entries.clone());
+    set_up(&mut world, |server| server < 2);
+    assert_waits(&mut world, snapshot("first"));
+    assert_eq!(try_to_start(&mut world, 1), None);
+    assert!(world.catalogs.entries == entries);
+
+    world.servers[2].up = true;
+    world.call(0, snapshot("second")).unwrap();
+    (world.etcd, world.to_lanes) = (old, Vec::new());
+    restart_managers(&mut world);
+    set_up(&mut world, |server| server >= 3);
+    world.run(3);
+    assert_all_refuse(&mut world, UNCONFIRMED);
+}
+
+/// The manager was frozen, and finds the reports in its sockets.
+#[test]
+fn reports_from_before_the_map_was_read_do_not_confirm_it() {
+    let mut world = World::healthy(3, 3, 1);
+    let working = world.servers.iter().flat_map(|it| it.working()).collect();
+    let reports = world.servers.iter().map(|it| (it.id, it.report(&working, &world.script)));
+    let reports = Vec::from_iter(reports);
+    world.etcd = change_and_copy(&mut world);
+    set_up(&mut world, |_| false);
+    restart_managers(&mut world);
+    world.run(1);
+    for (shard, report) in reports {
+        world.tell(0, Endpoint::Shard(shard), ToManager::Report(report));
+    }
+    world.run(1);
+    assert_all_refuse(&mut world, UNCONFIRMED);
 }
 
 /// The four that run hold enough groups to save the change, but the five could confirm a map without it.
@@ -435,8 +470,7 @@ fn a_late_transaction_does_not_make_an_old_map_current() {
 
 /// Each side of the fork reaches half of the drives, and either half is a write quorum.
 #[test]
-#[should_panic(expected = "a command that succeeded was undone")]
-fn known_bug_both_sides_of_a_live_fork_change_one_volume() {
+fn the_sides_of_a_live_fork_cannot_both_change_one_volume() {
     let mut world = World::healthy(6, 6, 1);
     world.volume(0, create("db", 1 << 30, 1));
     world.run(2);
@@ -458,11 +492,9 @@ fn known_bug_both_sides_of_a_live_fork_change_one_volume() {
     );
 }
 
-/// Drives note an intent, but hear of its end only within a second. So nothing shows that this one
-/// was reported as done, and may no longer be cancelled.
+/// The copy has the snapshot's intent, and not the transaction that ended it.
 #[test]
-#[should_panic(expected = "a command that succeeded was undone")]
-fn known_bug_a_forced_detach_cancels_a_finished_change_in_a_copy_from_its_middle() {
+fn a_forced_detach_cancels_no_finished_change_in_a_copy_from_its_middle() {
     let mut world = World::healthy(3, 3, 1);
     start(&mut world, 0, "a", 1);
     let groups = world.volume(0, create("db", 1 << 30, 1)).groups;
@@ -488,10 +520,59 @@ fn known_bug_a_forced_detach_cancels_a_finished_change_in_a_copy_from_its_middle
     assert!(!is_undone, "a command that succeeded was undone");
 }
 
-/// The operator's word is kept only in the managers' memory.
+/// Gives a copy of etcd that has the call's intent. The drives note that, and nothing afterwards.
+fn copy_from_the_middle(world: &mut World, request: Request) -> (u64, Etcd) {
+    world.run(2);
+    world.script.nobody_reports = true;
+    let (saved, call) = (world.catalogs.entries.clone(), world.ask(0, request));
+    while world.catalogs.entries == saved {
+        world.tick();
+    }
+    assert!(world.etcd.entries.keys().any(|key| key.contains("volume-intents")));
+    (call, world.etcd.clone())
+}
+
+/// In that copy, a delete of its parent would cancel the clone.
 #[test]
-#[should_panic(expected = "the managers ask for the operator's word again")]
-fn known_bug_map_confirm_is_forgotten_when_the_managers_restart() {
+fn no_copy_from_the_middle_of_a_command_that_succeeded_is_confirmed() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", 1 << 30, 1));
+    run(&mut world, [snapshot("gold")]);
+    let (call, old) = copy_from_the_middle(&mut world, clone("db@gold", "copy"));
+    world.answer(call).unwrap();
+
+    (world.etcd, world.script.nobody_reports) = (old, false);
+    restart_managers(&mut world);
+    world.run(3);
+    assert_all_refuse(&mut world, REBUILD);
+}
+
+/// The guest has been moved to a new layer, and the drives that took its writes there are dark.
+#[test]
+fn a_forced_detach_keeps_a_change_that_a_guest_may_depend_on() {
+    let mut world = World::healthy(3, 3, 1);
+    start(&mut world, 0, "a", 1);
+    let groups = world.volume(0, create("db", 1 << 30, 1)).groups;
+    world.volume(0, attach("a", false));
+    let (call, old) = copy_from_the_middle(&mut world, snapshot("first"));
+    set_up(&mut world, |_| false);
+    assert_eq!(world.answer(call).unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(grants(&mut world, "a")[0].volume.layer.0, 1);
+
+    (world.etcd, world.script.nobody_reports) = (old, false);
+    world.catalogs.deaf_groups.extend(groups);
+    set_up(&mut world, |_| true);
+    restart_managers(&mut world);
+    world.run(2);
+    assert_eq!(world.volume(0, Request::Detach { name: "db".into(), force: true }).gateway, None);
+    world.catalogs.deaf_groups.clear();
+    world.run(2);
+    let found = world.volume(0, Request::Show { name: "db".into() });
+    assert_eq!((found.snapshots, found.gateway), (1, None));
+}
+
+#[test]
+fn map_confirm_is_remembered_when_the_managers_restart() {
     let mut world = World::healthy(3, 3, 1);
     set_up(&mut world, |server| server == 0);
     restart_managers(&mut world);

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use holdfast_block::{LayerId, Layers};
 use holdfast_manager::api::*;
-use holdfast_map::Endpoint;
+use holdfast_map::{Endpoint, PermitKey};
 use holdfast_wire::control::{self, LaneReport, LayerMerge, Parents, ToManager, VolumeReport};
 
 use crate::server::DRIVE_BLOCKS;
@@ -180,7 +180,9 @@ fn a_parent_is_kept_until_no_gateway_can_be_using_it() {
     run(&mut world, [take("base@gold"), clone("base@gold", "db"), clone("base@gold", "db")]);
     let db = world.volume(0, attach("a", false));
     run(&mut world, [Request::Flatten { name: "db".into() }]);
-    report(&mut world, &db, 1, Parents::Copied);
+    let parents = grants(&mut world, "a").remove(0).backing.sources;
+    let receipts = PermitKey::new([7; 32]).all_copied(db.id, &db.groups, &parents);
+    report(&mut world, &db, 1, Parents::Copied(receipts));
     assert_eq!(grants(&mut world, "a")[0].backing, Default::default());
     assert_eq!(refusal(&mut world, delete("base@gold")), ErrorKind::Conflict);
     assert_eq!(
@@ -252,9 +254,10 @@ fn a_filling_drive_has_its_volumes_layers_merged_but_an_idle_one_does_not() {
     world.run(30);
     let merged = [80, 87, 88, 80, 87].map(|percent| merges_after(&mut world, &fill(percent)));
     assert_eq!(merged, [false, true, false, false, true]);
+    let trim = |count| move |world: &mut World| world.script.hiding_trims = [(id, count)].into();
+    assert!(!merges_after(&mut world, &trim(9)), "there is room enough");
     assert!(merges_after(&mut world, &|world| world.servers[0].bays[0].full = true));
 
-    let trim = |count| move |world: &mut World| world.script.hiding_trims = [(id, count)].into();
     assert!(merges_after(&mut world, &trim(1)) && !merges_after(&mut world, &trim(1)));
     // It is put off while a copy is away.
     merges_after(&mut world, &|world| world.servers[2].up = false);

@@ -40,7 +40,7 @@ impl<'a> World<'a> {
 
     /// Cuts two copies' power, and waits until the record counts the third alone. The new member gets
     /// only a part of the older data until the survivor is lost.
-    fn go_on_alone(&mut self, [_, b, c]: Cast) -> Result<(), Failure> {
+    pub(super) fn go_on_alone(&mut self, [_, b, c]: Cast) -> Result<(), Failure> {
         [b, c].into_iter().for_each(|id| self.cut_power(id));
         self.network.fetches_left = Some(self.dice.within(0..=6));
         match self.run_until(millis(30_000), |world| world.first_group().has_one_whole_copy())? {

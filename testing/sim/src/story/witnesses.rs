@@ -304,17 +304,19 @@ impl<'a> World<'a> {
     /// The witness has the blocks that were written while it stood in, and nothing that is older.
     fn both_copies_rot(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
         self.lose_copy(c)?;
-        let group = self.first_group().id;
-        for slot in [a, b] {
-            self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
-            let drive = &mut self.slots[slot].drive;
-            let written = drive.image().written().into_iter();
-            let live: Vec<_> = written.filter(|&it| Opened::would_miss(drive, it, group)).collect();
-            live.into_iter().for_each(|block| drive.rot(block));
-        }
+        [a, b].into_iter().for_each(|slot| self.rot_everything(slot));
         self.quiesce()?;
         self.restore_power(c);
         Ok(())
+    }
+
+    /// All the group's data on that drive, and none of the drive's own records.
+    pub(super) fn rot_everything(&mut self, slot: usize) {
+        self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
+        let (group, drive) = (self.first_group().id, &mut self.slots[slot].drive);
+        let written = drive.image().written().into_iter();
+        let live: Vec<_> = written.filter(|&it| Opened::would_miss(drive, it, group)).collect();
+        live.into_iter().for_each(|block| drive.rot(block));
     }
 
     /// Reads go on at once, and writes as soon as a new member can take them. A cut while that

@@ -1,0 +1,129 @@
+//! Conspiracies after which only a drive that the group has left behind, or only a gateway, knows better.
+//!
+//! Invariant: unless every copy has gone back in time, each block stays on some drive, so none may be lost.
+//!
+//! The cluster is that of the plots against witnesses.
+
+use holdfast_block::DriveId;
+use holdfast_manager::api::{Maintenance, PlaceKind, Request};
+use holdfast_map::COPIES;
+use holdfast_wire::Message;
+use holdfast_wire::peer::{Body, Query};
+
+use super::witnesses::{Cast, Plot};
+use crate::Failure;
+use crate::dice::millis;
+use crate::remains::Remains;
+use crate::world::{Role, World};
+
+fn is_fetch_of_a_delta(message: &Message) -> bool {
+    let Message::Peer(envelope) = message else { return false };
+    matches!(envelope.body, Body::Pull { query: Query::Blocks { newer_than: Some(_), .. }, .. })
+}
+
+impl<'a> World<'a> {
+    pub(super) fn plot_against_last_copies(&mut self) -> Result<(), Failure> {
+        let plots: [(_, Plot<'a>); _] = [
+            ("survivor-is-an-old-image", Self::survivor_is_an_old_image),
+            ("survivor-is-damaged", Self::survivor_is_damaged),
+            ("replaced-witness-has-the-block", Self::replaced_witness_has_the_block),
+            ("witness-goes-into-maintenance", Self::witness_goes_into_maintenance),
+            ("every-copy-goes-back", Self::every_copy_goes_back),
+        ];
+        self.write_everything();
+        self.hatch(plots[self.scenario.seed as usize % plots.len()])
+    }
+
+    /// Its witnesses expose it, and it must then do no more harm than if it were gone.
+    fn survivor_is_an_old_image(&mut self, cast @ [a, b, c]: Cast) -> Result<(), Failure> {
+        self.take_snapshot(a);
+        self.go_on_alone(cast)?;
+        self.write_a_little()?;
+        self.restore_image(a, &[]);
+        self.network.fetches_left = None;
+        [b, c].into_iter().for_each(|id| self.restore_power(id));
+        self.quiesce()
+    }
+
+    /// The old copies return to a group that has spread its losses to one new copy, or to two.
+    fn survivor_is_damaged(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        // Managers read this when they start.
+        self.scenario.timers.rebuild_grace = millis(500);
+        self.machines_of(Role::Manager).into_iter().for_each(|id| self.cut_for(id, millis(1)));
+        self.run_for(millis(2000))?;
+        self.await_health()?;
+        [b, c].into_iter().for_each(|id| self.cut_power(id));
+        self.rot_everything(a);
+        let old = self.first_group().config;
+        let wanted = self.dice.within(1..=2);
+        self.insist("a damaged survivor is not copied", |world| {
+            let members = world.first_group().members;
+            let new = members.iter().filter(|it| it.counted_since > Some(old));
+            Ok((new.count() >= wanted).then_some(()))
+        })?;
+        self.run_for(millis(2000))?;
+        [b, c].into_iter().for_each(|id| self.restore_power(id));
+        Ok(())
+    }
+
+    /// It is the third copy of what it has saved until the next witness has fetched that.
+    fn replaced_witness_has_the_block(&mut self, [a, b, c]: Cast) -> Result<(), Failure> {
+        let first = self.lose_copy(c)?;
+        let drive = self.drive_in(first);
+        self.write_everything();
+        self.quiesce()?;
+        // Once the writes are known to be settled, the next witness serves before it has fetched them.
+        self.run_for(millis(2000))?;
+        self.nemesis.remains = Some(Remains::of(self));
+        self.network.loses_all = Some(is_fetch_of_a_delta);
+        self.cut_power(first);
+        self.read_back(true);
+        self.insist("no other witness is named", |world| {
+            Ok(world.first_group().witnesses().find(|&it| Some(it) != drive))
+        })?;
+        self.restore_power(first);
+        self.run_for(self.silence() * 20 + millis(3000))?;
+        [a, b].into_iter().for_each(|slot| self.rot_everything(slot));
+        self.network.loses_all = None;
+        self.restore_power(c);
+        Ok(())
+    }
+
+    /// The other standby is dark, so the witness must stay until managers have named a third.
+    fn witness_goes_into_maintenance(&mut self, [_, _, c]: Cast) -> Result<(), Failure> {
+        let witness = self.lose_copy(c)?;
+        let record = self.first_group();
+        let is_other = |&it: &DriveId| !record.is_witness(it);
+        let others = record.pure_standbys().filter(is_other).map(|it| self.slot_of(it));
+        let others: Vec<_> = others.collect();
+        others.iter().for_each(|&id| self.cut_power(id));
+        let place = self.place_of(witness, PlaceKind::Server);
+        let maintenance = Maintenance { seconds: 3, token: Some(self.dice.word()) };
+        self.call(Request::StartMaintenance { place, maintenance })?;
+        self.nemesis.guests_rest = false;
+        let is_short = |world: &Self| world.auditor.record(record.id).awaited().count() < COPIES;
+        if self.run_until(millis(3000), is_short)? {
+            return Err(self.explain("a witness is let go before there is another", String::new()));
+        }
+        others.into_iter().chain([c]).for_each(|id| self.restore_power(id));
+        Ok(())
+    }
+
+    /// The gateway shows that saved writes are gone. The group must remember that once the gateway has forgotten.
+    fn every_copy_goes_back(&mut self, cast: Cast) -> Result<(), Failure> {
+        cast.into_iter().for_each(|slot| self.take_snapshot(slot));
+        self.write_everything();
+        self.quiesce()?;
+        for slot in cast {
+            self.list_as_harmed(slot, self.drive_in(slot).expect("its server runs"));
+        }
+        for slot in cast {
+            let image = self.slots[slot].snapshot.take().expect("it was taken above");
+            self.swap_image(slot, image, millis(1));
+        }
+        self.read_everything();
+        self.run_for(self.silence() * 10 + millis(3000))?;
+        self.cut_hypervisors();
+        self.read_without(&[])
+    }
+}

@@ -14,6 +14,9 @@ A third way showed once drives were [left alone](bug-overruled-drive-is-overwrit
 group whose counted copies then died seemed lost. It is now waited for too, and `status` says to run `accept-loss --discard-newer`, which gives it its role back.
 `no_loss_is_accepted_while_the_old_copy_is_left_alone` catches `left-alone-copy-is-given-up`.
 
+And a fourth: the witness had just been relieved for a new copy that never got to serve, so the record named none, and nobody was waited for.
+`an_old_copy_is_waited_for_beside_a_witness_that_has_been_relieved` catches `relieved-witness-is-forgotten`.
+
 **Tests.** `no_loss_is_accepted_before_an_old_copy_that_runs_has_been_heard` and `a_witness_that_is_off_is_named_before_a_loss_is_advised` catch the planted bugs
 `loss-advised-before-old-copy-is-heard` and `witness-that-is-off-goes-unnamed`. The simulator's eager operator checks every such piece of advice.
 

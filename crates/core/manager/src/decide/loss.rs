@@ -63,12 +63,13 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
     };
     // Together with a witness, any member may be able to take the counted copies' place.
     let is_there = |drive| view.is_up(drive) || may_return(&drive);
-    let may_join = survivor.is_none() && members().any(is_there) && group.witnesses().any(is_there);
+    // One that has been replaced or relieved holds what the next drive has yet to fetch.
+    let earlier = || group.pure_standbys().filter(|&it| group.may_hold_blocks(it));
+    let has_witness = group.witnesses().chain(earlier()).any(is_there);
+    let may_join = survivor.is_none() && members().any(is_there) && has_witness;
     // A witness can also prove a survivor, or repair it, but is no use alone.
     let witnesses = group.witnesses().filter(|_| survivor.is_some() || may_join);
-    // One that has been replaced holds what the next has yet to fetch.
-    let earlier = group.pure_standbys().filter(|&it| may_join && group.may_hold_blocks(it));
-    let witnesses = witnesses.chain(earlier);
+    let witnesses = witnesses.chain(earlier().filter(|_| may_join));
     let members = members().filter(|_| group.has_one_whole_copy() || may_join);
     let awaited =
         group.counted().chain(witnesses).chain(members).find(may_return).map(Doubt::Awaits);

@@ -326,6 +326,32 @@ fn no_loss_is_accepted_before_an_old_copy_that_runs_has_been_heard() {
     assert!(refusal.message.contains(&format!("drive {old_copy} of")), "{refusal}");
 }
 
+#[test]
+fn an_old_copy_is_waited_for_beside_a_witness_that_has_been_relieved() {
+    let mut world = World::healthy(4, 8, 1);
+    let group = world.groups().remove(0);
+    let counted: Vec<_> = group.counted().take(2).collect();
+    let server_of = |drive| world.servers.iter().position(|it| it.bays[0].drive == drive).unwrap();
+    let [first, second] = [counted[0], counted[1]].map(server_of);
+    let (outdated, missing) = (vec![counted[0]], vec![counted[1]]);
+    let stall = Stall::TooFewVotes { voters: vec![], outdated, missing };
+    (world.script.slow_catch_up, world.script.primaries_say) =
+        (true, Some(CopyState::Stalled(stall)));
+    for witnesses in [vec![group.standbys[0]], vec![]] {
+        let (group, config, primary) = (group.id, world.groups()[0].config, counted[0]);
+        let counted = counted.clone();
+        let proposal = Proposal { group, config, primary, counted, witnesses, close_vote: true };
+        world.tell(0, Endpoint::Shard(world.servers[first].id), ToManager::Propose(vec![proposal]));
+        world.run(2);
+    }
+    world.servers[second].up = false;
+    world.run(5);
+    assert!(world.groups()[0].witnesses.is_empty());
+    let refusal = world.call(0, Request::AcceptLoss(accept(&[group.id]))).unwrap_err();
+    let old_copy = group.members[2].drive;
+    assert!(refusal.message.contains(&format!("drive {old_copy} of")), "{refusal}");
+}
+
 /// The old copy was away when an operator trusted a survivor, and has come back with a later write.
 #[test]
 fn no_loss_is_accepted_while_the_old_copy_is_left_alone() {

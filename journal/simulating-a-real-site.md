@@ -48,6 +48,23 @@ middle of a storm, where `disaster` strikes a cluster at rest and the plots stri
 The search of every drive makes one new exception. A drive that is dark when its copy is moved away erases that copy on its return, whatever has
 happened since. If three of that group's drives have been harmed meanwhile, it may have been the last to hold a block. We met that once in 1,500 seeds of `attrition`.
 
+## With each fix taken out
+
+We switched on the planted bug of each fix for the loss of a last copy, and ran the simulator. At first it noticed only two of nine, in some 250 seeds for each. One plot had been
+blunted by a later fix, which lets a successor keep a write that no epoch has gone on without. Its survivor now goes on without that write. Most of the rest needed a story of
+their own, which is the `lastcopies` profile.
+
+| The planted bug | Caught by | How |
+|---|---|---|
+| `joiner-is-sent-unsaved-writes` | `succession` | A guest gets an error without cause. |
+| `standby-takes-no-delta` | `twolost` | The group is not restored. |
+| `whole-copy-taken-for-unfinished` | `succession` | A block is lost. That bug opens the whole gate for erasures, so this does not show its own story. |
+| `old-copy-erased-unasked`, `repair-asks-only-the-awaited`, `replaced-witness-erases` | `lastcopies` | A block is lost that a drive held. |
+| `old-image-blocks-succession` | `lastcopies` | A guest is never answered. |
+| `excused-witness-goes-at-once` | `lastcopies` | The group is left without a witness. |
+| `mark-of-loss-ignored`, `proof-of-loss-stops-one-stream` | `lastcopies` | A guest reads old data. |
+| `sync-ends-before-skipped-writes`, `read-takes-any-repaired-block`, `marker-replaces-a-proven-block` | **Not by the simulator**, in some 250 seeds each | Only their scripted tests catch them. |
+
 ## Failures that were the simulator's own
 
 | What failed | Why | Now |

@@ -475,3 +475,13 @@ Someone who did not write [those changes](simulating-a-real-site.md#a-second-nar
 | `delta/tests.rs`: the tests of the head and of an early seal now concern the widening of a delta | As strict. Their planted bugs are still caught. |
 | The model of witnesses has no exception for a missing delta, and has lost the rule that a delta ends with its epoch | Stricter. That state can no longer arise in it. |
 | The simulator lets a copy be left alone after `trust-survivor` if its head is beyond the trusted one | Looser by design. It tests exactly [the new rule](bug-returning-drive-misses-a-young-image.md). |
+## Writes that are half done, and resends that have no room
+
+Someone who did not write [these](bug-restart-forgets-a-write-that-waits-for-space.md) [fixes](bug-resend-holds-back-trims.md) read them, and attacked them with
+tests of the lane. That found a lost write and a panic in the first, both since mended, and nothing in the second.
+
+| Changed test | Verdict |
+|---|---|
+| The two known bugs in `whole_writes.rs` | Stricter. They keep their assertions, and add cases. |
+| `a_snapshot_does_not_wait_for_a_write_that_has_been_given_up`, and the rig's client that waits for space | As strict for NBD. A dropped pin must now have the opposite effect, which `a_write_that_waits_for_space_outlives_its_pin` demands. |
+| `a_resend_that_has_no_room_makes_way_for_its_volumes_trims` | As strict. The same trim must become durable, and a write must then fit. |

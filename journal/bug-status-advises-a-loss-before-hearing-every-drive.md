@@ -22,4 +22,4 @@ And a fourth: the witness had just been relieved for a new copy that never got t
 
 **The cost.** An old copy that runs but is cut off from its group holds up `accept-loss` until it is reached or stopped. The refusal names it.
 
-**The review** was by reading, and found no flaw.
+**The review** was by reading, and found no flaw. It came before the fourth case was found.

@@ -23,6 +23,30 @@ give the lane the same inputs, and demand opposite answers. One of the two must 
 | Date a destination from its first request | QEMU reads the first sector as it starts, long before the guest arrives. And a guest need not touch a disk after arriving. |
 | The first guest of an attachment overtakes nobody, since there was no earlier source | A guest that is restored from a file needs no source, so this admits story 2. |
 | Date it anew while it still listens for its migration | That would be sound. But the gateway's user may not see which sockets a QEMU has, and the port alone could be the next destination's. |
+| Date it when its gateway next hears from the managers, to cover the lag | A gateway that is cut off could hear only after story 2 has run its course. |
 | Put the order in the [full name](../docs/design/gateway.md#full-names) | The name is fixed when the destination starts, before anybody knows which story this is. |
 
 A fix needs word from QEMU that the guest has arrived, such as an event from its monitor, which the gateway does not have. libvirt always starts the source first.
+
+## A second way in, which is mended
+
+**How it showed.** In seed 322 of `lostmap`, and in 1 of 1,676 of `migrations`, a destination was refused although it started just after its source.
+
+**The cause.** Each guest was dated by the last change that its own gateway had heard of. Both times the visitor had just reported that an earlier guest was gone. The owner
+heard of that change, the source opened the disk, and the destination opened it a fraction of a millisecond before the visitor heard. So it looked the older.
+
+**The fix.** The order of guests rests on two kinds of change: an invitation, and a visitor's report of a new guest. Changes that only tidy up come unasked, even after
+`holdfast volume uri` has waited for the visitor to catch up, and say nothing about that order. They no longer move the **date** by which guests are ordered.
+
+**What failed.** We first had the simulated operator invite again, and withdrew that, because it only stepped round the bug. Dating the destination anew when its gateway hears of
+the change comes too late, since the owner has refused its first read by then.
+
+**What is left.** A change that does move the date can still be on its way, such as an invitation to a third host. So get the destination's address after its source has started.
+To close that, the visitor would have to hold back each destination's handshake until the owner had told it the date.
+
+**Tests.** `visits::an_invitation_or_a_new_guest_moves_the_date_on` catches `tidying-up-moves-the-date`, and
+`identity::a_destination_is_not_overtaken_because_its_gateway_missed_some_tidying_up` catches `guest-dated-by-the-serial`.
+
+**The cost.** One more number in each volume's record and grant.
+
+**Review.** A reviewer read this fix, and found no stale guest that now ties with a later writer. The failing seed of `migrations` passes, and no seed of 1,850 failed in this way.

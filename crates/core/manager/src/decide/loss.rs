@@ -37,7 +37,9 @@ pub enum Doubt {
 /// `None` if the group serves, or will without an operator's decision.
 pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
     let members = || group.members.iter().map(|member| member.drive);
-    let keeps_watch = |drive| group.awaits(drive) || !group.witnesses.is_empty();
+    let keeps_watch = |drive| {
+        group.awaits(drive) || !group.witnesses.is_empty() && !is_left_alone(view, group, drive)
+    };
     let (survivor, unheard) = match view.stall(group.id) {
         // An open vote is given to old and empty copies too.
         Some(Stall::TooFewVotes { voters, missing, .. }) => match voters[..] {
@@ -53,6 +55,7 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
         _ => (None, &[][..]),
     };
     let may_return = |&drive: &DriveId| match view.condition(drive) {
+        DriveCondition::Up if is_left_alone(view, group, drive) => survivor.is_none(),
         DriveCondition::Up => unheard.contains(&drive) || has_yet_to_answer(view, group, drive),
         DriveCondition::Starting | DriveCondition::Hung => true,
         DriveCondition::Failed => restart_may_cure(view, drive),
@@ -60,12 +63,13 @@ pub fn doubt(view: View, group: &GroupRecord) -> Option<Doubt> {
     };
     // Together with a witness, any member may be able to take the counted copies' place.
     let is_there = |drive| view.is_up(drive) || may_return(&drive);
-    let may_join = survivor.is_none() && members().any(is_there) && group.witnesses().any(is_there);
+    // One that has been replaced or relieved holds what the next drive has yet to fetch.
+    let earlier = || group.pure_standbys().filter(|&it| group.may_hold_blocks(it));
+    let has_witness = group.witnesses().chain(earlier()).any(is_there);
+    let may_join = survivor.is_none() && members().any(is_there) && has_witness;
     // A witness can also prove a survivor, or repair it, but is no use alone.
     let witnesses = group.witnesses().filter(|_| survivor.is_some() || may_join);
-    // One that has been replaced holds what the next has yet to fetch.
-    let earlier = group.pure_standbys().filter(|&it| may_join && group.may_hold_blocks(it));
-    let witnesses = witnesses.chain(earlier);
+    let witnesses = witnesses.chain(earlier().filter(|_| may_join));
     let members = members().filter(|_| group.has_one_whole_copy() || may_join);
     let awaited =
         group.counted().chain(witnesses).chain(members).find(may_return).map(Doubt::Awaits);
@@ -79,10 +83,12 @@ fn has_yet_to_answer(view: View, group: &GroupRecord, drive: DriveId) -> bool {
         return false;
     };
     let is_old_copy = group.member(drive).is_some_and(|it| it.was_counted) && !group.awaits(drive);
-    is_old_copy
-        && voters.is_empty()
-        && !outdated.contains(&drive)
-        && view.copy(group, drive) != Some(&CopyState::LeftAlone)
+    is_old_copy && voters.is_empty() && !outdated.contains(&drive)
+}
+
+/// Such a copy takes no role until an operator lets it, but may be the only old copy that is left.
+pub fn is_left_alone(view: View, group: &GroupRecord, drive: DriveId) -> bool {
+    view.copy(group, drive) == Some(&CopyState::LeftAlone)
 }
 
 /// Whether the drive failed while it was open, as after one failed flush. All that it had saved is

@@ -48,6 +48,7 @@ class Cluster:
         self.folder = Path(folder) / "cluster"
         self.diary = open(Path(folder) / "diary.log", "a", buffering=1)
         self.sync_methods, self._editing = sync_methods, threading.Lock()
+        self.was_overruled = False  # Whether an operator has tried `trust-survivor` in this round.
         self.environment = {**os.environ, "HOLDFAST_CLUSTER": str(self.folder / "cluster.toml")}
         # An address of its own, since other checks may be running. All of 127/8 is loopback.
         self.nbd_address = ".".join(map(str, [127, *(os.getpid() + (1 << 23)).to_bytes(3, "big")])), 10809
@@ -70,6 +71,7 @@ class Cluster:
         print(f"{time.monotonic():.3f} {text}", file=self.diary)
 
     def spawn(self, *words, through=(), **pipes):
+        self.was_overruled |= "trust-survivor" in words
         command = [*through, "holdfast", *map(str, words)]
         pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE) | pipes
         return subprocess.Popen(command, env=self.environment, text=True, **pipes)

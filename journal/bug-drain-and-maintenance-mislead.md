@@ -25,3 +25,5 @@ control plane too.
 is accepted and the rack returns, its copies may have nowhere to go. `status` then says so, and `drain --cancel` ends it.
 
 **The review** found that a manager took a drive for dead after one second, when not every running server need have reported. It now waits for three.
+
+**The script** was kept in 3 runs of 3.

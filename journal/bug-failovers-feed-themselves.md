@@ -14,7 +14,7 @@ Nobody asked whether the gateway heard anyone else sooner.
 each other in that way. One server that is cut off does not raise the median, so that failover is as quick as before.
 
 **Tests.** `failover::a_lane_is_slow_to_complain_of_a_server_that_is_no_slower_than_the_others` catches the planted bug `slow-servers-are-deposed`. In the
-simulator, every gateway's messages are delayed by 0.5 to 1.5 s. Without the fix, primaries moved in 3 such seeds of 4.
+simulator, every gateway's messages are delayed by 0.5 to 1.5 s. Without the fix, primaries moved in 3 such seeds of 4. With it, they moved in none of 40.
 
 **The attempt that failed.** At first every link counted towards the median. But guests that wait stop asking, so idle links kept their old, short delays, and a
 seed of that story moved primaries again. A link now counts only while it owes an answer, or has just given one.

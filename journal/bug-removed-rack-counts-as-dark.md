@@ -12,3 +12,5 @@ for a new member, and not one.
 **Test.** `rebuild::a_rack_that_has_been_retired_does_not_count_as_dark` catches the planted bug `retired-rack-is-dark`.
 
 **The cost.** None.
+
+**The script** was kept in 3 runs of 3.

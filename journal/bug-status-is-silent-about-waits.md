@@ -19,6 +19,8 @@ of its requests is answered, so a guest that gets answers from some groups and n
 **Tests.** `snapshots::status_names_a_snapshot_that_stays_pending`, `status::a_guest_that_gets_no_answers_is_named_although_every_group_serves` and
 `status::two_servers_under_one_name_are_named_and_neither_passes_for_a_replacement`, with the planted bugs `waits-go-unnamed` and `twin-passes-for-a-replacement`.
 
+A second real server under the first one's name was also named, in one run of one.
+
 **The cost.** `status` passes over the volumes once more.
 
 **The review** asked whether a hostile hypervisor could keep the cluster from being healthy by claiming a stall. It can raise the problem only for its own volumes,

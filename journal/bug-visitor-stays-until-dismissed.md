@@ -16,6 +16,10 @@ which nobody can check, so an invitation needs an end too.
 
 **The review** asked whether an owner that has restarted forgets that it has written. It assumes that it has, which `restarted-owner-gives-back` guards.
 
+**What the simulator found.** In seed 7100007 of `migrations`, a second guest on another host won the volume, and a power cut then rebooted the first. Its host was
+only the last owner, so it was refused until invited. No gateway can tell that from a hostile source, so this is the fix's price. The simulator already let
+such a guest be refused if its own host had lost power, and now does so too if the other host's cut replaced it.
+
 **Tests.** `visitors::` in `testing/fuzz` catches the planted bugs `idle-visitor-stays`, `source-reads-on` and `source-takes-the-volume-back`.
 `moving::an_invitation_runs_out…` catches `invitation-never-runs-out`.
 

@@ -97,9 +97,16 @@ impl World<'_> {
                 self.stop_guests(|it| it.disk == number && !it.deposed && !here.contains(&it.id));
                 here.into_iter().for_each(|id| _ = self.cast(id, Part::Running));
             } else if also_at == Some(host) {
+                let old = at_home.first().and_then(|&id| self.guest_mut(id));
+                let rivalry = old.map(|it| (it.may_be_refused, it.depends_on));
                 self.stop_guests(|it| it.disk == number);
                 self.disks[number].history.guest_died();
-                at_home.first().inspect(|_| _ = self.add_guest(number, home, Part::Running));
+                // Nobody invites its host back, so it is no better off than the one that it replaces.
+                if let Some(rivalry) = rivalry {
+                    let id = self.add_guest(number, home, Part::Running);
+                    let new = self.guest_mut(id).expect("it has just been added");
+                    (new.may_be_refused, new.depends_on) = rivalry;
+                }
             } else {
                 self.stop_guests(|it| !it.deposed && here.contains(&it.id));
             }

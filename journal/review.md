@@ -436,6 +436,9 @@ A reviewer who had not written them found each as strict as before.
 | The tests of a parent's permit in `old_permits` and `security::hostile` | They show a pass. |
 | The gateway's tests of migrations | Their visitors are invited. |
 | The simulator | It no longer excuses a flattening that does not end. A clone's lost block is excused if an ancestor's same block has been. |
+
+One change is looser. When a power cut makes the simulator boot a guest anew, that guest may now be refused if the one that it replaces might have been. A
+second reviewer found that a guest with no rival is judged as before, and that the change reflects [a real cost](bug-visitor-stays-until-dismissed.md) of the fix.
 ## The tests that changed with the electorate
 
 A reviewer who wrote none of them read these, and found each as strict as before.

@@ -73,4 +73,4 @@ processes `flushes::the_first_flush_after_two_copies_freeze_waits` and `flushes:
 and `idle-drive-answered-for`.
 
 Three tests demanded the old rule, and [were replaced](review.md): that a clean flush sends no message, that idle drives are not even read, and the fleet's
-count of messages. Both original scripts say kept.
+count of messages. Both original scripts said kept in three runs of three. The two seeds pass, though any change reshuffles a seed, so that shows little.

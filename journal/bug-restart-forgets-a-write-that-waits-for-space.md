@@ -47,6 +47,8 @@ No format changes. While a write is half done on a full drive, a migration's han
 full, writes over 256 KiB or across a mebibyte's boundary wait, and the log says so, though `status` does not. Once a mebibyte of them is waiting, the volume's other
 requests wait too. So a file system that is too small for a guest's largest write now stalls that guest, where it only slowed it.
 
+The independent check's `half-refused-and-a-restart` passes. `half-written-without-memory` found no half write, but showed this stall, since it never freed the memory.
+
 ## Tests
 
 In `whole_writes.rs`: `a_write_that_waits_for_space_outlives_its_pin`, `a_host_without_shared_memory_starts_no_write_of_several_pieces` and four more. With real

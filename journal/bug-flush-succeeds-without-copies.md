@@ -70,7 +70,7 @@ threads are starved. An idle drive is read five times a second.
 `crates/core/gateway/tests/lane/flushing.rs`, `a_check_is_answered_by_a_round_that_began_after_it...`, the tests in `replica/src/drive/pulse.rs`, and with real
 processes `flushes::the_first_flush_after_two_copies_freeze_waits` and `flushes::a_flush_waits_once_idle_drives_have_hung_for_a_second`. The planted bugs are
 `clean-flush-asks-nobody`, `written-group-not-asked`, `stale-report-passes-for-fresh`, `flush-shares-an-earlier-check`, `primary-answers-checks-alone`
-and `idle-drive-answered-for`.
+and `idle-drive-answered-for`. The simulator did not catch the first of those in 100 seeds, though its rule is now strict, so the scripted tests are what guard this.
 
 Three tests demanded the old rule, and [were replaced](review.md): that a clean flush sends no message, that idle drives are not even read, and the fleet's
 count of messages. Both original scripts said kept in three runs of three. The two seeds pass, though any change reshuffles a seed, so that shows little.

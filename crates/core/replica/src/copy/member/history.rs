@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use holdfast_block::{Epoch, Time, Version};
 use holdfast_store::{Refusal, Ticket};
-use holdfast_wire::peer::{Delta, Operation};
+use holdfast_wire::peer::{Delta, Lineage, Operation};
 
 use crate::context::Context;
-use crate::copy::metadata::{self, HardState};
+use crate::copy::metadata::{self, HardState, Intact};
 
 /// After a restart, peering compares the objects written in about this long.
 const SAVE_SETTLED_EVERY: Duration = Duration::from_secs(1);
@@ -62,6 +62,31 @@ impl History {
         if through > self.hard_state.pruned_through {
             self.hard_state.pruned_through = through;
             cx.submit(self.hard_state.as_change(), None)?;
+        }
+        Ok(())
+    }
+
+    /// Records how much of its history the copy is sure to keep while it is synced to `target`. The
+    /// sync may be abandoned, and a history may then win that has the very writes which it took back.
+    pub fn begin_sync(&mut self, cx: &mut Context, target: &Lineage) -> Result<(), Refusal> {
+        let (store, group, record) = (&cx.local.store, cx.group(), &cx.route.record);
+        let (head, own) = (store.head(group), metadata::lineage(store, group));
+        let intact = self.hard_state.intact_in(record, head);
+        let kept = own.shared_with(target, intact);
+        assert!(kept <= intact, "a sync proves nothing until it has ended");
+        // A counted copy gets no operation until it is whole again.
+        let head_still_speaks = kept == intact && record.counts(cx.me());
+        if !head_still_speaks && self.hard_state.intact != Intact::Through(kept) {
+            self.hard_state.intact = Intact::Through(kept);
+            cx.submit(self.hard_state.as_change(), None)?;
+        }
+        if let Some(delta) = &mut self.delta {
+            let intact = delta.intact_through.unwrap_or(head);
+            let kept = own.shared_with(target, intact);
+            if kept < intact {
+                delta.intact_through = Some(kept);
+                cx.submit(metadata::set_delta(self.delta), None)?;
+            }
         }
         Ok(())
     }

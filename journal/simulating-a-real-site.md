@@ -47,6 +47,7 @@ middle of a storm, where `disaster` strikes a cluster at rest and the plots stri
 
 The search of every drive makes one new exception. A drive that is dark when its copy is moved away erases that copy on its return, whatever has
 happened since. If three of that group's drives have been harmed meanwhile, it may have been the last to hold a block. We met that once in 1,500 seeds of `attrition`.
+It is a known issue, and no fix has been tried. Putting off the erasure would not be enough, because no repair asks a drive that the record does not list.
 
 ## With each fix taken out
 

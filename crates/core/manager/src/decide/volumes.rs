@@ -268,6 +268,7 @@ pub fn delete(map: &Mirror, name: &str, id: &mut Option<VolumeId>) -> Result<Ste
 pub fn purged(map: &Mirror, id: VolumeId, group: GroupId) -> Option<Edit> {
     let mut purge = map.purges.get(&id).filter(|it| it.groups.contains(&group))?.clone();
     purge.groups.retain(|&other| other != group);
+    purge.groups_purged = purge.groups_purged.saturating_add(1);
     let last = purge.groups.is_empty();
     let edit = if last { map.delete(Key::Purge(id)) } else { map.put(Record::Purge(id, purge)) };
     Some(edit.saved(Saving::Never))

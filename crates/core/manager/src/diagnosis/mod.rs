@@ -24,7 +24,9 @@ use holdfast_wire::control;
 
 pub use self::control_plane::{etcd_is_crowded, why_not_current};
 pub use self::limps::describe as describe_limper;
-pub use self::old_maps::{held_back, no_read_quorum, no_write_quorum, refused, unconfirmed};
+pub use self::old_maps::{
+    held_back, no_read_quorum, no_write_quorum, refused, unconfirmed, unsurveyed,
+};
 use crate::api::{GatewayStatus, Problem, Severity, Status, VolumeState};
 use crate::decide::balance::{self, Need};
 use crate::decide::placement::Placer;

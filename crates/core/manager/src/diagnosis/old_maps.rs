@@ -35,6 +35,13 @@ pub fn no_read_quorum() -> Problem {
     waits_for_drives(what.to_owned())
 }
 
+pub fn unsurveyed() -> Problem {
+    let what = "Drives have returned that the map was rebuilt without. They may have volumes, changes \
+                or revocations that it lacks.";
+    let remedy = "Run `holdfast map rebuild` again, before you accept any loss.";
+    Problem { severity: Severity::Critical, what: what.to_owned(), remedy: remedy.to_owned() }
+}
+
 pub fn held_back(groups: &[&GroupId]) -> Problem {
     waits_for_drives(format!(
         "The last running copy of {} may not serve. The other copies have been silent since this \

@@ -1,7 +1,7 @@
 //! The course of `holdfast map rebuild`: survey and show, then mark etcd, survey again and write.
 //!
-//! Invariant: writing begins only if this manager refuses what etcd holds, and a survey has just
-//! shown that enough drives are here to finish.
+//! Invariant: writing begins only if this manager refuses what etcd holds, or drives have returned that
+//! it was rebuilt without, and a survey has just shown that enough drives are here to finish.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -158,7 +158,7 @@ impl Manager {
             },
             Stage::Surveyed { at } => self.decide(now, at),
             Stage::Writing(refill, survey) => self.go_on_writing(now, refill, survey),
-            Stage::Loading { .. } if is_map_good || self.awaits_drives(now) => {
+            Stage::Loading { .. } if self.is_map_in_use(now) || self.awaits_drives(now) => {
                 Stage::Ended(State::Done, String::new())
             }
             Stage::Loading { since } if now - since > PATIENCE => {
@@ -173,6 +173,10 @@ impl Manager {
     }
 
     fn is_map_good(&self, now: Time) -> bool {
+        self.is_map_in_use(now) && !self.view(now).has_unsurveyed_drive()
+    }
+
+    fn is_map_in_use(&self, now: Time) -> bool {
         self.session.is_usable(now) && !self.map.groups.is_empty()
     }
 
@@ -220,7 +224,11 @@ impl Manager {
     fn decide(&mut self, now: Time, at: Time) -> Stage {
         let is_refused = self.session.refusal().is_some_and(|it| *it != Refusal::Replaced);
         match (self.map_rebuilds.request.apply, now - at < SURVEY_LIFE) {
-            (true, true) if is_refused => {
+            (true, true)
+                if is_refused
+                    || (self.is_map_in_use(now) && self.view(now).has_unsurveyed_drive()) =>
+            {
+                self.session.refuse(now, Refusal::Rebuilding);
                 tracing::warn!("replacing the map in etcd with one rebuilt from the drives");
                 let MapRebuilds { request, findings, .. } = &mut self.map_rebuilds;
                 request.agreed = request.agreed.or(findings.as_ref().map(|it| it.digest));

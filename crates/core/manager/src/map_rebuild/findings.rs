@@ -61,7 +61,7 @@ impl Recovered {
         self.fault.clone().or(is_empty.then(|| why.to_owned()))
     }
 
-    fn needed_drives(&self) -> Vec<NeededDrive> {
+    pub(super) fn needed_drives(&self) -> Vec<NeededDrive> {
         let (mut needed, silent) = (BTreeMap::<DriveId, usize>::new(), self.silent_drives());
         for id in &self.doubtful {
             // Any absent drive may hold a group of which no copy was found.

@@ -23,8 +23,8 @@ use crate::diagnosis::some;
 use crate::etcd::Revision;
 use crate::fleet::View;
 use crate::mirror::{
-    DriveRecord, Electorate, Intent, Key, LaneStart, MOST_COUNTED, PurgeRecord, Record, Scope,
-    VolumeRecord, find_unsound, read_entry,
+    DriveRecord, Electorate, Intent, Key, LaneStart, MOST_COUNTED, Notices, PurgeRecord, Record,
+    Scope, VolumeRecord, find_unsound, read_entry,
 };
 
 /// More than can have been committed to etcd without any drive noting them.
@@ -76,6 +76,7 @@ impl Recovered {
         it.take_groups(view);
         it.take_electorate();
         it.drop_stray_notices();
+        it.note_unsurveyed_drives();
         it.take_revocations(view, survey);
         it.take_counters(view);
         it.note_forks();
@@ -387,6 +388,16 @@ impl Recovered {
         notices.draining.retain(is_known);
         notices.maintenance.retain(|scope, _| is_known(scope));
         self.put(Record::Notices(notices));
+    }
+
+    /// They may have later records than any that was found, so their return calls for another rebuild.
+    fn note_unsurveyed_drives(&mut self) {
+        let unsurveyed = BTreeSet::from_iter(self.needed_drives().iter().map(|it| it.drive));
+        match self.records.get_mut(&Key::Notices) {
+            Some(Record::Notices(notices)) => notices.unsurveyed = unsurveyed,
+            _ if unsurveyed.is_empty() => {}
+            _ => self.put(Record::Notices(Notices { unsurveyed, ..Notices::default() })),
+        }
     }
 
     fn take_revocations(&mut self, view: View, survey: &Survey) {

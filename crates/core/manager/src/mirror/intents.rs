@@ -167,7 +167,10 @@ impl Mirror {
     fn cancel(&self, subject: Subject) -> Edit {
         let Some(intent) = self.intents.get(&subject) else { return Edit::default() };
         let purge = intent.promise.as_ref().map(|spec| {
-            Record::Purge(spec.id, PurgeRecord { groups: spec.groups.clone(), parents: Vec::new() })
+            Record::Purge(
+                spec.id,
+                PurgeRecord { groups: spec.groups.clone(), ..PurgeRecord::default() },
+            )
         });
         let keys = intent.writes.iter().map(|it| it.0).chain(purge.as_ref().map(Record::key));
         let writes = keys.map(|key| (key, Vec::new())).collect();
@@ -209,14 +212,17 @@ impl Mirror {
         let records: Vec<_> =
             writes.filter_map(|(key, changes)| self.record_after(*key, changes)).collect();
         let own = records.iter().find_map(|record| match record {
-            Record::Volume(volume) => Some(volume.spec.groups.clone()),
-            Record::Purge(_, purge) => Some(purge.groups.clone()),
+            Record::Volume(volume) => Some((volume.spec.groups.clone(), 0)),
+            Record::Purge(_, purge) => Some((purge.groups.clone(), purge.groups_purged)),
             _ => None,
         });
         let (groups, quorum) = match (subject, own) {
             // The volume has been purged, and the gaps in its groups say so for ever.
             (Subject::Volume(_), None) => (Vec::new(), 0),
-            (Subject::Volume(_), Some(own)) => (own.clone(), quorum(own.len())),
+            (Subject::Volume(_), Some((own, purged))) => {
+                let needed = quorum(own.len().saturating_add(purged)).saturating_sub(purged);
+                (own, needed)
+            }
             (Subject::Record(hash), _) => (self.groups_drawn_by(hash), quorum(self.groups.len())),
         };
         let (version, bytes) = (self.intent_version(subject)?, encode(&records).into());

@@ -19,6 +19,8 @@ pub struct Notices {
     pub removed: BTreeSet<DriveId>,
     /// Silent drives that an operator has said not to wait for. Each is struck out when it returns.
     pub given_up: BTreeSet<DriveId>,
+    /// Drives that the last rebuild of the map needed, and went on without.
+    pub unsurveyed: BTreeSet<DriveId>,
     pub balancer_paused: bool,
     pub limps: BTreeMap<Limper, Limp>,
 }

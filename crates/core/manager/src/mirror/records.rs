@@ -138,6 +138,8 @@ pub struct VolumeRecord {
 pub struct PurgeRecord {
     /// Those that still hold its data.
     pub groups: Vec<GroupId>,
+    /// How many have erased it. Each has a gap, which proves the delete as well as an entry does.
+    pub groups_purged: usize,
     /// The snapshots that it read through to, if it was a clone.
     pub parents: Vec<SnapshotId>,
 }
@@ -177,7 +179,11 @@ impl DriveRecord {
 
 impl PurgeRecord {
     pub fn of(volume: &VolumeRecord) -> Self {
-        Self { groups: volume.spec.groups.clone(), parents: volume.history.parent_ids().collect() }
+        Self {
+            groups: volume.spec.groups.clone(),
+            groups_purged: 0,
+            parents: volume.history.parent_ids().collect(),
+        }
     }
 }
 

@@ -15,7 +15,7 @@ const WRITERS_KEPT: usize = 1024;
 const FORGOTTEN_AT_ONCE: usize = 32;
 /// More than all managers have in use at one time.
 const MOST_SENT: usize = 32;
-/// More revisions than can have been made without any surveyed drive hearing of them.
+/// Twice as many revisions as can have been made without any surveyed drive hearing of them.
 pub const REBUILD_MARGIN: Revision = 1 << 32;
 
 #[derive(Default)]
@@ -45,7 +45,10 @@ impl LastChanges {
 /// etcd holds already.
 pub fn successor_of(highest_seen: Revision, entropy: u64) -> [Record; 3] {
     let base = highest_seen + REBUILD_MARGIN;
-    [Record::RevisionBase(base), Record::Horizon(base), Record::Writer(WriterId(entropy), 0)]
+    // Another rebuild may start from the same drives, if none hears of this one. Its changes are then
+    // numbered from about the same base, and this map must not seem to have them.
+    let horizon = highest_seen + REBUILD_MARGIN / 2;
+    [Record::RevisionBase(base), Record::Horizon(horizon), Record::Writer(WriterId(entropy), 0)]
 }
 
 impl Versions {

@@ -2,7 +2,7 @@
 
 use holdfast_manager::api::{ErrorKind, MapRebuildState as State, Place, PlaceKind, Request};
 use holdfast_map::Endpoint;
-use holdfast_wire::control::ToManager;
+use holdfast_wire::control::{DriveState, ToManager};
 
 use crate::announcements::{gone_on_alone, try_to_start, with_survivors_that_go_on};
 use crate::intents::{assert_waits, snapshot};
@@ -210,4 +210,28 @@ fn known_bug_both_halves_of_a_split_cluster_go_on_if_each_has_an_etcd() {
         !a.unannounced && !b.unannounced && a.awaited().all(|drive| !b.awaits(drive))
     });
     assert!(!have_parted, "a group has gone on under both maps");
+}
+
+/// Two drives of three fail, and a gateway starts with the third. The two then work again after all, and
+/// etcd is restored while the third is dark.
+#[test]
+#[should_panic(expected = "an old map is confirmed")]
+fn known_bug_drives_that_had_failed_return_and_confirm_an_old_map() {
+    let mut world = with_a_volume(3, 3);
+    try_to_start(&mut world, 1);
+    world.run(2);
+    let old = world.etcd.clone();
+    let known = [1, 2].map(|server| world.servers[server].bays[0].map_versions);
+    (1..3).for_each(|it| world.servers[it].bays[0].state = DriveState::Failed("broken".into()));
+    world.run(2);
+    assert!(try_to_start(&mut world, 2).is_some());
+
+    for (server, known) in world.servers[1..].iter_mut().zip(known) {
+        (server.bays[0].state, server.bays[0].map_versions) = (DriveState::Up, known);
+    }
+    world.etcd = old;
+    restart_managers(&mut world);
+    set_up(&mut world, |server| server > 0);
+    world.run(3);
+    assert!(!world.status(0).map_current, "an old map is confirmed");
 }

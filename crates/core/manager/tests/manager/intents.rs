@@ -145,3 +145,19 @@ fn a_new_volume_avoids_groups_that_do_not_serve() {
         assert!(volume.groups.len() == 16 && !volume.groups.iter().any(|it| stalled.contains(it)));
     }
 }
+
+/// No group saves its entry, but all except one have erased the volume.
+#[test]
+fn a_delete_that_enough_gaps_prove_does_not_wait_for_a_stalled_group() {
+    let mut world = World::healthy(3, 6, 2);
+    let volume = world.volume(0, create("db", SIZE, 1));
+    world.catalogs.deaf_groups.extend(&volume.groups);
+    world.script.nobody_reports = true;
+    let delete = Request::Delete { name: "db".into(), id: Some(volume.id) };
+    assert_waits(&mut world, delete.clone());
+    for &group in &volume.groups[1..] {
+        let purged = ToManager::Purged { group, volume: volume.id };
+        world.tell(0, Endpoint::Shard(world.servers[0].id), purged);
+    }
+    world.call(0, delete).unwrap();
+}

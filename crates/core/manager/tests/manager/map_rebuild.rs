@@ -5,6 +5,7 @@ use holdfast_manager::api::{
     MapRebuild, MapRebuildState as State, Place, PlaceKind, RebuildMap, Request, Response,
     SnapshotName,
 };
+use holdfast_manager::etcd::{Change, Swap};
 use holdfast_map::{Claim, Endpoint, GroupRecord, Member, Proposal, Route, Site};
 use holdfast_wire::catalog::Subject;
 use holdfast_wire::control::{LaneReport, Loss, ToManager};
@@ -13,7 +14,7 @@ use holdfast_wire::peer::{Fence, Holder};
 
 use crate::etcd::Etcd;
 use crate::intents::snapshot;
-use crate::old_maps::set_up;
+use crate::old_maps::{restart_managers, set_up};
 use crate::server::{DRIVE_BLOCKS, Server};
 use crate::volumes::{attach, lane, start};
 use crate::world::{ManagerNode, World, assert_says, create};
@@ -645,4 +646,51 @@ fn a_rebuild_accepts_only_the_doubts_that_were_agreed_to() {
     lose_etcd_and_managers(&mut world);
     set_up(&mut world, |server| server < 3);
     assert_eq!(rebuild(&mut world, 0, agreed).state, State::Refused);
+}
+
+/// Only the drives that were away have the last change to the volume.
+#[test]
+fn a_rebuild_that_went_on_without_drives_is_done_again_when_they_return() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", SIZE, 1));
+    let old_entries = world.catalogs.entries.clone();
+    world.volume(0, Request::Resize { name: "db".into(), size_bytes: 2 * SIZE });
+    lose_etcd_and_managers(&mut world);
+    let away = std::mem::replace(&mut world.catalogs.entries, old_entries);
+    set_up(&mut world, |server| server == 0);
+    let done = rebuild(&mut world, 0, RebuildMap { accept_missing: true, ..APPLY });
+    assert_eq!(done.state, State::Done);
+
+    world.catalogs.deaf_groups.extend(world.groups().iter().map(|group| group.id));
+    world.catalogs.entries = away;
+    set_up(&mut world, |_| true);
+    world.run(3);
+    assert_says(&world.status(0), "Run `holdfast map rebuild` again");
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    assert_eq!(world.volume(0, Request::Show { name: "db".into() }).size_bytes, 2 * SIZE);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::NotNeeded);
+}
+
+/// The first etcd's revision is far ahead, and it is lost before any drive has heard of its new map.
+#[test]
+fn a_rebuilt_map_does_not_cover_the_changes_made_after_another_rebuild() {
+    let mut world = World::healthy(3, 3, 1);
+    world.volume(0, create("db", SIZE, 1));
+    lose_etcd_and_managers(&mut world);
+    for value in 0..1000u16 {
+        let writes = vec![Change { key: "other".into(), value: Some(value.to_le_bytes().into()) }];
+        world.etcd.transact(&[Swap { guards: Vec::new(), writes }]);
+    }
+    while !world.etcd.entries.contains_key("holdfast/horizon") {
+        step(&mut world, 0, APPLY);
+    }
+    let first = std::mem::take(&mut world.etcd);
+    restart_managers(&mut world);
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.volume(0, Request::Resize { name: "db".into(), size_bytes: 2 * SIZE });
+
+    world.etcd = first;
+    restart_managers(&mut world);
+    world.run(3);
+    assert_says(&world.status(0), "the map has gone backwards");
 }

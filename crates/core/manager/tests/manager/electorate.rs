@@ -221,13 +221,14 @@ fn known_bug_drives_that_had_failed_return_and_confirm_an_old_map() {
     try_to_start(&mut world, 1);
     world.run(2);
     let old = world.etcd.clone();
-    let known = [1, 2].map(|server| world.servers[server].bays[0].map_versions);
+    let known = [1, 2].map(|it| (world.servers[it].bays[0].map_versions, world.servers[it].routes.clone()));
     (1..3).for_each(|it| world.servers[it].bays[0].state = DriveState::Failed("broken".into()));
     world.run(2);
     assert!(try_to_start(&mut world, 2).is_some());
 
-    for (server, known) in world.servers[1..].iter_mut().zip(known) {
+    for (server, (known, routes)) in world.servers[1..].iter_mut().zip(known) {
         (server.bays[0].state, server.bays[0].map_versions) = (DriveState::Up, known);
+        server.routes = routes;
     }
     world.etcd = old;
     restart_managers(&mut world);

@@ -338,6 +338,9 @@ that takes one rack after another.
 
 ### Read, and not fixed
 
+These have since been dealt with: [the first and the last](bug-rebuild-is-called-needless.md), [forks](bug-both-sides-of-a-live-fork-change-one-volume.md),
+[horizons](bug-late-transaction-repeats-a-version.md) and [the second survey](bug-map-confirm-is-forgotten.md).
+
 - A group that was rebuilt in doubt keeps its config, so that a later one is noticed when it turns up. But managers go on raising that
   config, for instance to add a member, and so can overtake the evidence. The guide promised a refusal, and now says what to do instead.
 - On a live fork, two commands on one volume can both succeed. [old-maps.md](../docs/design/old-maps.md#what-is-left) states this limit. Routes

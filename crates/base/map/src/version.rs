@@ -12,8 +12,23 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// Drawn at random by a manager, and never used for two transactions at once.
+///
+/// In a version, its top bits count the writer's transactions. A revision alone would not tell two of
+/// those apart, since one that is delayed until etcd has gone back can land at another's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WriterId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl WriterId {
+    const ONE_TRANSACTION: u64 = 1 << 48;
+
+    pub fn without_count(self) -> Self {
+        Self(self.0 % Self::ONE_TRANSACTION)
+    }
+
+    pub fn counting_one_more(self) -> Self {
+        Self(self.0.wrapping_add(Self::ONE_TRANSACTION))
+    }
+}
 
 /// The map as one transaction left it. Of two versions of one map, the greater is the later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,7 +57,10 @@ pub struct VersionVector {
 
 impl VersionVector {
     pub fn contains(&self, version: MapVersion) -> bool {
-        let follows = |it: &MapVersion| it.writer == version.writer && *it >= version;
+        let follows = |it: &MapVersion| {
+            let is_same_writer = it.writer.without_count() == version.writer.without_count();
+            *it == version || (is_same_writer && it.revision > version.revision)
+        };
         version.revision <= self.horizon || self.latest.iter().any(follows)
     }
 

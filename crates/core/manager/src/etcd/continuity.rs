@@ -43,16 +43,23 @@ impl Continuity {
     /// change. So a repeat of the transaction does nothing.
     pub fn sign(&mut self, mirror: &Mirror, swaps: &mut Vec<Swap>) -> WriterId {
         let is_recent = |writer| {
-            mirror.versions.newest_first().take(RECENT_WRITERS).any(|it| it.writer == writer)
+            mirror
+                .versions
+                .newest_first()
+                .take(RECENT_WRITERS)
+                .any(|it| it.writer.without_count() == writer)
         };
         self.idle_writers.retain(|&writer| is_recent(writer));
         let writer = self.idle_writers.pop().unwrap_or_else(|| {
             self.last_writer.0 = self.last_writer.0.wrapping_add(1);
-            self.last_writer
+            self.last_writer.without_count()
         });
-        let before = mirror.versions.of(writer).map_or(0, |it| it.revision);
+        let (before, counted) = mirror
+            .versions
+            .of(writer)
+            .map_or((0, writer), |it| (it.revision, it.writer.counting_one_more()));
         let (key, last) = (Key::Writer(writer).to_string(), in_etcd(mirror, before));
-        let value = Some(Record::Writer(writer, before).encode());
+        let value = Some(Record::Writer(counted, before).encode());
         swaps.push(Swap { guards: Vec::new(), writes: vec![Change { key: key.clone(), value }] });
         swaps.iter_mut().for_each(|swap| swap.guards.push((key.clone(), last)));
         writer
@@ -117,7 +124,7 @@ impl Continuity {
 /// What every transaction requires of the etcd that gets it.
 pub fn requirements(mirror: &Mirror) -> Vec<(String, Revision)> {
     let last = mirror.versions.newest_first().take(VERSIONS_REQUIRED);
-    last.map(|it| (Key::Writer(it.writer).to_string(), in_etcd(mirror, it.revision))).collect()
+    last.map(|it| (Key::of_writer(it.writer).to_string(), in_etcd(mirror, it.revision))).collect()
 }
 
 /// As etcd itself counts. 0, which stands for an absent key, stays 0.
@@ -127,13 +134,14 @@ pub fn in_etcd(mirror: &Mirror, revision: Revision) -> Revision {
 
 fn has_last_changes_of(mirror: &Mirror, entries: &[Entry]) -> bool {
     mirror.versions.newest_first().take(VERSIONS_REQUIRED).all(|version| {
-        let key = Key::Writer(version.writer);
+        let key = Key::of_writer(version.writer);
         let text = key.to_string();
         let Some(entry) = entries.iter().find(|it| it.key == text) else { return false };
-        let Some(Record::Writer(_, before)) = Record::decode(key, &entry.value) else {
+        let Some(Record::Writer(writer, before)) = Record::decode(key, &entry.value) else {
             return false;
         };
-        LastChanges { last: entry.modified, before }.include(version.revision)
+        LastChanges { last: MapVersion { revision: entry.modified, writer }, before }
+            .include(version)
     })
 }
 

@@ -177,7 +177,7 @@ impl Refill {
                 self.unsent.push_back(Some(Swap { guards, writes }));
                 Stage::Marking
             }
-            Stage::Checking if find(Key::Writer(WriterId(self.nonce))).is_some() => {
+            Stage::Checking if find(Key::of_writer(WriterId(self.nonce))).is_some() => {
                 Stage::Ended(RefillOutcome::Written)
             }
             _ => Stage::Ended(RefillOutcome::Overtaken),

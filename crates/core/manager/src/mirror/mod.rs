@@ -161,7 +161,7 @@ impl Mirror {
         self.has(key).then(|| match key {
             Key::RevisionBase => Record::RevisionBase(self.revision_base),
             Key::Horizon => Record::Horizon(self.versions.horizon()),
-            Key::Writer(id) => Record::Writer(id, self.versions.before_last(id)),
+            Key::Writer(id) => self.versions.record_of(id),
             Key::Drive(id) => Record::Drive(id, self.drives[&id].clone()),
             Key::Group(id) => Record::Group(self.groups[&id].clone()),
             Key::Gateway(id) => Record::Gateway(self.gateways[&id].clone()),

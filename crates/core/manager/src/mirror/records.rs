@@ -202,6 +202,10 @@ impl GatewayRecord {
 }
 
 impl Key {
+    pub fn of_writer(writer: WriterId) -> Self {
+        Self::Writer(writer.without_count())
+    }
+
     pub fn saving(self) -> Saving {
         match self {
             Self::Volume(_) | Self::Purge(_) | Self::Gateway(_) | Self::Electorate => Saving::First,
@@ -282,7 +286,7 @@ impl Record {
         match self {
             Self::RevisionBase(_) => Key::RevisionBase,
             Self::Horizon(_) => Key::Horizon,
-            Self::Writer(id, _) => Key::Writer(*id),
+            Self::Writer(id, _) => Key::of_writer(*id),
             Self::Drive(id, _) => Key::Drive(*id),
             Self::Group(group) => Key::Group(group.id),
             Self::Gateway(gateway) => Key::Gateway(gateway.id()),

@@ -25,18 +25,18 @@ pub struct Versions {
     by_age: BTreeSet<MapVersion>,
 }
 
-/// The revisions of a writer's last two changes.
+/// A writer's last change, and the revision of the one before.
 #[derive(Clone, Copy)]
 pub struct LastChanges {
-    pub last: Revision,
+    pub last: MapVersion,
     pub before: Revision,
 }
 
 impl LastChanges {
     /// A transaction can be delayed until etcd has gone back, and then land at any revision. The
     /// writer's changes that it seems to have passed are lost all the same.
-    pub fn include(self, revision: Revision) -> bool {
-        revision == self.last || revision <= self.before
+    pub fn include(self, version: MapVersion) -> bool {
+        version == self.last || version.revision <= self.before
     }
 }
 
@@ -54,7 +54,10 @@ pub fn successor_of(highest_seen: Revision, entropy: u64) -> [Record; 3] {
 impl Versions {
     pub fn contains(&self, version: MapVersion) -> bool {
         version.revision <= self.horizon
-            || self.by_writer.get(&version.writer).is_some_and(|it| it.include(version.revision))
+            || self
+                .by_writer
+                .get(&version.writer.without_count())
+                .is_some_and(|it| it.include(version))
     }
 
     /// Each writer's last change.
@@ -64,11 +67,12 @@ impl Versions {
 
     /// The writer's last change.
     pub fn of(&self, writer: WriterId) -> Option<MapVersion> {
-        self.by_writer.get(&writer).map(|it| MapVersion { revision: it.last, writer })
+        self.by_writer.get(&writer.without_count()).map(|it| it.last)
     }
 
-    pub(super) fn before_last(&self, writer: WriterId) -> Revision {
-        self.by_writer[&writer].before
+    pub(super) fn record_of(&self, writer: WriterId) -> Record {
+        let LastChanges { last, before } = self.by_writer[&writer];
+        Record::Writer(last.writer, before)
     }
 
     pub(super) fn horizon(&self) -> Revision {
@@ -80,13 +84,14 @@ impl Versions {
     }
 
     pub(super) fn insert(&mut self, version: MapVersion, before: Revision) {
-        self.by_writer.insert(version.writer, LastChanges { last: version.revision, before });
+        self.by_writer
+            .insert(version.writer.without_count(), LastChanges { last: version, before });
         self.by_age.insert(version);
     }
 
     pub(super) fn remove(&mut self, writer: WriterId) {
-        if let Some(LastChanges { last: revision, .. }) = self.by_writer.remove(&writer) {
-            self.by_age.remove(&MapVersion { revision, writer });
+        if let Some(LastChanges { last, .. }) = self.by_writer.remove(&writer) {
+            self.by_age.remove(&last);
         }
     }
 }
@@ -118,7 +123,7 @@ impl Mirror {
         }
         let idle = || by_age.iter().take(FORGOTTEN_AT_ONCE);
         let horizon = idle().map(|it| it.revision).fold(*horizon, Revision::max);
-        let deletes = idle().map(|it| self.delete(Key::Writer(it.writer)));
+        let deletes = idle().map(|it| self.delete(Key::of_writer(it.writer)));
         Some(deletes.fold(self.put(Record::Horizon(horizon)), Edit::and))
     }
 }

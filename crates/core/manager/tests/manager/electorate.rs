@@ -221,7 +221,8 @@ fn known_bug_drives_that_had_failed_return_and_confirm_an_old_map() {
     try_to_start(&mut world, 1);
     world.run(2);
     let old = world.etcd.clone();
-    let known = [1, 2].map(|it| (world.servers[it].bays[0].map_versions, world.servers[it].routes.clone()));
+    let known =
+        [1, 2].map(|it| (world.servers[it].bays[0].map_versions, world.servers[it].routes.clone()));
     (1..3).for_each(|it| world.servers[it].bays[0].state = DriveState::Failed("broken".into()));
     world.run(2);
     assert!(try_to_start(&mut world, 2).is_some());

@@ -22,8 +22,10 @@ impl Etcd {
     /// Of the last change that a manager made.
     pub fn version(&self) -> MapVersion {
         let version = |entry: &Entry| {
-            let writer = u64::from_str_radix(entry.key.strip_prefix("holdfast/writers/")?, 16);
-            Some(MapVersion { revision: entry.modified, writer: WriterId(writer.unwrap()) })
+            // The value begins with the format and the kind of record.
+            let id = entry.key.starts_with("holdfast/writers/").then(|| &entry.value[2..10])?;
+            let writer = WriterId(u64::from_le_bytes(id.try_into().unwrap()));
+            Some(MapVersion { revision: entry.modified, writer })
         };
         self.entries.values().filter_map(version).max().unwrap()
     }

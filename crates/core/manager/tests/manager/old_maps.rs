@@ -439,6 +439,16 @@ fn a_blank_drive_that_enrolled_in_an_emptied_etcd_enrols_again() {
 /// It was sent before the copy's last moment, and has been on its way ever since.
 #[test]
 fn a_late_transaction_does_not_make_an_old_map_current() {
+    repeat_a_transaction_late(|_, _| 100);
+}
+
+#[test]
+fn a_late_transaction_does_not_pass_for_the_lost_one_whose_revision_it_takes() {
+    repeat_a_transaction_late(|old, lost| lost.version().revision - old.revision() - 1);
+}
+
+/// Another program first writes so many keys to the copy.
+fn repeat_a_transaction_late(foreign_writes: impl Fn(&Etcd, &Etcd) -> u64) {
     let mut world = World::healthy(3, 3, 1);
     world.managers.truncate(1);
     world.call(0, Request::Scrub).unwrap();
@@ -457,8 +467,8 @@ fn a_late_transaction_does_not_make_an_old_map_current() {
     }
     (0..3).for_each(|_| drop(world.call(0, Request::Scrub).unwrap()));
     world.run(2);
-    for value in 0..100 {
-        let writes = vec![Change { key: "other/key".into(), value: Some(vec![value]) }];
+    for value in 0..foreign_writes(&old, &world.etcd) {
+        let writes = vec![Change { key: "other/key".into(), value: Some(vec![value as u8]) }];
         old.transact(&[Swap { guards: Vec::new(), writes }]);
     }
     old.transact(&late);

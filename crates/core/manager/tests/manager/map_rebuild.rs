@@ -504,6 +504,27 @@ fn the_old_servers_of_a_cluster_that_has_grown_cannot_rebuild_its_map() {
     }
 }
 
+/// The old servers and some empty ones are a read quorum, and hold no copy of the new groups.
+#[test]
+fn a_read_quorum_does_not_overlook_groups_that_lie_wholly_on_the_others() {
+    let mut world = World::healthy(3, 3, 1);
+    grow(&mut world);
+    world.servers.extend((6..9).map(|number| Server::new(number, number % 3, 1)));
+    world.servers[6..].iter_mut().for_each(|server| server.bays[0].blocks = 1);
+    world.run(2);
+    // So that the catalogs of the old groups show who has a vote.
+    let (old, entries) = (GroupId(0), world.catalogs.entries.clone().into_values());
+    for entry in entries {
+        let known = world.catalogs.entries.entry((old, entry.subject)).or_insert(entry.clone());
+        *known = if known.version < entry.version { entry } else { known.clone() };
+    }
+    lose_etcd_and_managers(&mut world);
+    set_up(&mut world, |server| !(3..6).contains(&server));
+    let MapRebuild { state, findings, .. } = rebuild(&mut world, 0, APPLY);
+    assert_eq!(state, State::Refused);
+    assert!(!findings.unwrap().doubts.iter().any(|it| it.contains("votes")));
+}
+
 /// As after an operator has confirmed an old map, and changed the volume under it.
 #[test]
 fn an_entry_that_fits_the_fences_is_preferred_to_a_higher_one_that_does_not() {

@@ -320,12 +320,14 @@ fn the_half_that_was_dark_cannot_confirm_the_map_that_it_remembers() {
 #[test]
 fn racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change() {
     let mut world = World::healthy(5, 5, 3);
+    start(&mut world, 0, "a", 1);
     world.volume(0, create("db", 1 << 30, 1));
     world.run(2);
     let (old, entries) = (world.etcd.clone(), world.catalogs.entries.clone());
     set_up(&mut world, |server| server < 2);
     assert_waits(&mut world, snapshot("first"));
-    assert_eq!(try_to_start(&mut world, 1), None);
+    world.to_lanes.clear();
+    assert_eq!(try_to_start(&mut world, 2), None);
     assert!(world.catalogs.entries == entries);
 
     world.servers[2].up = true;

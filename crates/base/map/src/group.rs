@@ -4,6 +4,7 @@
 //! in etcd. The counted members include the primary, and no proposal is accepted unless they
 //! [suffice](GroupRecord::suffices), together with any members that are witnesses.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use holdfast_block::{DriveId, GroupId, Version, VolumeId};
@@ -50,7 +51,7 @@ pub struct GroupRecord {
     /// Drives that managers have named in advance, so that one can become a witness in the very
     /// change that drops a copy. Until then they keep the route and nothing else.
     pub standbys: Vec<DriveId>,
-    /// Standbys or uncounted members. A group that serves with three counted copies has none.
+    /// Standbys or uncounted members. A group that serves with counted copies in three racks has none.
     pub witnesses: Vec<Witness>,
     /// The latest first.
     pub past_terms: Vec<Term>,
@@ -63,9 +64,13 @@ pub struct GroupRecord {
     /// Every counted copy has failed, or has stayed away past the grace period. An old copy and a
     /// witness may then go on without them. Managers clear this once the group serves.
     pub copies_written_off: bool,
+    /// Every copy that the group has left behind is gone for good, so layer merges need not wait for
+    /// the witnesses to go. It is cleared when another copy is dropped.
+    pub has_no_old_copy: bool,
     /// What reads as an error since an operator accepted a loss. It is never cleared.
     pub lost: Option<AcceptedLoss>,
-    /// The drives that were away when an operator trusted a survivor or accepted a loss.
+    /// The drives that were away when an operator trusted a survivor or accepted a loss, and those that
+    /// have returned with saved writes which the group lacks.
     pub overruled: Vec<Overruled>,
 }
 
@@ -152,6 +157,7 @@ impl GroupRecord {
             trusted: None,
             behind: None,
             copies_written_off: false,
+            has_no_old_copy: false,
             lost: None,
             overruled: Vec::new(),
         }
@@ -167,6 +173,16 @@ impl GroupRecord {
     pub fn suffices(&self, drives: &[DriveId]) -> bool {
         let mut racks = drives.iter().filter_map(|&drive| Some(self.member(drive)?.rack));
         racks.next().is_some_and(|first| racks.any(|rack| rack != first))
+    }
+
+    /// How many witnesses these counted copies need. Two in one rack, as during a move, are lost together.
+    pub fn witnesses_wanted(&self, counted: impl IntoIterator<Item = DriveId>) -> usize {
+        let racks = counted.into_iter().filter_map(|drive| Some(self.member(drive)?.rack));
+        COPIES.saturating_sub(racks.collect::<BTreeSet<_>>().len())
+    }
+
+    pub fn is_counted_in_three_racks(&self) -> bool {
+        self.witnesses_wanted(self.counted()) == 0
     }
 
     pub fn member(&self, drive: DriveId) -> Option<&Member> {
@@ -187,6 +203,11 @@ impl GroupRecord {
         let has_own_rack =
             |own: &Member| self.members.iter().all(|it| it == own || it.rack != own.rack);
         self.members.len() > COPIES && self.member(drive).is_some_and(has_own_rack)
+    }
+
+    /// A merge removes objects without a trace, so an old copy could not learn of it from a witness.
+    pub fn may_merge(&self) -> bool {
+        self.witnesses.is_empty() || self.has_no_old_copy
     }
 
     /// The accepted loss, if there has been one since the volume was created.
@@ -233,6 +254,8 @@ impl GroupRecord {
             member.counted_since = counted.contains(&member.drive).then_some(since);
             member.was_counted |= member.counted_since.is_some();
         }
+        next.has_no_old_copy &=
+            !witnesses.is_empty() && self.counted().all(|drive| counted.contains(&drive));
         next.overruled.retain(|it| self.counts(it.drive) || !counted.contains(&it.drive));
         next.name_witnesses(self, witnesses);
         let awaited: Vec<_> = next.awaited().collect();
@@ -316,6 +339,21 @@ mod tests {
         let record = record.after(&proposal(2, A, &[A, B, C])).unwrap();
         let since: Vec<_> = record.members.iter().map(|member| member.counted_since).collect();
         assert_eq!(since, [Some(1), Some(1), Some(3)]);
+    }
+
+    #[test]
+    fn merges_wait_again_once_another_copy_is_dropped() {
+        let w = DriveId(4);
+        let witnessed = |config, counted, witnesses: &[_]| Proposal {
+            witnesses: witnesses.into(),
+            ..proposal(config, A, counted)
+        };
+        let record = GroupRecord { standbys: vec![w], ..apart() };
+        let record = record.after(&witnessed(1, &[A, B], &[w])).unwrap();
+        assert!(!record.may_merge());
+        let record = GroupRecord { has_no_old_copy: true, ..record };
+        assert!(record.after(&witnessed(2, &[A, B], &[w])).unwrap().may_merge());
+        assert!(!record.after(&witnessed(2, &[A], &[B, w])).unwrap().may_merge());
     }
 
     #[test]

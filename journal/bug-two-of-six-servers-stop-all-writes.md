@@ -10,7 +10,7 @@ otherwise than whoever had changed it. The rebuild inferred weights of its own.
 
 **The fix.** The map has an electorate, by identity: a vote for each server, and no more than a third for any rack. It changes by an ordinary intent, during
 which both electorates count, so it is noted by the old one and saved in the catalogs. The rebuild reads it there, and needs a read quorum of it.
-Quorums are now plain: more than half to read, at least half to write. The gates on new members and on founding are gone, and so is the second weighing for new groups.
+Quorums are now plain: more than half to read, at least half to write. The second weighing for new groups is gone.
 [The design](../docs/design/old-maps.md#two-quorums) has the rules.
 
 **What was rejected,** on paper.
@@ -19,6 +19,10 @@ Quorums are now plain: more than half to read, at least half to write. The gates
   those staying dark would call for an operator.
 - A vote for each drive. Two large servers would again outvote four small ones.
 - Having each drive store its own weight. Half way through a change, no electorate could be counted, even with every drive present.
+
+**An attempt that failed.** The gates that add no member and found no group without a write quorum were removed too, since they were there for the weights. The
+independent check then had four servers of nine add members, and the other five go on under a restored etcd. Every rebuild of the map was refused afterwards. The gates
+are back: `electorate::four_servers_of_nine_give_no_group_a_new_member`, with the planted bug `minority-adds-members`.
 
 **The cost.** Among fifteen racks, lone survivors and gateways' starts need eight where three did. In return a map is confirmed by eight, where it took thirteen.
 Above 1,024 drives, two thirds are asked to note a change, where a quarter were. The electorate takes about ten bytes a drive. The map's format rose.

@@ -5,6 +5,7 @@
 //! primary never is. A copy that is still being made gives way to guests who need its room, unless
 //! the group has only one whole copy. One that was ever counted stays until three others are.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
@@ -13,6 +14,7 @@ use holdfast_wire::control::{CopyState, Headroom, Stall};
 
 use super::outages::Outages;
 use super::placement::Placer;
+use super::quorum::Quorum;
 use super::standbys::{self, Candidates};
 use super::{erasure, limps, loss};
 use crate::api::{DriveCondition, Duty};
@@ -34,11 +36,17 @@ pub struct Batch<'a> {
     placer: Option<Placer<'a>>,
     standbys: Candidates<'a>,
     outages: Outages<'a>,
+    has_write_quorum: OnceCell<bool>,
 }
 
 impl<'a> Batch<'a> {
     pub fn new(view: View<'a>) -> Self {
-        Self { placer: None, standbys: Candidates::new(view), outages: Outages::new(view) }
+        Self {
+            placer: None,
+            standbys: Candidates::new(view),
+            outages: Outages::new(view),
+            has_write_quorum: OnceCell::new(),
+        }
     }
 }
 
@@ -47,7 +55,7 @@ pub fn review<'a>(
     view: View<'a>,
     config: &Config,
     group: &GroupRecord,
-    Batch { placer, standbys, outages }: &mut Batch<'a>,
+    Batch { placer, standbys, outages, has_write_quorum }: &mut Batch<'a>,
 ) -> Option<GroupRecord> {
     let mut next = group.clone();
     let (gone, kept): (Vec<Member>, Vec<Member>) = group
@@ -65,7 +73,11 @@ pub fn review<'a>(
         // Both ends of the move may be needed now, so it goes on as a rebuild.
         next.moving = None;
     } else {
-        add_member(view, &mut next, (&gone, &kept), placer);
+        // The others could confirm a copy of etcd and go on. A member that was added meanwhile would
+        // then have a history of its own, and leave a rebuild of the map in doubt.
+        if *has_write_quorum.get_or_init(|| view.has_quorum(Quorum::Write)) {
+            add_member(view, &mut next, (&gone, &kept), placer);
+        }
         standbys.replace_silent(config, &mut next, group);
     }
     erasure::enforce(view, group, &mut next);

@@ -1,6 +1,6 @@
 //! Why a manager will not use the map that etcd has. Invariant: each reason names its remedy.
 
-use holdfast_block::GroupId;
+use holdfast_block::{DriveId, GroupId};
 
 use super::some;
 use crate::api::{Problem, Severity};
@@ -24,8 +24,8 @@ pub fn unconfirmed(percent_heard: u128) -> Problem {
 
 pub fn no_write_quorum() -> Problem {
     let what = "So few drives are running that the others could later confirm a map from before now. \
-                No volume can be changed, no gateway can start, and no group goes on from a single \
-                copy.";
+                No volume can be changed, no gateway can start, no copy is rebuilt, and no group goes \
+                on from a single copy.";
     waits_for_drives(what.to_owned())
 }
 
@@ -35,11 +35,17 @@ pub fn no_read_quorum() -> Problem {
     waits_for_drives(what.to_owned())
 }
 
-pub fn unsurveyed() -> Problem {
-    let what = "Drives have returned that the map was rebuilt without. They may have volumes, changes \
-                or revocations that it lacks.";
-    let remedy = "Run `holdfast map rebuild` again, before you accept any loss.";
-    Problem { severity: Severity::Critical, what: what.to_owned(), remedy: remedy.to_owned() }
+pub fn unsurveyed(drives: &[DriveId]) -> Option<Problem> {
+    (!drives.is_empty()).then(|| Problem {
+        severity: Severity::Critical,
+        what: format!(
+            "The map was rebuilt without {}, now running again. It may lack volumes or revocations.",
+            some("drive", drives)
+        ),
+        remedy: "Run `holdfast map rebuild` again, before you accept any loss. If you want nothing \
+                 from there, drain and remove those drives instead."
+            .to_owned(),
+    })
 }
 
 pub fn held_back(groups: &[&GroupId]) -> Problem {

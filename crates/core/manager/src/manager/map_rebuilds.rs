@@ -173,7 +173,7 @@ impl Manager {
     }
 
     fn is_map_good(&self, now: Time) -> bool {
-        self.is_map_in_use(now) && !self.view(now).has_unsurveyed_drive()
+        self.is_map_in_use(now) && self.view(now).unsurveyed_drives().is_empty()
     }
 
     fn is_map_in_use(&self, now: Time) -> bool {
@@ -224,10 +224,7 @@ impl Manager {
     fn decide(&mut self, now: Time, at: Time) -> Stage {
         let is_refused = self.session.refusal().is_some_and(|it| *it != Refusal::Replaced);
         match (self.map_rebuilds.request.apply, now - at < SURVEY_LIFE) {
-            (true, true)
-                if is_refused
-                    || (self.is_map_in_use(now) && self.view(now).has_unsurveyed_drive()) =>
-            {
+            (true, true) if is_refused || (self.is_map_in_use(now) && !self.is_map_good(now)) => {
                 self.session.refuse(now, Refusal::Rebuilding);
                 tracing::warn!("replacing the map in etcd with one rebuilt from the drives");
                 let MapRebuilds { request, findings, .. } = &mut self.map_rebuilds;

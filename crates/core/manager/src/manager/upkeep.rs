@@ -96,7 +96,8 @@ impl Manager {
         if batch.is_empty() && !self.upkeep.founding && !self.failovers.is_in_full_swing(now) {
             batch.extend(self.survey(now));
         }
-        if batch.is_empty() && self.upkeep.founding {
+        // Without a write quorum, the others could give the same numbers to groups of their own.
+        if batch.is_empty() && self.upkeep.founding && self.has_write_quorum(now) {
             // The first groups wait for an electorate that has their drives.
             let is_first = self.map.groups.is_empty();
             let election = is_first.then(|| self.plan_election(now));

@@ -115,6 +115,15 @@ fn a_rebuild_needs_a_read_quorum_of_the_electorate_that_the_catalogs_hold() {
     assert_eq!(names(&mut world), ["db"]);
 }
 
+/// The other five could confirm a copy of etcd from before, and serve the same groups.
+#[test]
+fn four_servers_of_nine_give_no_group_a_new_member() {
+    let mut world = with_survivors_that_go_on(3, 9, 1);
+    set_up(&mut world, |server| ![1, 3, 4, 6, 7].contains(&server));
+    world.run(GRACE_S + 10);
+    assert_eq!(world.most_members(), 3);
+}
+
 #[test]
 fn half_of_the_servers_change_no_volume_and_say_so() {
     let mut world = with_a_volume(3, 6);

@@ -327,7 +327,7 @@ fn racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change() {
     set_up(&mut world, |server| server < 2);
     assert_waits(&mut world, snapshot("first"));
     world.to_lanes.clear();
-    assert_eq!(try_to_start(&mut world, 2), None);
+    assert!((0..50).all(|_| try_to_start(&mut world, 2).is_none()));
     assert!(world.catalogs.entries == entries);
 
     world.servers[2].up = true;

@@ -448,6 +448,7 @@ A reviewer who wrote none of them read these, and found each as strict as before
 | The unit tests of `quorum.rs`, and `an_announcement_that_cannot_have_been_completed_leaves_no_doubt` | They state the thresholds, which are now majorities of servers. |
 | `racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change` | It replaces a test in which two racks of five went on. It shows that they cannot, and that three leave the other two unable to confirm. |
 | `groups_that_new_drives_founded_in_the_empty_etcd_do_not_displace_the_real_ones` | The stand-in kept both clusters' catalogs in one place. They are now apart. |
+| `no_group_goes_on_from_one_copy_while_the_site_is_losing_power` | Its three dark racks are now among seven, since two of five are no write quorum. Its times and assertions are the same. |
 | The fuzzer of catalogs | After damage, a rebuild whose map the manager refuses may now say so, where it used to report success. |
 ## The tests of full names, and of a flush's fresh word
 

@@ -85,19 +85,19 @@ fn a_group_with_one_copy_gets_a_second_sooner() {
     assert_eq!(world.status(0).groups.not_serving, 0);
 }
 
-/// Five racks of two servers, of which `racks` lose power one after another.
-fn going_dark(racks: usize, seconds_apart: u64) -> World {
-    let mut world = World::healthy(5, 10, 2);
+/// So many racks of two servers, of which `racks` lose power one after another.
+fn going_dark(all: usize, racks: usize, seconds_apart: u64) -> World {
+    let mut world = World::healthy(all, all * 2, 2);
     for rack in 0..racks {
         world.run(seconds_apart);
-        (world.servers[rack].up, world.servers[rack + 5].up) = (false, false);
+        (world.servers[rack].up, world.servers[rack + all].up) = (false, false);
     }
     world
 }
 
 #[test]
 fn no_group_goes_on_from_one_copy_while_the_site_is_losing_power() {
-    let mut world = going_dark(3, 15);
+    let mut world = going_dark(7, 3, 15);
     world.run(GRACE_S - 35);
     assert_eq!(world.most_members(), 3);
     assert_says(&world.status(0), "no second copy");
@@ -107,7 +107,7 @@ fn no_group_goes_on_from_one_copy_while_the_site_is_losing_power() {
 
 #[test]
 fn draining_a_dark_rack_ends_the_wait_for_it() {
-    let mut world = going_dark(2, 0);
+    let mut world = going_dark(5, 2, 0);
     world.run(20);
     assert!(world.status(0).groups.not_serving > 0);
     let place = Place { kind: PlaceKind::Rack, name: "rack0".into() };

@@ -338,6 +338,9 @@ that takes one rack after another.
 
 ### Read, and not fixed
 
+These have since been dealt with: [the first and the last](bug-rebuild-is-called-needless.md), [forks](bug-both-sides-of-a-live-fork-change-one-volume.md),
+[horizons](bug-late-transaction-repeats-a-version.md) and [the second survey](bug-map-confirm-is-forgotten.md).
+
 - A group that was rebuilt in doubt keeps its config, so that a later one is noticed when it turns up. But managers go on raising that
   config, for instance to add a member, and so can overtake the evidence. The guide promised a refusal, and now says what to do instead.
 - On a live fork, two commands on one volume can both succeed. [old-maps.md](../docs/design/old-maps.md#what-is-left) states this limit. Routes
@@ -448,6 +451,7 @@ A reviewer who wrote none of them read these, and found each as strict as before
 | The unit tests of `quorum.rs`, and `an_announcement_that_cannot_have_been_completed_leaves_no_doubt` | They state the thresholds, which are now majorities of servers. |
 | `racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change` | It replaces a test in which two racks of five went on. It shows that they cannot, and that three leave the other two unable to confirm. |
 | `groups_that_new_drives_founded_in_the_empty_etcd_do_not_displace_the_real_ones` | The stand-in kept both clusters' catalogs in one place. They are now apart. |
+| `no_group_goes_on_from_one_copy_while_the_site_is_losing_power` | Its three dark racks are now among seven, since two of five are no write quorum. Its times and assertions are the same. |
 | The fuzzer of catalogs | After damage, a rebuild whose map the manager refuses may now say so, where it used to report success. |
 ## The tests of full names, and of a flush's fresh word
 

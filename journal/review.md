@@ -338,6 +338,9 @@ that takes one rack after another.
 
 ### Read, and not fixed
 
+These have since been dealt with: [the first and the last](bug-rebuild-is-called-needless.md), [forks](bug-both-sides-of-a-live-fork-change-one-volume.md),
+[horizons](bug-late-transaction-repeats-a-version.md) and [the second survey](bug-map-confirm-is-forgotten.md).
+
 - A group that was rebuilt in doubt keeps its config, so that a later one is noticed when it turns up. But managers go on raising that
   config, for instance to add a member, and so can overtake the evidence. The guide promised a refusal, and now says what to do instead.
 - On a live fork, two commands on one volume can both succeed. [old-maps.md](../docs/design/old-maps.md#what-is-left) states this limit. Routes
@@ -436,6 +439,9 @@ A reviewer who had not written them found each as strict as before.
 | The tests of a parent's permit in `old_permits` and `security::hostile` | They show a pass. |
 | The gateway's tests of migrations | Their visitors are invited. |
 | The simulator | It no longer excuses a flattening that does not end. A clone's lost block is excused if an ancestor's same block has been. |
+
+One change is looser. When a power cut makes the simulator boot a guest anew, that guest may now be refused if the one that it replaces might have been. A
+second reviewer found that a guest with no rival is judged as before, and that the change reflects [a real cost](bug-visitor-stays-until-dismissed.md) of the fix.
 ## The tests that changed with the electorate
 
 A reviewer who wrote none of them read these, and found each as strict as before.
@@ -445,6 +451,7 @@ A reviewer who wrote none of them read these, and found each as strict as before
 | The unit tests of `quorum.rs`, and `an_announcement_that_cannot_have_been_completed_leaves_no_doubt` | They state the thresholds, which are now majorities of servers. |
 | `racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change` | It replaces a test in which two racks of five went on. It shows that they cannot, and that three leave the other two unable to confirm. |
 | `groups_that_new_drives_founded_in_the_empty_etcd_do_not_displace_the_real_ones` | The stand-in kept both clusters' catalogs in one place. They are now apart. |
+| `no_group_goes_on_from_one_copy_while_the_site_is_losing_power` | Its three dark racks are now among seven, since two of five are no write quorum. Its times and assertions are the same. |
 | The fuzzer of catalogs | After damage, a rebuild whose map the manager refuses may now say so, where it used to report success. |
 ## The tests of full names, and of a flush's fresh word
 
@@ -490,3 +497,14 @@ tests of the lane. That found a lost write and a panic in the first, both since 
 | The two known bugs in `whole_writes.rs` | Stricter. They keep their assertions, and add cases. |
 | `a_snapshot_does_not_wait_for_a_write_that_has_been_given_up`, and the rig's client that waits for space | As strict for NBD. A dropped pin must now have the opposite effect, which `a_write_that_waits_for_space_outlives_its_pin` demands. |
 | `a_resend_that_has_no_room_makes_way_for_its_volumes_trims` | As strict. The same trim must become durable, and a write must then fit. |
+
+## The independent check, when promise 5 lost its exception
+
+Someone who did not write these changes read them.
+
+| Change | Verdict |
+|---|---|
+| The judge allows a flush no second of grace. One that has writes to save is allowed 0.1 s for word in flight, and any other nothing | Stricter. |
+| `flush-to-hung-drives` begins its outage 1.2 s after the hang, instead of 0.2 s and the judge's second | The same boundary. |
+| `lost-file` detaches by force, as the failed volume advises, once its guest has tried a flush | As strict. |
+| Guests over TCP use the full name half of the time | It adds a case. |

@@ -138,6 +138,8 @@ pub struct VolumeRecord {
 pub struct PurgeRecord {
     /// Those that still hold its data.
     pub groups: Vec<GroupId>,
+    /// How many have erased it. Each has a gap, which proves the delete as well as an entry does.
+    pub groups_purged: usize,
     /// The snapshots that it read through to, if it was a clone.
     pub parents: Vec<SnapshotId>,
 }
@@ -177,7 +179,11 @@ impl DriveRecord {
 
 impl PurgeRecord {
     pub fn of(volume: &VolumeRecord) -> Self {
-        Self { groups: volume.spec.groups.clone(), parents: volume.history.parent_ids().collect() }
+        Self {
+            groups: volume.spec.groups.clone(),
+            groups_purged: 0,
+            parents: volume.history.parent_ids().collect(),
+        }
     }
 }
 
@@ -196,6 +202,10 @@ impl GatewayRecord {
 }
 
 impl Key {
+    pub fn of_writer(writer: WriterId) -> Self {
+        Self::Writer(writer.without_count())
+    }
+
     pub fn saving(self) -> Saving {
         match self {
             Self::Volume(_) | Self::Purge(_) | Self::Gateway(_) | Self::Electorate => Saving::First,
@@ -276,7 +286,7 @@ impl Record {
         match self {
             Self::RevisionBase(_) => Key::RevisionBase,
             Self::Horizon(_) => Key::Horizon,
-            Self::Writer(id, _) => Key::Writer(*id),
+            Self::Writer(id, _) => Key::of_writer(*id),
             Self::Drive(id, _) => Key::Drive(*id),
             Self::Group(group) => Key::Group(group.id),
             Self::Gateway(gateway) => Key::Gateway(gateway.id()),

@@ -12,3 +12,5 @@ witness keeps its writes, by the same rule.
 **Test.** `three_counted_copies_in_two_racks_need_a_witness` catches the planted bug `witnesses-are-counted-by-drives`.
 
 **The cost.** Such a group writes to four drives until the copy returns, and its merges wait.
+
+**The original story** passed in 1 run of 1.

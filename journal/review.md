@@ -508,3 +508,6 @@ Someone who did not write these changes read them.
 | `flush-to-hung-drives` begins its outage 1.2 s after the hang, instead of 0.2 s and the judge's second | The same boundary. |
 | `lost-file` detaches by force, as the failed volume advises, once its guest has tried a flush | As strict. |
 | Guests over TCP use the full name half of the time | It adds a case. |
+
+The simulator's scrub now looks for failed drives once more after the cluster is healthy. A harmed drive had gone offline just after its scrub had ended, and was blamed as a sound one in the next
+storm. A reviewer found the change as strict, since such a drive is judged as before.

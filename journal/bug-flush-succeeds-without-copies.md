@@ -42,7 +42,8 @@ QEMU and the flush of another, on another gateway, for one guest's. That rule no
 
 ## What is left
 
-A drive that answers reads and hangs only on writes passes its probes. It is found when something is written, as before.
+A drive that answers reads and hangs only on writes passes its probes. It is found when something is written, as before
+(`known_bug_an_idle_drive_that_hangs_only_on_writes_passes_its_probes`).
 
 ## The cost
 

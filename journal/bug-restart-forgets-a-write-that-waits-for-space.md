@@ -54,3 +54,6 @@ The independent check's `half-refused-and-a-restart` passes. `half-written-witho
 In `whole_writes.rs`: `a_write_that_waits_for_space_outlives_its_pin`, `a_host_without_shared_memory_starts_no_write_of_several_pieces` and four more. With real
 processes, `vhost_user::a_write_that_waits_for_space_stays_whole_through_a_restart`. The planted bugs are `half-done-write-unstaged`, `given-up-write-finished`
 and `unstaged-write-started`. `a_snapshot_does_not_wait_for_a_write_that_has_been_given_up` now gives its write up as an NBD client does, and not by dropping a pin.
+
+Three tests in `whole_writes.rs` show what is left, and are expected to fail: `known_bug_a_write_that_is_given_up_...`, `known_bug_a_large_write_stalls_unreported_...`
+and `known_bug_a_handover_waits_for_space_...`.

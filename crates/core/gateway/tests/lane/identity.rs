@@ -438,3 +438,63 @@ fn the_loss_of_one_volumes_retained_file_fails_that_volume() {
     assert_eq!(ask_anew(&mut rig, GUEST, Request::Flush), BARRED);
     assert_eq!(ask_anew(&mut rig, NEWCOMER, read(0)), filled(0));
 }
+
+/// A region whose label is zero looks like one that was never written to.
+#[test]
+#[should_panic(expected = "a flush hides the loss")]
+fn known_bug_a_retained_file_of_zeros_passes_for_an_empty_one() {
+    let mut rig = Rig::new();
+    assert_eq!(rig.ask(write(0, 1)), DONE);
+    rig.groups[0].cut_power();
+    let mut region = rig.host.open(VOLUME).unwrap();
+    region.write(0, &vec![0; region.length()]);
+    rig.restart();
+    let flush = rig.begin(Request::Flush);
+    rig.save();
+    let (flushed, found) = (rig.answer(flush), rig.ask(read(0)));
+    assert!(flushed != DONE || found == filled(1), "a flush hides the loss");
+}
+
+/// The volume was taken by force and attached here again, so the guest must not go on.
+#[test]
+#[should_panic(expected = "a deposed guest goes on")]
+fn known_bug_a_guest_whose_note_is_removed_passes_for_a_new_one() {
+    let mut rig = Rig::new();
+    rig.host.set_program(GUEST, Program::BootedQemu);
+    let [note] = rig.host.residents()[..] else { panic!("there is one guest") };
+    rig.host.remove_resident(note);
+    rig.kill();
+    attach_anew(&mut rig, VOLUME);
+    assert!(ask_anew(&mut rig, GUEST, write(0, 1)) != DONE, "a deposed guest goes on");
+}
+
+/// The volume is taken by force while the gateway is down. To be turned away looks like a restart,
+/// which QEMU waits out.
+fn assert_deposed_client_gets_errors(mut rig: Rig, origin: Origin) {
+    let named = full_name(&rig);
+    rig.kill();
+    rig.grant = None;
+    rig.pass(3000);
+    let outcome = rig.lane.connect_named(SECOND, VOLUME, origin, named);
+    assert!(outcome.is_ok(), "it is turned away, and so waits");
+    let tag = rig.submit_as(SECOND, read(0));
+    assert_eq!(rig.answer(tag), BARRED);
+}
+
+#[test]
+#[should_panic(expected = "it is turned away, and so waits")]
+fn known_bug_a_deposed_client_over_tcp_waits() {
+    let mut rig = Rig::new();
+    rig.lane.disconnect(CLIENT);
+    rig.lane.connect(SECOND, VOLUME, Origin::Remote).unwrap();
+    assert_deposed_client_gets_errors(rig, Origin::Remote);
+}
+
+#[test]
+#[should_panic(expected = "it is turned away, and so waits")]
+fn known_bug_a_deposed_client_waits_if_the_shared_memory_was_lost() {
+    let mut rig = Rig::new();
+    rig.host.lose_memory();
+    rig.tenure = Tenure { since: 2, unknown_before: Duration::from_secs(60) };
+    assert_deposed_client_gets_errors(rig, Origin::Local(GUEST));
+}

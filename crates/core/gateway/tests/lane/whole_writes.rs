@@ -2,9 +2,11 @@
 
 use holdfast_block::{BLOCK_BYTES, Content, LayerId};
 use holdfast_gateway::{Answer, ClientId, Error, GuestId, Origin, Request, Rest};
-use holdfast_map::{Asker, GatewayId, Handover, Reason, Visitor};
+use holdfast_map::{Asker, GatewayId, Handover, Move, Reason, Visitor};
+use holdfast_wire::control::VolumeState;
 
 use crate::layers::{report, snapshot};
+use crate::moving::{ask_for_volume, step};
 use crate::rig::*;
 
 /// The first byte of each of these blocks in the first snapshot, which must be ready.
@@ -357,4 +359,55 @@ fn a_host_without_shared_memory_starts_no_write_of_several_pieces() {
     rig.host.set_full(false);
     rig.pass(1000);
     assert_eq!(rig.answer(large), DONE);
+}
+
+/// The writer has ended, and its successor reads the refused half while the drive is still full.
+#[test]
+#[should_panic(expected = "the snapshot has half a write")]
+fn known_bug_a_write_that_is_given_up_leaves_its_half_in_a_snapshot() {
+    let (mut rig, successor) = (orphaned(false), ClientId(2));
+    rig.lane.disconnect(CLIENT);
+    rig.host.end_guest(GUEST);
+    rig.lane.connect(successor, VOLUME, Origin::Local(GuestId(78))).unwrap();
+    rig.submit_as(successor, read(FAR));
+    rig.pass(1000);
+    rig.groups[1].full = false;
+    rig.pass(3000);
+    rig.save();
+    let [first, second] = in_snapshot(&rig, [FAR - 1, FAR]);
+    assert_eq!(first, second, "the snapshot has half a write");
+}
+
+#[test]
+#[should_panic(expected = "the write waits, and the managers hear nothing of it")]
+fn known_bug_a_large_write_stalls_unreported_while_shared_memory_is_full() {
+    let mut rig = Rig::new();
+    rig.host.set_full(true);
+    let before = report(&rig);
+    assert_eq!(before.state, VolumeState::Serving);
+    let tag = rig.begin(across_groups(1));
+    for _ in 0..60 {
+        rig.pass(1000);
+        rig.save();
+    }
+    let is_silent = rig.answer(tag).is_none() && report(&rig) == before;
+    assert!(!is_silent, "the write waits, and the managers hear nothing of it");
+}
+
+/// QEMU has stopped the source's ring, and the destination has asked for the volume.
+#[test]
+#[should_panic(expected = "the handover waits for space")]
+fn known_bug_a_handover_waits_for_space_while_a_write_is_half_done() {
+    let mut rig = orphaned(false);
+    ask_for_volume(&mut rig, Reason::Arrival);
+    let [while_full, with_space] = [true, false].map(|is_full| {
+        rig.groups[1].full = is_full;
+        for _ in 0..10 {
+            rig.pass(1000);
+            rig.save();
+        }
+        step(&rig)
+    });
+    assert_eq!(with_space, Some(Move::Yield));
+    assert_eq!(while_full, Some(Move::Yield), "the handover waits for space");
 }

@@ -226,4 +226,22 @@ mod tests {
             assert_eq!(rig.to_store as u64, tag + 1);
         }
     }
+
+    /// The drive is given every read, and no write ever reaches it or ends.
+    #[test]
+    #[should_panic(expected = "it passes for a sound drive")]
+    fn known_bug_an_idle_drive_that_hangs_only_on_writes_passes_its_probes() {
+        let Rig { mut now, mut pulse, mut drive, .. } = Rig::new();
+        for _ in 0..10_000 {
+            now = now + Duration::from_millis(1);
+            while let Some(completion) = drive.poll(now) {
+                pulse.handle_completion(now, completion);
+            }
+            let is_read = |it: &Request| matches!(it.operation, Operation::Read { .. });
+            if let Some(probe) = pulse.poll_probe(now).filter(is_read) {
+                drive.submit(now, probe);
+            }
+        }
+        assert!(pulse.is_silent(now), "it passes for a sound drive");
+    }
 }

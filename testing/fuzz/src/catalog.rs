@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use holdfast_golden::input::Input;
 use holdfast_manager::api::{MapRebuildState as State, RebuildMap, Request, SnapshotName};
 use holdfast_wire::Message;
 use holdfast_wire::catalog::{Answer, CatalogPart, DriveDescription};
@@ -12,7 +13,6 @@ use serde::Deserialize;
 
 use crate::cluster::{Cluster, Etcd, HONEST};
 use crate::edit::Edit;
-use crate::input::Input;
 
 #[derive(Deserialize)]
 enum Damage {

@@ -10,6 +10,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use holdfast::{Cli, units};
+use holdfast_golden::input::Input;
 use holdfast_manager::api::SnapshotName;
 use holdfast_runtime::ClusterFile;
 use holdfast_trust::{Authority, Identity, Keyring, Role, Terms};
@@ -17,7 +18,6 @@ use pem::Pem;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::edit::Edit;
-use crate::input::Input;
 
 static CREDENTIAL: LazyLock<Vec<Pem>> = LazyLock::new(|| {
     let folder = tempfile::tempdir().expect("a temporary folder");

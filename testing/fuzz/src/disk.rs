@@ -11,13 +11,13 @@ use holdfast_block::{
 use holdfast_drive::Completion;
 use holdfast_drive::blocking::{self, execute};
 use holdfast_drive::sim::{Image, SimConfig, SimDrive};
+use holdfast_golden::input::{Input, pick};
 use holdfast_store::{
     Change, Entry, Event, Format, Identity, Layout, List, OpenOptions, Read, Recovery, Store,
 };
 use serde::Deserialize;
 
 use crate::edit::Edit;
-use crate::input::{Input, pick};
 
 const BLOCKS: u64 = 1024;
 const SUPERBLOCK_CHECKSUM: std::ops::Range<usize> = 12..20;

@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use holdfast_block::ClusterId;
+use holdfast_golden::input::Input;
 use holdfast_map::Endpoint;
 use holdfast_wire::Message;
 use holdfast_wire::frame::{FrameError, FrameKey, FrameReader, FrameWriter};
@@ -11,7 +12,6 @@ use holdfast_wire::handshake::{Greeting, Greetings, Member, Side};
 use serde::Deserialize;
 
 use crate::edit::Edit;
-use crate::input::Input;
 
 #[derive(Deserialize)]
 enum Step {

@@ -10,7 +10,6 @@ mod disk;
 mod edit;
 mod frames;
 mod gateway;
-mod input;
 mod nbd;
 #[cfg(test)]
 mod peers;

@@ -6,13 +6,12 @@
 use std::io::IoSlice;
 
 use bytes::Bytes;
+use holdfast_golden::input::{Input, pick};
 use holdfast_nbd::server::{
     Context, Event, Export, Limits, ProtocolError, Request, Segment, Session,
 };
 use holdfast_nbd::{Command, Errno, Extent, MAXIMUM_PAYLOAD, MINIMUM_BLOCK};
 use serde::Deserialize;
-
-use crate::input::{Input, pick};
 
 const LIMITS: Limits = Limits { requests: 8, bytes: 1 << 20 };
 const NAMES: [&str; 6] = ["", "disk", "base:allocation", "base:", "qemu:dirty-bitmap:a", "qemu:"];

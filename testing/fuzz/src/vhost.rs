@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use holdfast_golden::input::Input;
 use holdfast_vhost::{Closer, Command, Device, Disk, Error, Outcome, Tag, Taken};
 use mio::net::UnixStream;
 use mio::{Poll, Token};
@@ -17,8 +18,6 @@ use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use serde::Deserialize;
-
-use crate::input::Input;
 
 const DISK_BYTES: u64 = 1 << 36;
 const MEMORY_BYTES: u64 = 0x10000;

@@ -23,6 +23,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use holdfast_block::{BLOCK_BYTES, Epoch, GroupId, Payload, VolumeId};
 use holdfast_gateway::{self as guest, Answer, ClientId, GuestId, Origin};
+use holdfast_golden::input::{Input, pick};
 use holdfast_manager::api::{self, Attach, NewClone, SnapshotName};
 use holdfast_map::{Challenge, Claim, Endpoint, MapReceipt, Pass, Permit, Right, Signed};
 use holdfast_wire::Message;
@@ -32,7 +33,6 @@ use holdfast_wire::stream::{Closure, Reply, Request, StreamId, ToLane, ToPrimary
 use serde::Deserialize;
 
 use crate::cluster::{Cluster, HONEST, MANAGER, VOLUME_BYTES, gateway_info, lane_of};
-use crate::input::{Input, pick};
 
 const HOSTILE: &str = "hostile";
 const VICTIM: ClientId = ClientId(0);

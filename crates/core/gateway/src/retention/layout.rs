@@ -166,3 +166,48 @@ const _: () = {
     assert!(2 * WORD_BYTES + size_of::<Part>() <= DESCRIPTOR_BYTES);
     assert!(LABEL_BYTES + CHUNK_SLOTS * DESCRIPTOR_BYTES <= BLOCK_BYTES);
 };
+
+#[cfg(test)]
+mod tests {
+    use holdfast_golden::{check, samples};
+
+    use super::*;
+
+    #[test]
+    fn golden_bytes() {
+        let label =
+            Label { volume: 1.into(), generation: 2.into(), tenure: 3.into(), name: [4; 256] };
+        let descriptor = Descriptor {
+            guest: 1.into(),
+            checksum: 2.into(),
+            object: 3.into(),
+            layer: 4.into(),
+            first: 5.into(),
+            zeros: 6.into(),
+            covers_parents: 7,
+            following: 8.into(),
+        };
+        let part = Part {
+            checksum: 1.into(),
+            offset: 2.into(),
+            length: 3.into(),
+            layer: 4.into(),
+            has_data: 5,
+            index: 6.into(),
+        };
+        let places = [
+            Slot(17).descriptor_offset(),
+            Slot(17).data_offset(),
+            RECEIPT_OFFSETS[0],
+            RECEIPT_OFFSETS[1],
+        ];
+        let parts = [
+            label.as_bytes(),
+            descriptor.as_bytes(),
+            part.as_bytes(),
+            places.as_bytes(),
+            &samples::<MapReceipt>(),
+        ];
+        check("retained-writes", FORMAT, &parts.concat());
+    }
+}

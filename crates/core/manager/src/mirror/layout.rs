@@ -20,7 +20,7 @@ const SNAPSHOTS_PER_PAGE: usize = 32;
 /// The names of one volume's pages, ascending.
 pub(super) type PageNames = Vec<LayerId>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Head {
     /// Without its snapshots or its occupied layers.
     volume: VolumeRecord,
@@ -181,4 +181,16 @@ fn paginate(
     let mut rest = snapshots;
     let pages = lengths.into_iter().filter_map(|length| rest.split_off(..length));
     pages.map(|page| (page[0].top(), page)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use holdfast_golden::{check, samples};
+
+    use super::*;
+
+    #[test]
+    fn golden_bytes() {
+        check("map", crate::MAP_FORMAT, &[samples::<Record>(), samples::<Head>()].concat());
+    }
 }

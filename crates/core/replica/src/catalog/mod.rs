@@ -44,3 +44,15 @@ pub fn decode(block: &Block) -> Option<Vec<Fragment>> {
         Content::Lost | Content::GivenUp => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_golden::{check, samples};
+
+    use super::*;
+
+    #[test]
+    fn golden_bytes() {
+        check("catalog", FORMAT, &samples::<Vec<Fragment>>());
+    }
+}

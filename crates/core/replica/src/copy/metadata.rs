@@ -130,3 +130,22 @@ pub fn encode(value: &impl Serialize) -> Bytes {
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use holdfast_golden::{check, samples};
+    use holdfast_map::{KnownVersions, Route};
+
+    use super::*;
+
+    #[test]
+    fn golden_bytes() {
+        let names = [HARD_STATE, LINEAGE, NOTHING, DELTA, DAMAGE, ROUTE, PARTS_PER_CONFIG, FENCE];
+        let parts = [
+            names.map(u64::to_le_bytes).concat(),
+            samples::<(HardState, Lineage, Delta, Fence, KnownVersions)>(),
+            samples::<Route>(),
+        ];
+        check("copy-metadata", FORMAT, &parts.concat());
+    }
+}

@@ -22,6 +22,7 @@ mod every_crash;
 mod first_format;
 mod full_drive;
 mod fuzz;
+mod golden;
 mod index;
 mod pacing;
 mod power_cuts;

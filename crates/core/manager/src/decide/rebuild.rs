@@ -5,6 +5,7 @@
 //! primary never is. A copy that is still being made gives way to guests who need its room, unless
 //! the group has only one whole copy. One that was ever counted stays until three others are.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
 use holdfast_block::DriveId;
@@ -13,8 +14,9 @@ use holdfast_wire::control::{CopyState, Headroom, Stall};
 
 use super::outages::Outages;
 use super::placement::Placer;
+use super::quorum::Quorum;
 use super::standbys::{self, Candidates};
-use super::{erasure, limps};
+use super::{erasure, limps, loss};
 use crate::api::{DriveCondition, Duty};
 use crate::fleet::View;
 use crate::{COPIES, Config};
@@ -34,11 +36,17 @@ pub struct Batch<'a> {
     placer: Option<Placer<'a>>,
     standbys: Candidates<'a>,
     outages: Outages<'a>,
+    has_write_quorum: OnceCell<bool>,
 }
 
 impl<'a> Batch<'a> {
     pub fn new(view: View<'a>) -> Self {
-        Self { placer: None, standbys: Candidates::new(view), outages: Outages::new(view) }
+        Self {
+            placer: None,
+            standbys: Candidates::new(view),
+            outages: Outages::new(view),
+            has_write_quorum: OnceCell::new(),
+        }
     }
 }
 
@@ -47,7 +55,7 @@ pub fn review<'a>(
     view: View<'a>,
     config: &Config,
     group: &GroupRecord,
-    Batch { placer, standbys, outages }: &mut Batch<'a>,
+    Batch { placer, standbys, outages, has_write_quorum }: &mut Batch<'a>,
 ) -> Option<GroupRecord> {
     let mut next = group.clone();
     let (gone, kept): (Vec<Member>, Vec<Member>) = group
@@ -65,7 +73,11 @@ pub fn review<'a>(
         // Both ends of the move may be needed now, so it goes on as a rebuild.
         next.moving = None;
     } else {
-        add_member(view, &mut next, (&gone, &kept), placer);
+        // The others could confirm a copy of etcd and go on. A member that was added meanwhile would
+        // then have a history of its own, and leave a rebuild of the map in doubt.
+        if *has_write_quorum.get_or_init(|| view.has_quorum(Quorum::Write)) {
+            add_member(view, &mut next, (&gone, &kept), placer);
+        }
         standbys.replace_silent(config, &mut next, group);
     }
     erasure::enforce(view, group, &mut next);
@@ -77,9 +89,11 @@ pub fn review<'a>(
     }
     // It came back in time to vote, so the group has all that it had.
     next.overruled.retain(|it| !(group.counts(it.drive) && view.is_serving(group)));
+    loss::protect_newer_copies(view, group, &mut next);
     next.trusted.take_if(|_| view.is_serving(group));
     next.copies_written_off = !view.is_serving(group)
         && (group.copies_written_off || has_lost_its_copies(view, config, group));
+    next.has_no_old_copy = has_no_old_copy(view, config, group);
     let drives = next.members.iter().map(|member| member.drive);
     next.excused = drives.filter(|&drive| view.map.is_in_maintenance(drive)).collect();
     next.on_probation = limps::on_probation(view.map, &next);
@@ -118,6 +132,19 @@ fn has_lost_its_copies(view: View, config: &Config, group: &GroupRecord) -> bool
         && group
             .counted()
             .all(|it| outdated.contains(&it) || (missing.contains(&it) && is_gone(it)))
+}
+
+/// A change of the record pauses the group, so this is first said when a merge is waiting for it.
+fn has_no_old_copy(view: View, config: &Config, group: &GroupRecord) -> bool {
+    let is_gone = |drive| {
+        let is_long_away = !view.is_up(drive) && view.absent_for(drive) >= config.rebuild_grace;
+        erasure::is_given_up(view, drive) || (is_long_away && view.map.is_leaving(drive))
+    };
+    let mut old = group.members.iter().filter(|it| it.was_counted && it.counted_since.is_none());
+    let is_owed = || view.map.layer_tasks_in(group.id).any(|task| task.merge.is_some());
+    !group.witnesses.is_empty()
+        && old.all(|member| is_gone(member.drive))
+        && (group.has_no_old_copy || is_owed())
 }
 
 fn add_member<'a>(

@@ -320,12 +320,14 @@ fn the_half_that_was_dark_cannot_confirm_the_map_that_it_remembers() {
 #[test]
 fn racks_that_were_dark_cannot_confirm_a_map_that_lacks_a_change() {
     let mut world = World::healthy(5, 5, 3);
+    start(&mut world, 0, "a", 1);
     world.volume(0, create("db", 1 << 30, 1));
     world.run(2);
     let (old, entries) = (world.etcd.clone(), world.catalogs.entries.clone());
     set_up(&mut world, |server| server < 2);
     assert_waits(&mut world, snapshot("first"));
-    assert_eq!(try_to_start(&mut world, 1), None);
+    world.to_lanes.clear();
+    assert!((0..50).all(|_| try_to_start(&mut world, 2).is_none()));
     assert!(world.catalogs.entries == entries);
 
     world.servers[2].up = true;
@@ -439,6 +441,16 @@ fn a_blank_drive_that_enrolled_in_an_emptied_etcd_enrols_again() {
 /// It was sent before the copy's last moment, and has been on its way ever since.
 #[test]
 fn a_late_transaction_does_not_make_an_old_map_current() {
+    repeat_a_transaction_late(|_, _| 100);
+}
+
+#[test]
+fn a_late_transaction_does_not_pass_for_the_lost_one_whose_revision_it_takes() {
+    repeat_a_transaction_late(|old, lost| lost.version().revision - old.revision() - 1);
+}
+
+/// Another program first writes so many keys to the copy.
+fn repeat_a_transaction_late(foreign_writes: impl Fn(&Etcd, &Etcd) -> u64) {
     let mut world = World::healthy(3, 3, 1);
     world.managers.truncate(1);
     world.call(0, Request::Scrub).unwrap();
@@ -457,8 +469,8 @@ fn a_late_transaction_does_not_make_an_old_map_current() {
     }
     (0..3).for_each(|_| drop(world.call(0, Request::Scrub).unwrap()));
     world.run(2);
-    for value in 0..100 {
-        let writes = vec![Change { key: "other/key".into(), value: Some(vec![value]) }];
+    for value in 0..foreign_writes(&old, &world.etcd) {
+        let writes = vec![Change { key: "other/key".into(), value: Some(vec![value as u8]) }];
         old.transact(&[Swap { guards: Vec::new(), writes }]);
     }
     old.transact(&late);

@@ -115,17 +115,33 @@ Those commands are now in `holdfast-lab`.
 
 Each says how the bug showed, what caused it, how it was fixed and what that cost. [The README](../README.md#known-issues) lists those that are open.
 
+- [A forced detach cancelled a change that had succeeded](bug-a-forced-detach-cancels-a-finished-change.md)
 - [A returning copy grew before it freed](bug-away-during-a-merge.md)
+- [The balancer of a large cluster moved groups in circles](bug-balancer-moves-in-circles.md)
 - [A dirty bitmap changed its baseline](bug-bitmap-changes-its-baseline.md)
+- [Both counted copies were lost before their witness had its delta](bug-both-copies-are-lost-before-the-delta.md)
+- [Both sides of a live fork changed one volume](bug-both-sides-of-a-live-fork-change-one-volume.md)
 - [A log that could not be written stopped the guests](bug-broken-log-stops-the-guests.md)
 - [A catch-up skipped a saved block](bug-catch-up-skips-a-saved-block.md)
 - [A wrong time of day stopped every guest](bug-clock-ahead-stops-the-cluster.md)
 - [A dead gateway's start undid its successor's](bug-dead-gateways-start-outlives-successor.md)
 - [A dead client's write landed on its successor's](bug-dead-tcp-connection-overwrites-saved-data.md)
+- [A guest waited if its disk was taken while it had no connection](bug-deposed-guest-finds-no-socket.md)
+- [A destination that starts before its source is refused](bug-destination-starts-before-its-source.md)
+- [A copy whose writes an operator had given up could stall its group](bug-discarded-copy-exposes-its-group.md)
+- [Drains and maintenance misled](bug-drain-and-maintenance-mislead.md)
 - [Confirming an empty etcd also confirmed the copy that replaced it](bug-empty-etcd-confirms-the-restored-one.md)
+- [A pause of etcd froze a cluster that was serving](bug-etcd-pause-freezes-failover.md)
+- [Failovers that fed themselves](bug-failovers-feed-themselves.md)
+- [One lost block kept a flattening from ending, and nothing could call it off](bug-flatten-never-ends.md)
 - [A flatten that did not fit took all the room](bug-flatten-takes-guests-room.md)
+- [The host that flattened a clone could change that clone's snapshots](bug-flattening-host-changes-snapshots.md)
+- [The flush storm did not build up on a busy machine](bug-flush-storm-never-builds-up.md)
+- [A flush succeeded although its copies had gone](bug-flush-succeeds-without-copies.md)
 - [After a forced takeover the old guest hung](bug-forced-takeover-hangs-the-guest.md)
 - [A drive whose metadata had another format was read as empty](bug-foreign-metadata-read-as-empty.md)
+- [A format changed, and its version did not](bug-format-changes-under-its-version.md)
+- [A former clone's host could go on reading the parent](bug-former-clones-host-reads-on.md)
 - [A successor that was short of room gave up its own last writes](bug-full-successor-drops-its-writes.md)
 - [A gateway without descriptors took a live guest for dead](bug-gateway-out-of-descriptors-forgets-a-bar.md)
 - [The gateway panicked when a flattening clone migrated](bug-gateway-panics-migrating-a-flattening-clone.md)
@@ -138,12 +154,18 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A migration's source chose the destination's disk and its QEMU options](bug-hypervisor-redirects-a-migration.md)
 - [One hypervisor stalled every guest, or exhausted a server's memory](bug-hypervisor-stalls-or-exhausts-servers.md)
 - [A hypervisor without volumes kept other gateways from starting](bug-hypervisor-starves-managers.md)
+- [An intact copy was overwritten by two old images](bug-intact-copy-is-overwritten-by-two-images.md)
 - [A late forced detach took the next guest's disk](bug-late-forced-detach.md)
+- [A program that redialled late entered the next volume of its name](bug-late-redial-enters-the-next-volume.md)
 - [A copy that was catching up lost the saved block beneath an unsaved write](bug-late-survivor-loses-saved-blocks.md)
 - [An old image blocked its own succession](bug-late-survivor-old-image-blocks-succession.md)
 - [A read took a repair's "absent" for zeros](bug-late-survivor-reads-zeros.md)
+- [Two maps could share a version](bug-late-transaction-repeats-a-version.md)
 - [One bad block silently erased a volume's record](bug-lost-catalog-block-is-overwritten.md)
+- [The loss of one volume's retained writes was not noticed](bug-lost-retained-file-is-not-noticed.md)
 - [A guest was not told that its unflushed writes were gone](bug-lost-shared-memory-is-not-noticed.md)
+- [`map confirm` was forgotten, and confirmations named nothing](bug-map-confirm-is-forgotten.md)
+- [A marker replaced a block that only its copy's head vouched for](bug-marker-replaces-a-block-that-a-head-vouches-for.md)
 - [A whole copy was erased as an unfinished one](bug-moving-copy-is-erased-as-unfinished.md)
 - [A deleted volume's client entered the next volume of that name](bug-old-client-enters-new-volume.md)
 - [A gateway came back after a twin, and replayed old writes](bug-old-retained-writes-land-on-saved-data.md)
@@ -153,25 +175,46 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A read-only credential could wipe the audit log](bug-read-only-credential-wipes-audit-log.md)
 - [After growth, a rebuild of the map served old data](bug-rebuild-after-growth-serves-old-data.md)
 - [A rebuild of the map believed an old image beside its witness](bug-rebuild-believes-an-old-image-beside-a-witness.md)
+- [A rebuild was called needless although drives had returned with newer records](bug-rebuild-is-called-needless.md)
+- [Managers refused every map that they rebuilt](bug-rebuild-never-ends.md)
 - [A rebuild of the map was refused after a group had moved](bug-rebuild-refused-after-a-group-moved.md)
-- [Deleting snapshots makes no room for a rebuild](bug-rebuild-waits-for-merges.md)
+- [Deleting snapshots made no room for a rebuild](bug-rebuild-waits-for-merges.md)
+- [A retired rack counted as dark for ever](bug-removed-rack-counts-as-dark.md)
+- [A resend that had no room held back its volume's trims](bug-resend-holds-back-trims.md)
+- [A snapshot held half of a write that could not be staged, or had lost its pin](bug-restart-forgets-a-write-that-waits-for-space.md)
 - [A restored etcd lost a volume, or undid a command](bug-restored-etcd-loses-a-volume.md)
 - [The last good copy of a block was erased](bug-returning-copies-erased-despite-lost-block.md)
+- [A returning drive did not notice an image that was under a second old](bug-returning-drive-misses-a-young-image.md)
 - [A revoked server's file could forge tokens for ever](bug-revoked-server-forges-tokens.md)
+- [A scrub did not say what it had not compared, and a restart forgot what it had found](bug-scrub-is-silent-about-what-it-skipped.md)
 - [A scrub passed copies that held different writes](bug-scrub-passes-copies-that-differ.md)
 - [A device with large sectors was taken](bug-sectors-larger-than-a-block.md)
 - [One guest's trims used up a full drive's reserve](bug-small-trims-use-up-the-reserve.md)
 - [A smaller replacement drive left groups on two copies](bug-smaller-replacement-drive.md)
 - [A snapshot held half a write](bug-snapshot-holds-half-a-write.md)
+- [A group that was moving a copy named no witness](bug-staggered-cut-in-a-move.md)
 - [Two dead drives lost a group, although running drives held every saved write](bug-staggered-cut-two-dead-drives-lose-group.md)
 - [A migration's stale source took the volume back](bug-stale-source-takes-the-volume-back.md)
 - [One stalled group stopped a drive's other rebuilds, and its scrub](bug-stalled-group-stops-other-rebuilds.md)
+- [Stalls and limps that outlasted their budgets](bug-stalls-outlast-their-budgets.md)
+- [Status advised a loss while an old copy and a witness still had everything](bug-status-advises-a-loss-before-hearing-every-drive.md)
 - [Status called a good block lost](bug-status-calls-a-good-block-lost.md)
+- [Status was silent about waits, and about two servers under one name](bug-status-is-silent-about-waits.md)
+- [Status said to overwrite a block that a drive still held](bug-status-says-to-overwrite-before-asking.md)
 - [Strangers grew a gateway by a gigabyte](bug-strangers-swell-a-gateway.md)
 - [A stuck clone blocked the forced detach of its parent](bug-stuck-clone-blocks-forced-detach.md)
+- [A QEMU that had been taken over could stall its lane](bug-taken-over-qemu-stalls-its-lane.md)
+- [Whoever had stolen the authority's key could put off its revocation](bug-thief-delays-revocation.md)
+- [Trimming a whole volume could leave its drives full for good](bug-trim-on-full-drives.md)
 - [A volume that once had a snapshot never gave its space back](bug-trim-refused-on-full-drive.md)
+- [`trust-survivor` passed a group over, and a left-alone drive was given a role](bug-trust-survivor-passes-over-a-group.md)
+- [Two dead servers of six stopped all writes](bug-two-of-six-servers-stop-all-writes.md)
 - [Two paths to one device were served as two drives](bug-two-paths-to-one-drive.md)
+- [Two servers that were given one device both wrote to it](bug-two-servers-share-a-device.md)
 - [A guest that the gateway could not see went on after a rollback](bug-unseen-guest-survives-a-rollback.md)
 - [A gateway's restart reversed a vhost-user guest's overlapping writes](bug-vhost-restart-reorders-writes.md)
+- [A visitor stayed for as long as it liked](bug-visitor-stays-until-dismissed.md)
+- [Space that was added after an accepted loss read as errors](bug-volume-grows-after-an-accepted-loss.md)
 - [A witness's catalog was taken for a damaged one](bug-witness-catalog-taken-for-erased.md)
 - [A witness was let go before there was another](bug-witness-is-let-go-before-there-is-another.md)
+- [A witness that had limped stayed on probation for ever](bug-witness-never-ends-its-probation.md)

@@ -35,7 +35,7 @@ Each has a scripted test, in `copy/member/delta/tests.rs`, `copy/successor/tests
 is excused. `standby-takes-no-delta` undoes the fix.
 
 Each of the three original scripts now says kept in 3 runs of 3. The profile passed 2,271 fresh seeds. A simulated fleet of 45 servers restored both groups
-that lost their two counted copies, and lost none. The fleet of 300 has not been run again.
+that lost their two counted copies, and lost none. [The fleet of 300](../docs/scale.md) has since restored all ten of its own, in one run.
 
 ## What we had not foreseen
 

@@ -8,7 +8,7 @@ Found by reading. [Refusing a drive whose metadata cannot be decoded](bug-foreig
 
 **The fix.** `testing/golden/formats.txt` has each of the six formats' versions, with a digest of its golden bytes. For the wire, the map, the catalog and
 the copies' metadata, those are 20,000 generated values of each type, as bytes and as text. For retained writes they are one of each record. For the drive they are
-what the store finds in an image that is kept in the repository. The tests are called `golden_bytes`.
+what the store finds in an image that is kept in the repository. The tests are called `golden_bytes`. Swapping two fields of one type in a copy's hard state made its test fail.
 
 **The cost.** Renaming a field also changes a digest. The image takes 115 KB.
 

@@ -246,3 +246,19 @@ fn known_bug_drives_that_had_failed_return_and_confirm_an_old_map() {
     world.run(3);
     assert!(!world.status(0).map_current, "an old map is confirmed");
 }
+
+/// The other five could confirm a copy of etcd from before, and give the same numbers to other groups.
+#[test]
+fn four_servers_of_nine_found_no_groups() {
+    let mut world = with_a_volume(3, 9);
+    let before = world.groups().len();
+    set_up(&mut world, |server| ![1, 3, 4, 6, 7].contains(&server));
+    world.run(5);
+    world.servers.extend((9..18).map(|number| Server::new(number, number % 3, 2)));
+    world.run(30);
+    assert_eq!(world.groups().len(), before, "groups are founded without a write quorum");
+
+    world.servers[1].up = true;
+    world.run(30);
+    assert!(world.groups().len() > before);
+}

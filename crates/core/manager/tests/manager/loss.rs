@@ -511,3 +511,35 @@ fn trust_survivor_does_not_pass_over_a_group_whose_record_has_just_changed() {
     world.call(0, trust(&[GroupId(0)])).unwrap();
     assert!(world.groups()[0].trusted.is_some());
 }
+
+/// An operator trusts the first group's survivor, and the drive of its third copy returns with newer writes.
+fn leave_the_third_copy_alone(world: &mut World) -> DriveId {
+    let (away, server) = stall_without_the_third_copy(world);
+    world.call(0, trust(&[GroupId(0)])).unwrap();
+    (world.script.primaries_say, world.script.overruled_have_more) = (None, true);
+    world.run(5);
+    world.servers[server].up = true;
+    world.run(GRACE_S);
+    away
+}
+
+/// Its rack has two drives. The first decision moves the copy to the second, and the next leaves that
+/// one alone too, so that neither will take the copy. Only `accept-loss --discard-newer` ends this.
+#[test]
+#[should_panic(expected = "status promises a rebuild that no drive can take")]
+fn known_bug_a_rebuild_is_promised_although_the_whole_rack_is_left_alone() {
+    let mut world = World::healthy(3, 6, 1);
+    world.script.standbys_report = true;
+    world.call(0, Request::PauseBalancer { paused: true }).unwrap();
+    let first = leave_the_third_copy_alone(&mut world);
+    let group = world.groups().remove(0);
+    assert!(group.counted().count() == 3 && group.member(first).is_none(), "{group:?}");
+    let second = leave_the_third_copy_alone(&mut world);
+    assert_eq!(first.0.abs_diff(second.0), 3 * 256, "they share a rack");
+    assert_eq!(world.groups()[0].counted().count(), 2);
+
+    let problems = world.status(0).problems;
+    let is_promised =
+        problems.iter().any(|it| it.remedy.contains("It is rebuilt on another drive"));
+    assert!(!is_promised, "status promises a rebuild that no drive can take");
+}

@@ -715,3 +715,34 @@ fn a_rebuilt_map_does_not_cover_the_changes_made_after_another_rebuild() {
     world.run(3);
     assert_says(&world.status(0), "the map has gone backwards");
 }
+
+/// The drives that were away have the last resize. Gives the size after they have returned and the
+/// rebuild has been done again.
+fn size_after_a_second_rebuild(groups_save_meanwhile: bool) -> u64 {
+    let mut world = World::healthy(3, 3, 1);
+    let groups = world.volume(0, create("db", SIZE, 1)).groups;
+    let old_entries = world.catalogs.entries.clone();
+    world.volume(0, Request::Resize { name: "db".into(), size_bytes: 2 * SIZE });
+    lose_etcd_and_managers(&mut world);
+    let away = std::mem::replace(&mut world.catalogs.entries, old_entries);
+    world.catalogs.deaf_groups.extend(groups.iter().filter(|_| !groups_save_meanwhile));
+    set_up(&mut world, |server| server == 0);
+    let done = rebuild(&mut world, 0, RebuildMap { accept_missing: true, ..APPLY });
+    assert_eq!(done.state, State::Done);
+
+    let returning = world.servers[1..].iter().map(|server| (server.bays[0].drive, away.clone()));
+    world.catalogs.images.extend(returning);
+    set_up(&mut world, |_| true);
+    world.run(10);
+    assert_says(&world.status(0), "Run `holdfast map rebuild` again");
+    assert_eq!(rebuild(&mut world, 0, APPLY).state, State::Done);
+    world.volume(0, Request::Show { name: "db".into() }).size_bytes
+}
+
+/// The first rebuild saves the older record again, with a version above that of the one that returns.
+#[test]
+#[should_panic(expected = "a resize that succeeded is undone")]
+fn known_bug_a_newer_record_that_returns_loses_to_the_rebuilt_one() {
+    assert_eq!(size_after_a_second_rebuild(false), 2 * SIZE);
+    assert!(size_after_a_second_rebuild(true) == 2 * SIZE, "a resize that succeeded is undone");
+}

@@ -598,3 +598,53 @@ fn map_confirm_is_remembered_when_the_managers_restart() {
     let asks_again = status.problems.iter().any(|it| it.remedy.contains("holdfast map confirm"));
     assert!(!asks_again, "the managers ask for the operator's word again");
 }
+
+/// One manager's transaction is planned just before another's change lands. etcd then loses both, another
+/// program's key takes the revision of that change, and a repeat of the transaction takes its own.
+#[test]
+#[should_panic(expected = "a map that lacks a change is confirmed")]
+fn known_bug_a_repeated_transaction_lands_on_its_own_revision() {
+    let mut world = World::healthy(3, 3, 1);
+    world.run(5);
+    let mut old = world.etcd.clone();
+    // No catalog saves the pause, so no transaction follows it.
+    world.catalogs.deaf_groups.extend(world.groups().iter().map(|group| group.id));
+    let calls =
+        [world.ask(0, Request::Scrub), world.ask(1, Request::PauseBalancer { paused: true })];
+    let plans = [0, 1].map(|manager| next_change(&mut world, manager));
+    for (node, (id, _, swaps)) in world.managers.iter_mut().zip(&plans) {
+        world.etcd.transact(swaps);
+        let done = etcd::Event::Done { id: *id, revision: world.etcd.revision() };
+        node.core.handle_etcd(world.now, done);
+    }
+    calls.into_iter().for_each(|call| drop(world.answer(call).unwrap()));
+    world.run(2);
+    assert!(world.servers.iter().all(|server| server.scrub_round == 1));
+
+    let writes = vec![Change { key: "other/key".into(), value: Some(vec![1]) }];
+    old.transact(&[Swap { guards: Vec::new(), writes }]);
+    let [_, (_, requires, late)] = plans;
+    if old.has(&requires) {
+        old.transact(&late);
+        assert_eq!(old.version(), world.etcd.version());
+    }
+    world.etcd = old;
+    restart_managers(&mut world);
+    world.run(3);
+    assert!(!world.status(0).map_current, "a map that lacks a change is confirmed");
+}
+
+/// Holds back the manager's next transaction that writes: its id, what it requires, and its swaps.
+fn next_change(world: &mut World, manager: usize) -> (u64, Vec<(String, u64)>, Vec<Swap>) {
+    let core = &mut world.managers[manager].core;
+    loop {
+        core.advance(world.now);
+        let Some(etcd::Request::Transact { id, requires, swaps, .. }) = core.poll_etcd() else {
+            panic!("the manager plans no change")
+        };
+        if !swaps.is_empty() {
+            return (id, requires, swaps);
+        }
+        core.handle_etcd(world.now, etcd::Event::Done { id, revision: world.etcd.revision() });
+    }
+}

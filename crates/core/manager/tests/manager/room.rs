@@ -1,8 +1,10 @@
 use holdfast_block::DriveId;
 use holdfast_manager::api::{Place, PlaceKind, Request};
-use holdfast_wire::control::Headroom;
+use holdfast_map::Endpoint;
+use holdfast_wire::control::{Headroom, ToManager};
 
-use crate::server::{Bay, DRIVE_BLOCKS};
+use crate::old_maps::set_up;
+use crate::server::{Bay, DRIVE_BLOCKS, Server};
 use crate::world::{GRACE_S, World, assert_says};
 
 /// One server in each rack, with its drives this full.
@@ -193,4 +195,61 @@ fn known_bug_a_sparse_copy_is_begun_and_given_up_for_ever() {
         }
         world.run(3);
     }
+}
+
+/// A rack is lost. As its grace ends, two servers of another report at once, each to one of `managers`.
+fn fullest_after_reports_to(managers: [usize; 2]) -> u64 {
+    let mut world = World::healthy(4, 8, 2);
+    let groups = world.groups();
+    let size = DRIVE_BLOCKS * 16 * 75 / 100 / (3 * groups.len() as u64);
+    world.script.sizes = groups.iter().map(|group| (group.id, size)).collect();
+    world.script.slow_catch_up = true;
+    world.run(2);
+    set_up(&mut world, |server| server % 4 != 3);
+    world.run(GRACE_S - 1);
+    world.script.nobody_reports = true;
+    world.run(2);
+    assert_eq!(world.most_members(), 3);
+
+    let working = world.servers.iter().flat_map(Server::working).collect();
+    for (manager, server) in managers.into_iter().zip([0, 4]) {
+        let report = world.servers[server].report(&working, &world.script);
+        world.tell(manager, Endpoint::Shard(world.servers[server].id), ToManager::Report(report));
+    }
+    world.tick();
+    world.script.nobody_reports = false;
+    world.run(10);
+    fullest_percent(&mut world)
+}
+
+/// Each rebuild is guarded only by its own group's record, so both managers' batches take effect.
+#[test]
+#[should_panic(expected = "rebuilds are given the same room")]
+fn known_bug_two_managers_give_the_same_room_to_different_rebuilds() {
+    assert!(fullest_after_reports_to([0, 0]) <= 90);
+    let fullest = fullest_after_reports_to([0, 1]);
+    assert!(fullest <= 90, "rebuilds are given the same room: a drive is {fullest}% full");
+}
+
+/// The manager misses two seconds of one server's reports as the rebuilds begin. A copy that is counted no
+/// longer reserves room, although its drive's last report does not show it yet.
+#[test]
+#[should_panic(expected = "a finished copy's room is given out again")]
+fn known_bug_a_copy_that_is_made_between_two_reports_takes_no_room() {
+    let [unfinished, finished] = [true, false].map(|slow_catch_up| {
+        let mut world = filled(4, 75);
+        world.managers.truncate(1);
+        (world.script.slow_catch_up, world.servers[3].up) = (slow_catch_up, false);
+        world.run(GRACE_S - 1);
+        world.managers[0].deaf_to = [0].into();
+        world.run(2);
+        world.managers[0].deaf_to.clear();
+        world.run(20);
+        fullest_percent(&mut world)
+    });
+    assert!(unfinished <= 90);
+    assert!(
+        finished <= 90,
+        "a finished copy's room is given out again: a drive is {finished}% full"
+    );
 }

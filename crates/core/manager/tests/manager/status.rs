@@ -178,3 +178,19 @@ fn two_servers_under_one_name_are_named_and_neither_passes_for_a_replacement() {
     world.run(35);
     assert!(!is_named(&world));
 }
+
+/// The first machine reports again a moment later, but its drive has been written off by then.
+#[test]
+#[should_panic(expected = "a drive that works is written off")]
+fn known_bug_a_twin_servers_first_report_passes_for_a_replacement() {
+    let mut world = World::healthy(4, 4, 1);
+    world.script.slow_catch_up = true;
+    let mut twin = Server::new(0, 0, 1);
+    twin.bays[0] = Bay::blank(DriveId(99));
+    let first = std::mem::replace(&mut world.servers[0], twin);
+    world.run(2);
+    world.servers[0] = first;
+    world.run(1);
+    let is_rebuilding = world.groups().iter().any(|it| it.members.len() > 3 && it.moving.is_none());
+    assert!(!is_rebuilding, "a drive that works is written off");
+}

@@ -25,3 +25,7 @@ find no witness. They could also choose it for a rebuild, which would never end.
 The tests' model of a server now goes on reporting such a copy once the group no longer lists it, as a real one does.
 
 **The cost** of both: none that we can measure.
+
+**What is left.** In the fifth round of the independent check's story `trust-survivor` (seed 12110), a group stayed on two racks while `status` said that its copy is rebuilt.
+Both drives of the third rack held copies that were left alone. The logs were not kept, so we only infer that both had one of this group, from different rounds. Then no drive can
+take the copy, and `status` says the same because it never asks whether one can: `known_bug_a_rebuild_is_promised_although_the_whole_rack_is_left_alone`.

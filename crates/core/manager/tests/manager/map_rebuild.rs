@@ -730,8 +730,10 @@ fn size_after_a_second_rebuild(groups_save_meanwhile: bool) -> u64 {
     let done = rebuild(&mut world, 0, RebuildMap { accept_missing: true, ..APPLY });
     assert_eq!(done.state, State::Done);
 
-    let returning = world.servers[1..].iter().map(|server| (server.bays[0].drive, away.clone()));
-    world.catalogs.images.extend(returning);
+    // One group goes on from the copies that return, and the others from the one that stayed.
+    world.run(10);
+    world.catalogs.deaf_groups.insert(groups[0]);
+    world.catalogs.entries.extend(away.into_iter().filter(|((group, _), _)| *group == groups[0]));
     set_up(&mut world, |_| true);
     world.run(10);
     assert_says(&world.status(0), "Run `holdfast map rebuild` again");

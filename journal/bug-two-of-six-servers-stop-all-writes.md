@@ -22,7 +22,7 @@ Quorums are now plain: more than half to read, at least half to write. The secon
 
 **An attempt that failed.** The gates that add no member and found no group without a write quorum were removed too, since they were there for the weights. The
 independent check then had four servers of nine add members, and the other five go on under a restored etcd. Every rebuild of the map was refused afterwards. The gates
-are back: `electorate::four_servers_of_nine_give_no_group_a_new_member`, with the planted bug `minority-adds-members`.
+are back: `electorate::four_servers_of_nine_give_no_group_a_new_member`, with the planted bug `minority-adds-members`, and `electorate::four_servers_of_nine_found_no_groups`.
 
 **The cost.** Among fifteen racks, lone survivors and gateways' starts need eight where three did. In return a map is confirmed by eight, where it took thirteen.
 Above 1,024 drives, two thirds are asked to note a change, where a quarter were. The electorate takes about ten bytes a drive. The map's format rose.

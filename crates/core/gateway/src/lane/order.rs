@@ -13,7 +13,7 @@ use super::Lane;
 use crate::context::Rare;
 use crate::migration::Waiting;
 use crate::retention::Remains;
-use crate::volume::{Caller, ClientCall};
+use crate::volume::{Caller, ClientCall, Volume};
 use crate::{ClientId, Completion, Error, Request};
 
 /// A request may overtake this many that have to wait. The bound keeps each decision cheap.
@@ -159,17 +159,21 @@ impl Lane {
     fn refuse_followers(&mut self, volume: VolumeId, bytes: Range<u64>) {
         let mut refused = vec![bytes];
         for Waiting { caller, request } in self.parked.take(volume) {
+            // A write that is being tried began before the refused one, and may yet take effect.
+            let is_under_way = |it: &Volume| it.is_trying_this(Caller::Client(caller), &request);
             match request.bytes().filter(|_| request.is_write()) {
                 Some(own)
                     if refused.iter().any(|it| overlap(it, &own))
                         && (caller.waits_for_space
-                            || !self.volumes.get(&volume).is_some_and(|it| it.is_trying(&own))) =>
+                            || !self.volumes.get(&volume).is_some_and(is_under_way)) =>
                 {
                     self.cx.rare.count(Rare::FollowerRefused);
                     // It may be the resend of one that is half done, which must now change no more.
-                    if !caller.waits_for_space {
-                        self.with_volume(volume, |volume, _| volume.give_up_unfinished(&own, true));
-                    }
+                    self.with_volume(volume, |volume, _| {
+                        if !caller.waits_for_space && !volume.is_trying(&own) {
+                            volume.give_up_unfinished(&own, true);
+                        }
+                    });
                     caller.answer(&mut self.cx, Err(Error::NoSpace));
                     refused.push(own);
                 }

@@ -304,6 +304,22 @@ fn nothing_starts_over_either_half_of_a_write_that_is_being_tried() {
     }
 }
 
+/// The guest tries the refused write again, which would land on top of any that had gone ahead.
+#[test]
+fn a_write_behind_a_refused_one_is_refused_even_if_it_overlaps_another_that_is_being_tried() {
+    let mut rig = Rig::new();
+    assert_eq!([0, FAR].map(|block| rig.ask(write(block, 7))), [DONE, DONE]);
+    rig.groups.iter_mut().for_each(|group| group.frozen = true);
+    let both = bytes(FAR * BLOCK, 2 * BLOCK_BYTES, 3);
+    let [_, refused, follower] =
+        [across_groups(1), write(FAR + 1, 2), both].map(|it| rig.begin(it));
+    (rig.groups[1].frozen, rig.groups[1].full) = (false, true);
+    rig.pass(100);
+    rig.save();
+    assert_eq!(rig.answer(refused), Some(Err(Error::NoSpace)));
+    assert_eq!(rig.answer(follower), Some(Err(Error::NoSpace)));
+}
+
 #[test]
 fn nobody_else_makes_a_paused_guests_write_be_given_up() {
     for guest_ends in [false, true] {

@@ -122,8 +122,8 @@ fn a_lane_with_many_exports_is_offered_the_nearest_baselines() {
     assert_eq!(grants(&mut world, "a")[0].backing.baselines.len(), 999);
 
     for n in 0..125 {
-        world.call(0, export(n)).unwrap();
         world.to_lanes.clear();
+        world.call(0, export(n)).unwrap();
     }
     let all = grants(&mut world, "a");
     assert!(postcard::to_stdvec(&all).unwrap().len() < MAX_BODY_BYTES / 5);

@@ -258,7 +258,8 @@ def flush_after_a_freeze(w):
             time.sleep(0.02)
             with w.during(w.record.strict_outages):
                 w.probe("flush").join(1)
-        w.cluster.wait_healthy()
+        if not w.has_second_fault:  # A drive that is kept slow is rightly left out.
+            w.cluster.wait_healthy()
 
 
 @story_alone(light_load=True)

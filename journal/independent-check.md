@@ -341,3 +341,81 @@ The list has 83 rows, of which ten were added. Beside each it says what is check
 | Checked in part (32) | B6, B7, B8, O3, O5, S2, S5, S7, S8, S9, C1, C2, C4, C6, C7, C8, C9, C11, D4, D6, D7, L6, L7, L9, L11, L12, T1, T2, T4, T5, T6, T7 |
 | Checked, and found broken (3) | B5, G10, L4 |
 | Checked, and not found broken (40) | The rest. The README's known issues break some of them, in ways that no story reaches. |
+
+## The sixth check
+
+A sixth person, who wrote none of the fixes, checked against the same list. They read the documents, the tests of the known bugs, and a few lines of the
+implementation while tracing failures. The check now has 135 stories where it had 85. The new ones cover most of the README's known issues, etcds that have
+forked, revocations while servers are dark, limps, partitions that keep shifting, wrong clocks, the advice of `status`, usable space and a tap on the wire. The
+judge no longer allows a flush a second of grace, and bounds each process's memory. Every node was its own process, on a 32-core machine with a load average
+of 40 to 140. All drives were simulated, but for one loop device.
+
+### Before the fixes, on `a0cbbb66`
+
+| What was run | Runs | Failed |
+|---|--:|--:|
+| The check as it was: each story but the three for partitions | 82 | 5 |
+| Stories at random, or a few repeated for minutes: three to five racks (once six), second faults, partitions | 23 | 3 |
+| The new stories, some with several seeds | 50 stories | 27 stories |
+
+Four of the first five failures were those of the fifth check. Of the 27 new stories, 25 showed known issues from outside, and two were written for the second
+and the fourth finding below. Two of the three random failures were the check's: `partitions-and-death` asked for service with no operator from groups that a partition had
+kept from every witness. It now lets the operator trust their survivors, and still allows no loss.
+
+### What was new
+
+1. **Trimming a volume that once had a snapshot could free nothing, for good** (L8). `trim-on-full-drives` failed, and then did in 3 of 8 runs that watched for
+   40 s. Mended.
+2. **A staggered cut and one dead server needed `trust-survivor`** (L3), in 1 of 9 rounds with two drives in each server. A group that was moving a copy counted four,
+   of which two were on one server. When another rack went dark it still counted three, so it named no witness. `staggered-cut-in-a-move` showed it in 2 runs of 2.
+   Mended: a witness is now wanted by racks. A reviewer had once seen such a stall and not explained it. This may be its cause, but we could not compare the two.
+3. **A fix made the map impossible to rebuild** (C3), on `67d4c6e2`, in `commands-then-old-etcd`. With five servers of nine dark, groups on the other four were given new members.
+   The five then served under a restored etcd, and `map rebuild` was refused although every drive answered. Mended in `e53f7ad7`.
+4. **Open: three limps and one dead server need `trust-survivor`** (L3). A group had left out a limping copy, and then dropped each of its two standbys as its witness,
+   because they were slow too. It saved to two drives, one of which did not return from a cut. Nothing was lost. `wandering-limps` met this in 1 of 6 runs.
+   `limping-witnesses` aims at it, and failed in 2 of 3 runs on the last commit and in 1 of 3 on the first. It was found after the last fix, and no fix has been tried.
+5. **A cost of a fix.** After `trust-survivor`, a drive that returns with writes that were never saved is now left alone until an operator gives them up. In one run a
+   group then stayed on two racks for a minute, with a free drive in the third. The stories now follow that advice, which [is looser](review.md).
+
+### While the fixes landed
+
+| Commit | What was run | Runs | Failed |
+|---|---|--:|---|
+| `67d4c6e2` | Stories, each on its own cluster | 86 | 2: the third finding, and `managers-restart-in-the-dark` |
+| `67d4c6e2` | At random | 4 | 1: the check's own cleaning up, after a clean record |
+| `7fb336da`, about | The other stories, and those for the latest fixes | 51 | 1: the same cleaning up |
+| `7fb336da`, about | Stories with `trust-survivor`, repeated | 2 | 1: the fifth finding |
+| `a83f8a96` | A few stories repeated, with partitions and second faults | 5 | 1: `flush-after-a-freeze` asked for health while a drive was kept slow |
+
+Both faults of the check were mended. `shared-device` damaged four objects on `a0cbbb66`, and passed 4 runs of 4 on `67d4c6e2`.
+
+### After the last fix, on `b7d80085`
+
+| What was run | Runs | Failed | Rounds | Requests |
+|---|--:|--:|--:|--:|
+| Every story but `limping-witnesses`, seed 13001 | 134 | **3** | 134 | 1,853,724 |
+| Stories at random for 90 s, seeds 13101 to 13132 | 32 | 0 | 143 | 3,563,487 |
+| `limping-witnesses`, seeds 14001 to 14003, waiting 30 s | 3 | **2** | 3 | not counted |
+
+The random runs had three, four or five racks. Half had `--partitions`, half `--second-fault` and half a grace of 2 s, and two ended in `accept-loss`.
+
+No run lost a saved write, read stale or torn data, got a false success or had a process panic. All the failures are the system's, and `open_bugs.py` and the
+README list them.
+
+| Story | Row | What happens |
+|---|---|---|
+| `early-destination` | G8, O4 | A migration's destination that opened the disk before its source did gets `EIO`. |
+| `managers-restart-in-the-dark` | Q9 | Three servers of six serve every group. They alone return from a cut, and nothing is served until `map confirm`. |
+| `wandering-limps`, `limping-witnesses` | L3 | The fourth finding. |
+
+In `live-fork` only one side carried out commands, and in `split-fork` neither did. On `a0cbbb66` both sides of `split-fork` had, and eight of the sixteen were undone.
+
+### What this does not show
+
+- Each directed story ran once on the last commit, and the random runs were short: about four rounds each. The fourth finding hid through five runs of its story.
+- `split-fork` keeps lone survivors from going on. When it did not, on `a0cbbb66`, groups got two histories. That is still a known issue.
+- No story reaches the README's known issues under "Lost data", nor those that need a large cluster or forged messages. The bare name over TCP is tried only with a
+  credential that names the volume.
+- `etcd-lost-at-a-founding`, `two-dead-drives-at-once` and `start-with-a-wrong-clock` passed before the fixes too, so they are no evidence for them.
+- The new stories have not been tried against planted bugs.
+- Of the list's 83 rows, only D10 has no check from outside. About thirty are checked in part, and the list says which part.

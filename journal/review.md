@@ -508,6 +508,11 @@ Someone who did not write these changes read them.
 | `flush-to-hung-drives` begins its outage 1.2 s after the hang, instead of 0.2 s and the judge's second | The same boundary. |
 | `lost-file` detaches by force, as the failed volume advises, once its guest has tried a flush | As strict. |
 | Guests over TCP use the full name half of the time | It adds a case. |
+| `half-written-without-memory` frees the memory once its snapshot is taken, since such writes now wait for it | As strict. The snapshot is judged as before. |
+| After `trust-survivor`, the operator runs `accept-loss --discard-newer` if `status` advises it, before health is demanded | **Looser** about health. It is accepted as a cost of [leaving such drives alone](bug-returning-drive-misses-a-young-image.md), and excuses no read. |
+
+One more change has had no second reader. `flush-after-a-freeze` no longer waits for health between its freezes while `--second-fault` keeps a drive slow, as
+`discards` already did not. Its flushes are judged as before, and health is still demanded at the end of the round.
 
 The simulator's scrub now looks for failed drives once more after the cluster is healthy. A harmed drive had gone offline just after its scrub had ended, and was blamed as a sound one in the next
 storm. A reviewer found the change as strict, since such a drive is judged as before.

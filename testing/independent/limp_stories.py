@@ -4,11 +4,14 @@ import time
 from contextlib import contextmanager
 
 from cluster import wait_until
+from copy_stories import cold_volume
 from faults import (
     any_server,
+    comes_true,
     destroy,
     extra_volume,
     fill,
+    says,
     set_faults,
     shuffled,
     slowed,
@@ -79,3 +82,22 @@ def wandering_limps(w):
             w.expect_service(f"after limps and a cut, without {dead}")
             w.cluster.start()
             w.cluster.wait_healthy()
+
+
+@story_alone(**LIMPS)
+def limping_witnesses(w):
+    """A copy is left out, and its group's standbys turn slow too. After a cut, one counted copy does not return."""
+    cluster = w.cluster
+    cluster.must("balancer", "pause")
+    with cold_volume(w, 8 * MIB) as (_, _, (slow, *counted)), busy(w):
+        neighbours = [name for server in counted for name in cluster.named("server", cluster.layout[server]["rack"])]
+        with slowed(w, [slow], 100_000):
+            wait_until(lambda: is_accused(w, slow), f"{slow} to be found limping")
+            with slowed(w, [name for name in neighbours if name not in counted], 100_000):
+                w.reached["groups without a witness"] += comes_true(lambda: says(w, "no witness"), 30)
+                time.sleep(2)
+                w.cut("--servers")
+        destroy(w, counted[0])
+        start_all_but(w, counted[0])
+        w.expect_service(f"after limps and a cut, without {counted[0]}")
+        cluster.start()

@@ -218,3 +218,4 @@ Each says how the bug showed, what caused it, how it was fixed and what that cos
 - [A witness's catalog was taken for a damaged one](bug-witness-catalog-taken-for-erased.md)
 - [A witness was let go before there was another](bug-witness-is-let-go-before-there-is-another.md)
 - [A witness that had limped stayed on probation for ever](bug-witness-never-ends-its-probation.md)
+- [A write overtook a refused one](bug-write-overtakes-a-refused-one.md)

@@ -18,3 +18,30 @@ The commits are from `holdfast bench --shape database --volumes 16 --span 128M -
 
 p99 has not changed. The longest commit has more than doubled, and we have not traced that. Large writes take 15 to 30% longer at the median,
 probably because they are now [staged](bug-snapshot-holds-half-a-write.md).
+
+## With promise 5 made strict
+
+`79b26d2` again, against `10ca680`, by the same method. That adds [the strict rule for flushes](bug-flush-succeeds-without-copies.md), a witness's delta before every
+failover, the probes of idle drives and the owner's mark.
+
+| | `79b26d2` | `10ca680` |
+|---|--:|--:|
+| Commit p50, µs | 343, 383, 385 | 555, 615, 579 |
+| Commit p99, ms | 1.68, 1.54, 1.62 | 2.08, 2.35, 2.03 |
+| Commit p99.9, ms | 4.7, 3.7, 5.7 | 7.8, 8.6, 5.2 |
+| Longest commit, ms | 8.2, 7.0, 12.5 | 18.2, 21.6, 19.6 |
+| Flush with nothing to save, p50, µs | 91, 103, 104 | 247, 269, 257 |
+| The same, p99, µs | 413, 397, 431 | 823, 967, 859 |
+| Writing 1 GiB, s | 0.82, 0.96, 0.87 | 1.01, 1.22, 0.85 |
+| Writing it again, s | 1.03, 0.95, 0.86 | 1.02, 1.05, 0.89 |
+| Stall when a server is killed, ms | 19, 19, 18 | 17, 21, 18 |
+| Stall when a server goes silent, ms | 258, 325, 306 | 322, 370, 212 |
+| CPU time of the whole run, s | 534, 495, 497 | 560, 566, 562 |
+
+The stalls are from `holdfast-lab stall --rate 2000 --tries 3 --servers-per-rack 2`, on simulated drives.
+
+The median commit takes half as long again, and p99 about 30% longer. Both builds miss the budget of 1 ms. We put that down to the
+flush's extra round trips, but did not time the fixes one by one. Failovers are no slower, within this noise, in groups that hold little.
+
+Not timed: commands and `status` at 3,600 drives, the return from a power cut, a clone's reads, and the flattening of a sparse clone. One run of the
+last, on an overloaded machine, took 8.5 s for 8 GiB of holes, against 0.6 s before.

@@ -516,3 +516,8 @@ One more change has had no second reader. `flush-after-a-freeze` no longer waits
 
 The simulator's scrub now looks for failed drives once more after the cluster is healthy. A harmed drive had gone offline just after its scrub had ended, and was blamed as a sound one in the next
 storm. A reviewer found the change as strict, since such a drive is judged as before.
+
+## `flush-after-a-freeze` under a second fault
+
+The story no longer waits for health half way while a drive is kept slow on purpose. A reviewer read this: the flushes are judged as before, and health is
+still demanded when the story ends.

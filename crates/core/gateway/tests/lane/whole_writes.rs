@@ -427,3 +427,43 @@ fn known_bug_a_handover_waits_for_space_while_a_write_is_half_done() {
     assert_eq!(with_space, Some(Move::Yield));
     assert_eq!(while_full, Some(Move::Yield), "the handover waits for space");
 }
+
+/// The last trim is a new request, but has the same bytes as the first, so it passes for a resend.
+#[test]
+#[should_panic(expected = "a write overtook a refused one")]
+fn known_bug_a_repeat_of_a_write_that_is_being_tried_overtakes_a_refused_one() {
+    let mut rig = Rig::new();
+    assert_eq!([0, FAR].map(|block| rig.ask(write(block, 7))), [DONE, DONE]);
+    rig.groups.iter_mut().for_each(|group| group.frozen = true);
+    let trim = Request::Zero { offset: (FAR - 1) * BLOCK, length: 2 * BLOCK as u32, fua: true };
+    let both = bytes(FAR * BLOCK, 2 * BLOCK_BYTES, 3);
+    let [_, _, earlier, later] =
+        [trim.clone(), write(FAR + 1, 2), both, trim].map(|it| rig.begin(it));
+    (rig.groups[1].frozen, rig.groups[1].full) = (false, true);
+    rig.pass(100);
+    rig.save();
+    (rig.groups[0].frozen, rig.groups[1].full) = (false, false);
+    rig.pass(100);
+    (0..4).for_each(|_| rig.save());
+    let answers = [earlier, later].map(|tag| rig.answer(tag));
+    assert_ne!(answers, [Some(Err(Error::NoSpace)), DONE], "a write overtook a refused one");
+}
+
+/// The guest is paused, not gone, and the tool's second write is refused without having started.
+#[test]
+#[should_panic(expected = "the snapshot has half a write")]
+fn known_bug_a_refused_neighbour_makes_a_paused_guests_write_be_given_up() {
+    let (mut rig, tool) = (orphaned(true), ClientId(2));
+    rig.lane.connect(tool, VOLUME, Origin::Local(GuestId(78))).unwrap();
+    rig.rests = None;
+    rig.pass(100);
+    let both = bytes(FAR * BLOCK, 2 * BLOCK_BYTES, 3);
+    for tag in [write(FAR + 1, 2), both].map(|it| rig.submit_as(tool, it)) {
+        assert_eq!(rig.answer(tag), Some(Err(Error::NoSpace)));
+    }
+    (rig.rests, rig.groups[1].full) = (Some([].into()), false);
+    assert_eq!(rig.ask(across_groups(1)), DONE);
+    rig.pass(3000);
+    (0..2).for_each(|_| rig.save());
+    assert_eq!(in_snapshot(&rig, [FAR - 1, FAR]), [1, 1], "the snapshot has half a write");
+}

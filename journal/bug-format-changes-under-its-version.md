@@ -13,4 +13,6 @@ what the store finds in an image that is kept in the repository. The tests are c
 **The cost.** Renaming a field also changes a digest. The image takes 115 KB.
 
 **What it does not cover.** Whoever replaces a digest can still leave its version alone; a reviewer sees that in the same line. The frames' headers, the handshake,
-the owner's mark, a scrub's bookmark, the span of a copy's damage and the gateway's notes have no golden bytes. Nor does a change of meaning that keeps the bytes.
+the owner's mark, a scrub's bookmark, the span of a copy's damage and the gateway's notes have no golden bytes. Nor have the names of etcd's keys,
+or a change of meaning that keeps the bytes. The drive's test checks only reading, and writes a new image if the old one is missing. The digest of retained writes
+assumes a 64-bit, little-endian machine.

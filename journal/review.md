@@ -521,3 +521,9 @@ storm. A reviewer found the change as strict, since such a drive is judged as be
 
 The story no longer waits for health half way while a drive is kept slow on purpose. A reviewer read this: the flushes are judged as before, and health is
 still demanded when the story ends.
+
+## A test that looked for grants after the answer
+
+`a_lane_with_many_exports_is_offered_the_nearest_baselines` threw away the lane's messages after each command, and then looked for a grant. A command now
+answers only once its end is noted, so its grant comes first. The test throws them away before each command instead. A reviewer confirmed that order, and that
+the message which it checks still has all 126 grants.

@@ -159,7 +159,7 @@ impl Lane {
     fn refuse_followers(&mut self, volume: VolumeId, bytes: Range<u64>) {
         let mut refused = vec![bytes];
         for Waiting { caller, request } in self.parked.take(volume) {
-            // A write that is being tried began before the refused one, and may yet take effect.
+            // An orphan that is being tried began before the refused write, and may yet take effect.
             let is_under_way = |it: &Volume| it.is_trying_this(Caller::Client(caller), &request);
             match request.bytes().filter(|_| request.is_write()) {
                 Some(own)
@@ -170,7 +170,8 @@ impl Lane {
                     self.cx.rare.count(Rare::FollowerRefused);
                     // It may be the resend of one that is half done, which must now change no more.
                     self.with_volume(volume, |volume, _| {
-                        if !caller.waits_for_space && !volume.is_trying(&own) {
+                        let is_resend = volume.is_resend(Caller::Client(caller), &request);
+                        if is_resend && !caller.waits_for_space && !volume.is_trying(&own) {
                             volume.give_up_unfinished(&own, true);
                         }
                     });

@@ -116,6 +116,11 @@ impl UnfinishedWrites {
         self.overlapping(bytes).any(|it| it.tries_under_way > 0)
     }
 
+    /// Likewise, but not as the last try of a client that awaits its answer.
+    pub fn has_lasting_try_in(&self, bytes: &Range<u64>) -> bool {
+        self.overlapping(bytes).any(|it| it.tries_under_way > 0 && !it.is_given_up)
+    }
+
     /// Some other request is about to touch these bytes. A read beside a write that its client is
     /// still making may find either.
     pub fn give_up(&mut self, bytes: &Range<u64>, is_write: bool, retention: &mut Retention) {

@@ -428,10 +428,9 @@ fn known_bug_a_handover_waits_for_space_while_a_write_is_half_done() {
     assert_eq!(while_full, Some(Move::Yield), "the handover waits for space");
 }
 
-/// The last trim is a new request, but has the same bytes as the first, so it passes for a resend.
+/// The last trim is a new request, but has the same bytes as the first, like a resend.
 #[test]
-#[should_panic(expected = "a write overtook a refused one")]
-fn known_bug_a_repeat_of_a_write_that_is_being_tried_overtakes_a_refused_one() {
+fn a_repeat_of_a_write_that_is_being_tried_overtakes_no_refused_one() {
     let mut rig = Rig::new();
     assert_eq!([0, FAR].map(|block| rig.ask(write(block, 7))), [DONE, DONE]);
     rig.groups.iter_mut().for_each(|group| group.frozen = true);
@@ -451,8 +450,7 @@ fn known_bug_a_repeat_of_a_write_that_is_being_tried_overtakes_a_refused_one() {
 
 /// The guest is paused, not gone, and the tool's second write is refused without having started.
 #[test]
-#[should_panic(expected = "the snapshot has half a write")]
-fn known_bug_a_refused_neighbour_makes_a_paused_guests_write_be_given_up() {
+fn a_refused_neighbour_does_not_make_a_paused_guests_write_be_given_up() {
     let (mut rig, tool) = (orphaned(true), ClientId(2));
     rig.lane.connect(tool, VOLUME, Origin::Local(GuestId(78))).unwrap();
     rig.rests = None;

@@ -527,3 +527,8 @@ still demanded when the story ends.
 `a_lane_with_many_exports_is_offered_the_nearest_baselines` threw away the lane's messages after each command, and then looked for a grant. A command now
 answers only once its end is noted, so its grant comes first. The test throws them away before each command instead. A reviewer confirmed that order, and that
 the message which it checks still has all 126 grants.
+
+## Another planted bug that a second guard hid
+
+`written-volume-given-back` was no longer caught, because an owner now also keeps a written volume from any host that has not been invited. The bug now switches off both
+checks, and its test is unchanged. So the simulator no longer shows the first check alone, which matters for a former owner that has been invited again.

@@ -1,20 +1,30 @@
-//! The quorums of docs/design/old-maps.md, while the cluster grows and shrinks, and etcd is copied,
-//! restored and forked.
+//! The quorums of docs/design/old-maps.md, while the cluster grows and shrinks, drives fail and return,
+//! etcd is copied, restored and forked, and the map is rebuilt.
 //!
 //! Invariant: with one etcd, a confirmed map has every change that was done. With two, the changes to
 //! volumes that were done all lie in one history.
 //!
 //! A map is the set of changes that it has, and a drive remembers the last map that it obeyed. Each
 //! drive has one vote. A move of a copy is no step, since it changes no vote: [`Rule::NoteElections`]
-//! shows what would happen if it did. Drives that are gone, and rebuilds, are left to the simulator.
+//! shows what would happen if it did. Nor is a drive's failure, since any drive may seem to have failed at
+//! any step, and work at the next. One manager stands for the one that any two majorities of them share.
+//! [`splits`](crate::splits) has the changes to groups that wait for no quorum.
 
 use stateright::{Model, Property};
 
 use crate::Verdict;
 
 const DRIVES: usize = 4;
-/// Some add to others, some take away, and two share no drive. All fifteen hold too, but take minutes.
-const ELECTORATES: [Set; 4] = [0b0011, 0b0111, 0b1111, 0b1100];
+const MOST_CHANGES: usize = 3;
+/// Some add to others, some take away, two share no drive, and two give a tie to opposite halves.
+const ELECTORATES: [Electorate; 6] = [
+    Electorate::of(0b0011),
+    Electorate::of(0b0111),
+    Electorate::of(0b1111),
+    Electorate::of(0b1100),
+    Electorate { voters: 0b1111, casting_vote: 0b0001 },
+    Electorate { voters: 0b1111, casting_vote: 0b1000 },
+];
 
 /// One bit for each drive, or for each change.
 type Set = u8;
@@ -27,14 +37,30 @@ pub enum Rule {
     BothConfirm,
     /// A confirmation needs more than half.
     ConfirmByMajority,
-    /// So does a change to a volume or to the electorate.
+    /// So does a rebuild, of the electorate that it finds.
+    RebuildByMajority,
+    /// So does a change to a volume.
     ChangeByMajority,
+    /// A drive that has failed counts as absent until it is voted out.
+    CountFailedDrives,
+    /// Half may change the electorate only with the testimony of most managers.
+    ManagersBreakTies,
+    /// They must be asked after that half has noted the change.
+    TestifyAfterNoting,
 }
 
 #[derive(Clone, Debug)]
 pub struct Quorums {
     pub changes: u8,
+    /// If not, the map can be rebuilt. Both at once make too many states.
+    pub forks: bool,
     pub without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Electorate {
+    voters: Set,
+    casting_vote: Set,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,15 +68,16 @@ pub enum Change {
     Volume,
     /// As for a lone survivor.
     Announcement,
-    Electorate(Set),
+    Electorate(Electorate),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Map {
     changes: Set,
-    electorate: Set,
+    electorate: Electorate,
     /// The last change, until it is done.
     intent: Option<Change>,
+    has_testimony: bool,
     is_confirmed: bool,
 }
 
@@ -59,6 +86,10 @@ pub struct State {
     etcds: [Option<Map>; 2],
     backup: Option<Map>,
     obeyed: [Set; DRIVES],
+    /// The last map that the manager has acted on since it started.
+    acted_on: Set,
+    /// The electorate that the catalogs have under the first map, and under each change's.
+    saved: [Electorate; MOST_CHANGES + 1],
     changes_begun: u8,
     /// The changes in every map in which a change has been done.
     done: Set,
@@ -77,10 +108,18 @@ pub enum Step {
         etcd: usize,
         drive: usize,
     },
-    Finish {
+    Testify {
         etcd: usize,
     },
+    Finish {
+        etcd: usize,
+        failed: Set,
+    },
     Confirm {
+        etcd: usize,
+    },
+    /// It forgets what it has acted on, and has this etcd's map confirmed.
+    RestartManager {
         etcd: usize,
     },
     Copy,
@@ -88,14 +127,46 @@ pub enum Step {
     Restore {
         etcd: usize,
     },
+    /// Drives that know more than this one are dark.
+    Rebuild {
+        newest: usize,
+    },
 }
 
 fn contains(map: Set, other: Set) -> bool {
     other & !map == 0
 }
 
-fn is_quorum(drives: Set, electorate: Set, needs_majority: bool) -> bool {
-    2 * (drives & electorate).count_ones() >= electorate.count_ones() + u32::from(needs_majority)
+/// 0 for the first map, and otherwise one more than the number of its last change.
+fn last_of(changes: Set) -> usize {
+    (Set::BITS - changes.leading_zeros()) as usize
+}
+
+impl Electorate {
+    const fn of(voters: Set) -> Self {
+        Self { voters, casting_vote: 0 }
+    }
+
+    fn is_met_by(self, drives: Set, needs_majority: bool) -> bool {
+        let votes =
+            |it: Set| 2 * (it & self.voters).count_ones() + (it & self.casting_vote).count_ones();
+        votes(drives) >= votes(!drives) + u32::from(needs_majority)
+    }
+}
+
+impl Map {
+    fn new(changes: Set, electorate: Electorate) -> Self {
+        Self { changes, electorate, intent: None, has_testimony: false, is_confirmed: true }
+    }
+
+    /// Its own, and the next if there is one.
+    fn electorates(self) -> impl Iterator<Item = Electorate> {
+        let next = match self.intent {
+            Some(Change::Electorate(next)) => Some(next),
+            _ => None,
+        };
+        [self.electorate].into_iter().chain(next)
+    }
 }
 
 impl State {
@@ -106,6 +177,7 @@ impl State {
 
 impl Quorums {
     pub fn check(self, threads: usize) -> Verdict<Step> {
+        assert!(usize::from(self.changes) <= MOST_CHANGES);
         crate::search(self, threads)
     }
 
@@ -119,9 +191,11 @@ impl Quorums {
         match step {
             Step::Begin { etcd, change } => {
                 let map = confirmed(etcd).filter(|it| it.intent.is_none())?;
-                (before.changes_begun < self.changes).then_some(())?;
+                let is_news = change != Change::Electorate(map.electorate);
+                (before.changes_begun < self.changes && is_news).then_some(())?;
                 let changes = map.changes | 1 << before.changes_begun;
                 state.etcds[etcd] = Some(Map { changes, intent: Some(change), ..map });
+                self.save(state, changes, map.electorate);
                 state.changes_begun += 1;
             }
             Step::Note { etcd, drive } => {
@@ -129,48 +203,94 @@ impl Quorums {
                     confirmed(etcd).filter(|it| contains(it.changes, before.obeyed[drive]))?;
                 state.obeyed[drive] = map.changes;
             }
-            Step::Finish { etcd } => {
-                state.etcds[etcd] = Some(self.finish(state, confirmed(etcd)?)?)
+            Step::Testify { etcd } => {
+                before.etcds[1]?;
+                let map = confirmed(etcd).filter(|it| contains(it.changes, before.acted_on))?;
+                let is_due =
+                    self.is_noted(state, map, 0, false) || !self.obeys(Rule::TestifyAfterNoting);
+                (matches!(map.intent?, Change::Electorate(_)) && is_due).then_some(())?;
+                state.acted_on = map.changes;
+                state.etcds[etcd] = Some(Map { has_testimony: true, ..map });
             }
-            // Drives that know better may be dark.
+            Step::Finish { etcd, failed } => {
+                state.etcds[etcd] = Some(self.finish(state, confirmed(etcd)?, failed)?)
+            }
             Step::Confirm { etcd } => {
-                let map = state.etcds[etcd].as_mut()?;
-                let content = before.drives(|obeyed| contains(map.changes, obeyed));
-                let confirms = |of| is_quorum(content, of, self.obeys(Rule::ConfirmByMajority));
-                let next_confirms = match map.intent {
-                    Some(Change::Electorate(next)) if self.obeys(Rule::BothConfirm) => {
-                        confirms(next)
-                    }
-                    _ => true,
-                };
-                map.is_confirmed |= confirms(map.electorate) && next_confirms;
+                state.etcds[etcd].as_mut()?.is_confirmed |=
+                    self.confirms(&before, before.etcds[etcd]?);
             }
-            Step::Copy if before.backup.is_none() => state.backup = before.etcds[0],
+
+            Step::RestartManager { etcd } => {
+                let map = confirmed(etcd).filter(|it| !contains(it.changes, before.acted_on))?;
+                self.confirms(state, map).then_some(())?;
+                state.acted_on = map.changes;
+            }
+            Step::Copy if before.backup.is_none() => {
+                let forgotten = |it| Map { is_confirmed: false, has_testimony: false, ..it };
+                state.backup = before.etcds[0].map(forgotten);
+            }
             Step::Copy => return None,
             Step::Restore { etcd } => {
-                before.etcds[1].is_none().then_some(())?;
-                state.etcds[etcd] = Some(Map { is_confirmed: false, ..before.backup? });
+                (before.etcds[1].is_none() && (etcd == 0 || self.forks)).then_some(())?;
+                state.etcds[etcd] = Some(before.backup?);
+            }
+            Step::Rebuild { newest } => {
+                let changes = before.obeyed[newest];
+                let (electorate, heard) =
+                    (before.saved[last_of(changes)], before.drives(|it| contains(changes, it)));
+                let is_enough = electorate.is_met_by(heard, self.obeys(Rule::RebuildByMajority));
+                (!self.forks && is_enough).then_some(())?;
+                state.etcds[0] = Some(Map::new(changes, electorate));
             }
         }
         Some(())
     }
 
-    fn finish(&self, state: &mut State, mut map: Map) -> Option<Map> {
-        let (change, noted) = (map.intent.take()?, state.drives(|obeyed| obeyed == map.changes));
-        let needs_majority = change != Change::Announcement && self.obeys(Rule::ChangeByMajority);
-        let has_noted = |electorate| is_quorum(noted, electorate, needs_majority);
-        if let Change::Electorate(next) = change {
-            let is_noted = has_noted(map.electorate) && has_noted(next);
-            map.electorate = next;
-            return (is_noted || !self.obeys(Rule::NoteElections)).then_some(map);
+    fn save(&self, state: &mut State, changes: Set, electorate: Electorate) {
+        if !self.forks {
+            state.saved[last_of(changes)] = electorate;
         }
-        state.done |= map.changes;
-        if change == Change::Volume {
+    }
+
+    /// Drives that know better may be dark.
+    fn confirms(&self, state: &State, map: Map) -> bool {
+        let content = state.drives(|obeyed| contains(map.changes, obeyed));
+        let mut electorates =
+            map.electorates().take(1 + usize::from(self.obeys(Rule::BothConfirm)));
+        electorates.all(|it| it.is_met_by(content, self.obeys(Rule::ConfirmByMajority)))
+    }
+
+    fn is_noted(&self, state: &State, map: Map, failed: Set, needs_majority: bool) -> bool {
+        let noted = state.drives(|obeyed| obeyed == map.changes) & !failed;
+        let left_out = if self.obeys(Rule::CountFailedDrives) { 0 } else { failed };
+        let counted = |it: Electorate| Electorate { voters: it.voters & !left_out, ..it };
+        noted != 0 && map.electorates().all(|it| counted(it).is_met_by(noted, needs_majority))
+    }
+
+    fn finish(&self, state: &mut State, map: Map, failed: Set) -> Option<Map> {
+        let needs_majority = match map.intent? {
+            Change::Announcement => false,
+            Change::Volume => self.obeys(Rule::ChangeByMajority),
+            // Until there is a fork, the managers testify to anything.
+            Change::Electorate(_) => {
+                state.etcds[1].is_some()
+                    && !map.has_testimony
+                    && self.obeys(Rule::ManagersBreakTies)
+            }
+        };
+        let is_noted = self.is_noted(state, map, failed, needs_majority);
+        if let Change::Electorate(next) = map.intent? {
+            self.save(state, map.changes, next);
+            return (is_noted || !self.obeys(Rule::NoteElections))
+                .then_some(Map::new(map.changes, next));
+        }
+        state.done |= if self.forks { 0 } else { map.changes };
+        if map.intent? == Change::Volume {
             state.has_undone_a_command |=
                 !contains(map.changes, state.volumes) && !contains(state.volumes, map.changes);
             state.volumes = state.volumes.max(map.changes);
         }
-        has_noted(map.electorate).then_some(map)
+        is_noted.then_some(Map::new(map.changes, map.electorate))
     }
 }
 
@@ -180,26 +300,39 @@ impl Model for Quorums {
 
     fn init_states(&self) -> Vec<State> {
         let state = |electorate| State {
-            etcds: [Some(Map { changes: 0, electorate, intent: None, is_confirmed: true }), None],
+            etcds: [Some(Map::new(0, electorate)), None],
             backup: None,
             obeyed: [0; DRIVES],
+            acted_on: 0,
+            saved: [electorate; MOST_CHANGES + 1],
             changes_begun: 0,
             done: 0,
             volumes: 0,
             has_undone_a_command: false,
         };
-        [0b0011, 0b0111, 0b1111].map(state).into()
+        [0b0011, 0b0111, 0b1111].map(Electorate::of).map(state).into()
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         use Step::*;
         steps.push(Copy);
+        steps.extend((0..DRIVES).map(|newest| Rebuild { newest }));
+        // While they count as absent, it makes no difference which have failed.
+        let failures = if self.obeys(Rule::CountFailedDrives) { 1 } else { 1 << DRIVES };
         for etcd in 0..2 {
             let elections = ELECTORATES.map(Change::Electorate).into_iter();
-            let changes = elections.chain([Change::Volume, Change::Announcement]);
+            let changes = elections.chain(
+                [Change::Volume].into_iter().chain((!self.forks).then_some(Change::Announcement)),
+            );
             steps.extend(changes.map(|change| Begin { etcd, change }));
             steps.extend((0..DRIVES).map(|drive| Note { etcd, drive }));
-            steps.extend([Finish { etcd }, Confirm { etcd }, Restore { etcd }]);
+            steps.extend((0..failures).map(|failed| Finish { etcd, failed }));
+            steps.extend([
+                Testify { etcd },
+                Confirm { etcd },
+                RestartManager { etcd },
+                Restore { etcd },
+            ]);
         }
     }
 
@@ -222,6 +355,11 @@ impl Model for Quorums {
                 let has_it =
                     |it: Option<Map>| it.is_some_and(|it| contains(it.changes, state.volumes));
                 has_it(state.etcds[1]) && !has_it(state.etcds[0])
+            }),
+            Property::sometimes("half make themselves a majority", |_, state: &State| {
+                state.saved[0] == Electorate::of(0b1111)
+                    && state.volumes != 0
+                    && state.drives(|obeyed| obeyed != 0).count_ones() == 2
             }),
         ]
     }

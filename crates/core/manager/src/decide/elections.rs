@@ -1,8 +1,8 @@
 //! Keeping the [`Electorate`] in step with the cluster, and the list of drives that are given up.
 //!
-//! Invariant: only an operator changes the electorate without the knowledge of a read quorum. A drive
-//! that holds a copy has a vote, unless it has been given up. An empty drive has one while it is in
-//! service, and loses it once it is gone or has been silent for as long as a rebuild waits.
+//! Invariant: only an operator changes the electorate without the knowledge of a quorum. A server that
+//! holds a copy has a vote, unless it has been given up. An empty drive has one while it is in service,
+//! and loses it once it is gone or has been silent for as long as a rebuild waits.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,6 +14,9 @@ use crate::Config;
 use crate::fleet::View;
 use crate::mirror::{Edit, Electorate, Key, Notices, Record, Saving};
 
+/// Servers that start, or go dark, one after another are half of all for a moment.
+const TIE_LASTS: Duration = Duration::from_secs(3);
+
 /// Proposes a new electorate, if one is due and enough drives are running to put it in place.
 ///
 /// Silence counts only for the `age` of the present one. Otherwise a manager that cannot hear some
@@ -21,13 +24,23 @@ use crate::mirror::{Edit, Electorate, Key, Notices, Record, Saving};
 pub fn review(view: View, config: &Config, age: Duration) -> Option<Edit> {
     let map = view.map;
     let is_overdue = |drive| view.absent_for(drive).min(age) >= config.rebuild_grace;
-    let next = elect(view, &map.notices.given_up, is_overdue);
-    if next.racks == map.electorate.racks || map.next_electorate.is_some() {
+    let mut next = elect(view, &map.notices.given_up, is_overdue);
+    let is_up = |drive| view.is_up(drive);
+    let was_up = |drive| is_up(drive) || view.absent_for(drive).min(age) < TIE_LASTS;
+    if Tally::new(&next, is_up).is_tie() {
+        let known = map.electorate.casting_vote.filter(|&it| is_up(it));
+        let first = next.voters().map(|it| it.drive).find(|&it| is_up(it));
+        next.casting_vote = known.or(first.filter(|_| Tally::new(&next, was_up).is_tie()));
+    }
+    let is_same =
+        next.racks == map.electorate.racks && next.casting_vote == map.electorate.casting_vote;
+    if is_same || map.next_electorate.is_some() {
         return None;
     }
-    let is_up = |drive| view.is_up(drive);
-    let can_be_noted = quorum::is_met(view, Quorum::Read, is_up)
-        && Tally::new(&next, is_up, |drive| view.is_gone(drive)).is(Quorum::Read);
+    let has_lasting_tie =
+        view.has_quorum(Quorum::Write) && !quorum::is_met(view, Quorum::Read, was_up);
+    let can_be_noted = (view.has_quorum(Quorum::Read) || has_lasting_tie)
+        && Tally::new(&next, is_up).is(Quorum::Read);
     let edit = map.put(Record::Electorate(next));
     match map.groups.is_empty() {
         // No catalog can save the first one yet, and nothing depends on any before it.
@@ -45,8 +58,13 @@ fn elect(
     let voters = BTreeSet::from_iter(map.electorate.voters().map(|it| it.drive));
     let may_return = |drive| voters.contains(&drive) && !view.is_gone(drive) && !is_overdue(drive);
     let is_in_service = |drive| !map.is_leaving(drive) && (view.is_up(drive) || may_return(drive));
+    // Its server's other drives take over the share of one that is gone.
+    let running = map.drives.iter().filter(|it| view.is_up(*it.0) && !map.is_leaving(*it.0));
+    let running = BTreeSet::from_iter(running.map(|it| it.1.shard.server));
+    let has_heir = |drive| running.contains(&map.drives[&drive].shard.server);
+    let holds_copies = |drive| map.load(drive) > 0 && !(has_heir(drive) && view.is_gone(drive));
     let has_vote =
-        |drive| !given_up.contains(&drive) && (map.load(drive) > 0 || is_in_service(drive));
+        |drive| !given_up.contains(&drive) && (holds_copies(drive) || is_in_service(drive));
     let drives = map.drives.iter().filter(|(id, _)| has_vote(**id));
     let drives = drives.map(|(&id, it)| (id, it.shard.server, map.rack_id(id)));
     Electorate { announcement: map.modified(Key::Announcement), ..Electorate::of(drives) }

@@ -4,13 +4,10 @@
 //! them, and a *write quorum* at least half. While the electorate is being changed, a quorum must be one
 //! both before and after. docs/design/old-maps.md says what needs which.
 //!
-//! Invariant: a read quorum shares a drive with every quorum, of either kind. Only drives that are
-//! gone for good can break that.
-
-use std::collections::BTreeSet;
+//! Invariant: a read quorum shares a drive with every quorum, of either kind. It makes no difference
+//! why a drive is absent, since one that has failed or been replaced may yet work again.
 
 use holdfast_block::DriveId;
-use holdfast_map::RackId;
 
 use crate::fleet::View;
 use crate::mirror::{Electorate, Voter};
@@ -21,18 +18,9 @@ pub enum Quorum {
     Write,
 }
 
-#[derive(Default)]
 pub struct Tally {
-    present: Share,
-    absent: Share,
-    /// The votes of drives that have failed or been replaced, or that an operator has given up.
-    gone: u128,
-}
-
-#[derive(Default)]
-struct Share {
-    votes: u128,
-    racks: BTreeSet<RackId>,
+    present: u128,
+    absent: u128,
 }
 
 /// Whether these drives are such a quorum. A map without groups has nothing to protect.
@@ -43,63 +31,45 @@ pub fn is_met(view: View, quorum: Quorum, is_present: impl Fn(DriveId) -> bool) 
 /// In the electorate, and in the next if there is one.
 pub fn tallies(view: View, is_present: impl Fn(DriveId) -> bool) -> impl Iterator<Item = Tally> {
     let electorates = [&view.map.electorate].into_iter().chain(&view.map.next_electorate);
-    electorates.map(move |it| Tally::new(it, &is_present, |drive| view.is_gone(drive)))
+    electorates.map(move |it| Tally::new(it, &is_present))
 }
 
 impl Tally {
-    pub fn new(
-        electorate: &Electorate,
-        is_present: impl Fn(DriveId) -> bool,
-        is_gone: impl Fn(DriveId) -> bool,
-    ) -> Self {
-        let mut tally = Self::default();
-        for Voter { drive, rack, votes } in electorate.voters() {
-            let share = match is_present(drive) {
-                true => &mut tally.present,
-                false if !is_gone(drive) => &mut tally.absent,
-                false => {
-                    tally.gone += votes;
-                    continue;
-                }
-            };
-            share.votes += votes;
-            share.racks.insert(rack);
+    pub fn new(electorate: &Electorate, is_present: impl Fn(DriveId) -> bool) -> Self {
+        let mut tally = Self { present: 0, absent: 0 };
+        for Voter { drive, votes } in electorate.voters() {
+            *if is_present(drive) { &mut tally.present } else { &mut tally.absent } += votes;
         }
         tally
     }
 
     /// Of all votes, rounded down.
     pub fn percent_present(&self) -> u128 {
-        100 * self.present.votes / (self.present.votes + self.absent.votes + self.gone).max(1)
+        100 * self.present / (self.present + self.absent).max(1)
     }
 
     pub fn is(&self, quorum: Quorum) -> bool {
-        let Self { present, absent, gone } = self;
         match quorum {
-            Quorum::Read => is_read_quorum(present, absent, *gone),
-            // One rack serves no group by itself, whatever map it is given.
-            Quorum::Write if *gone > 0 && absent.racks.len() <= 1 => true,
-            Quorum::Write => present.votes > 0 && !is_read_quorum(absent, present, *gone),
+            Quorum::Read => self.present > self.absent,
+            Quorum::Write => self.present >= self.absent.max(1),
         }
     }
-}
 
-fn is_read_quorum(present: &Share, absent: &Share, gone: u128) -> bool {
-    // Waiting brings back no drive that is gone, so those hold things up only beside absent ones.
-    let is_only_a_rack_absent = gone > 0 && absent.racks.len() <= 1;
-    present.votes > absent.votes + gone || (is_only_a_rack_absent && present.votes >= absent.votes)
+    pub fn is_tie(&self) -> bool {
+        self.is(Quorum::Write) && !self.is(Quorum::Read)
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use holdfast_map::ServerId;
+    use holdfast_map::{RackId, ServerId};
 
     use super::*;
 
     /// The drives whose bits are set in `present`, out of `drives`, which are racks and servers.
     fn tally(drives: &[(u64, u64)], present: usize) -> Tally {
         let drives = (0..).zip(drives).map(|(id, it)| (DriveId(id), ServerId(it.1), RackId(it.0)));
-        Tally::new(&Electorate::of(drives), |drive| present >> drive.0 & 1 == 1, |_| false)
+        Tally::new(&Electorate::of(drives), |drive| present >> drive.0 & 1 == 1)
     }
 
     #[test]

@@ -132,7 +132,7 @@ impl Manager {
         let is_operators_choice = group.open_vote || group.trusted.is_some();
         !is_operators_choice
             && group.awaited().filter(|drive| !unheard.contains(drive)).count() < 2
-            && group.awaited().any(|drive| unheard.contains(&drive) && !view.is_gone(drive))
+            && group.awaited().any(|drive| unheard.contains(&drive) && !view.is_written_off(drive))
     }
 
     pub(super) fn doubt_version(

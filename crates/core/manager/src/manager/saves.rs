@@ -52,6 +52,8 @@ struct Save {
     rounds: usize,
     /// Its first round is due, and waits only for the drives to note its version.
     is_held: bool,
+    /// Since when half of the drives have, if that may be enough.
+    half_noted_at: Option<Time>,
     due_at: Time,
 }
 
@@ -90,8 +92,15 @@ impl Manager {
             Some(save) => save.due_at = at,
             None => {
                 let saved_in = BTreeSet::new();
-                let save =
-                    Save { version, quorum: None, saved_in, rounds: 0, is_held: false, due_at: at };
+                let save = Save {
+                    version,
+                    quorum: None,
+                    saved_in,
+                    rounds: 0,
+                    is_held: false,
+                    half_noted_at: None,
+                    due_at: at,
+                };
                 self.saves.under_way.insert(subject, save);
             }
         }
@@ -195,7 +204,12 @@ impl Manager {
         if !is_wanted || self.map.intent_version(subject) != Some(save.version) {
             return;
         }
-        save.is_held = !self.seek_note_of(save.version, quorum_for(subject));
+        if Key::Electorate.subject() == Some(subject) {
+            let is_half_noted = self.seek_note_of(save.version, Quorum::Write);
+            save.half_noted_at = save.half_noted_at.or(Some(now)).filter(|_| is_half_noted);
+        }
+        self.seek_note_of(save.version, quorum_for(subject));
+        save.is_held = !self.may_send(subject, &save);
         if !save.is_held
             && let Some(parcel) = self.map.parcel(subject)
         {
@@ -213,10 +227,17 @@ impl Manager {
         }
     }
 
+    /// Half of the drives may change the electorate, so as to become a majority. The other half could be
+    /// doing the same under a fork, but only one side can have most of the managers too.
+    fn may_send(&self, subject: Subject, save: &Save) -> bool {
+        self.noting.has(save.version, quorum_for(subject))
+            || save.half_noted_at.is_some_and(|at| self.do_most_managers_follow(save.version, at))
+    }
+
     /// To the same first few groups each time if they serve, so that old versions are replaced.
     fn send_parcel(&mut self, now: Time, Parcel { entry, groups, .. }: Parcel, save: &Save) {
         assert!(
-            self.noting.has(entry.version, quorum_for(entry.subject)),
+            self.noting.has(entry.version, Quorum::Write) && self.may_send(entry.subject, save),
             "a map without this entry could be confirmed"
         );
         let view = self.view(now);

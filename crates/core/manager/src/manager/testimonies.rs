@@ -14,6 +14,7 @@ use holdfast_map::{MapVersion, WriterId};
 
 use super::Manager;
 use crate::api::Testimony;
+use crate::etcd::Revision;
 use crate::mirror::shuffle;
 
 /// By the other managers' positions in the cluster file. `None` if it is not known who they are.
@@ -55,15 +56,27 @@ impl Manager {
         let (Some(silence), Some(all)) = (self.session.silence(), &self.testimonies.0) else {
             return false;
         };
-        let is_in_map = |(revision, writer)| {
-            self.map.versions.contains(MapVersion { revision, writer: WriterId(writer) })
-        };
         all.values().all(|heard| {
             heard.as_ref().is_some_and(|Heard { testimony, asked, known_since }| {
                 *known_since <= silence.start
                     && *asked >= silence.end
-                    && testimony.acted_on.is_none_or(is_in_map)
+                    && testimony.acted_on.is_none_or(|it| self.is_in_map(it))
             })
         })
+    }
+
+    /// Whether most managers, asked after `since`, had followed this map as far as `revision`. None of
+    /// those can act on a fork without restarting, and then the drives must confirm that fork.
+    pub(super) fn do_most_managers_follow(&self, revision: Revision, since: Time) -> bool {
+        let Some(others) = &self.testimonies.0 else { return false };
+        let follows = |heard: &&Heard| {
+            let acted_on = heard.testimony.acted_on.filter(|_| heard.asked > since);
+            acted_on.is_some_and(|it| it.0 >= revision && self.is_in_map(it))
+        };
+        2 * (1 + others.values().flatten().filter(follows).count()) > 1 + others.len()
+    }
+
+    fn is_in_map(&self, (revision, writer): (Revision, u64)) -> bool {
+        self.map.versions.contains(MapVersion { revision, writer: WriterId(writer) })
     }
 }

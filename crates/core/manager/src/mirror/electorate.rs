@@ -23,11 +23,12 @@ pub struct Electorate {
     pub racks: BTreeMap<RackId, BTreeMap<ServerId, Vec<DriveId>>>,
     /// The last announcement from before this electorate had a say. Its voters may not have taken that.
     pub announcement: Revision,
+    /// Whichever half of the votes includes this drive's is a majority.
+    pub casting_vote: Option<DriveId>,
 }
 
 pub struct Voter {
     pub drive: DriveId,
-    pub rack: RackId,
     pub votes: u128,
 }
 
@@ -42,11 +43,12 @@ impl Electorate {
 
     pub fn voters(&self) -> impl Iterator<Item = Voter> {
         let most = self.most_per_rack();
-        self.racks.iter().flat_map(move |(&rack, servers)| {
+        self.racks.values().flat_map(move |servers| {
             servers.values().flat_map(move |drives| {
                 let of_rack = u128::from(PARTS) * servers.len().min(most) as u128;
                 let votes = of_rack / servers.len() as u128 / drives.len().max(1) as u128;
-                drives.iter().map(move |&drive| Voter { drive, rack, votes })
+                let extra = move |drive| u128::from(self.casting_vote == Some(drive));
+                drives.iter().map(move |&drive| Voter { drive, votes: votes + extra(drive) })
             })
         })
     }

@@ -115,12 +115,14 @@ fn a_dark_rack_and_dead_drives_do_not_hold_up_the_confirmation() {
 }
 
 #[test]
-fn drives_that_are_known_to_be_gone_are_not_waited_for() {
+fn only_an_operator_gives_up_most_drives_even_if_they_have_failed_or_been_replaced() {
     let mut world = World::healthy(3, 3, 1);
     world.servers[0].bays[0] = Bay::blank(DriveId(99));
     world.servers[1].bays[0].state = DriveState::Failed("it is broken".into());
     restart_managers(&mut world);
-    world.run(1);
+    world.run(6);
+    assert_all_refuse(&mut world, "holdfast map confirm");
+    world.call(0, Request::ConfirmMap).unwrap();
     assert!(world.call(0, Request::List { after: None }).is_ok());
 }
 

@@ -17,18 +17,18 @@ fn pause_etcd(world: &mut World, meanwhile: impl FnOnce(&mut World)) {
     world.run(8);
 }
 
-/// Half of the servers are dark, so the others are no read quorum.
-fn half_dark() -> World {
+/// The others are no read quorum, and are too few to make themselves one.
+fn mostly_dark() -> World {
     let mut world = World::healthy(3, 6, 1);
     world.introduce_managers();
-    set_up(&mut world, |server| server < 3);
+    set_up(&mut world, |server| server < 2);
     world.run(4);
     world
 }
 
 #[test]
 fn managers_go_on_after_a_pause_of_etcd_beside_dark_servers() {
-    let mut world = half_dark();
+    let mut world = mostly_dark();
     for _ in 0..2 {
         pause_etcd(&mut world, |_| {});
         (0..3).for_each(|manager| drop(world.call(manager, Request::Scrub).unwrap()));
@@ -59,7 +59,7 @@ fn a_pause_of_etcd_does_not_release_survivors_that_were_held_back_before_it() {
 
 #[test]
 fn a_pause_of_etcd_does_not_confirm_a_map_that_was_not_confirmed_before_it() {
-    let mut world = half_dark();
+    let mut world = mostly_dark();
     restart_managers(&mut world);
     world.introduce_managers();
     pause_etcd(&mut world, |_| {});
@@ -69,7 +69,7 @@ fn a_pause_of_etcd_does_not_confirm_a_map_that_was_not_confirmed_before_it() {
 /// The first manager makes a change with the servers that had been dark, out of the others' hearing.
 /// Then those servers go dark again, and etcd loses the change.
 fn assert_that_a_lost_change_is_not_overlooked(befall_the_first: impl FnOnce(&mut World)) {
-    let mut world = half_dark();
+    let mut world = mostly_dark();
     let old = world.etcd.clone();
     for node in &mut world.managers[1..] {
         (node.cut_from_etcd, node.deaf_to) = (true, (3..6).collect());
@@ -116,7 +116,7 @@ fn a_manager_that_restarted_during_the_silence_cannot_testify() {
 /// The second silence begins after the restart, but the first has never been accounted for.
 #[test]
 fn a_second_silence_does_not_cover_the_first() {
-    let mut world = half_dark();
+    let mut world = mostly_dark();
     pause_etcd(&mut world, |world| world.managers[0] = ManagerNode::new(world.now));
     pause_etcd(&mut world, |_| {});
     assert_says(&world.status(1), UNCONFIRMED);

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use holdfast_block::{DriveId, GroupId};
 
+use super::Step;
 use super::quorum::{self, Quorum, Tally};
 use crate::Config;
 use crate::fleet::View;
@@ -88,4 +89,16 @@ pub fn give_up(view: View, drives: &BTreeSet<DriveId>) -> Option<Edit> {
     });
     let notices = map.put(Record::Notices(Notices { given_up, ..known.clone() }));
     Some(notices.and(election.unwrap_or_default()))
+}
+
+/// An operator who has a group go on without its copies gives up the drives that have failed or been
+/// replaced too, if so many have that the others could not vote them out.
+pub fn without_gone_drives<T>(view: View, step: Step<T>) -> Step<T> {
+    match step {
+        Step::Edit(edit) if !view.has_quorum(Quorum::Read) => {
+            let gone = view.map.drives.keys().copied().filter(|&it| view.is_gone(it));
+            Step::Edit(edit.and(give_up(view, &gone.collect()).unwrap_or_default()))
+        }
+        step => step,
+    }
 }

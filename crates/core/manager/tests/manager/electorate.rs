@@ -1,5 +1,6 @@
 //! Who has a vote does not depend on where the copies are, and changes only with a quorum's knowledge.
 
+use holdfast_block::DriveId;
 use holdfast_manager::api::{ErrorKind, MapRebuildState as State, Place, PlaceKind, Request};
 use holdfast_map::Endpoint;
 use holdfast_wire::control::{DriveState, ToManager};
@@ -8,7 +9,7 @@ use crate::announcements::{gone_on_alone, try_to_start, with_survivors_that_go_o
 use crate::intents::{assert_waits, snapshot};
 use crate::map_rebuild::{APPLY, lose_etcd_and_managers, names, rebuild};
 use crate::old_maps::{restart_managers, set_up};
-use crate::server::Server;
+use crate::server::{Bay, Server};
 use crate::world::{GRACE_S, World, assert_says, create};
 
 const SIZE: u64 = 1 << 30;
@@ -125,7 +126,7 @@ fn four_servers_of_nine_give_no_group_a_new_member() {
 }
 
 #[test]
-fn half_of_the_servers_change_no_volume_and_say_so() {
+fn half_of_the_servers_change_no_volume_without_most_managers_and_say_so() {
     let mut world = with_a_volume(3, 6);
     set_up(&mut world, |server| server < 3);
     world.run(6);
@@ -199,15 +200,16 @@ fn managers_that_disagree_about_an_empty_drive_do_not_fight_over_its_vote() {
     assert!(world.etcd.revision() - before < 10);
 }
 
-/// Each side has its own etcd and exactly half of the servers, and hears nothing of the other.
+/// Each side has its own etcd and hears nothing of the other. They need not be halves.
 #[test]
 #[should_panic(expected = "a group has gone on under both maps")]
 fn known_bug_both_halves_of_a_split_cluster_go_on_if_each_has_an_etcd() {
     let mut world = with_survivors_that_go_on(6, 6, 1);
-    let fork = world.etcd.clone();
-    world.managers[2].fork = Some(fork);
+    world.introduce_managers();
+    world.managers[2].fork = Some(world.etcd.clone());
     world.managers[2].deaf_to = (0..3).collect();
     world.managers[..2].iter_mut().for_each(|node| node.deaf_to = (3..6).collect());
+    world.managers.iter_mut().for_each(|node| node.is_walled_off = true);
     let before = world.groups();
     for half in [0..3, 3..6] {
         set_up(&mut world, |server| half.contains(&server));
@@ -221,30 +223,119 @@ fn known_bug_both_halves_of_a_split_cluster_go_on_if_each_has_an_etcd() {
     assert!(!have_parted, "a group has gone on under both maps");
 }
 
-/// Two drives of three fail, and a gateway starts with the third. The two then work again after all, and
-/// etcd is restored while the third is dark.
+/// Two drives of three fail. They could work again after all, and confirm a copy of etcd from now while
+/// the third is dark. So nothing may be done that such a copy would undo.
 #[test]
-#[should_panic(expected = "an old map is confirmed")]
-fn known_bug_drives_that_had_failed_return_and_confirm_an_old_map() {
-    let mut world = with_a_volume(3, 3);
-    try_to_start(&mut world, 1);
-    world.run(2);
-    let old = world.etcd.clone();
-    let known =
-        [1, 2].map(|it| (world.servers[it].bays[0].map_versions, world.servers[it].routes.clone()));
-    (1..3).for_each(|it| world.servers[it].bays[0].state = DriveState::Failed("broken".into()));
-    world.run(2);
-    assert!(try_to_start(&mut world, 2).is_some());
+fn drives_that_had_failed_return_and_confirm_no_old_map() {
+    for are_replaced in [false, true] {
+        let mut world = with_a_volume(3, 3);
+        try_to_start(&mut world, 1);
+        world.run(2);
+        let old = world.etcd.clone();
+        let spare = |it: &mut Server| {
+            let mut bay = Bay::blank(DriveId(it.bays[0].drive.0 + u64::from(are_replaced)));
+            if !are_replaced {
+                (bay.state, bay.known_starts) = (DriveState::Failed("broken".into()), Some(1));
+                (bay.takes_announcements, bay.notes_versions) = (false, false);
+            }
+            (std::mem::replace(&mut it.bays[0], bay), it.routes.clone())
+        };
+        let taken_out = Vec::from_iter(world.servers[1..].iter_mut().map(spare));
+        world.run(GRACE_S + 10);
+        let has_started = (0..20).any(|_| try_to_start(&mut world, 2).is_some());
+        let status = world.status(0);
 
-    for (server, (known, routes)) in world.servers[1..].iter_mut().zip(known) {
-        (server.bays[0].state, server.bays[0].map_versions) = (DriveState::Up, known);
-        server.routes = routes;
+        for (server, (bay, routes)) in world.servers[1..].iter_mut().zip(taken_out) {
+            (server.bays[0], server.routes) = (bay, routes);
+        }
+        world.etcd = old;
+        restart_managers(&mut world);
+        set_up(&mut world, |server| server > 0);
+        world.run(3);
+        assert!(!(has_started && world.status(0).map_current), "an old map is confirmed");
+        assert_says(&status, "holdfast map confirm");
     }
-    world.etcd = old;
+}
+
+/// They may have dropped the third copy under a map that etcd has lost, and may work again.
+#[test]
+fn a_survivor_waits_for_copies_that_had_failed_before_the_map_was_read() {
+    let mut world = with_survivors_that_go_on(3, 12, 1);
+    let group = world.groups().remove(0);
+    for member in &group.members[1..] {
+        world.servers[member.drive.0 as usize / 256].bays[0].state = DriveState::Failed("?".into());
+    }
     restart_managers(&mut world);
+    world.run(20);
+    assert_eq!(gone_on_alone(&world), []);
+    assert_says(&world.status(0), "may know of a newer one");
+
+    world.call(0, Request::ConfirmMap).unwrap();
+    world.run(5);
+    assert!(gone_on_alone(&world).iter().any(|it| it.id == group.id && !it.unannounced));
+}
+
+#[test]
+fn a_failed_drive_leaves_its_share_to_the_others_of_its_server() {
+    let mut world = World::healthy(3, 3, 2);
+    world.script.slow_catch_up = true;
+    world.servers[1].bays[0].state = DriveState::Failed("broken".into());
+    world.run(5);
     set_up(&mut world, |server| server > 0);
+    restart_managers(&mut world);
+    world.run(2);
+    assert!(world.status(0).map_current);
+}
+
+fn half_that_has_gone_on(half: fn(usize) -> bool) -> World {
+    let mut world = with_a_volume(3, 6);
+    world.introduce_managers();
+    set_up(&mut world, half);
+    world.run(20);
+    world
+}
+
+#[test]
+fn either_half_of_the_servers_makes_itself_a_majority_until_the_other_returns() {
+    let halves: [fn(usize) -> bool; 2] = [|it| it < 3, |it| it >= 3];
+    for (half, other) in [(halves[0], halves[1]), (halves[1], halves[0])] {
+        let mut world = half_that_has_gone_on(half);
+        restart_managers(&mut world);
+        world.run(2);
+        world.call(0, snapshot("first")).unwrap();
+
+        set_up(&mut world, |_| true);
+        world.introduce_managers();
+        world.run_until_healthy(20);
+        set_up(&mut world, other);
+        world.run(10);
+        world.call(0, snapshot("second")).unwrap();
+    }
+}
+
+#[test]
+fn the_half_that_was_dark_confirms_no_map_and_starts_no_gateway() {
+    let mut world = half_that_has_gone_on(|it| it < 3);
+    set_up(&mut world, |it| it >= 3);
+    world.run(10);
+    assert_eq!(try_to_start(&mut world, 1), None);
+    restart_managers(&mut world);
     world.run(3);
-    assert!(!world.status(0).map_current, "an old map is confirmed");
+    assert_says(&world.status(0), UNCONFIRMED);
+}
+
+/// Each half has an etcd of its own, and two of the three managers follow the first.
+#[test]
+fn only_one_side_of_a_fork_takes_the_casting_vote() {
+    let mut world = with_a_volume(3, 6);
+    world.introduce_managers();
+    world.managers[2].fork = Some(world.etcd.clone());
+    world.managers[2].deaf_to = (0..3).collect();
+    world.managers[..2].iter_mut().for_each(|node| node.deaf_to = (3..6).collect());
+    world.managers.iter_mut().for_each(|node| node.is_walled_off = true);
+    world.run(15);
+    world.call(0, snapshot("first")).unwrap();
+    assert!(world.call(2, snapshot("second")).is_err(), "both sides change a volume");
 }
 
 /// The other five could confirm a copy of etcd from before, and give the same numbers to other groups.

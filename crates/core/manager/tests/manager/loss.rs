@@ -65,10 +65,11 @@ fn a_loss_is_accepted_only_for_a_group_that_has_lost_its_vote() {
     assert_eq!(world.call(0, trust(&[GroupId(0)])).unwrap_err().kind, ErrorKind::Conflict);
     assert_eq!(world.groups()[0].history_from, 1);
 
+    let config = world.groups()[0].config + 1;
     world.call(0, accept).unwrap();
     let group = &world.groups()[0];
-    assert!(group.open_vote && group.history_from == group.config && group.primary == survivor);
-    assert_eq!(group.lost.as_ref().unwrap().believed_from, group.config);
+    assert!(group.open_vote && group.history_from == config && group.primary == survivor);
+    assert_eq!(group.lost.as_ref().unwrap().believed_from, config);
 }
 
 #[test]

@@ -74,7 +74,7 @@ fn assert_that_a_lost_change_is_not_overlooked(befall_the_first: impl FnOnce(&mu
     for node in &mut world.managers[1..] {
         (node.cut_from_etcd, node.deaf_to) = (true, (3..6).collect());
     }
-    world.managers[0].is_mute = true;
+    (world.managers[0].is_mute, world.managers[0].is_walled_off) = (true, true);
     set_up(&mut world, |server| server >= 3);
     world.call(0, Request::Scrub).unwrap();
     world.run(2);

@@ -36,6 +36,8 @@ pub struct ManagerNode {
     pub answers_lost: u32,
     /// The servers that it cannot hear.
     pub deaf_to: BTreeSet<usize>,
+    /// Those servers do not hear it either.
+    pub is_walled_off: bool,
     /// The other managers get no testimony from it.
     pub is_mute: bool,
 }
@@ -71,6 +73,7 @@ impl ManagerNode {
             fork: None,
             answers_lost: 0,
             deaf_to: BTreeSet::new(),
+            is_walled_off: false,
             is_mute: false,
         }
     }
@@ -177,10 +180,16 @@ impl World {
     }
 
     fn deliver(&mut self, number: usize) {
-        let core = &mut self.managers[number].core;
+        let ManagerNode { core, deaf_to, is_walled_off, .. } = &mut self.managers[number];
         self.responses.extend(std::iter::from_fn(|| core.poll_response()));
         while let Some(outgoing) = core.poll_message() {
-            let server = self.servers.iter_mut().find(|s| Endpoint::Shard(s.id) == outgoing.to);
+            let server = self
+                .servers
+                .iter_mut()
+                .enumerate()
+                .find(|it| Endpoint::Shard(it.1.id) == outgoing.to);
+            let server =
+                server.filter(|it| !(*is_walled_off && deaf_to.contains(&it.0))).map(|it| it.1);
             match (outgoing.to, server.filter(|server| server.up), outgoing.message) {
                 (_, _, Message::Pong { .. }) => drop(self.pongs.insert(number)),
                 (Endpoint::Lane(lane), _, Message::FromManager(m)) => self.to_lanes.push((lane, m)),

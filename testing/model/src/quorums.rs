@@ -2,7 +2,7 @@
 //! etcd is copied, restored and forked, and the map is rebuilt.
 //!
 //! Invariant: with one etcd, a confirmed map has every change that was done. With two, the changes to
-//! volumes that were done all lie in one history.
+//! volumes and to the electorate that were done all lie in one history.
 //!
 //! A map is the set of changes that it has, and a drive remembers the last map that it obeyed. Each
 //! drive has one vote. A move of a copy is no step, since it changes no vote: [`Rule::NoteElections`]
@@ -88,13 +88,13 @@ pub struct State {
     obeyed: [Set; DRIVES],
     /// The last map that the manager has acted on since it started.
     acted_on: Set,
-    /// The electorate that the catalogs have under the first map, and under each change's.
-    saved: [Electorate; MOST_CHANGES + 1],
+    /// The first electorate, and those that changes have saved in the catalogs.
+    saved: [Option<Electorate>; MOST_CHANGES + 1],
     changes_begun: u8,
     /// The changes in every map in which a change has been done.
     done: Set,
-    /// The last map in which a change to a volume has been done.
-    volumes: Set,
+    /// The last map in which a volume or the electorate has been changed.
+    commands: Set,
     has_undone_a_command: bool,
 }
 
@@ -195,7 +195,6 @@ impl Quorums {
                 (before.changes_begun < self.changes && is_news).then_some(())?;
                 let changes = map.changes | 1 << before.changes_begun;
                 state.etcds[etcd] = Some(Map { changes, intent: Some(change), ..map });
-                self.save(state, changes, map.electorate);
                 state.changes_begun += 1;
             }
             Step::Note { etcd, drive } => {
@@ -236,20 +235,16 @@ impl Quorums {
             }
             Step::Rebuild { newest } => {
                 let changes = before.obeyed[newest];
-                let (electorate, heard) =
-                    (before.saved[last_of(changes)], before.drives(|it| contains(changes, it)));
+                let mut known = (0..=MOST_CHANGES).filter(|it| (changes << 1 | 1) >> it & 1 == 1);
+                let electorate = known.rfind(|&it| before.saved[it].is_some())?;
+                let electorate = before.saved[electorate]?;
+                let heard = before.drives(|it| contains(changes, it));
                 let is_enough = electorate.is_met_by(heard, self.obeys(Rule::RebuildByMajority));
                 (!self.forks && is_enough).then_some(())?;
                 state.etcds[0] = Some(Map::new(changes, electorate));
             }
         }
         Some(())
-    }
-
-    fn save(&self, state: &mut State, changes: Set, electorate: Electorate) {
-        if !self.forks {
-            state.saved[last_of(changes)] = electorate;
-        }
     }
 
     /// Drives that know better may be dark.
@@ -279,17 +274,17 @@ impl Quorums {
             }
         };
         let is_noted = self.is_noted(state, map, failed, needs_majority);
+        if map.intent? != Change::Announcement && self.forks {
+            state.has_undone_a_command |=
+                !contains(map.changes, state.commands) && !contains(state.commands, map.changes);
+            state.commands = state.commands.max(map.changes);
+        }
         if let Change::Electorate(next) = map.intent? {
-            self.save(state, map.changes, next);
-            return (is_noted || !self.obeys(Rule::NoteElections))
-                .then_some(Map::new(map.changes, next));
+            state.saved[last_of(map.changes)] = Some(next).filter(|_| !self.forks);
+            let is_noted = is_noted || !self.obeys(Rule::NoteElections);
+            return is_noted.then_some(Map::new(map.changes, next));
         }
         state.done |= if self.forks { 0 } else { map.changes };
-        if map.intent? == Change::Volume {
-            state.has_undone_a_command |=
-                !contains(map.changes, state.volumes) && !contains(state.volumes, map.changes);
-            state.volumes = state.volumes.max(map.changes);
-        }
         is_noted.then_some(Map::new(map.changes, map.electorate))
     }
 }
@@ -304,10 +299,10 @@ impl Model for Quorums {
             backup: None,
             obeyed: [0; DRIVES],
             acted_on: 0,
-            saved: [electorate; MOST_CHANGES + 1],
+            saved: std::array::from_fn(|it| (it == 0).then_some(electorate)),
             changes_begun: 0,
             done: 0,
-            volumes: 0,
+            commands: 0,
             has_undone_a_command: false,
         };
         [0b0011, 0b0111, 0b1111].map(Electorate::of).map(state).into()
@@ -353,12 +348,15 @@ impl Model for Quorums {
             }),
             Property::sometimes("a fork finishes a command", |_, state: &State| {
                 let has_it =
-                    |it: Option<Map>| it.is_some_and(|it| contains(it.changes, state.volumes));
+                    |it: Option<Map>| it.is_some_and(|it| contains(it.changes, state.commands));
                 has_it(state.etcds[1]) && !has_it(state.etcds[0])
             }),
             Property::sometimes("half make themselves a majority", |_, state: &State| {
-                state.saved[0] == Electorate::of(0b1111)
-                    && state.volumes != 0
+                let Some(map) = state.etcds[0].filter(|it| it.intent.is_none()) else {
+                    return false;
+                };
+                state.saved[0] == Some(Electorate::of(0b1111))
+                    && map.electorate.casting_vote != 0
                     && state.drives(|obeyed| obeyed != 0).count_ones() == 2
             }),
         ]

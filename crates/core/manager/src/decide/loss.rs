@@ -223,6 +223,11 @@ fn check_is_lost(view: View, group: &GroupRecord, request: &AcceptLoss) -> Resul
             "{id} has lost nothing, unless drive {drive} was restored from an image. Run \
              `holdfast trust-survivor {id}`, or add --distrust-survivors if it was"
         ),
+        None if !view.is_serving(group) && view.stall(id).is_none() => {
+            return Err(ErrorKind::Unavailable.because(format!(
+                "{id} has yet to say whether it has lost its history; try again, or see `holdfast status`"
+            )));
+        }
         None => format!(
             "{id} has not lost its history, so there is no loss to accept; see `holdfast status`"
         ),
